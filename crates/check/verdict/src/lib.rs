@@ -38,7 +38,7 @@ pub use result::{
     RunResult, Timing,
 };
 pub use results::health::HostProblem;
-pub use rules::{clock_faults_outlasted_at, conclude, questions, unrecorded_values};
+pub use rules::{clock_faults_outlasted_at, conclude, lost_reply, questions, unrecorded_values};
 pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
 pub use signatures::Failure;
 pub use store_failures::unrecovered_nodes;

@@ -11,7 +11,6 @@ mod layout;
 mod local;
 mod log_span;
 mod path;
-mod recovery_wait;
 mod request;
 mod reservation;
 mod server;
@@ -22,7 +21,6 @@ pub use client::Agent;
 pub use layout::{Layout, Place, TOPOLOGY};
 pub use local::Local;
 pub use path::RelativePath;
-pub use recovery_wait::{Awaited, READY_IN_TIME, RECOVERY_WAIT};
 pub use request::{
     Bundle, Description, DiskUse, FileInfo, Launch, NewNode, NodeImage, Process, RoleId, SurvivingState,
     Usage, WORK, configuration,

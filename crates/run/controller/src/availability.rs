@@ -14,7 +14,7 @@ use tracing::debug;
 use verdict::{LiveQuestions, ServiceAnswers};
 
 use crate::placement::Slot;
-use crate::run::Run;
+use crate::run::{Run, driver_crashes};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a wait is judged. The drivers' last events about it may follow the nemesis's.
@@ -41,6 +41,7 @@ impl Run {
             sleep(POLL_INTERVAL).await;
             let events = self.log.read(known).await.unwrap_or_default();
             known += events.len();
+            self.note_lost_replies(&events).await;
             times_left = if events.iter().any(is_watched) { TIMES_JUDGED } else { times_left };
             if times_left > 0 {
                 match self.missed_recoveries().await {
@@ -50,5 +51,13 @@ impl Run {
             }
         }
         std::future::pending().await
+    }
+
+    /// A reply that a driver or its adapter has lost rules out a pass, as the live view and `--fail-fast` must know.
+    async fn note_lost_replies(&self, events: &[LoggedEvent]) {
+        let crashes = driver_crashes(&self.store).await.unwrap_or_default();
+        if let Some(why) = events.iter().filter_map(verdict::lost_reply).chain(crashes).next() {
+            self.reports().invalid_reason.get_or_insert(why);
+        }
     }
 }

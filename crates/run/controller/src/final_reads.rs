@@ -71,15 +71,14 @@ impl Run {
 
     async fn read_back(&self) -> Result<()> {
         let plan = &self.run_spec.plan;
-        let healed = self.state().healed.context("the store was never healed")?;
-        let mut since = healed;
+        let mut since = self.state().healed.context("the store was never healed")?;
         let (mut starts_before, mut has_unread_restart) = (None, false);
         for pass in 1..=MAX_PASSES {
             while let Err(problem) = self.read_everything(since).await {
-                // The investigation makes the drivers forget their waits, and this controller may not see its end.
+                // This controller may not see the end of the second try.
                 let given_up = shorten(format!("{problem:#}"));
                 self.update_state(|state| state.reads_given_up = Some(given_up)).await?;
-                if !self.investigate(since).await? {
+                if !self.try_reads_again(since).await? {
                     return Err(problem);
                 }
                 self.update_state(|state| state.reads_given_up = None).await?;
@@ -96,19 +95,10 @@ impl Run {
             since = self.stamp().await?;
         }
         self.update_state(|state| state.exits_collected = true).await?;
-        // The final reads might have shown a violation, so this is reported after them.
-        if let Some(key) = self.state().unserved_key {
-            bail!(
-                "the writes of {} were failing when the load ended, and no retry succeeded within {:?} (store.ready.heal)",
-                record::key_name(key),
-                plan.store.ready.heal
-            );
-        }
-        // An earlier controller was lost as it investigated that.
+        // An earlier controller was lost during the second try.
         if let Some(why) = self.state().reads_given_up {
             bail!(why);
         }
-        self.require_timely_answers(healed).await?;
         ensure!(
             !has_unread_restart,
             "a node was restarted or the nemesis replaced during the last of {MAX_PASSES} passes of the final reads, so a key may have been lost after its last read"

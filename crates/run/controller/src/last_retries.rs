@@ -17,22 +17,21 @@ use crate::run::Run;
 const DRIVER: Slot = Slot { kind: RoleKind::Driver, index: 0 };
 
 impl Run {
-    /// Commits whether some key took no write within the store's limit. The store is not blamed, since nobody checked
-    /// the client and its network meanwhile. Returns the nodes that did not answer the reads which must come first. If
-    /// there are any, the retries are still to be made.
+    /// The drivers log each key's wait. Returns the nodes that did not answer the reads which must come first. If there
+    /// are any, the retries are still to be made.
     pub(crate) async fn retry_unserved(&self) -> Result<BTreeSet<NodeId>> {
         // A write after the drain would be taken for a lost message.
         if self.state().retried {
             return Ok(BTreeSet::new());
         }
-        let (workload, mut unserved) = (&self.run_spec.plan.workload, None);
-        if !self.has_missed_a_recovery().await? {
+        let workload = &self.run_spec.plan.workload;
+        if !self.has_stopped_waiting().await? {
             let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan);
             let replies =
                 try_join_all(drivers.map(|it| self.ask_while_busy(it, &driver::RetryUnserved))).await?;
-            unserved = replies.iter().find_map(|(_, key)| *key);
+            let is_served = replies.iter().all(|&(_, is_served)| is_served);
             let live = replies.iter().map(|(driver, _)| driver.number).collect();
-            let writes = if unserved.is_none() { self.lost_drivers_writes(live).await? } else { Vec::new() };
+            let writes = if is_served { self.lost_drivers_writes(live).await? } else { Vec::new() };
             if !writes.is_empty() {
                 // A retry may overwrite the only evidence that a replica lost an earlier write.
                 if !workload.model.properties().needs_drain {
@@ -43,10 +42,10 @@ impl Run {
                     }
                 }
                 let parts = writes.iter().map(|write| (write.key, write.part)).collect();
-                unserved = self.ask_while_busy(DRIVER, &driver::RetryWrites { parts }).await?.1;
+                self.ask_while_busy(DRIVER, &driver::RetryWrites { parts }).await?;
             }
         }
-        self.update_state(|state| (state.retried, state.unserved_key) = (true, unserved)).await?;
+        self.update_state(|state| state.retried = true).await?;
         Ok(BTreeSet::new())
     }
 

@@ -9,9 +9,11 @@ use anyhow::{Context, Result, bail, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
 use futures::future::try_join_all;
-use history::Interval;
-use results::{Phase, StoreFailureKind};
-use tokio::time::{Instant, sleep_until};
+use history::{Interval, Time};
+use results::Phase;
+use results::event_log::{HealthEvent, RunEvent};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use verdict::Load;
 
@@ -24,6 +26,8 @@ pub(crate) const WAS_CANCELLED: &str = "the run was cancelled";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the drivers hear that the nemesis is there.
+const PACING_INTERVAL: Duration = Duration::from_millis(200);
 /// With `--fail-fast`, how long the load goes on after a store failure. A crash often precedes a violation.
 const FAIL_FAST_GRACE: Duration = Duration::from_secs(60);
 /// A load may be extended by a quarter to make up for the tester's shortfall, and a short one by this much.
@@ -83,6 +87,7 @@ impl Run {
         let overdue = end + nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
         let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
         let (mut driven, mut first_due) = (Instant::now(), None);
+        let mut paced = None;
         let mut undelivered = driver::Undelivered { oldest: None };
         loop {
             driven = if self.drive(&load).await { Instant::now() } else { driven };
@@ -98,21 +103,29 @@ impl Run {
                 driven.elapsed() < ROLE_FAILOVER_TIMEOUT,
                 "no driver has answered for {ROLE_FAILOVER_TIMEOUT:?}"
             );
-            let nemesis = nemesis.into_iter().next().map(|(_, progress)| progress).unwrap_or_default();
-            self.reports().note_nemesis(&nemesis);
-            if let Some(wait) = nemesis.unwatched {
-                self.recall(wait).await;
+            let nemesis = nemesis.into_iter().next().map(|(_, progress)| progress);
+            if let Some(is_paused) = nemesis.as_ref().map(|nemesis| nemesis.is_load_paused)
+                && paced.is_none_or(|(was_paused, at)| {
+                    was_paused != is_paused || Instant::now() > at + PACING_INTERVAL
+                })
+            {
+                paced = Some((is_paused, Instant::now()));
+                self.pace_drivers(is_paused).await;
             }
+            let nemesis = nemesis.unwrap_or_default();
+            self.reports().note_nemesis(&nemesis);
             // Nothing after a gap is checked, so more load could not find a violation.
             ensure!(
                 self.reports().gap_age() < ROLE_FAILOVER_TIMEOUT,
                 "the load was ended, since the live recorders' copy of the record has a gap"
             );
-            let failed_for = nemesis.failures.first.map(|first| now.since(first.during.until));
-            let has_seen_enough = match self.run_spec.on_failure {
-                OnFailure::Continue => false,
-                OnFailure::Stop => failed_for > Some(FAIL_FAST_GRACE),
-                OnFailure::ReadBack => failed_for.is_some(),
+            let failed = nemesis.failures.first.map(|first| first.during.until);
+            let failed_for = failed.into_iter().chain(nemesis.stopped_waiting).map(|at| now.since(at)).max();
+            let has_seen_enough = match (self.run_spec.on_failure, failed_for) {
+                (OnFailure::Continue, _) => false,
+                (OnFailure::Stop, Some(failed_for)) => failed_for > FAIL_FAST_GRACE,
+                (OnFailure::Stop, None) => self.reports().invalid_reason.is_some(),
+                (OnFailure::ReadBack, _) => failed_for.is_some(),
             };
             if nemesis.has_given_up || has_seen_enough {
                 return Ok(());
@@ -171,24 +184,34 @@ impl Run {
         let drivers = self.roles.poll(RoleKind::Driver, load, POLL_TIMEOUT).await;
         let mut report = report_of(drivers.iter().map(|(_, activity)| activity));
         let has_reported = |slot| {
-            let is_live = |served: &driver::Served| !served.nodes.is_empty() && !served.is_stalled;
-            drivers.iter().any(|(driver, recent)| driver.slot == slot && is_live(&recent.served))
+            drivers.iter().any(|(driver, recent)| driver.slot == slot && !recent.served.nodes.is_empty())
         };
         report.is_partial = Slot::all(RoleKind::Driver, &self.run_spec.plan)
             .any(|slot| !has_reported(slot) && !self.roles.abandoned.borrow().contains(&slot));
+        report.probed.take_if(|_| report.is_partial);
         self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
         !drivers.is_empty()
     }
 
-    /// Tells the nemesis what the drivers had seen by the end of a past `wait`. Every driver must answer, since any may
-    /// have had a key that was still waiting. One that has been replaced since knows nothing.
-    async fn recall(&self, wait: Interval) {
-        let drivers = self.roles.poll(RoleKind::Driver, &driver::Recall { wait }, POLL_TIMEOUT).await;
-        let known = || drivers.iter().filter_map(|(_, activity)| activity.as_ref());
-        if drivers.len() == self.run_spec.plan.role_counts().drivers as usize && known().next().is_some() {
-            let past = nemesis::PastReport { wait, report: report_of(known()) };
-            self.roles.poll(RoleKind::Nemesis, &past, POLL_TIMEOUT).await;
-        }
+    pub(crate) async fn pace_drivers(&self, is_paused: bool) {
+        self.roles.poll(RoleKind::Driver, &driver::Pacing { is_paused }, POLL_TIMEOUT).await;
+    }
+
+    /// Has the drivers log, until `work` is done, that they are out of the store's way. It is repeated for replacements.
+    pub(crate) async fn while_probing<T>(&self, work: impl Future<Output = T>) -> T {
+        let probe = async {
+            loop {
+                self.pace_drivers(true).await;
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let done = tokio::select! {
+            biased;
+            done = work => done,
+            never = probe => never,
+        };
+        self.pace_drivers(false).await;
+        done
     }
 
     async fn heal(&self) -> Result<()> {
@@ -199,19 +222,35 @@ impl Run {
             self.update_state(|state| state.load = Some(Load { start, end })).await?;
         }
         // A run that can no longer pass does not wait long for a store that may never recover.
-        let failover = if self.state().problems.is_empty() { ROLE_FAILOVER_TIMEOUT } else { Duration::ZERO };
+        let has_its_answer =
+            self.run_spec.on_failure == OnFailure::Stop && self.state().first_violation.is_some();
+        let is_hurried = has_its_answer || !self.state().problems.is_empty();
+        let failover = if is_hurried { Duration::ZERO } else { ROLE_FAILOVER_TIMEOUT };
         let stop = |slot| {
             self.roles.ask(slot, &driver::Stop, plan.workload.timeout * 3 + failover.max(POLL_INTERVAL * 8))
         };
         let heal_limit =
             if failover.is_zero() { POLL_INTERVAL * 20 } else { nemesis::finish_timeout(plan) + failover };
-        let (stopped, healed) = tokio::join!(
-            try_join_all(Slot::all(RoleKind::Driver, plan).map(stop)),
-            self.roles.ask(Slot::NEMESIS, &nemesis::Finish, heal_limit),
-        );
+        let has_finished = SetOnce::new();
+        let stop_all = async {
+            let stopped = try_join_all(Slot::all(RoleKind::Driver, plan).map(stop)).await;
+            if timeout(plan.store.ready.heal / 4, has_finished.wait()).await.is_err() {
+                self.while_probing(has_finished.wait()).await;
+            }
+            stopped
+        };
+        let finish = async {
+            let healed = self.roles.ask(Slot::NEMESIS, &nemesis::Finish, heal_limit).await;
+            has_finished.set(()).ok();
+            healed
+        };
+        let (stopped, healed) = tokio::join!(stop_all, finish);
         self.reports().faults_in_force.clear();
         self.reports().note_drivers(stopped?);
         self.commit_counts().await?;
+        if has_its_answer && !healed.as_ref().is_ok_and(|(_, healed)| healed.confirmed) {
+            return Ok(());
+        }
         let (_, healed) = healed?;
         ensure!(
             healed.confirmed || self.is_worth_reading_anyway().await?,
@@ -222,11 +261,12 @@ impl Run {
         self.update_state(|state| state.healed = Some(healed)).await
     }
 
-    /// Whether to make the final reads although the store did not recover. The journal already rules out a pass, and
+    /// Whether to make the final reads although the store did not recover. That already rules out a pass, and
     /// the nodes that still serve may show a lost write. But a queue that lacks a machine may correctly appear empty.
     async fn is_worth_reading_anyway(&self) -> Result<bool> {
         let journal = nemesis::read_journal(&self.store).await?;
-        let has_failed = journal.store_failures().any(|failure| failure.kind == StoreFailureKind::NoRecovery);
+        let is_watched = |event: &RunEvent| *event == RunEvent::Health(HealthEvent::ClusterWatched);
+        let has_failed = self.log.read(0).await?.iter().any(|logged| is_watched(&logged.event));
         Ok(has_failed
             || journal.given_up.is_some() && !self.run_spec.plan.workload.model.properties().needs_drain)
     }
@@ -242,14 +282,9 @@ impl Run {
 }
 
 fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> nemesis::DriverReport {
-    let (mut report, mut untested_keys) = (nemesis::DriverReport::default(), Vec::new());
-    let convert = |&driver::Tries { node, observes, ref issued, hangs }: &driver::Tries| nemesis::Tries {
-        node,
-        observes,
-        issued: issued.clone(),
-        hangs,
-    };
-    for driver::RecentActivity { stretches, outstanding, served } in drivers {
+    let always = Interval { from: Time(i64::MIN), until: Time(i64::MAX) };
+    let mut report = nemesis::DriverReport { probed: Some(always), ..Default::default() };
+    for driver::RecentActivity { stretches, outstanding, served, probed, is_paused } in drivers {
         report.stretches.extend(stretches);
         report.outstanding.extend(outstanding);
         report.reads.extend(served.read);
@@ -257,34 +292,14 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.nodes.extend(served.nodes.clone());
         report.unserved_keys.extend(served.unserved_key);
         report.unreadable_keys.extend(served.unreadable_key);
-        report.unlucky_keys.extend(&served.unlucky_keys);
-        report.hung_keys.extend(served.hung_key);
         report.as_of = report.as_of.into_iter().chain(served.as_of).min_by_key(|time| time.0);
-        let driver::Availability {
-            has_successes,
-            may_be_overloaded,
-            fails_most,
-            fails_writes,
-            fails_reads,
-            failing_nodes,
-        } = &served.availability;
-        let keys = served.unserved_key.into_iter().chain(served.unreadable_key);
-        if !has_successes {
-            untested_keys.extend(keys);
-        }
-        report.has_successes |= has_successes;
-        report.tries.extend(served.tries.iter().map(convert));
-        report.key_tries.extend(served.key_tries.iter().map(|(key, tries)| (*key, convert(tries))));
-        report.overload.is_possible |= may_be_overloaded;
-        report.overload.fails_most |= fails_most;
-        report.overload.fails_writes |= fails_writes;
-        report.overload.fails_reads |= fails_reads;
-        report.overload.failing_nodes.extend(failing_nodes);
+        report.is_paused |= is_paused;
+        report.probed = report.probed.zip(*probed).map(|(all, one)| Interval {
+            from: Time(all.from.0.max(one.from.0)),
+            until: Time(all.until.0.min(one.until.0)),
+        });
     }
-    // A driver with few workers may have no success at all while the others see an overloaded store.
-    if report.overload.is_possible {
-        report.unlucky_keys.extend(untested_keys);
-    }
+    report.probed.take_if(|probed| *probed == always);
     report
 }
 
@@ -309,32 +324,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_key_of_a_driver_with_no_success_may_be_unlucky_only_if_another_sees_an_overload() {
-        for may_be_overloaded in [false, true] {
-            let mut drivers = [(); 2].map(|()| driver::RecentActivity::default());
-            drivers[0].served.unserved_key = Some((7, history::Time(0)));
-            drivers[1].served.availability =
-                driver::Availability { has_successes: true, may_be_overloaded, ..Default::default() };
-            assert_eq!(report_of(drivers.iter()).unlucky_keys.len(), usize::from(may_be_overloaded));
-        }
-    }
-
-    #[test]
-    fn a_waiting_key_is_reported_with_the_requests_of_its_own_lanes() {
-        use history::{NodeId, Time};
-        let tries = |node, at| driver::Tries {
-            node: NodeId(node),
-            observes: false,
-            issued: vec![Time(at), Time(1)],
-            hangs: true,
+    fn the_drivers_have_probed_only_for_as_long_as_all_of_them_have() {
+        let probed = |spans: &[Option<(i64, i64)>]| {
+            let interval = |(from, until)| Interval { from: Time(from), until: Time(until) };
+            let driver = |span: &Option<_>| driver::RecentActivity {
+                probed: span.map(interval),
+                ..Default::default()
+            };
+            report_of(Vec::from_iter(spans.iter().map(driver)).iter())
+                .probed
+                .map(|it| (it.from.0, it.until.0))
         };
-        let mut drivers = [(); 2].map(|()| driver::RecentActivity::default());
-        drivers[0].served.unserved_key = Some((7, Time(0)));
-        drivers[0].served.key_tries = vec![(7, tries(0, 2))];
-        drivers[0].served.tries = vec![tries(0, 2), tries(1, 3)];
-        drivers[1].served.tries = vec![tries(0, 9)];
-        let reported = report_of(drivers.iter()).key_tries.into_iter().map(|(key, it)| (key, it.issued));
-        assert_eq!(Vec::from_iter(reported), [(7, vec![Time(2), Time(1)])]);
+        assert_eq!(probed(&[Some((1, 8)), Some((3, 9))]), Some((3, 8)));
+        assert_eq!([probed(&[Some((1, 8)), None]), probed(&[])], [None, None]);
     }
 
     #[test]

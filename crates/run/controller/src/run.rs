@@ -39,9 +39,8 @@ pub(crate) struct State {
     pub phase: Phase,
     pub load: Option<Load>,
     pub healed: Option<Time>,
-    /// Whether the keys that were waiting for a write as the load ended have been retried, and one that took none.
+    /// Whether the keys that were waiting for a write as the load ended have been retried.
     pub retried: bool,
-    pub unserved_key: Option<u64>,
     /// Why the final reads or the drain were given up, unless nodes have been restarted for that.
     pub reads_given_up: Option<String>,
     pub exits_collected: bool,
@@ -80,7 +79,7 @@ impl State {
 }
 
 /// The operations of a driver that crashed are recorded as unknown, which is legal whatever their replies held.
-async fn driver_crashes(store: &Coordinator) -> Result<Vec<String>> {
+pub(crate) async fn driver_crashes(store: &Coordinator) -> Result<Vec<String>> {
     let crashes = store.list(&Role::CRASHES).await?;
     let reasons = crashes.iter().map(|(driver, how)| {
         format!(

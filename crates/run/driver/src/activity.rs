@@ -18,8 +18,6 @@ use crate::served::Served;
 const MAX_GAP: Duration = Duration::from_millis(50);
 /// Whatever the request rate, this many intervals reach back further than the controller's last poll.
 const RECENT_INTERVALS: usize = 64;
-/// At least 200 s of them.
-const MAX_INTERVALS: usize = 4096;
 
 /// A driver's latest requests, roughly placed on the run's timeline.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -30,6 +28,9 @@ pub struct RecentActivity {
     pub outstanding: Vec<Interval>,
     /// What the store has served, limited to operations that are certain to be in the record.
     pub served: Served,
+    /// The latest unbroken interval for which the log has this driver probing.
+    pub probed: Option<Interval>,
+    pub is_paused: bool,
 }
 
 #[derive(Default)]
@@ -48,7 +49,7 @@ impl Activity {
             last.end = now;
             return now;
         }
-        if stretches.len() == MAX_INTERVALS {
+        if stretches.len() == RECENT_INTERVALS {
             stretches.pop_front();
         }
         stretches.push_back(now..now);
@@ -61,29 +62,21 @@ impl Activity {
             return RecentActivity::default();
         }
         let place = placing(now());
+        let place = |span: &Range<Instant>| Interval { from: place(span.start), until: place(span.end) };
         RecentActivity {
-            stretches: self.latest(RECENT_INTERVALS, &place),
+            stretches: self.0.lock().stretches.iter().map(place).collect(),
             outstanding: outstanding.take().iter().map(place).collect(),
-            served: Served::default(),
+            ..RecentActivity::default()
         }
     }
 
-    /// The intervals of sending that overlap a past `wait`.
-    pub fn during(&self, wait: Interval, now: Time) -> Vec<Interval> {
-        let mut stretches = self.latest(MAX_INTERVALS, placing(now));
-        stretches.retain(|stretch| stretch.until.0 > wait.from.0 && stretch.from.0 < wait.until.0);
-        stretches
-    }
-
-    fn latest(&self, count: usize, place: impl Fn(&Range<Instant>) -> Interval) -> Vec<Interval> {
-        let Sends { stretches } = &*self.0.lock();
-        stretches.range(stretches.len().saturating_sub(count)..).map(place).collect()
+    pub fn last_send(&self) -> Option<Instant> {
+        self.0.lock().stretches.back().map(|last| last.end)
     }
 }
 
 /// Converts to the run's timeline, on which it is `now`.
-fn placing(now: Time) -> impl Fn(&Range<Instant>) -> Interval {
+pub fn placing(now: Time) -> impl Fn(Instant) -> Time + Copy {
     let instant = Instant::now();
-    let place = move |then: Instant| Time(now.0 - (instant - then).as_nanos() as i64);
-    move |span| Interval { from: place(span.start), until: place(span.end) }
+    move |then| Time(now.0 - (instant - then).as_nanos() as i64)
 }

@@ -2,10 +2,12 @@
 
 use adapters::Key;
 use history::{Call, Model, OpId, Properties, Value};
+use plan::Workload;
 use record::Answer;
 use tokio::time::Instant;
 
 use crate::lanes::{Lanes, Permit};
+use crate::waits::Retry;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Job {
@@ -31,6 +33,17 @@ pub trait Source {
     /// Called every few milliseconds, even while no worker is idle.
     fn tick(&mut self, _lanes: &Lanes, _now: Instant) {}
 
+    /// Whether the jobs belong to the final reads or the drain, so that the pool notes their waits. Any other source
+    /// notes its own.
+    fn is_final(&self) -> bool {
+        true
+    }
+
+    /// Whether this is the load, and is [paused](crate::pause).
+    fn is_paused(&self) -> bool {
+        false
+    }
+
     /// Whether to stop asking for jobs. Those in flight are still settled.
     fn is_over(&self, now: Instant) -> bool;
 }
@@ -50,6 +63,37 @@ pub enum Intent {
     /// An enqueue that nothing will look for, and so is recorded as unknown even if it is acknowledged.
     EnqueueFiller,
     Dequeue,
+}
+
+/// The operations by which a workload asks again for a key that waits.
+#[derive(Clone, Copy)]
+pub struct Retries {
+    read: Intent,
+    write: Intent,
+}
+
+impl Retries {
+    pub fn of(workload: &Workload) -> Retries {
+        let mix = workload.mix();
+        // A store that only refuses swaps has a shard that serves, so a plain write comes first.
+        let writes = [
+            (mix.write, Intent::Write),
+            (mix.append, Intent::Append),
+            (mix.enqueue, Intent::Enqueue),
+            (mix.cas, Intent::Cas { expect: None }),
+        ];
+        let write = writes.into_iter().find(|&(weight, _)| weight > 0).map_or(Intent::Delete, |it| it.1);
+        Retries { read: Intent::read_of(workload.model).unwrap_or(Intent::Dequeue), write }
+    }
+
+    pub fn intent(self, observes: bool) -> Intent {
+        if observes { self.read } else { self.write }
+    }
+
+    /// A queue can't be read without changing it.
+    pub fn of_writes(self) -> Retry {
+        if self.read == Intent::Dequeue { Retry::Directly } else { Retry::AfterARead }
+    }
 }
 
 impl Intent {

@@ -12,7 +12,7 @@
 //! The requests that a node is sent before its silence counts can be many, if the driver has a backlog. So there is
 //! also a limit on all of a node's requests, which applies while other nodes are answering.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +25,6 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::job::Intent;
-use crate::served::Tries;
 use crate::written::push_within;
 
 /// A lane is suspect once it has been silent for the timeout divided by this.
@@ -42,10 +41,6 @@ const WORKERS_A_QUICK_READ: u32 = 25;
 const RESERVE_DIVISOR: u32 = 8;
 /// Only the load takes the changes, so in other phases the oldest are dropped.
 const MAX_CHANGES: usize = 256;
-/// How many of the latest reads, and of the latest writes, are reported for each node. The nemesis needs 6.
-const MAX_TRIES: usize = 6;
-/// A lane hangs if its oldest request has been outstanding for `store.ready.heal` divided by this.
-const HANG_DIVISOR: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct LaneId {
@@ -106,8 +101,6 @@ struct Lane {
     in_flight: VecDeque<Instant>,
     /// When the last permit was granted or, for a probe, when it was due.
     last_granted: Instant,
-    /// When the latest permits were granted.
-    tries: VecDeque<Instant>,
     /// When the lane last answered, or was sent a request after being idle.
     last_healthy: Instant,
     failing: bool,
@@ -118,6 +111,11 @@ struct Lane {
 }
 
 impl Lane {
+    fn new(now: Instant) -> Lane {
+        let (in_flight, failing, refuses, is_disrupted) = Default::default();
+        Lane { in_flight, last_granted: now, last_healthy: now, failing, refuses, is_disrupted }
+    }
+
     fn is_suspect(&self, now: Instant, timeout: Duration) -> bool {
         self.failing || self.is_silent(now, timeout)
     }
@@ -196,39 +194,6 @@ impl Lanes {
                 .is_some_and(|lane| lane.is_disrupted)
     }
 
-    /// What each node has last been asked, of all its shards. `limit` is `store.ready.heal`.
-    pub fn tries(&self, limit: Duration, now: Instant) -> Vec<Tries<Instant>> {
-        self.tries_of(|_| true, limit, now)
-    }
-
-    /// As [`tries`](Self::tries), for the lanes that a read of `key` can take if it `observes`, or else a write.
-    pub fn tries_for(&self, key: Key, observes: bool, limit: Duration, now: Instant) -> Vec<Tries<Instant>> {
-        let (shard, nodes) = (self.shard_of(key), self.nodes_of(key));
-        self.tries_of(
-            |id| id.shard == shard && id.observes == observes && nodes.contains(&id.node),
-            limit,
-            now,
-        )
-    }
-
-    fn tries_of(
-        &self,
-        counts: impl Fn(&LaneId) -> bool,
-        limit: Duration,
-        now: Instant,
-    ) -> Vec<Tries<Instant>> {
-        let mut all = BTreeMap::new();
-        for (&LaneId { node, observes, .. }, lane) in self.lanes.iter().filter(|(id, _)| counts(id)) {
-            let none = Tries { node, observes, issued: Vec::<Instant>::new(), hangs: false };
-            let tries = all.entry((node, observes)).or_insert(none);
-            tries.issued.extend(&lane.tries);
-            tries.issued.sort_unstable_by(|one, other| other.cmp(one));
-            tries.issued.truncate(MAX_TRIES);
-            tries.hangs |= lane.in_flight.front().is_some_and(|&oldest| now - oldest > limit / HANG_DIVISOR);
-        }
-        all.into_values().collect()
-    }
-
     pub fn shard_count(&self) -> usize {
         self.shards.len()
     }
@@ -301,6 +266,28 @@ impl Lanes {
         self.grant(LaneId { node, observes: intent.observes(), shard: self.shard_of(key) }, now)
     }
 
+    /// A permit whatever the lanes' health, while the load is paused. Unless a `node` is given, the nodes take turns,
+    /// and one that hangs is passed over.
+    pub fn regardless(&mut self, node: Option<NodeId>, key: Key, intent: Intent, now: Instant) -> Permit {
+        let (shard, observes) = (self.shard_of(key), intent.observes());
+        let load = |&node: &NodeId| {
+            let lane = self.lanes.get(&LaneId { node, observes, shard });
+            lane.map(|lane| (lane.in_flight.len(), lane.last_granted))
+        };
+        let idlest = || self.shards[shard].nodes.iter().copied().min_by_key(load);
+        let id = LaneId { node: node.or_else(idlest).expect("every shard has a node"), observes, shard };
+        let lane = self.lanes.entry(id).or_insert_with(|| Lane::new(now));
+        lane.last_granted = now;
+        lane.in_flight.push_back(now);
+        *self.in_flight_by_node.entry(id.node).or_default() += 1;
+        Permit { lane: id, granted: now, is_probe: false }
+    }
+
+    /// How many permits are out.
+    pub fn in_flight(&self) -> usize {
+        self.in_flight_by_node.values().sum::<u32>() as usize
+    }
+
     pub fn release(&mut self, permit: Permit, answered: bool, now: Instant) {
         self.probes -= u32::from(permit.is_probe);
         let lane = self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept");
@@ -330,16 +317,7 @@ impl Lanes {
     }
 
     fn grant(&mut self, id: LaneId, now: Instant) -> Option<Permit> {
-        let new = Lane {
-            in_flight: VecDeque::new(),
-            last_granted: now,
-            tries: VecDeque::new(),
-            last_healthy: now,
-            failing: false,
-            refuses: false,
-            is_disrupted: false,
-        };
-        let lane = self.lanes.entry(id).or_insert(new);
+        let lane = self.lanes.entry(id).or_insert_with(|| Lane::new(now));
         let at_node = self.in_flight_by_node.entry(id.node).or_default();
         let is_full =
             *at_node >= self.max_per_node && self.last_to_answer.is_some_and(|node| node != id.node);
@@ -367,7 +345,6 @@ impl Lanes {
                 lane.last_healthy = now;
             }
         }
-        push_within(&mut lane.tries, now, MAX_TRIES);
         lane.in_flight.push_back(now);
         *at_node += 1;
         Some(Permit { lane: id, granted: now, is_probe })

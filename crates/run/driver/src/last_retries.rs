@@ -5,32 +5,35 @@
 //!
 //! A queue may refuse an enqueue because it is full, and the load no longer makes room. So a dequeue follows each failure.
 
+use std::sync::Arc;
+
 use adapters::Key;
 use history::OpId;
 use record::Answer;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::job::{Intent, Job, Source};
+use crate::job::{Intent, Job, Retries, Source};
 use crate::lanes::Lanes;
-use crate::unserved::UnservedKeys;
+use crate::waits::{Kind, Outcome, Subject};
+use crate::worker::WorkerContext;
 
 pub struct LastRetries {
-    unserved: UnservedKeys,
-    deadline: Instant,
+    worker_context: Arc<WorkerContext>,
+    retries: Retries,
     /// The queues that may be full, and whether their dequeue has been sent. Each has only one in flight, since one
     /// with an unknown outcome can explain a lost message.
     dequeues: FxHashMap<Key, bool>,
 }
 
 impl LastRetries {
-    pub fn new(unserved: UnservedKeys, deadline: Instant) -> LastRetries {
-        LastRetries { unserved, deadline, dequeues: FxHashMap::default() }
+    pub fn new(worker_context: Arc<WorkerContext>, retries: Retries) -> LastRetries {
+        LastRetries { worker_context, retries, dequeues: FxHashMap::default() }
     }
+}
 
-    pub fn unserved_key(&self) -> Option<Key> {
-        self.unserved.oldest().map(|(key, _)| key)
-    }
+fn subject(job: &Job) -> Subject {
+    Subject::of(if job.intent.observes() { Kind::Read } else { Kind::LastWrite }, job.key, 0)
 }
 
 impl Source for LastRetries {
@@ -43,23 +46,32 @@ impl Source for LastRetries {
         let mut unsent = self.dequeues.iter_mut().filter(|(_, is_sent)| !**is_sent);
         let dequeue =
             unsent.find_map(|(&key, is_sent)| send(key, Intent::Dequeue).inspect(|_| *is_sent = true));
-        dequeue.or_else(|| self.unserved.retry_due(now, send))
+        let mut waits = self.worker_context.waits.lock();
+        let job =
+            dequeue.or_else(|| waits.probe(now, |due| send(due.key, self.retries.intent(due.observes))))?;
+        if !job.intent.observes() {
+            waits.issued(subject(&job), self.retries.of_writes(), now);
+        }
+        Some(job)
     }
 
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {
-        let is_ok = matches!(answer, Answer::Ok(_));
-        self.unserved.settled(job.key, job.intent, job.permit.granted, is_ok, now);
-        if !is_ok {
-            self.unserved.hasten(job.key);
-        }
+        let outcome = Outcome::of(answer);
+        self.worker_context.waits.lock().settled(subject(job), job.permit.granted, outcome, now);
         match job.intent {
-            Intent::Enqueue if !is_ok => _ = self.dequeues.entry(job.key).or_insert(false),
+            Intent::Enqueue if outcome == Outcome::Failed => {
+                _ = self.dequeues.entry(job.key).or_insert(false)
+            }
             Intent::Dequeue => _ = self.dequeues.remove(&job.key),
             _ => {}
         }
     }
 
+    fn is_final(&self) -> bool {
+        false
+    }
+
     fn is_over(&self, now: Instant) -> bool {
-        self.unserved_key().is_none() || now >= self.deadline
+        !self.worker_context.waits.lock().has_time_left(Kind::LastWrite, now)
     }
 }

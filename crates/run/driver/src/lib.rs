@@ -12,7 +12,6 @@
 mod activity;
 mod audit;
 mod backlog;
-mod chance;
 mod drain;
 mod exhaustion;
 mod final_reads;
@@ -22,15 +21,13 @@ mod job;
 mod keys;
 mod lanes;
 mod last_retries;
-mod late_answers;
 mod late_reads;
 mod load;
 mod load_shape;
 mod mix;
-mod outages;
 mod outstanding;
-mod overload;
 mod pace;
+mod pause;
 mod progress;
 mod readiness;
 mod replies;
@@ -40,13 +37,12 @@ mod saturation;
 mod send_batcher;
 mod served;
 mod service;
-mod service_log;
 pub mod session;
 mod settings;
 mod stragglers;
-mod unanswered;
-mod unserved;
+mod wait_log;
 mod wait_time;
+mod waits;
 mod worker;
 mod worker_pool;
 mod workloads;
@@ -55,15 +51,12 @@ mod written;
 
 pub use activity::RecentActivity;
 pub use drain::{Drained, Searched, redelivery_time};
-pub use late_answers::read_longest_wait;
-pub use overload::Availability;
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
-    Begin, Close, Drain, HangUp, ListUnanswered, Poll, Prepare, Prepared, ReadFinally, Recall, Reconnect,
+    Begin, Close, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, ReadFinally, Reconnect,
     RetryUnserved, RetryWrites, Search, Stop, Undelivered,
 };
-pub use served::{Served, Tries};
+pub use served::Served;
 pub use service::{serve, serve_with};
 pub use settings::Settings;
-pub use unanswered::{Unanswered, UnansweredList};
 pub use workloads::written_parts;

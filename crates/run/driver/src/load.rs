@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::Key;
-use history::{OpId, Time};
+use history::{NodeId, OpId, Time};
+use plan::Serves;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use record::Answer;
@@ -13,33 +14,41 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
 use crate::audit::{AuditQueues, QueuePool};
-use crate::chance::Baseline;
 use crate::generator::{Draw, Generator};
-use crate::job::{Intent, Job, Source};
+use crate::job::{Intent, Job, Retries, Source};
 use crate::lanes::{Change, Lanes, Permit};
 use crate::load_shape::{LoadShape, LoadShapes};
-use crate::overload::OverloadTest;
 use crate::pace::Pace;
+use crate::pause::ProbeRate;
 use crate::progress::{Counts, Scoreboard};
 use crate::rereads::{Reread, Rereads};
-use crate::unserved::UnservedKeys;
+use crate::waits::{Due, Kind, Outcome, Retry, Subject};
 use crate::worker::WorkerContext;
 use crate::write_once::WriteOnceKeys;
 
 /// An operation that no node can take is redrawn, so that one unavailable shard does not hold up the rest.
 /// After this many draws in a row, all shards are assumed unavailable.
 const DRAWS: usize = 8;
+/// How many operations are drawn to find one of the kind, and for the node, that a probe needs.
+const PROBE_DRAWS: usize = 64;
+/// While keys wait, one probe in so many is for a node or a kind of operation.
+const PROBES_A_ROUND: usize = 4;
+/// The interval between probes while nothing lags for this driver.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Load {
     generator: Generator,
     audit: AuditQueues,
     rereads: Rereads,
-    unserved: UnservedKeys,
-    unreadable: UnservedKeys,
-    baseline: Baseline,
-    overload: OverloadTest,
-    /// `store.ready.heal`.
-    limit: Duration,
+    retries: Retries,
+    /// When the load was paused, as of the last tick.
+    paused: Option<Instant>,
+    probe_rate: ProbeRate,
+    probes: usize,
+    /// How many probes have been for a node or a kind of operation.
+    service_probes: usize,
+    serves: Serves,
+    has_reads: bool,
     pace: Pace,
     load_shapes: LoadShapes,
     load_shape: LoadShape,
@@ -72,11 +81,13 @@ impl Load {
             generator: Generator::new(&plan.workload, settings.home(), write_once, rng())?,
             audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),
             rereads: Rereads::new(rate, workers, rng()),
-            unserved: UnservedKeys::new(&plan.workload, now),
-            unreadable: UnservedKeys::of_reads(&plan.workload, now),
-            baseline: Baseline::new(plan.store.ready.heal),
-            overload: OverloadTest::new(plan.store.ready.heal),
-            limit: plan.store.ready.heal,
+            retries: Retries::of(&plan.workload),
+            paused: None,
+            probe_rate: ProbeRate::new(plan, workers),
+            probes: 0,
+            service_probes: 0,
+            serves: plan.serves(),
+            has_reads: plan.workload.observes(),
             pace: Pace::new(rate, workers, scoreboard.clone(), now),
             load_shapes: LoadShapes::of(plan),
             load_shape: LoadShape::PLAIN,
@@ -92,10 +103,6 @@ impl Load {
         Ok(load)
     }
 
-    pub fn into_unserved(self) -> UnservedKeys {
-        self.unserved
-    }
-
     fn read_clock(&mut self) {
         if self.worker_context.follower.is_fresh() {
             self.elapsed = self.worker_context.follower.now().middle().since(self.since);
@@ -104,6 +111,9 @@ impl Load {
     }
 
     fn advance_pace(&mut self, now: Instant) {
+        if self.paused.is_some() {
+            return self.pace.skip(now);
+        }
         self.pace.advance(now, || {
             let waited = self.worker_context.awaiting_store.take_share(self.workers);
             let waited = if self.worker_context.is_saturated() { 0.0 } else { waited };
@@ -120,8 +130,7 @@ impl Load {
                 }
                 Change::Recovered(replica) => {
                     self.rereads.recovered(replica, lanes.shard_count(), now);
-                    self.unserved.recovered(now);
-                    self.unreadable.recovered(now);
+                    self.worker_context.waits.lock().recovered(now);
                 }
             }
         }
@@ -139,13 +148,75 @@ impl Load {
     }
 
     fn retry(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
-        let mut send = |key, intent| Some((key, intent, lanes.healthy(key, intent, now)?));
-        let retry = self.unserved.retry(now, &mut send).or_else(|| self.unreadable.retry(now, &mut send));
-        let mut probe = |key, intent| Some((key, intent, lanes.any(key, intent, now)?));
-        let (key, intent, permit) = retry
-            .or_else(|| self.unserved.retry_overdue(self.limit, now, &mut probe))
-            .or_else(|| self.unreadable.retry_overdue(self.limit, now, &mut probe))?;
-        Some(self.job(key, intent, permit))
+        let send = |Due { key, observes, is_overdue, .. }| {
+            let intent = self.retries.intent(observes);
+            // No lane of its shard may be healthy, but a key that is not tried can't succeed.
+            let permit = lanes
+                .healthy(key, intent, now)
+                .or_else(|| is_overdue.then(|| lanes.any(key, intent, now))?)?;
+            Some(self.job(key, intent, permit))
+        };
+        let job = self.worker_context.waits.lock().retry(now, send)?;
+        Some(self.sampled(job))
+    }
+
+    /// In place of the load, which has been `paused` since then.
+    fn probe(&mut self, lanes: &mut Lanes, paused: Instant, now: Instant) -> Option<Job> {
+        if !self.probe_rate.is_due(lanes.in_flight(), now) {
+            return None;
+        }
+        let job = match self.probes % PROBES_A_ROUND {
+            0 => self.probe_service(lanes, paused, now).or_else(|| self.probe_key(lanes, now)),
+            _ => self.probe_key(lanes, now).or_else(|| self.probe_service(lanes, paused, now)),
+        }?;
+        self.probe_rate.spend(now);
+        self.probes += 1;
+        Some(self.sampled(job))
+    }
+
+    fn probe_key(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        self.worker_context.waits.lock().probe(now, |Due { key, observes, .. }| {
+            let intent = self.retries.intent(observes);
+            Some(self.job(key, intent, lanes.regardless(None, key, intent, now)))
+        })
+    }
+
+    /// Asks in turn for the kinds of operation, and the nodes, that have served nothing since the load was `paused`.
+    fn probe_service(&mut self, lanes: &mut Lanes, paused: Instant, now: Instant) -> Option<Job> {
+        let mut lagging: Vec<(Option<bool>, Option<NodeId>)> = Vec::new();
+        {
+            let (served, lags) = (self.worker_context.served.lock(), |last| last < Some(paused));
+            lagging.extend(lags(served.write).then_some((Some(false), None)));
+            lagging.extend((self.has_reads && lags(served.read)).then_some((Some(true), None)));
+            let silent = served.nodes.iter().filter(|(_, last)| self.serves == Serves::All && lags(**last));
+            lagging.extend(silent.map(|(&node, _)| (None, Some(node))));
+        }
+        // The nemesis may be waiting for a later success than that.
+        if lagging.is_empty() && self.probe_rate.has_idled(IDLE_PROBE_INTERVAL, now) {
+            lagging.extend([(Some(false), None), (Some(self.has_reads), None)]);
+        }
+        let (observes, node) = *lagging.get(self.service_probes.checked_rem(lagging.len())?)?;
+        self.service_probes += 1;
+        let mut suitable = None;
+        for _ in 0..PROBE_DRAWS {
+            let Draw { key, intent, .. } = self.generator.draw(&self.load_shape, self.elapsed);
+            if node.is_none_or(|node| lanes.nodes_of(key).contains(&node)) {
+                // A swap that is refused is no write, and the mix may have few operations of this kind.
+                suitable = Some((key, observes.map_or(intent, |observes| self.retries.intent(observes))));
+                if observes.is_none_or(|observes| observes == intent.observes()) {
+                    break;
+                }
+            }
+        }
+        let (key, intent) = suitable?;
+        self.generator.issued(key);
+        Some(self.job(key, intent, lanes.regardless(node, key, intent, now)))
+    }
+
+    fn sampled(&self, job: Job) -> Job {
+        let retry = if job.intent.observes() { Retry::Directly } else { self.retries.of_writes() };
+        self.worker_context.waits.lock().issued(subject(&job), retry, job.permit.granted);
+        job
     }
 
     /// The next operation at the plan's rate.
@@ -166,11 +237,9 @@ impl Load {
                 self.pace.spend();
             } else if let Some(permit) = lanes.any(key, intent, now) {
                 self.generator.issued(key);
-                self.unserved.issued(key, intent, now);
                 let job = Job { chases, ..self.job(key, intent, permit) };
                 let job = self.aim_at_staleness(job, lanes).unwrap_or(job);
-                self.unreadable.issued(job.key, intent, now);
-                return Some(job);
+                return Some(self.sampled(job));
             } else {
                 refusals += 1;
             }
@@ -190,10 +259,17 @@ impl Load {
     }
 }
 
+fn subject(job: &Job) -> Subject {
+    Subject::of(if job.intent.observes() { Kind::Read } else { Kind::Write }, job.key, 0)
+}
+
 impl Source for Load {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         self.advance_pace(now);
         self.note_changes(lanes, now);
+        if let Some(paused) = self.paused {
+            return self.probe(lanes, paused, now);
+        }
         self.reread(lanes, now).or_else(|| {
             let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
             self.pace.spend();
@@ -210,14 +286,8 @@ impl Source for Load {
             Answer::Failed | Answer::Unknown => {}
         }
         self.rereads.settled(key, permit.granted);
-        let (call, is_ok, mut is_retry) = (intent.call(id), matches!(answer, Answer::Ok(_)), false);
-        for keys in [&mut self.unserved, &mut self.unreadable] {
-            is_retry |= keys.tried(key, intent, permit.granted, (!is_ok).then(|| call.kind()), now);
-            keys.settled(key, intent, permit.granted, is_ok, now);
-        }
-        self.baseline.add(call.kind(), is_ok, is_retry, permit.granted..now);
-        self.overload.settled(permit, &call, is_ok, now);
-        self.worker_context.served.lock().settled(permit, &call, job.is_final, answer);
+        self.worker_context.waits.lock().settled(subject(job), permit.granted, Outcome::of(answer), now);
+        self.worker_context.served.lock().settled(permit, &intent.call(id), job.is_final, answer);
     }
 
     fn tick(&mut self, lanes: &Lanes, now: Instant) {
@@ -225,14 +295,16 @@ impl Source for Load {
         if !self.is_over(now) {
             self.advance_pace(now);
         }
-        self.worker_context.served.lock().expect(
-            lanes,
-            self.unserved.waiting(&self.baseline, now),
-            self.unreadable.waiting(&self.baseline, now),
-            self.overload.availability(now),
-            self.limit,
-            now,
-        );
+        self.paused = self.worker_context.pause.since();
+        self.worker_context.served.lock().expect(lanes.members());
+    }
+
+    fn is_final(&self) -> bool {
+        false
+    }
+
+    fn is_paused(&self) -> bool {
+        self.paused.is_some()
     }
 
     fn is_over(&self, _: Instant) -> bool {

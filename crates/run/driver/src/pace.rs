@@ -87,6 +87,11 @@ impl Pace {
         }
     }
 
+    /// In place of [`advance`](Self::advance) while the load is paused. That time offers nothing, and misses nothing.
+    pub fn skip(&mut self, now: Instant) {
+        self.began += now - std::mem::replace(&mut self.advanced, now);
+    }
+
     fn end_period(&mut self) -> u64 {
         std::mem::take(&mut self.period).missed(self.workers)
     }

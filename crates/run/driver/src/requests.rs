@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use coordination::timeouts::LONG_CALL_TIMEOUT;
-use history::{Interval, NodeId, Time};
+use history::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::session::Part;
-use crate::{Drained, Progress, RecentActivity, Searched, UnansweredList};
+use crate::waits::Part;
+use crate::{Drained, Progress, RecentActivity, Searched};
 
 /// Creates what the workload needs in the store, and waits until the store has settled. Ask one
 /// driver, before the load.
@@ -37,11 +37,11 @@ pub struct Begin {
     pub since: Time,
 }
 
-/// Asks for the driver's sending during a past `wait`, and for what the store had served by its end. The reply is `None`
-/// if the driver was not running throughout, or has forgotten.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Recall {
-    pub wait: Interval,
+/// Pauses or resumes the load, as the nemesis wants. After the load, a pause only makes the driver log that it is probing.
+/// A driver that gets none of these for a while checks the store's readiness in the nemesis's place.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pacing {
+    pub is_paused: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,13 +58,13 @@ pub struct Undelivered {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stop;
 
-/// Retries each key whose last write had not succeeded when the load ended, for up to `store.ready.heal`. The reply is a
-/// key that took no write. Ask once every driver has stopped. A repetition retries nothing, and gets the same reply.
+/// Retries each key whose last write had not succeeded when the load ended, for up to `store.ready.heal`, and logs the
+/// waits. The reply is whether all were served. Ask once every driver has stopped. A repetition retries nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RetryUnserved;
 
 /// As [`RetryUnserved`], for the keys of drivers that were lost, each with its part if it is a group. Ask one driver, after
-/// that request and before the drain. Once a key has taken no write, a repetition retries nothing and gets the same reply.
+/// that request and before the drain. Once a key has taken no write, a repetition retries nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RetryWrites {
     pub parts: Vec<(u64, Part)>,
@@ -105,12 +105,11 @@ impl Search {
     pub const TIME: Duration = Duration::from_millis(500);
 }
 
-/// After the final reads or the drain have been given up, asks which requests kept failing. None is listed that needs
-/// a node which the driver can't reach.
+/// After the final reads or the drain have been given up, asks whether any request kept failing.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ListUnanswered;
+pub struct HasUnanswered;
 
-/// Replaces the driver's clients, and forgets which requests they failed at.
+/// Replaces the driver's clients.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Reconnect;
 
@@ -121,17 +120,17 @@ pub struct Close;
 rpc::requests! {
     Prepare => Prepared, within LONG_CALL_TIMEOUT;
     Begin => RecentActivity;
-    Recall => Option<RecentActivity>;
+    Pacing => ();
     Poll => Progress;
     Undelivered => Option<u64>;
     Stop => Progress, within Duration::from_secs(120);
-    RetryUnserved => Option<u64>, within LONG_CALL_TIMEOUT;
-    RetryWrites => Option<u64>, within LONG_CALL_TIMEOUT;
+    RetryUnserved => bool, within LONG_CALL_TIMEOUT;
+    RetryWrites => bool, within LONG_CALL_TIMEOUT;
     ReadFinally => BTreeSet<NodeId>, within LONG_CALL_TIMEOUT;
     HangUp => u64, within LONG_CALL_TIMEOUT;
     Drain => Drained, within LONG_CALL_TIMEOUT;
     Search => Searched, within LONG_CALL_TIMEOUT;
-    ListUnanswered => UnansweredList;
+    HasUnanswered => bool;
     Reconnect => (), within LONG_CALL_TIMEOUT;
     Close => Progress, within Duration::from_secs(120);
 }

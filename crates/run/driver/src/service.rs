@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use adapters::{Adapter, Key, Retries, Unsupported};
@@ -11,41 +11,38 @@ use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::RoleContext;
 use coordination::timeouts::{DRIVER_CLOCK_TIMEOUT, ROLE_LEASE_TTL};
-use history::{Call, NodeId, Time, Value};
+use history::{NodeId, Time};
 use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use recorder::{RecordedLog, Waits, Writer};
+use recorder::{RecordedLog, Writer};
 use results::Payloads;
 use results::event_log::EventLog;
 use rpc::Router;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::TcpStream;
 use tokio::sync::{Mutex, MutexGuard, Notify, mpsc, watch};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
-use crate::activity::{Activity, RecentActivity};
+use crate::activity::{Activity, RecentActivity, placing};
 use crate::lanes::Lanes;
-use crate::late_answers::{self, read_longest_wait};
 use crate::outstanding::Outstanding;
+use crate::pause::Pause;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::replies::Replies;
 use crate::send_batcher::SendBatcher;
-use crate::served::{Served, cut_off_time};
-use crate::service_log::{SNAPSHOT_INTERVAL, ServiceLog};
-use crate::unanswered::{CONNECT_TIMEOUT, UnansweredRequests, is_reachable};
-use crate::unserved;
+use crate::served::Served;
+use crate::wait_log::WaitLog;
 use crate::wait_time::WaitTime;
+use crate::waits::{self, Kind, Part, Subject, Waits};
 use crate::worker::{Unacknowledged, WorkerContext};
 use crate::workloads::{self, Compactions, Resources, Workload};
 use crate::{
-    Begin, Close, Drain, Drained, HangUp, ListUnanswered, Poll, Prepare, Prepared, Progress, ReadFinally,
-    Recall, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Stop, UnansweredList,
-    Undelivered, stragglers,
+    Begin, Close, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Progress,
+    ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Stop, Undelivered,
+    stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -93,7 +90,7 @@ async fn serve_as_given(
     let router = Router::new(driver.clone())
         .on(Driver::prepare)
         .on(Driver::begin)
-        .on(Driver::recall)
+        .on(Driver::pace)
         .on(Driver::poll)
         .on(Driver::undelivered)
         .on(Driver::stop)
@@ -103,17 +100,17 @@ async fn serve_as_given(
         .on(Driver::hang_up)
         .on(Driver::drain)
         .on(Driver::search)
-        .on(Driver::list_unanswered)
+        .on(Driver::has_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { replies, follower, outstanding, unanswered, .. } = &*driver.worker_context;
-    let (slot, limit) = (driver.settings.slot(), driver.settings.plan.store.ready.heal);
+    let WorkerContext { replies, follower, outstanding, .. } = &*driver.worker_context;
     let check_readiness = async {
-        let plan = &driver.settings.plan;
-        match launcher.filter(|_| slot < CHECKING_DRIVERS) {
-            Some(launcher) => ReadinessCheck { plan, store: &context.store, follower, launcher }.run().await,
-            None => pending().await,
+        if let Some(launcher) = launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
+            let (plan, worker_context) = (&driver.settings.plan, &*driver.worker_context);
+            let check = ReadinessCheck { plan, store: &context.store, worker_context, launcher };
+            driver.stopping.run_until_cancelled(check.run(&driver.paced)).await;
         }
+        pending().await
     };
     let work = async {
         let failed = tokio::select! {
@@ -123,10 +120,8 @@ async fn serve_as_given(
             failed = driver.keep_stream() => failed,
             error = driver.log.broken() => Err(error),
             never = driver.record_service() => never,
-            never = driver.log_service() => never,
-            never = driver.keep_reaching() => never,
+            never = driver.wait_log.run(&driver.worker_context) => never,
             never = driver.keep_renewing_clients() => never,
-            never = late_answers::keep_committing(unanswered, &context.store, slot, limit) => never,
             never = check_readiness => never,
             Some(error) = errors.recv() => Err(error),
         };
@@ -158,11 +153,12 @@ struct Driver {
     exchanged: watch::Sender<Time>,
     /// The latest service that the record would show even if this driver died now.
     recorded: watch::Sender<Option<Served<Instant>>>,
-    service_log: parking_lot::Mutex<ServiceLog>,
-    /// The reply to [`RetryUnserved`].
-    unserved_key: OnceLock<Option<u64>>,
-    /// The reply to [`RetryWrites`], once there is such a key.
-    unserved_key_of_others: OnceLock<u64>,
+    wait_log: WaitLog,
+    /// Whether a last retry has gone unserved. The run can't pass then, so no more are made.
+    has_unserved_write: AtomicBool,
+    /// The parts whose writes were waiting when the load ended, until they are retried.
+    last_writes: parking_lot::Mutex<Vec<(Key, Part)>>,
+    paced: Notify,
     polled: Notify,
     begun: AtomicBool,
     has_hung_up: AtomicBool,
@@ -209,8 +205,8 @@ impl Driver {
             send_batcher: SendBatcher::default(),
             unacknowledged: Unacknowledged::default(),
             served: parking_lot::Mutex::default(),
-            unanswered: UnansweredRequests::new(plan)
-                .after(read_longest_wait(&context.store, settings.slot()).await?),
+            waits: parking_lot::Mutex::new(Waits::new(plan, Instant::now())),
+            pause: Pause::default(),
             awaiting_store: WaitTime::default(),
             saturation: Default::default(),
         });
@@ -237,6 +233,7 @@ impl Driver {
         let (exchanged, recorded, polled, begun, stopping, closing, closed) = Default::default();
         let workload = Mutex::new(Some(workloads::open(resources)));
         Ok(Driver {
+            wait_log: WaitLog::new(&settings),
             settings,
             worker_context,
             log,
@@ -246,9 +243,9 @@ impl Driver {
             workload,
             exchanged,
             recorded,
-            service_log: Default::default(),
-            unserved_key: OnceLock::new(),
-            unserved_key_of_others: OnceLock::new(),
+            has_unserved_write: AtomicBool::new(false),
+            last_writes: Default::default(),
+            paced: Notify::new(),
             polled,
             begun,
             has_hung_up: AtomicBool::new(false),
@@ -280,7 +277,7 @@ impl Driver {
             self.writer.exchange(exchange);
         }
         self.writer.close(closed_at).await?;
-        let Waits { median, p99, longest, failovers, .. } = self.writer.waits();
+        let recorder::Waits { median, p99, longest, failovers, .. } = self.writer.waits();
         info!(?median, ?p99, ?longest, failovers, "starts waited to be recorded");
         self.closed.cancel();
         pending().await
@@ -292,7 +289,7 @@ impl Driver {
     async fn record_service(&self) -> ! {
         loop {
             self.polled.notified().await;
-            let served = self.worker_context.served.lock().snapshot();
+            let served = self.worker_context.served.lock().snapshot(&self.worker_context.waits.lock());
             let stamp = self.worker_context.follower.stamp().await;
             self.exchanged.subscribe().wait_for(|written| written.0 >= stamp.0).await.ok();
             if self.writer.clone().flush().await.is_ok() {
@@ -301,44 +298,14 @@ impl Driver {
         }
     }
 
-    /// A driver whose only keys are unavailable has no success to show that it can reach the store. A node that accepts
-    /// a connection shows that instead.
-    async fn keep_reaching(&self) -> ! {
-        let (interval, served) = (cut_off_time(&self.settings.plan) / 4, &self.worker_context.served);
-        loop {
-            let next = Instant::now() + interval;
-            let nodes = served.lock().nodes_to_reach(interval);
-            let mut attempts: JoinSet<_> = nodes
-                .into_iter()
-                .map(|node| TcpStream::connect(self.settings.target.address(node)))
-                .collect();
-            while let Ok(Some(attempt)) = timeout_at(next, attempts.join_next()).await {
-                if let Ok(Ok(_)) = attempt {
-                    served.lock().connected = Some(Instant::now());
-                }
-            }
-            sleep_until(next).await;
+    async fn pace(self: Arc<Self>, Pacing { is_paused }: Pacing) -> anyhow::Result<()> {
+        let WorkerContext { pause, adapter, .. } = &*self.worker_context;
+        if is_paused && pause.since().is_none() && !self.stopping.is_cancelled() {
+            adapter.renew();
         }
-    }
-
-    async fn log_service(&self) -> ! {
-        let WorkerContext { follower, served, .. } = &*self.worker_context;
-        follower.fresh().await;
-        loop {
-            let (served, now) = (served.lock().snapshot(), follower.now().middle());
-            self.service_log.lock().add(now, served.placed(now, &self.settings.plan));
-            sleep(SNAPSHOT_INTERVAL).await;
-        }
-    }
-
-    async fn recall(self: Arc<Self>, Recall { wait }: Recall) -> anyhow::Result<Option<RecentActivity>> {
-        let WorkerContext { follower, activity, .. } = &*self.worker_context;
-        let served = self.service_log.lock().at_end_of(wait);
-        Ok(served.map(|served| RecentActivity {
-            stretches: activity.during(wait, follower.now().middle()),
-            served,
-            ..RecentActivity::default()
-        }))
+        pause.set(is_paused, Instant::now());
+        self.paced.notify_one();
+        Ok(())
     }
 
     /// A client that never reconnects fails just as it would if the store were down. So while nothing succeeds, the
@@ -369,6 +336,7 @@ impl Driver {
 
     async fn begin(self: Arc<Self>, Begin { since }: Begin) -> anyhow::Result<RecentActivity> {
         if !self.begun.swap(true, Ordering::Relaxed) {
+            self.paced.notify_one();
             let driver = self.clone();
             let load = tokio::spawn(async move { driver.load(since).await });
             tokio::spawn(async move { self.or_die(async { load.await? }.await) });
@@ -377,10 +345,13 @@ impl Driver {
         let mut recorded = self.recorded.subscribe();
         self.polled.notify_one();
         timeout(RECORDING_WAIT, recorded.changed()).await.ok();
-        let (now, plan) = (|| self.worker_context.follower.now().middle(), &self.settings.plan);
-        let served = recorded.borrow().as_ref().map(|served| served.placed(now(), plan)).unwrap_or_default();
+        let now = || self.worker_context.follower.now().middle();
+        let served =
+            recorded.borrow().as_ref().map(|served| served.placed(placing(now()))).unwrap_or_default();
         Ok(RecentActivity {
             served,
+            probed: self.wait_log.probed(),
+            is_paused: self.worker_context.pause.since().is_some(),
             ..self.worker_context.activity.recent(&self.worker_context.outstanding, now)
         })
     }
@@ -388,7 +359,10 @@ impl Driver {
     async fn load(&self, since: Time) -> anyhow::Result<()> {
         self.barrier().await?;
         let Some(workload) = &mut *self.workload.lock().await else { return Ok(()) };
-        workload.load(since, self.stopping.clone()).await
+        workload.load(since, self.stopping.clone()).await?;
+        self.worker_context.pause.set(false, Instant::now());
+        *self.last_writes.lock() = self.worker_context.waits.lock().release_all(Instant::now());
+        Ok(())
     }
 
     /// Separates two clocks' use of the home keys. Whatever this driver or its predecessors have finished
@@ -414,68 +388,49 @@ impl Driver {
 
     async fn stop(self: Arc<Self>, _: Stop) -> anyhow::Result<Progress> {
         drop(self.stop_load().await);
+        self.flush().await?;
         self.barrier().await?;
         Ok(self.progress())
     }
 
-    async fn retry_unserved(self: Arc<Self>, _: RetryUnserved) -> anyhow::Result<Option<u64>> {
+    async fn retry_unserved(self: Arc<Self>, _: RetryUnserved) -> anyhow::Result<bool> {
         let mut idle = self.stop_load().await;
-        if let Some(&key) = self.unserved_key.get() {
-            return Ok(key);
-        }
         let workload = idle.as_mut().context("the stream is closed")?;
-        let key = self.retry_waiting(workload.as_mut()).await?;
-        Ok(*self.unserved_key.get_or_init(|| key))
+        let parts = std::mem::take(&mut *self.last_writes.lock());
+        self.retry(workload.as_mut(), &parts).await
     }
 
-    async fn retry_writes(
-        self: Arc<Self>,
-        RetryWrites { parts }: RetryWrites,
-    ) -> anyhow::Result<Option<u64>> {
+    async fn retry_writes(self: Arc<Self>, RetryWrites { parts }: RetryWrites) -> anyhow::Result<bool> {
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        if let Some(&key) = self.unserved_key_of_others.get() {
-            return Ok(Some(key));
-        }
         // Then the request is a lost controller's, and nothing would drain what it enqueued.
-        if self.has_hung_up.load(Ordering::Relaxed) {
-            return Ok(None);
-        }
-        // One limit is for no more keys than a driver tracks, since a correct store may be slow.
-        for parts in parts.chunks(unserved::CAPACITY) {
-            workload.adopt_unserved(&Vec::from_iter(parts.iter().map(|&(key, part)| (Key(key), part))));
-            if let Some(key) = self.retry_waiting(workload.as_mut()).await? {
-                return Ok(Some(*self.unserved_key_of_others.get_or_init(|| key)));
-            }
-        }
-        Ok(None)
+        let parts = parts.into_iter().filter(|_| !self.has_hung_up.load(Ordering::Relaxed));
+        self.retry(workload.as_mut(), &Vec::from_iter(parts.map(|(key, part)| (Key(key), part)))).await
     }
 
-    /// Returns a key that took no write. As during the load, the keys of a driver that may be cut off from the store do
-    /// not count.
-    async fn retry_waiting(&self, workload: &mut dyn Workload) -> anyhow::Result<Option<u64>> {
-        if !workload.has_unserved() || !self.reaches_a_node().await {
-            return Ok(None);
+    /// Returns whether every last write so far has been served. The waits are in the record by then.
+    async fn retry(&self, workload: &mut dyn Workload, parts: &[(Key, Part)]) -> anyhow::Result<bool> {
+        let waits = &self.worker_context.waits;
+        // One limit is for no more keys than the load samples, since a correct store may be slow.
+        for parts in parts.chunks(waits::CAPACITY) {
+            if self.has_unserved_write.load(Ordering::Relaxed) {
+                break;
+            }
+            for &(key, part) in parts {
+                let subject = Subject::of(Kind::LastWrite, key, part);
+                waits.lock().refused(subject, workload.retry_of_writes(), Instant::now());
+            }
+            self.or_die(workload.retry_last_writes().await)?;
+            let unserved = waits.lock().release_all(Instant::now());
+            self.has_unserved_write.store(!unserved.is_empty(), Ordering::Relaxed);
         }
-        let mut key = self.or_die(workload.retry_unserved().await)?;
-        if key.is_some() && !self.reaches_a_node().await {
-            key = None;
-        }
-        // A final read may send the same kind of request much later, which would look like a late answer.
-        self.worker_context.unanswered.forget_failures();
-        Ok(key.map(|key| key.0))
+        self.flush().await?;
+        Ok(!self.has_unserved_write.load(Ordering::Relaxed))
     }
 
-    async fn reaches_a_node(&self) -> bool {
-        let target = &self.settings.target;
-        let connect = |node| timeout(CONNECT_TIMEOUT, TcpStream::connect(target.address(node)));
-        let mut attempts: JoinSet<_> = target.whole(None).nodes.into_iter().map(connect).collect();
-        while let Some(attempt) = attempts.join_next().await {
-            if let Ok(Ok(Ok(_))) = attempt {
-                return true;
-            }
-        }
-        false
+    /// Makes a phase's waits durable, before the controller hears that the phase is over.
+    async fn flush(&self) -> anyhow::Result<()> {
+        self.wait_log.flush(&self.worker_context).await
     }
 
     async fn read_finally(
@@ -484,7 +439,9 @@ impl Driver {
     ) -> anyhow::Result<BTreeSet<NodeId>> {
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        self.or_die(workload.read_finally(keys, silent).await)
+        let silent = self.or_die(workload.read_finally(keys, silent).await)?;
+        self.flush().await?;
+        Ok(silent)
     }
 
     async fn hang_up(self: Arc<Self>, HangUp { within }: HangUp) -> anyhow::Result<u64> {
@@ -501,45 +458,33 @@ impl Driver {
     async fn drain(self: Arc<Self>, Drain { down }: Drain) -> anyhow::Result<Drained> {
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        self.or_die(workload.drain(&down).await)
+        let drained = self.or_die(workload.drain(&down).await)?;
+        self.flush().await.map(|()| drained)
     }
 
     async fn search(self: Arc<Self>, search: Search) -> anyhow::Result<Searched> {
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        self.or_die(workload.search(search).await)
+        let searched = self.or_die(workload.search(search).await)?;
+        self.flush().await.map(|()| searched)
     }
 
-    async fn list_unanswered(self: Arc<Self>, _: ListUnanswered) -> anyhow::Result<UnansweredList> {
-        let (mut list, target) = (self.worker_context.unanswered.list(), &self.settings.target);
-        if self.worker_context.served.lock().read.is_some()
-            && self.settings.plan.workload.model.group().is_none()
-        {
-            list.served_kinds.extend([Call::Read, Call::Dequeue].map(|call| call.kind().to_owned()));
-        }
-        // A queue may refuse an enqueue because a canary that is still hidden has filled it.
-        let (enqueue, canaries) = (Call::Enqueue(Value::Int(0)).kind(), &self.worker_context.unacknowledged);
-        list.requests.retain(|request| request.kind != enqueue || !canaries.is_hidden_in(request.key));
-        let mut attempts = JoinSet::new();
-        for node in target.whole(None).nodes.into_iter().filter(|_| !list.requests.is_empty()) {
-            let address = target.address(node);
-            attempts.spawn(async move { (!is_reachable(address).await).then_some(node) });
-        }
-        for unreachable in attempts.join_all().await.into_iter().flatten() {
-            list.requests.retain(|request| request.node.is_some_and(|node| node != unreachable));
-        }
-        Ok(list)
+    async fn has_unanswered(self: Arc<Self>, _: HasUnanswered) -> anyhow::Result<bool> {
+        Ok(self.worker_context.waits.lock().has_unanswered_final_request())
     }
 
     async fn reconnect(self: Arc<Self>, _: Reconnect) -> anyhow::Result<()> {
         let _idle = self.stop_load().await;
         self.worker_context.adapter.close_consumers().await;
-        self.worker_context.unanswered.forget_failures();
         Ok(())
     }
 
     async fn close(self: Arc<Self>, _: Close) -> anyhow::Result<Progress> {
-        *self.stop_load().await = None;
+        if self.stop_load().await.take().is_some() {
+            self.worker_context.pause.set(false, Instant::now());
+            self.worker_context.waits.lock().release_all(Instant::now());
+            self.wait_log.flush(&self.worker_context).await?;
+        }
         self.scoreboard.set_waiting(None);
         self.closing.cancel();
         tokio::join!(self.closed.cancelled(), self.worker_context.adapter.await_abandoned());
@@ -556,7 +501,6 @@ impl Driver {
         self.stopping.cancel();
         let idle = self.workload.lock().await;
         self.worker_context.late_reads.end().await;
-        self.worker_context.unanswered.begin();
         idle
     }
 

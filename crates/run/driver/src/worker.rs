@@ -17,19 +17,20 @@ use results::Payloads;
 use results::event_log::EventLog;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::activity::Activity;
 use crate::exhaustion;
 use crate::job::{Intent, Job};
 use crate::late_reads::LateReads;
 use crate::outstanding::Outstanding;
+use crate::pause::{Deadline, Pause};
 use crate::replies::Replies;
 use crate::saturation::Saturation;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
-use crate::unanswered::UnansweredRequests;
 use crate::wait_time::WaitTime;
+use crate::waits::Waits;
 
 /// A chasing read is held for at most the timeout divided by this, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
@@ -58,7 +59,8 @@ pub struct WorkerContext {
     pub send_batcher: SendBatcher,
     pub unacknowledged: Unacknowledged,
     pub served: Mutex<Served<Instant>>,
-    pub unanswered: UnansweredRequests,
+    pub waits: Mutex<Waits>,
+    pub pause: Pause,
     /// The time that workers wait for the store, and not for the record or for a job.
     pub awaiting_store: WaitTime,
     pub saturation: Saturation,
@@ -96,6 +98,7 @@ impl Worker {
     ) -> anyhow::Result<Report> {
         let (id, node) = (self.handle.next_id(), job.permit.lane.node);
         self.prepare_payloads(job.intent, id);
+        let abandonment = self.worker_context.pause.abandonment();
         let Job { key, intent, is_final, at_home, .. } = job;
         self.handle.start(&Start { key: key.0, call: intent.call(id), node, is_final, at_home }).await?;
         match write_answered {
@@ -108,15 +111,16 @@ impl Worker {
         }
 
         let awaiting = self.worker_context.awaiting_store.enter();
-        let deadline = Instant::now() + self.worker_context.timeout;
-        let mut client = self.worker_context.client(lent, node, deadline).await;
+        let deadline = Deadline { at: Instant::now() + self.worker_context.timeout, abandonment };
+        let mut client = self.worker_context.client(lent, node, &deadline).await;
         let record_send = self.worker_context.activity.record_send();
         self.worker_context.outstanding.sent(record_send);
         let sent = self.worker_context.clock.now();
         let response = match &mut client {
-            Ok(client) => timeout_at(deadline, client.perform(self.request(&job)))
+            Ok(client) => deadline
+                .run(client.perform(self.request(&job)))
                 .await
-                .unwrap_or_else(|_| Err(Failure::unknown("timed out"))),
+                .unwrap_or_else(|| Err(Failure::unknown("timed out"))),
             Err(failure) => Err(failure.clone()),
         };
         let received = self.worker_context.clock.now();
@@ -238,7 +242,7 @@ impl WorkerContext {
         &self,
         lent: Option<Box<dyn Client>>,
         node: NodeId,
-        deadline: Instant,
+        deadline: &Deadline,
     ) -> Result<Box<dyn Client>, Failure> {
         if let Some(mut client) = lent
             && client.is_open()
@@ -246,9 +250,9 @@ impl WorkerContext {
         {
             return Ok(client);
         }
-        match timeout_at(deadline, self.adapter.connect(node)).await {
-            Ok(connected) => connected.map_err(|error| Failure::certain(error.context("connecting"))),
-            Err(_elapsed) => Err(Failure::certain("connecting: timed out")),
+        match deadline.run(self.adapter.connect(node)).await {
+            Some(connected) => connected.map_err(|error| Failure::certain(error.context("connecting"))),
+            None => Err(Failure::certain("connecting: timed out")),
         }
     }
 
@@ -336,6 +340,8 @@ struct Values {
     left: FxHashSet<i64>,
     /// Those of `left` that have not been delivered again, with their queues.
     hidden: FxHashMap<i64, Key>,
+    /// The queues at which a dequeue after the load had an unknown outcome, and may have hidden a message.
+    lost: FxHashSet<Key>,
 }
 
 impl Unacknowledged {
@@ -345,7 +351,7 @@ impl Unacknowledged {
 
     /// Whether this delivery is to be left unacknowledged.
     pub fn claim(&self, key: Key, value: i64) -> bool {
-        let Values { requested, left, hidden } = &mut *self.0.lock();
+        let Values { requested, left, hidden, .. } = &mut *self.0.lock();
         let is_left = requested.remove(&value) && left.insert(value);
         if is_left {
             hidden.insert(value, key);
@@ -355,9 +361,14 @@ impl Unacknowledged {
         is_left
     }
 
-    /// Whether a delivery that was left unacknowledged has yet to come back from this queue, or for `None` from any.
-    pub fn is_hidden_in(&self, key: Option<u64>) -> bool {
-        self.0.lock().hidden.values().any(|queue| key.is_none_or(|key| key == queue.0))
+    pub fn note_lost_delivery(&self, queue: Key) {
+        self.0.lock().lost.insert(queue);
+    }
+
+    /// Whether the `queue` may hold a message that this driver has received, and that it has yet to deliver again.
+    pub fn may_be_hidden_in(&self, queue: Key) -> bool {
+        let Values { hidden, lost, .. } = &*self.0.lock();
+        lost.contains(&queue) || hidden.values().any(|&other| other == queue)
     }
 
     /// Whether a delivery of this value was left unacknowledged.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::{Adapter, Client, Key, Shard};
-use history::NodeId;
+use history::{NodeId, OpId};
+use plan::Plan;
 use record::Answer;
 use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
@@ -17,10 +18,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::job::{Job, Source};
+use crate::job::{Intent, Job, Source};
 use crate::lanes::{LaneId, Lanes};
 use crate::progress::Scoreboard;
-use crate::unanswered::Request;
+use crate::waits::{FinalRequest, Outcome};
 use crate::worker::{Report, Unacknowledged, Worker, WorkerContext, WriteAnswered};
 
 /// New jobs are looked for whenever a report comes in, and otherwise on a tick. A job can't be sent before
@@ -35,7 +36,8 @@ pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Load moves between nodes, and connections that are kept need not be made again.
 const IDLE_CLIENTS_PER_WORKER: usize = 4;
-/// So many idle readers of a node are never given to writes, nor so many writers to reads.
+/// So many idle readers of a node are never given to writes, nor so many writers to reads. The drivers share them, and
+/// each has at least one.
 const MIN_IDLE_CLIENTS: usize = 4;
 
 pub struct WorkerPool {
@@ -47,16 +49,19 @@ pub struct WorkerPool {
     pool: Pool,
     lanes: Lanes,
     scoreboard: Scoreboard,
+    serves: plan::Serves,
+    redelivers: bool,
 }
 
 impl WorkerPool {
     pub fn new(
+        plan: &Plan,
         worker_context: Arc<WorkerContext>,
         workers: Vec<Worker>,
         lanes: Lanes,
         scoreboard: Scoreboard,
     ) -> WorkerPool {
-        let pool = Pool::for_workers(workers.len());
+        let pool = Pool::for_workers(workers.len(), plan.role_counts().drivers);
         WorkerPool {
             worker_context,
             idle: workers,
@@ -65,6 +70,8 @@ impl WorkerPool {
             pool,
             lanes,
             scoreboard,
+            serves: plan.serves(),
+            redelivers: plan.workload.model.properties().redelivers,
         }
     }
 
@@ -113,6 +120,7 @@ impl WorkerPool {
                 self.lanes.review(now);
                 surveys.try_recv().into_iter().for_each(|shards| self.lanes.learn(shards));
                 source.tick(&self.lanes, now);
+                self.pool.keep_idle_clients(!source.is_paused());
             }
             let mut next = first;
             while let Some(done) = next.take().or_else(|| self.busy.try_join_next()) {
@@ -136,11 +144,20 @@ impl WorkerPool {
             let client = self.pool.take(job.permit.lane);
             let write_answered = job.chases.then(|| self.release_read(job.key));
             self.scoreboard.issued();
+            if let Some(request) = self.final_request(source, &job) {
+                self.worker_context.waits.lock().issued_finally(request, job.permit.granted);
+            }
             self.busy.spawn(async move {
                 let report = worker.carry_out(job, client, write_answered).await;
                 (worker, job, report)
             });
         }
+    }
+
+    /// What the store owes for a job of the final reads or the drain.
+    fn final_request(&self, source: &impl Source, job: &Job) -> Option<FinalRequest> {
+        let kind = source.is_final().then(|| job.intent.call(OpId { worker: 0, seq: 0 }).kind())?;
+        Some(FinalRequest::new(job.key, 0, kind, job.intent.observes(), job.permit.lane.node, self.serves))
     }
 
     fn release_read(&mut self, key: Key) -> WriteAnswered {
@@ -154,14 +171,18 @@ impl WorkerPool {
             self.chased_writes.remove(&job.key);
         }
         self.lanes.release(job.permit, matches!(report.answer, Answer::Ok(_)), now);
-        let request = || Request::new(job.key, 0, &job.intent.call(report.id), job.permit.lane.node);
-        self.worker_context.unanswered.settled(request, matches!(report.answer, Answer::Ok(_)));
         if let Answer::Ok(_) = report.answer {
-            self.worker_context.unanswered.note_latency(
-                job.key,
-                &job.intent.call(report.id),
-                job.permit.granted,
-            );
+            self.worker_context.waits.lock().note_served_kind(job.intent.call(report.id).kind());
+        }
+        if let Some(request) = self.final_request(source, job) {
+            let WorkerContext { waits, unacknowledged, .. } = &*self.worker_context;
+            if self.redelivers && job.intent == Intent::Dequeue && report.answer == Answer::Unknown {
+                unacknowledged.note_lost_delivery(job.key);
+            }
+            // A queue may rightly refuse an enqueue because hidden messages have filled it.
+            let is_excused = !job.intent.observes() && unacknowledged.may_be_hidden_in(job.key);
+            let outcome = if is_excused { Outcome::Served } else { Outcome::of(&report.answer) };
+            waits.lock().settled_finally(request, job.permit.granted, outcome, now);
         }
         source.settle(job, report.id, &report.answer, now);
         self.scoreboard.settled(&report.answer, report.error_text);
@@ -204,16 +225,27 @@ pub struct Pool {
     buckets: FxHashMap<(NodeId, bool), VecDeque<Box<dyn Client>>>,
     room: usize,
     workers: usize,
+    min_idle: usize,
+    keeps_idle: bool,
     /// How many workers are using a client of each node, or are connecting to it.
     in_use: FxHashMap<NodeId, usize>,
 }
 
 impl Pool {
     /// Idle clients get at most half of the file descriptors, or those of some nodes could leave none for another.
-    pub fn for_workers(workers: usize) -> Pool {
+    pub fn for_workers(workers: usize, drivers: u32) -> Pool {
         let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let room = (workers * IDLE_CLIENTS_PER_WORKER).min(descriptors / 2);
-        Pool { buckets: FxHashMap::default(), room, workers, in_use: FxHashMap::default() }
+        let (min_idle, (buckets, in_use)) = (MIN_IDLE_CLIENTS.div_ceil(drivers as usize), Default::default());
+        Pool { buckets, room, workers, min_idle, keeps_idle: true, in_use }
+    }
+
+    /// While the load is paused it keeps none, since they may be all the connections that the store allows.
+    pub fn keep_idle_clients(&mut self, keeps_idle: bool) {
+        self.keeps_idle = keeps_idle;
+        if !keeps_idle {
+            self.close_idle();
+        }
     }
 
     /// The worker connects if it gets none. Either way it must call [`Self::put`] afterwards.
@@ -224,7 +256,7 @@ impl Pool {
         let client = own.or_else(|| {
             let others = self.buckets.get_mut(&(lane.node, !lane.observes))?;
             let is_full = others.len() + *in_use > self.workers;
-            (is_full && others.len() > MIN_IDLE_CLIENTS).then(|| others.pop_front())?
+            (is_full && others.len() > self.min_idle).then(|| others.pop_front())?
         })?;
         self.room += 1;
         Some(client)
@@ -232,7 +264,7 @@ impl Pool {
 
     pub fn put(&mut self, lane: LaneId, client: Option<Box<dyn Client>>) {
         self.in_use.entry(lane.node).and_modify(|in_use| *in_use = in_use.saturating_sub(1));
-        let Some(client) = client else { return };
+        let Some(client) = client.filter(|_| self.keeps_idle) else { return };
         self.buckets.entry((lane.node, lane.observes)).or_default().push_back(client);
         if self.room > 0 {
             self.room -= 1;
@@ -242,8 +274,13 @@ impl Pool {
     }
 
     pub fn close_all(&mut self) {
-        self.room += self.buckets.drain().map(|(_, bucket)| bucket.len()).sum::<usize>();
+        self.close_idle();
         self.in_use.clear();
+        self.keeps_idle = true;
+    }
+
+    fn close_idle(&mut self) {
+        self.room += self.buckets.drain().map(|(_, bucket)| bucket.len()).sum::<usize>();
     }
 }
 
@@ -254,7 +291,7 @@ mod tests {
     #[test]
     fn idle_clients_leave_file_descriptors_for_new_ones() {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap() as usize;
-        assert!(Pool::for_workers(descriptors).room < descriptors);
+        assert!(Pool::for_workers(descriptors, 1).room < descriptors);
     }
 
     struct Connection {
@@ -277,7 +314,7 @@ mod tests {
     #[test]
     fn a_node_gets_only_a_few_more_clients_than_there_are_workers_and_none_is_closed() {
         for (workers, clients) in [(20, 24), (6, 10), (2, 4)] {
-            let (mut pool, open) = (Pool::for_workers(workers), Arc::new(()));
+            let (mut pool, open) = (Pool::for_workers(workers, 1), Arc::new(()));
             let turns = [true, false].repeat(5).into_iter();
             let connects: usize =
                 turns.map(|observes| use_at_once(&mut pool, &open, observes, workers)).sum();
@@ -287,9 +324,9 @@ mod tests {
 
     /// A plan with no limit on its rate has 8 drivers.
     #[test]
-    fn known_bug_d_765_80_workers_of_8_drivers_stay_within_100_connections() {
+    fn eighty_workers_of_8_drivers_stay_within_100_connections() {
         let open = Arc::new(());
-        let mut pools = [(); 8].map(|()| Pool::for_workers(10));
+        let mut pools = [(); 8].map(|()| Pool::for_workers(10, 8));
         for pool in &mut pools {
             use_at_once(pool, &open, true, 10);
             use_at_once(pool, &open, false, 10);

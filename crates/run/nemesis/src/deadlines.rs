@@ -20,12 +20,6 @@ pub(crate) fn outage_timeout(plan: &Plan) -> Duration {
     plan.workload.duration.clamp(MIN_MACHINE_OUTAGE, MAX_MACHINE_OUTAGE).saturating_add(plan.store.ready.heal)
 }
 
-/// How long a nemesis that takes over a wait for the store watches it, however little is left of the limit. The store may
-/// have recovered in time, unobserved, and be in the middle of an election now.
-pub(crate) fn successors_wait(plan: &Plan) -> Duration {
-    plan.store.ready.heal / 4
-}
-
 /// How long the answer to [`Finish`](crate::Finish) may take. The store may first have to recover from an episode, or
 /// from an outage, and the trials of actions with no network must end.
 pub fn finish_timeout(plan: &Plan) -> Duration {
@@ -36,7 +30,7 @@ pub fn finish_timeout(plan: &Plan) -> Duration {
 /// How long after the load's planned end the schedule may still be running, with 10 slow recoveries and 2 outages.
 /// Each recovery may also wait for a lost call to time out.
 pub fn schedule_timeout(plan: &Plan) -> Duration {
-    max_overrun(plan) + 10 * (plan.store.ready.heal + plan.workload.timeout) + 2 * outage_timeout(plan)
+    max_overrun(plan) + 10 * (2 * plan.store.ready.heal + plan.workload.timeout) + 2 * outage_timeout(plan)
 }
 
 /// How long faults may go on after the load's planned end, not counting the waits for the store to recover.

@@ -4,18 +4,14 @@ use std::sync::Arc;
 
 use coordination::{Coordinator, Dir, Error, Key};
 use history::NodeId;
-use results::journal::{Episode, Failure, Incident, Journal};
+use results::journal::{Episode, Incident, Journal};
 use tokio::sync::Mutex;
 
 use crate::cluster::Cluster;
 
 const EPISODES: Dir<Episode> = Dir::new("faults/episodes");
 const INCIDENTS: Dir<Incident> = Dir::new("faults/incidents");
-const FAILURES: Dir<Failure> = Dir::new("faults/failures");
 const GIVEN_UP: Key<String> = Key::new("faults/given-up");
-const UNSERVED: Key<String> = Key::new("faults/unserved");
-/// Stands for [`UNSERVED`] while the blame for a silent store is put off.
-const PROVISIONAL_UNSERVED: Key<String> = Key::new("faults/provisional-unserved");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
 const PAGE: usize = 64;
 
@@ -28,35 +24,9 @@ pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
         episodes.extend(page);
         if last {
             let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
-            // This is read first, since it is withdrawn only after a failure or a final reason has been written.
-            let provisional = store.value(&PROVISIONAL_UNSERVED).await?;
-            let failures = store.values(&FAILURES).await?;
-            let unserved = store.value(&UNSERVED).await?.or(provisional);
-            return Ok(Journal { episodes, incidents, failures, given_up, unserved });
+            return Ok(Journal { episodes, incidents, given_up, ..Journal::default() });
         }
     }
-}
-
-pub(crate) async fn write_unserved(store: &Coordinator, why: &String) -> Result<(), Error> {
-    store.put(&UNSERVED, why).await
-}
-
-/// Writes nothing if the journal has such a reason already.
-pub(crate) async fn create_unserved(store: &Coordinator, why: &String) -> Result<(), Error> {
-    store.create(&UNSERVED, why).await.map(drop)
-}
-
-pub(crate) async fn write_provisional_unserved(store: &Coordinator, why: &String) -> Result<(), Error> {
-    store.put(&PROVISIONAL_UNSERVED, why).await
-}
-
-pub(crate) async fn withdraw_provisional_unserved(store: &Coordinator) -> Result<(), Error> {
-    store.delete(&PROVISIONAL_UNSERVED).await
-}
-
-/// Whether the journal has a provisional reason, and no final one.
-pub(crate) async fn is_unserved_provisional(store: &Coordinator) -> Result<bool, Error> {
-    Ok(store.value(&PROVISIONAL_UNSERVED).await?.is_some() && store.value(&UNSERVED).await?.is_none())
 }
 
 pub(crate) async fn write_given_up(store: &Coordinator, why: &String) -> Result<(), Error> {
@@ -73,14 +43,6 @@ pub(crate) async fn write_episode(
 
 async fn write_incident(store: &Coordinator, number: usize, incident: &Incident) -> Result<(), Error> {
     store.put(&INCIDENTS.key(format!("{number:08}")), incident).await
-}
-
-pub(crate) async fn write_failure(
-    store: &Coordinator,
-    number: usize,
-    failure: &Failure,
-) -> Result<(), Error> {
-    store.put(&FAILURES.key(format!("{number:08}")), failure).await
 }
 
 /// Maximum incidents in the journal. A store that crashes as soon as it starts would otherwise fill it.

@@ -5,7 +5,7 @@
 //! the verdict learns whether the run tested what its plan asked for.
 //!
 //! Each module imports only from those after it in this list: `nemesis`, `episode`, `deadlines`, `schedule`, `faults`,
-//! `executor`, `observe`, `requests`, `supervise`, `journal`, `cluster`.
+//! `executor`, `windows`, `wait_pace`, `observe`, `requests`, `supervise`, `journal`, `cluster`.
 
 mod cluster;
 mod deadlines;
@@ -17,6 +17,8 @@ mod nemesis;
 mod requests;
 mod schedule;
 mod stalls;
+mod wait_pace;
+mod windows;
 
 /// One run of a script, from binding its roles to nodes until the store serves again.
 mod episode {
@@ -24,8 +26,9 @@ mod episode {
     pub mod binding;
     mod final_reads;
     pub mod load_end;
+    mod readiness;
     mod recovery;
-    pub mod recovery_window;
+    mod recovery_window;
     mod script;
     mod step;
     mod tolerance;
@@ -36,7 +39,6 @@ mod episode {
 mod observe {
     pub mod events;
     pub mod leaders;
-    pub mod past_reports;
     pub mod traffic;
 }
 
@@ -46,8 +48,6 @@ mod supervise {
     pub mod failures;
     pub mod holds;
     pub mod machine_monitor;
-    mod no_recovery;
-    pub mod recovery_timer;
     pub mod watchdog;
 }
 
@@ -64,8 +64,8 @@ pub use journal::read_journal;
 pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{
-    AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, Finish, FlushEvents, FoundCluster,
-    Overload, PastReport, PollExits, Progress, ReportUnanswered, Settings, Tries,
+    AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, ExamineCluster, Examined, Finish,
+    FlushEvents, FoundCluster, PollExits, Progress, Settings,
 };
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
 
@@ -111,14 +111,10 @@ pub async fn serve_in<W: World + 'static>(
             nemesis.note_report(report);
             Ok(())
         })
-        .on(|nemesis, report: PastReport| async move {
-            nemesis.note_past_report(report);
-            Ok(())
-        })
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
         .on(|nemesis, _: PollExits| async move { Ok(nemesis.poll_exits().await) })
         .on(|nemesis, CollectExits { within }| async move { Ok(nemesis.collect_exits(within).await) })
-        .on(|nemesis, report: ReportUnanswered| async move { nemesis.report_unanswered(report).await })
+        .on(|nemesis, ExamineCluster { since }| async move { nemesis.examine_cluster(since).await })
         .on(|nemesis, _: Finish| async move { Ok(nemesis.finish().await) });
     tokio::select! {
         biased;

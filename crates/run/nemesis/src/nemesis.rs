@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use history::Time;
 use plan::Plan;
-use results::event_log::{EventLog, Hazard};
+use results::event_log::{EventLog, Hazard, ServiceEvent};
 use results::journal::{Covers, Ending, Episode, Injection};
 use sandbox::Evidence;
 use tokio::sync::SetOnce;
@@ -19,20 +19,16 @@ use crate::deadlines::MAX_RETRIES;
 use crate::episode::action_trials::FirstActions;
 use crate::episode::binding::PastRoles;
 use crate::episode::load_end::LoadEnd;
-use crate::episode::recovery_window::ServiceHistory;
 use crate::executor::Executor;
 use crate::fault_budget::FaultBudget;
 use crate::journal;
 use crate::observe::events::EventTally;
-use crate::requests::{
-    Begin, CollectedExits, DriverReport, FailureSummary, PastReport, Progress, ReportUnanswered,
-};
+use crate::requests::{Begin, CollectedExits, DriverReport, Examined, FailureSummary, Progress};
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
 
 pub struct Nemesis {
-    /// The episodes that predecessors journalled, and what those showed of the store's service.
-    inherited: (Vec<Episode>, ServiceHistory),
-    started: Instant,
+    /// The episodes that predecessors journalled.
+    inherited: Vec<Episode>,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
     load_end: LoadEnd,
@@ -49,19 +45,9 @@ impl Nemesis {
         log: Arc<dyn EventLog>,
     ) -> Result<Nemesis> {
         let journal = journal::read_journal(&store).await?;
-        let was_blame_put_off = journal::is_unserved_provisional(&store).await?;
-        let has_failed = journal.unserved.is_some() && !was_blame_put_off
-            || journal.failures.iter().any(|each| each.exit.is_none());
-        let service = ServiceHistory {
-            has_served: !journal.episodes.is_empty(),
-            has_failed,
-            was_blame_put_off,
-            window_began: None,
-        };
         Ok(Nemesis {
             executor: Executor::new(plan, cluster, store, log, &journal).await?,
-            inherited: (journal.episodes, service),
-            started: Instant::now(),
+            inherited: journal.episodes,
             taken_over: SetOnce::new(),
             load: SetOnce::new(),
             load_end: LoadEnd::default(),
@@ -83,12 +69,12 @@ impl Nemesis {
             .map(|node| format!("unplanned outage of {node}"));
         Progress {
             in_force: planned.map(Injection::to_string).chain(outages).collect(),
-            done: self.load_end.is_allowed(&self.executor)
-                && self.executor.traffic.may_end(&self.executor.plan, self.executor.since(load.start)),
+            done: self.load_end.is_allowed(&self.executor, load.start),
             invalid_reason: self.executor.given_up.get().or(self.executor.invalid_reason.get()).cloned(),
             has_given_up: self.executor.given_up.initialized(),
             failures: self.executor.failures.summary(),
-            unwatched: self.executor.past_reports.wanted(),
+            is_load_paused: self.executor.windows.is_load_paused(),
+            stopped_waiting: self.executor.windows.stopped_waiting(),
         }
     }
 
@@ -114,32 +100,22 @@ impl Nemesis {
         }
     }
 
-    /// Answers [`ReportUnanswered`].
-    pub async fn report_unanswered(&self, report: ReportUnanswered) -> Result<bool> {
+    /// Answers [`ExamineCluster`](crate::ExamineCluster).
+    pub async fn examine_cluster(&self, since: Time) -> Result<Examined> {
         // One that took over during the final reads has not been told to finish, and has revived no node so far.
         let needs_heal = !self.finished.initialized() && !self.executor.is_whole().await;
         drop(self.finish().await);
         if needs_heal {
-            return Ok(true);
+            return Ok(Examined::Restarted);
         }
-        if self.instant(report.during.from) < self.started {
-            // Nobody watched the store's machines for a part of that time.
-            return Ok(false);
-        }
-        self.executor.judge_unanswered(report).await
+        self.executor.examine_cluster(since).await
     }
 
     /// Answers [`DriverReport`].
     pub fn note_report(&self, report: DriverReport) {
-        if report.is_partial {
-            self.executor.traffic.note_absence(self.executor.cluster.now().latest);
+        if let Some(nodes) = self.executor.traffic.note_report(report, self.executor.cluster.now().latest) {
+            self.executor.windows.append_now(ServiceEvent::Members { nodes });
         }
-        self.executor.traffic.note_report(report);
-    }
-
-    /// Answers [`PastReport`].
-    pub fn note_past_report(&self, report: PastReport) {
-        self.executor.past_reports.note(report);
     }
 
     /// Answers [`AwaitsReport`](crate::AwaitsReport).
@@ -159,6 +135,8 @@ impl Nemesis {
             biased;
             failed = self.work() => failed,
             never = self.executor.machine_monitor.run() => never,
+            never = self.executor.keep_watching() => never,
+            never = self.executor.windows.keep_flushing() => never,
         }
     }
 
@@ -189,7 +167,7 @@ impl Nemesis {
             self.recover_from_outages_until(self.executor.finishing.cancelled(), &mut past).await?;
             self.executor.finish_trials(&past.actions).await?;
             let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
-            self.executor.recovery_timer.clear().await;
+            self.executor.windows.flush().await;
             self.finished.set(recovered).ok();
             // The final reads need every node too.
             self.recover_from_outages_until(std::future::pending(), &mut past).await
@@ -204,9 +182,8 @@ impl Nemesis {
     /// Heals what a predecessor may have left in force. How much of its episode happened is unknown, so none of it
     /// counts, and its turn is repeated.
     async fn take_over(&self) -> Result<ScheduleState<'_>> {
-        let (episodes, service) = &self.inherited;
-        let mut past = ScheduleState::new(&self.executor.plan, *service);
-        for episode in episodes {
+        let mut past = ScheduleState::new(&self.executor.plan);
+        for episode in &self.inherited {
             let mut episode = episode.clone();
             self.open(&episode, &mut past);
             if episode.ending.is_none() {
@@ -250,13 +227,7 @@ impl Nemesis {
             let Some(turn) = &turn else { break };
             let earliest = self.instant(load.start) + turn.script.start.unwrap_or_default();
             let begins = earliest.max(Instant::now() + if is_retry { quiet.least } else { turn.quiet });
-            match self
-                .executor
-                .machine_monitor
-                .unless_outage(self.hold_recovery_window(begins, past))
-                .await
-                .transpose()?
-            {
+            match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
                 Some(true) => self.perform(turn, past).await?,
                 Some(false) => break,
                 None => {}
@@ -265,13 +236,7 @@ impl Nemesis {
         // A recovery window that an outage interrupted may show no service, so it is repeated.
         while self.executor.given_up.get().is_none() {
             let until = end.max(Instant::now() + quiet.least);
-            match self
-                .executor
-                .machine_monitor
-                .unless_outage(self.hold_recovery_window(until, past))
-                .await
-                .transpose()?
-            {
+            match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(until, past)).await {
                 Some(_) => break,
                 None => self.await_recovery(past).await?,
             }
@@ -282,13 +247,10 @@ impl Nemesis {
     /// Returns once the run is finishing, or can no longer pass.
     async fn guard_end_of_load(&self, past: &mut ScheduleState<'_>) -> Result<()> {
         while !past.stuck && self.executor.given_up.get().is_none() {
-            let guard = self.load_end.guard(&self.executor, &mut past.service);
+            let guard = self.load_end.guard(&self.executor);
             let guard = self.executor.machine_monitor.unless_outage(guard);
             match self.executor.finishing.run_until_cancelled(guard).await {
-                Some(Some(guarded)) => {
-                    guarded?;
-                    break;
-                }
+                Some(Some(())) => break,
                 Some(None) => self.await_recovery(past).await?,
                 None => break,
             }
@@ -298,16 +260,11 @@ impl Nemesis {
     }
 
     /// Injects nothing `until` then, and longer if the store has not served. Returns false if the run is finishing.
-    async fn hold_recovery_window(&self, until: Instant, past: &mut ScheduleState<'_>) -> Result<bool> {
+    async fn hold_recovery_window(&self, until: Instant, past: &ScheduleState<'_>) -> bool {
         if past.stuck {
-            return Ok(self.executor.sleep_unless_finishing(until).await);
+            return self.executor.sleep_unless_finishing(until).await;
         }
-        let held = self
-            .executor
-            .finishing
-            .run_until_cancelled(self.executor.hold_window(until, &mut past.service))
-            .await;
-        Ok(held.transpose()?.is_some())
+        self.executor.finishing.run_until_cancelled(self.executor.hold_window(until)).await.is_some()
     }
 
     /// Waits out any outage, and returns whether more faults are worth injecting. A store that missed its recovery
@@ -342,12 +299,10 @@ impl Nemesis {
 
     async fn await_recovery(&self, past: &mut ScheduleState<'_>) -> Result<()> {
         past.stuck = !self.executor.recover_with_retries(&[], &mut past.fault_budget).await?.confirmed;
-        self.executor.recovery_timer.clear().await;
         Ok(())
     }
 
     async fn perform(&self, turn: &Turn, past: &mut ScheduleState<'_>) -> Result<()> {
-        self.executor.recovery_timer.clear().await;
         Box::pin(self.executor.await_ready_after_outside_stop()).await;
         let shards = if turn.needs_leader() {
             self.executor.shards().await
@@ -383,6 +338,7 @@ impl Nemesis {
         if let (Some(Ending::Skipped(why)), true) = (episode.ending.clone(), turn.script.optional) {
             episode.faults.iter_mut().for_each(|fault| fault.forgo(&why));
         }
+        self.executor.windows.close(ServiceEvent::Disturbed, Some(episode.began));
         journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
         self.open(&episode, past);
         self.executor.failures.note_episode().await?;
@@ -471,11 +427,10 @@ struct ScheduleState<'a> {
     fault_budget: FaultBudget,
     /// Whether the store has not recovered from the last episode. No fault is injected until it has.
     stuck: bool,
-    service: ServiceHistory,
 }
 
 impl<'a> ScheduleState<'a> {
-    fn new(plan: &'a Plan, service: ServiceHistory) -> ScheduleState<'a> {
+    fn new(plan: &'a Plan) -> ScheduleState<'a> {
         let (roles, events, recovery, episodes, turns, retries, fault_budget, stuck) = Default::default();
         ScheduleState {
             scheduler: scheduler(plan),
@@ -488,7 +443,6 @@ impl<'a> ScheduleState<'a> {
             retries,
             fault_budget,
             stuck,
-            service,
         }
     }
 

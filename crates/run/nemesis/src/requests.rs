@@ -53,56 +53,14 @@ pub struct DriverReport {
     pub unserved_keys: Vec<(u64, Time)>,
     /// The same for reads and dequeues.
     pub unreadable_keys: Vec<(u64, Time)>,
-    /// Those of both lists whose failures may be chance, since few were tried or many other requests fail too.
-    pub unlucky_keys: Vec<(u64, Time)>,
-    /// Groups that have had no success since a call that can't be retried hung, and when that was sent. The call may
-    /// only be lost, so this is no evidence against the store.
-    #[serde(default)]
-    pub hung_keys: Vec<(u64, Time)>,
-    /// Each unserved key with its driver's latest writes of that key's shard, and each unreadable key with its reads.
-    #[serde(default)]
-    pub key_tries: Vec<(u64, Tries)>,
-    pub overload: Overload,
-    /// Whether any request has succeeded in the last `store.ready.heal`.
-    pub has_successes: bool,
-    /// A node may appear often.
-    pub tries: Vec<Tries>,
+    /// The latest unbroken interval for which every driver has logged that it probed alone.
+    pub probed: Option<Interval>,
+    /// Whether some driver has paused its load.
+    pub is_paused: bool,
     /// Service after this may not have been reported yet.
     pub as_of: Option<Time>,
     /// Whether some driver did not report, so that its keys may be waiting unseen.
     pub is_partial: bool,
-}
-
-/// The latest reads, or the latest other requests, that a driver sent to one node, whatever their outcomes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Tries {
-    pub node: NodeId,
-    pub observes: bool,
-    pub issued: Vec<Time>,
-    /// Whether one has long been outstanding, which keeps the driver from sending many more.
-    pub hangs: bool,
-}
-
-/// Whether chance may be why no write, no read or nothing on some node has succeeded.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Overload {
-    /// Whether some driver has recently had both successes and many failures.
-    pub is_possible: bool,
-    /// Whether over half of such a driver's requests have failed.
-    #[serde(default)]
-    pub fails_most: bool,
-    /// What has failed too often for chance even so.
-    pub fails_writes: bool,
-    pub fails_reads: bool,
-    pub failing_nodes: Nodes,
-}
-
-/// Answers [`Progress::unwatched`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PastReport {
-    pub wait: Interval,
-    /// What the drivers would have reported at the end of the wait, with all of their sending during it.
-    pub report: DriverReport,
 }
 
 /// Returns true as soon as the next fault is waiting for a [`DriverReport`], or false if it is not `within` that time.
@@ -116,16 +74,20 @@ pub struct AwaitsReport {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Finish;
 
-/// After the last heal, a driver that was running and had new clients saw some request fail throughout the store's limit.
-/// The nemesis journals a store failure, if the store is to blame. The reply is true if the nemesis has instead
-/// restarted nodes that were owed that, and the store's limit begins again.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReportUnanswered {
-    /// As in "no read of k7 succeeded".
-    pub what: String,
-    /// Empty if any node could have answered.
-    pub nodes: Nodes,
-    pub during: Interval,
+/// After the last heal, drivers with new clients have seen some request fail `since` then, for the store's limit. The
+/// nemesis logs for how long it has seen the cluster healthy, unless it owes nodes a restart.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ExamineCluster {
+    pub since: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Examined {
+    /// The store's limit begins again.
+    Restarted,
+    Watched,
+    /// The nemesis has not seen the cluster healthy for a whole limit of that time.
+    Unwatched,
 }
 
 /// Asks every node for its exits until it answers, for about `within`. The journal then has every crash up to this
@@ -164,18 +126,19 @@ pub struct Progress {
     /// Whether the nemesis has stopped waiting for the store to recover. More load would show nothing.
     pub has_given_up: bool,
     pub failures: FailureSummary,
-    /// A wait for the store whose end no nemesis saw, and for which this one needs a [`PastReport`].
-    pub unwatched: Option<Interval>,
+    /// Whether the store is overdue, so that the drivers are to pause the load and probe.
+    pub is_load_paused: bool,
+    /// When the nemesis stopped waiting for the store to be ready or to serve, if it has.
+    pub stopped_waiting: Option<Time>,
 }
 
 rpc::requests! {
     FoundCluster => Result<(), String>, within Duration::from_secs(3600);
     Begin => Progress;
     DriverReport => ();
-    PastReport => ();
     AwaitsReport => bool;
     Finish => Evidence;
-    ReportUnanswered => bool;
+    ExamineCluster => Examined;
     CollectExits => CollectedExits;
     PollExits => FailureSummary;
     FlushEvents => ();

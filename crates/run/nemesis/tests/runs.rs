@@ -1,11 +1,10 @@
 //! The nemesis against a model cluster and the embedded coordination store, on a paused clock.
 
 mod actions;
-mod blocked_drivers;
 mod concurrent_reports;
+mod drivers;
 mod excuses;
 mod model;
-mod overload;
 mod reach;
 mod recoveries;
 mod tolerance;
@@ -26,8 +25,9 @@ use results::journal::{Coverage, Covers, Ending, Failure, Journal, Nodes};
 use sandbox::{Action, Evidence, ExitStatus, State};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
-use verdict::attribution::Timeline;
+use verdict::attribution::{Scope, Timeline};
 
+use self::drivers::Drivers;
 use self::model::{Model, bounded};
 
 const EVERY_KIND: &str = r#"kinds = ["partition", "kill", "pause", "clock-jump", "power-loss", "clock-strobe",
@@ -45,6 +45,7 @@ struct Run {
     store: Coordinator,
     /// The events of every nemesis of the run.
     log: MemoryLog,
+    drivers: Arc<Drivers>,
     load: Begin,
     /// The drivers' only report, unless a test sends more.
     report: DriverReport,
@@ -99,7 +100,8 @@ impl Run {
         let report =
             DriverReport { stretches: vec![FLOWING], outstanding: vec![FLOWING], ..served(END, END) };
         let store = Coordinator::embedded();
-        Run { plan, model: Arc::new(Model::new(5)), store, log: MemoryLog::default(), load, report }
+        let (model, log) = (Arc::new(Model::new(5)), MemoryLog::default());
+        Run { plan, drivers: Drivers::start(model.clone(), &log), model, store, log, load, report }
     }
 
     /// Its events are committed every 20 ms for as long as it lives, as a real one's are.
@@ -118,7 +120,8 @@ impl Run {
 
     async fn start_nemesis(&self) -> RunningNemesis {
         let nemesis = Arc::new(self.new_nemesis().await);
-        nemesis.note_report(self.report.clone());
+        self.drivers.follow(&nemesis, self.load, &self.plan);
+        self.drivers.report(self.report.clone());
         nemesis.begin(self.load);
         let running = nemesis.clone();
         let incarnation = tokio::spawn(async move { running.run().await.unwrap() });
@@ -128,6 +131,7 @@ impl Run {
     async fn run_to_end(&self, nemesis: RunningNemesis) -> Journal {
         let to_the_end = async {
             nemesis.until(|progress| progress.done).await;
+            self.drivers.end_load();
             nemesis.finish().await
         };
         let finished = bounded(to_the_end).await;
@@ -139,14 +143,24 @@ impl Run {
         self.run_to_end(self.start_nemesis().await).await
     }
 
-    /// With the crashes and the expected exits that follow from the events.
+    /// With what the verdict makes of the events: the crashes, expected exits and missed limits, and as `unserved` its
+    /// first doubt about availability.
     async fn journal(&self) -> Journal {
         let (mut journal, timeline) = (nemesis::read_journal(&self.store).await.unwrap(), self.timeline());
+        let verdict::Availability { mut missed, mut inconclusive } = self.availability(&journal).await;
+        missed.retain(|failure| {
+            let nodes = failure.nodes.iter().filter_map(|name| NodeId::named(name)).collect();
+            // No controller polls the hosts here, which would excuse every node on them.
+            let mut excuses =
+                timeline.excuses().into_iter().filter(|it| !matches!(it.scope, Scope::Involving(_)));
+            let excuse = excuses.find(|it| it.covers_wait(&nodes, failure.during));
+            excuse.map(|excuse| inconclusive.push(excuse.why)).is_none()
+        });
         journal.incidents.extend(timeline.incidents());
-        journal
-            .failures
-            .extend(timeline.crashes().into_iter().map(|failure| Failure { failure, exit: None }));
+        let failures = timeline.crashes().into_iter().chain(missed);
+        journal.failures.extend(failures.map(|failure| Failure { failure, exit: None }));
         journal.failures.sort_by_key(|each| each.failure.during.until.0);
+        journal.unserved = inconclusive.into_iter().next();
         journal
     }
 
@@ -157,6 +171,17 @@ impl Run {
     /// The time of the first kill that the plan does not say the store survives.
     fn excess_kill(&self) -> Option<Time> {
         self.timeline().kills().excess().iter().map(|kill| kill.during.from).min_by_key(|at| at.0)
+    }
+
+    async fn availability(&self, journal: &Journal) -> verdict::Availability {
+        self.drivers.flush().await;
+        let facts = verdict::Facts {
+            load: Some(verdict::Load { start: self.load.start, end: self.drivers.load_end() }),
+            journal: journal.clone(),
+            log: self.log.events(),
+            ..verdict::Facts::new(String::new(), self.plan.clone(), std::time::UNIX_EPOCH, 1)
+        };
+        verdict::availability(&facts, &self.drivers.answers(&self.plan, &verdict::questions(&facts).waits))
     }
 
     async fn until_journalled(&self, holds: impl Fn(Journal) -> bool) {
@@ -622,7 +647,7 @@ async fn a_recovery_window_lasts_until_a_write_and_a_read_have_succeeded_in_it()
         sleep(Duration::from_secs(1)).await;
         assert_eq!(run.journal().await.episodes, []);
         let stretches = vec![Interval { from: run.model.now().latest, ..FLOWING }];
-        nemesis.nemesis.note_report(DriverReport { stretches, ..all_is_well });
+        run.drivers.report(DriverReport { stretches, ..all_is_well });
         run.assert_valid(&run.run_to_end(nemesis).await);
     }
 }
@@ -633,7 +658,7 @@ async fn the_load_may_end_only_while_the_store_has_served_in_its_last_quarter() 
     run.plan.store.ready.heal = LONGER_THAN_A_TEST;
     run.report = DriverReport::default();
     let nemesis = run.start_nemesis().await;
-    let serve_now = || nemesis.nemesis.note_report(served(run.model.now().latest, run.model.now().latest));
+    let serve_now = || run.drivers.report(served(run.model.now().latest, run.model.now().latest));
     nemesis
         .until(|progress| {
             serve_now();
@@ -641,7 +666,7 @@ async fn the_load_may_end_only_while_the_store_has_served_in_its_last_quarter() 
         })
         .await;
     nemesis.until(|progress| !progress.done).await;
-    nemesis.nemesis.note_report(served(END, END));
+    run.drivers.report(served(END, END));
     assert!(nemesis.nemesis.begin(run.load).done);
 }
 
@@ -695,7 +720,8 @@ async fn a_store_that_recovers_late_is_reported_at_once_and_gets_more_faults() {
     run.model.facts().never_ready = true;
     let nemesis = run.start_nemesis().await;
     let test = async {
-        nemesis.until(|progress| progress.failures.count > 0).await;
+        nemesis.until(|progress| progress.stopped_waiting.is_some()).await;
+        assert_eq!(failures(&run.journal().await), [NO_RECOVERY]);
         assert_eq!(run.model.facts().victims_of(&Action::Pause).len(), 1);
         run.model.facts().never_ready = false;
         run.model.until(|facts| facts.victims_of(&Action::Pause).len() > 2).await;

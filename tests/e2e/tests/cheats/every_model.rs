@@ -181,13 +181,12 @@ fn as_root_a_store_is_not_blamed_while_lost_requests_hold_all_of_a_drivers_worke
         "log",
         "model = { name = 'log', topics = 2, consumer_groups = 1 }",
     )
-    .assert_because(Invalid, &["held all of a driver's workers"]);
+    .assert_pass();
 }
 
 #[test]
 fn as_root_a_store_is_not_blamed_while_lost_requests_hold_every_worker() {
-    run_with_lost_requests("honest", "register", REGISTERS)
-        .assert_because(Invalid, &["held all of a driver's workers"]);
+    run_with_lost_requests("honest", "register", REGISTERS).assert_pass();
 }
 
 #[test]
@@ -219,7 +218,7 @@ fn as_root_a_retired_topic_that_refuses_commits_in_transactions_is_a_store_failu
 fn as_root_a_final_read_that_succeeds_only_after_the_limit_is_no_pass() {
     let plan = plan_of("late-group", "lock", "ttl = '1s', grants_per_lock = 2", "");
     finish(&plan.replace("[store]", "[store]\nready.heal = '4s'"))
-        .assert_because(Invalid, &["only after it had failed or waited for"]);
+        .assert_because(Invalid, &["no read of k1 succeeded", "after the load"]);
 }
 
 /// After the restart the store refuses commits for 8 s, and in the last 7 s of those it assigns no partition.

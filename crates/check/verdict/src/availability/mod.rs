@@ -187,7 +187,7 @@ impl Judge<'_> {
             Answer::Met | Answer::CutShort => 0,
         };
         let Some((answer, Silence { what, during, .. })) =
-            judged.iter().rev().max_by_key(|it| gravity(&it.0))
+            judged.iter().rev().max_by_key(|it| (gravity(&it.0), !it.1.what.is_of_every_key()))
         else {
             return false;
         };

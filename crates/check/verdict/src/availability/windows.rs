@@ -159,7 +159,8 @@ fn marks(facts: &Facts) -> Vec<(Interval, Mark<'_>)> {
     });
     let begun = facts.journal.episodes.iter().filter(|it| !matches!(it.ending, Some(Ending::Skipped(_))));
     let episodes = begun.map(|it| (Interval { from: it.began, until: it.began }, Mark::Close(End::Fault)));
-    let mut marks = Vec::from_iter(logged.chain(episodes));
+    // An episode's own events may have the time at which it began.
+    let mut marks = Vec::from_iter(episodes.chain(logged));
     marks.sort_by_key(|(during, _)| during.until.0);
     marks
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use history::Interval;
+use results::event_log::{HealthEvent, RunEvent};
 
+use crate::availability::Spans;
 use crate::rules::FAILOVER_ALLOWANCE;
 use crate::{Analysis, Facts, Load, Point};
 
@@ -71,20 +73,19 @@ fn unsent_by_lost_drivers(facts: &Facts, analysis: &Analysis, load: Interval) ->
     let reported: u64 = counts.map(|counts| counts.offered.saturating_sub(counts.missed)).sum();
     let recorded = analysis.series.between(load.from, load.until).map(Point::total).sum();
     let delivered = Duration::from_secs(reported.max(recorded)).checked_div(facts.plan.workload.rate)?;
-    Some(load.until.since(load.from).saturating_sub(delivered + FAILOVER_ALLOWANCE / slots))
+    Some(offered_for(facts, [load]).saturating_sub(delivered + FAILOVER_ALLOWANCE / slots))
 }
 
 /// A driver can't tell a slow adapter from a slow store, so this floor blames nobody, and reads only the record. Faults
 /// may rightly hold the load back, and a short time without any says little, so the rate must be too low by both
 /// measures.
 fn load_too_light(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<String> {
-    let (workload, lasted) = (&facts.plan.workload, load.until.since(load.from));
+    let (workload, lasted) = (&facts.plan.workload, offered_for(facts, [load]));
     // As the time in which the plan offers so many operations.
     let worth = |operations: u64| Duration::from_secs(operations).checked_div(workload.rate);
     let in_all = worth(analysis.series.between(load.from, load.until).map(Point::total).sum())?;
     let without_faults = worth(analysis.coverage.fault_free.values().map(|attempts| attempts.total).sum())?;
-    let fault_free: Duration =
-        facts.fault_free(load).iter().map(|interval| interval.until.since(interval.from)).sum();
+    let fault_free = offered_for(facts, facts.fault_free(load));
     let share = without_faults.div_duration_f64(fault_free);
     let is_too_light = share < workload.min_rate
         && in_all < workload.duration.min(lasted).mul_f64(workload.min_rate)
@@ -99,4 +100,13 @@ fn load_too_light(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<
             100.0 * workload.min_rate
         )
     })
+}
+
+/// The length of the `intervals`, less the time in which the load was paused because the store was overdue. That is no
+/// load, and no fault of the tester's.
+fn offered_for(facts: &Facts, intervals: impl IntoIterator<Item = Interval>) -> Duration {
+    let probing =
+        facts.log.iter().filter(|it| matches!(it.event, RunEvent::Health(HealthEvent::Probing { .. })));
+    let paused: Spans = probing.map(|logged| logged.during).collect();
+    intervals.into_iter().map(|it| it.until.since(it.from).saturating_sub(paused.length_within(it))).sum()
 }

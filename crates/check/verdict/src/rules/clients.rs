@@ -25,13 +25,10 @@ fn replies(facts: &Facts) -> impl Iterator<Item = (&str, Interval, &ReplyEvent)>
 /// An operation whose reply was dropped is recorded as unknown, which is legal whatever the reply held.
 pub(crate) fn lost_replies(facts: &Facts) -> Vec<String> {
     let mut reasons = BTreeMap::new();
-    for (driver, _, event) in replies(facts) {
-        let ReplyEvent::Unreadable { detail } = event else { continue };
-        reasons.entry(driver).or_insert_with(|| {
-            format!(
-                "{driver} could not record a reply of the store, which may have been damaged: {detail}; see logs/{driver}.log"
-            )
-        });
+    for logged in &facts.log {
+        if let Some(why) = lost_reply(logged) {
+            reasons.entry(&logged.source).or_insert(why);
+        }
     }
     reasons.into_values().collect()
 }
@@ -44,6 +41,14 @@ pub(crate) fn broken_model(facts: &Facts) -> Option<String> {
         }
         _ => None,
     })
+}
+
+/// Why the run can't pass, if this event is of a reply that was dropped.
+pub fn lost_reply(LoggedEvent { source: driver, event, .. }: &LoggedEvent) -> Option<String> {
+    let RunEvent::Reply(ReplyEvent::Unreadable { detail }) = event else { return None };
+    Some(format!(
+        "{driver} could not record a reply of the store, which may have been damaged: {detail}; see logs/{driver}.log"
+    ))
 }
 
 /// A client that never returns from a call may be stuck at a damaged reply.

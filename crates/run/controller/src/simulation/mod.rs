@@ -323,7 +323,7 @@ fn no_loss_of_roles_hides_unsent_load() {
 fn no_loss_of_roles_hides_a_key_that_took_no_write_after_the_load() {
     simulate_all(Scenario::Flawed(Flaw::UnservedKey), few_seeds(), |outcome| {
         outcome.verdict == Some(Verdict::Invalid)
-            && outcome.reasons.iter().any(|why| why.contains("writes of k7"))
+            && outcome.reasons.iter().any(|why| why.contains("no write of k7"))
     });
 }
 
@@ -331,7 +331,7 @@ fn no_loss_of_roles_hides_a_key_that_took_no_write_after_the_load() {
 fn a_key_that_was_failing_only_for_a_lost_driver_rules_out_a_pass() {
     simulate_all(Scenario::Flawed(Flaw::KeyOfOneDriver), half_the_seeds(), |outcome| {
         outcome.verdict == Some(Verdict::Invalid)
-            && outcome.reasons.iter().any(|why| why.contains("writes of k7"))
+            && outcome.reasons.iter().any(|why| why.contains("no write of k7"))
     });
 }
 

@@ -26,7 +26,7 @@ use plan::Topology;
 use rand::Rng;
 use record::{Gap, Manifest};
 use results::DriverProgress;
-use results::event_log::{EventLog, LoggedEvent, MemoryLog};
+use results::event_log::{EventLog, HealthEvent, LoggedEvent, MemoryLog, RunEvent, ServiceEvent, Subject};
 use rpc::{Dialer, Identity, Listener, Router};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -190,6 +190,10 @@ impl Process {
         Bounds { earliest: Time(self.now().0 - CLOCK_ERROR_NS), latest: Time(self.now().0 + CLOCK_ERROR_NS) }
     }
 
+    fn interval(&self) -> Interval {
+        Interval { from: self.bounds().earliest, until: self.bounds().latest }
+    }
+
     fn unread_keys(&self, healed: Option<Time>) -> Vec<u64> {
         let is_read = |read: Option<Time>| read.zip(healed).is_some_and(|(read, healed)| read.0 > healed.0);
         self.record
@@ -294,7 +298,6 @@ impl Process {
 
 struct Driver {
     process: Process,
-    started: Time,
     state: Mutex<DriverState>,
 }
 
@@ -305,14 +308,15 @@ struct DriverState {
     progress: DriverProgress,
     stretches: Vec<Interval>,
     served: driver::Served,
-    /// `served` after each request.
-    log: Vec<(Time, driver::Served)>,
+    /// How long the load has been paused for, up to the last request.
+    probed: Option<Interval>,
+    /// When the controller last passed on word of the nemesis.
+    paced: Option<Time>,
 }
 
 impl Driver {
     async fn serve(process: &Process) -> Result<()> {
-        let driver =
-            Arc::new(Driver { process: process.clone(), started: process.now(), state: Mutex::default() });
+        let driver = Arc::new(Driver { process: process.clone(), state: Mutex::default() });
         let stop = |driver: Arc<Driver>| async move {
             driver.state.lock().has_stopped = true;
             Ok(driver.state.lock().progress.clone())
@@ -321,21 +325,21 @@ impl Driver {
             .on(|_, _: driver::Prepare| async { Ok(driver::Prepared::Yes) })
             .on(|driver, _: driver::Poll| async move { Ok(driver.state.lock().progress.clone()) })
             .on(|driver, _: driver::Begin| async move { Ok(driver.begin()) })
-            .on(|driver, driver::Recall { wait }| async move { Ok(driver.recall(wait)) })
+            .on(|driver, driver::Pacing { is_paused }| async move { Ok(driver.pace(is_paused)) })
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))
             .on(|driver, _: driver::RetryUnserved| async move {
-                Ok(match driver.process.record.lock().flaw {
-                    Some(Flaw::UnservedKey) => Some(7),
-                    Some(Flaw::KeyOfOneDriver) if driver.process.role.number == 0 => Some(7),
-                    _ => None,
-                })
+                let flaw = driver.process.record.lock().flaw;
+                let is_its_key = flaw == Some(Flaw::KeyOfOneDriver) && driver.process.role.number == 0;
+                Ok(driver.retry(flaw == Some(Flaw::UnservedKey) || is_its_key).await)
             })
             .on(|driver, driver::RetryWrites { parts }| async move {
                 let is_down = driver.process.record.lock().flaw == Some(Flaw::KeyOfOneDriver);
-                Ok((is_down && parts.contains(&(7, 0))).then_some(7))
+                Ok(driver.retry(is_down && parts.contains(&(7, 0))).await)
             })
-            .on(|driver, _: driver::ListUnanswered| async move { Ok(driver.list_unanswered()) })
+            .on(|driver, _: driver::HasUnanswered| async move {
+                Ok(driver.process.record.lock().refuses_final_reads)
+            })
             .on(|driver, _: driver::Reconnect| async move {
                 driver.process.record.lock().reconnects += 1;
                 Ok(())
@@ -345,6 +349,7 @@ impl Driver {
             loop {
                 sleep(REQUEST_INTERVAL).await;
                 driver.send_request();
+                driver.log_events();
             }
         };
         futures::future::join(process.listen(router), load).await.1
@@ -363,20 +368,56 @@ impl Driver {
         state.has_begun = true;
         state.served.as_of = Some(self.process.now());
         let stretches = state.stretches.clone();
-        driver::RecentActivity { outstanding: stretches.clone(), stretches, served: state.served.clone() }
-    }
-
-    fn recall(&self, wait: Interval) -> Option<driver::RecentActivity> {
-        let state = self.state.lock();
-        let last = state.log.iter().rfind(|(at, _)| at.0 <= wait.until.0);
-        let mut served = last.map(|(_, served)| served.clone()).unwrap_or_default();
-        served.as_of = Some(wait.until);
-        let stretches = state.stretches.clone();
-        (self.started.0 <= wait.from.0).then(|| driver::RecentActivity {
+        let (served, probed) = (state.served.clone(), state.probed);
+        driver::RecentActivity {
+            outstanding: stretches.clone(),
             stretches,
             served,
-            ..Default::default()
-        })
+            probed,
+            is_paused: probed.is_some(),
+        }
+    }
+
+    fn pace(&self, is_paused: bool) {
+        let (state, now) = (&mut *self.state.lock(), self.process.now());
+        state.probed = state.probed.or(Some(Interval { from: now, until: now })).filter(|_| is_paused);
+        state.paced = Some(now);
+    }
+
+    /// Logs what a real driver does beside its load: its probing, and the store's readiness while there is no nemesis.
+    fn log_events(&self) {
+        let (Process { fleet, log, role, .. }, state) = (&self.process, &mut *self.state.lock());
+        let (now, limit) = (self.process.now(), fleet.plan.store.ready.heal);
+        if let Some(probed) = state.probed.as_mut().filter(|probed| now.since(probed.until) > limit / 16) {
+            let (slot, from) =
+                (role.number % fleet.plan.role_counts().drivers, std::mem::replace(&mut probed.until, now));
+            log.append(
+                Interval { from, until: now },
+                RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() }),
+            );
+        }
+        let is_alone =
+            state.has_begun && !state.has_stopped && now.since(*state.paced.get_or_insert(now)) > limit / 4;
+        if is_alone && self.process.is_connected() && fleet.serving_nodes().len() == NODES {
+            let ready = ServiceEvent::Readiness { is_ready: true, detail: String::new() };
+            log.append(self.process.interval(), RunEvent::Service(ready));
+            state.paced = Some(now);
+        }
+    }
+
+    /// Returns whether k7 was served, which it is unless it `is_down`.
+    async fn retry(&self, is_down: bool) -> bool {
+        if is_down {
+            let Process { fleet, log, .. } = &self.process;
+            let from = self.process.now();
+            sleep(fleet.plan.store.ready.heal * 17 / 16).await;
+            let subject = Subject { kind: "write".into(), key: Some(7), part: 0, node: None, is_final: true };
+            let unserved = ServiceEvent::Unserved { subject, attempts: 100, probes: 0 };
+            log.append(Interval { from, until: self.process.now() }, RunEvent::Service(unserved));
+            self.process.reach(RoleKind::Recorder).await;
+            log.flush().await.expect("a log in memory can't fail");
+        }
+        !is_down
     }
 
     fn send_request(&self) {
@@ -398,7 +439,6 @@ impl Driver {
         if !serving.is_empty() {
             (state.served.read, state.served.write) = (Some(now), Some(now));
         }
-        state.log.push((now, state.served.clone()));
         let (span, record) = (Interval { from: now, until: now + REQUEST_INTERVAL }, &mut *record.lock());
         match state.stretches.last_mut().filter(|last| now.since(last.until) < REQUEST_INTERVAL) {
             Some(last) => last.until = span.until,
@@ -407,14 +447,6 @@ impl Driver {
         record.outstanding.push(span);
         record.final_reads.entry(record.requests.len() as u64 % KEYS).or_default();
         record.requests.push((now, !serving.is_empty()));
-    }
-
-    fn list_unanswered(&self) -> driver::UnansweredList {
-        let (kind, lasted) = ("read".to_owned(), self.process.fleet.plan.tester.final_reads_timeout);
-        let served_kinds = [kind.clone()].into();
-        let read = driver::Unanswered { kind, key: Some(7), node: None, lasted, may_be_chance: false };
-        let requests = Vec::from_iter(self.process.record.lock().refuses_final_reads.then_some(read));
-        driver::UnansweredList { requests, served_kinds, slowest: None }
     }
 
     async fn read_finally(self: Arc<Self>, request: driver::ReadFinally) -> Result<BTreeSet<NodeId>> {

@@ -157,44 +157,16 @@ fn a_lane_that_falls_silent_and_answers_again_is_one_disruption_and_one_recovery
 }
 
 #[test]
-fn the_latest_tries_of_each_node_are_reported_and_so_is_one_that_hangs() {
-    let (mut lanes, start, limit) = (lanes(&Workload::default()), Instant::now(), Duration::from_secs(4));
-    let at = |millis| start + Duration::from_millis(millis);
-    for millis in 0..10 {
-        let permit = lanes.only(NodeId(1), Key(0), Intent::Read, at(millis)).unwrap();
-        lanes.release(permit, true, at(millis));
+fn while_the_load_is_paused_the_nodes_take_turns_and_one_that_hangs_is_passed_over() {
+    let (mut lanes, start) = (lanes(&Workload::default()), Instant::now());
+    let hanging = lanes.regardless(Some(SICK), Key(0), Intent::Write, start);
+    let mut asked = BTreeSet::new();
+    for now in (1..10).map(|tick| start + Duration::from_millis(tick)) {
+        let permit = lanes.regardless(None, Key(0), Intent::Write, now);
+        asked.insert(permit.lane.node);
+        lanes.release(permit, false, now);
     }
-    lanes.only(SICK, Key(0), Intent::Write, start).unwrap();
-    let write = |hangs| Tries { node: SICK, observes: false, issued: vec![start], hangs };
-    let reads =
-        Tries { node: NodeId(1), observes: true, issued: (4..10).rev().map(at).collect(), hangs: false };
-    assert_eq!(lanes.tries(limit, at(900)), [write(false), reads.clone()]);
-    assert_eq!(lanes.tries(limit, at(1100)), [write(true), reads]);
-}
-
-#[test]
-fn a_lane_hangs_for_as_long_as_an_old_request_does_although_probes_follow() {
-    let (mut lanes, start, limit) = (lanes(&Workload::default()), Instant::now(), Duration::from_secs(4));
-    let at = |millis| start + Duration::from_millis(millis);
-    let first = lanes.only(SICK, Key(0), Intent::Write, start).unwrap();
-    lanes.only(SICK, Key(0), Intent::Write, at(1050)).unwrap();
-    assert!(lanes.tries(limit, at(1100))[0].hangs);
-    lanes.release(first, false, at(1100));
-    assert!(!lanes.tries(limit, at(1100))[0].hangs);
-}
-
-#[test]
-fn a_waiting_key_is_reported_with_the_tries_of_its_own_shard_and_kind() {
-    use crate::served::{Served, Waiting};
-
-    let (mut lanes, start, limit) = (lanes(&Workload::default()), Instant::now(), Duration::from_secs(4));
-    let at = |millis| start + Duration::from_millis(millis);
-    lanes.only(SICK, Key(7), Intent::Write, start).unwrap();
-    lanes.only(SICK, Key(8), Intent::Read, at(500)).unwrap();
-    lanes.grant(LaneId { node: SICK, observes: false, shard: 1 }, at(1000)).unwrap();
-    let waiting = |key| Some(Waiting { key: Key(key), since: start, may_be_chance: false });
-    let mut served = Served::default();
-    served.expect(&lanes, waiting(7), waiting(8), Default::default(), limit, at(1100));
-    let tries = |observes, sent, hangs| Tries { node: SICK, observes, issued: vec![sent], hangs };
-    assert_eq!(served.key_tries, [(7, tries(false, start, true)), (8, tries(true, at(500), false))]);
+    assert_eq!(asked.len(), lanes.members().len() - 1);
+    assert!(!asked.contains(&hanging.lane.node));
+    assert_eq!(lanes.in_flight(), 1);
 }

@@ -5,11 +5,9 @@
 //! values for payloads.
 
 mod groups;
-mod hung;
 mod offers;
 mod phases;
 mod turns;
-mod unserved;
 
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
@@ -27,28 +25,25 @@ use record::{Finish, Start, UnrecordedValue};
 use recorder::WorkerHandle;
 use results::event_log::Arrival;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use self::groups::RetiredGroups;
-use self::hung::{HungParts, Scope};
 use self::offers::Offers;
 use self::turns::Turns;
-use self::unserved::{UnservedParts, expiry};
-use crate::chance::{Baseline, Kind};
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
-use crate::overload::OverloadTest;
+use crate::pause::Deadline;
 use crate::progress::Scoreboard;
-use crate::unanswered::Request;
 use crate::wait_time::WaitTime;
+use crate::waits::{FinalRequest, Kind, Outcome, Retry, Subject};
 use crate::worker::{WorkerContext, misfit};
 use crate::worker_pool::Pool;
 
+pub use crate::waits::Part;
 pub use groups::{ActiveGroups, Member};
 pub(crate) use phases::Sessions;
 pub use phases::{GROUPS_PER_DRIVER, SessionWorkload};
-pub use unserved::Part;
 
 /// The pause between two tries to find a node that can take a request.
 const ROUTE_RETRY: Duration = Duration::from_millis(2);
@@ -66,7 +61,6 @@ pub struct Session<M> {
     has_turn: bool,
     /// When the session's last call that may write ended.
     last_write: Instant,
-    last_kind: Kind,
     model: PhantomData<M>,
 }
 
@@ -75,10 +69,6 @@ struct Shared {
     worker_context: Arc<WorkerContext>,
     scoreboard: Scoreboard,
     serves: Serves,
-    /// `store.ready.heal`.
-    limit: Duration,
-    baseline: Mutex<Baseline>,
-    overload: Mutex<OverloadTest>,
     lanes: Mutex<Lanes>,
     pool: Mutex<Pool>,
     awaiting_record: WaitTime,
@@ -87,10 +77,6 @@ struct Shared {
     offers: Mutex<Offers>,
     /// Nodes whose last request did not succeed.
     failing: Mutex<BTreeSet<NodeId>>,
-    unserved: Mutex<UnservedParts>,
-    /// A read may need a client's state, so none of these is retried.
-    unreadable: Mutex<UnservedParts>,
-    hung: Mutex<HungParts>,
     /// See [`SessionWorkload::written_parts`].
     written_parts: fn(&GroupCall) -> Vec<Part>,
     /// See [`SessionWorkload::part_written_once`].
@@ -106,6 +92,8 @@ struct Shared {
 struct Phase {
     /// For the load: when it began, and its rate.
     load: Option<(Time, Turns)>,
+    /// What its writes wait as. `None` for the final reads.
+    writes: Option<Kind>,
     over: CancellationToken,
     /// Notified whenever the final reads advance.
     progress: Arc<Notify>,
@@ -174,31 +162,43 @@ impl<M: Listed> Session<M> {
         self.phase.unless_over(sleep_until(ended + now.latest.since(now.earliest) * 2 + SKEW_MARGIN)).await
     }
 
-    /// A write that was `issued` then got an answer that a serving shard does not give. The part is retried, and waits
-    /// until a retry is served or the workload [ends the wait](Self::end_wait).
-    pub fn begin_wait(&self, group: Key, part: Part, issued: Instant) {
-        let (mut unserved, now) = (self.shared.unserved.lock(), Instant::now());
-        unserved.failed(group, part, issued, now);
-        unserved.count_failure(group, part, self.last_kind, issued..now);
+    /// A write got an answer that a serving shard does not give. The part is retried, and waits until a retry is served
+    /// or the workload [ends the wait](Self::end_wait).
+    pub fn begin_wait(&self, group: Key, part: Part) {
+        if let Some(subject) = self.phase.writes.map(|kind| Subject::of(kind, group, part)) {
+            self.shared.worker_context.waits.lock().answered_with_refusal(
+                subject,
+                Retry::Directly,
+                Instant::now(),
+            );
+        }
     }
 
     /// As [`begin_wait`](Self::begin_wait), for a write that can't be retried at will, and that a correct store refuses
     /// now and then. The part waits only while the load's own writes keep being refused, each within a quarter of
     /// `store.ready.heal` of the last.
-    pub fn note_refusal(&self, group: Key, part: Part, issued: Instant) {
-        let (mut unserved, now) = (self.shared.unserved.lock(), Instant::now());
-        unserved.refused(group, part, issued, expiry(self.shared.limit, issued, now));
-        unserved.count_failure(group, part, self.last_kind, issued..now);
+    pub fn note_refusal(&self, group: Key, part: Part) {
+        if let Some(subject) = self.phase.writes.map(|kind| Subject::of(kind, group, part)) {
+            self.shared.worker_context.waits.lock().refused(subject, Retry::Never, Instant::now());
+        }
     }
 
     pub fn end_wait(&self, group: Key, part: Part) {
-        self.shared.unserved.lock().served(group, part, Instant::now());
+        if let (Some(kind), now) = (self.phase.writes, Instant::now()) {
+            self.shared.worker_context.waits.lock().served(Subject::of(kind, group, part), now, now);
+        }
     }
 
     /// For a final read that needs more than an answer: whether it got the `kind` of result that any node may give.
     pub fn note_outcome(&self, group: Key, kind: &'static str, is_ok: bool) {
-        let request = Request::of_any_node(group, kind, self.nodes_of(group)[0]);
-        self.shared.worker_context.unanswered.settled(|| request, is_ok);
+        if self.phase.writes.is_none() {
+            let (request, now) = (FinalRequest::of_any_node(group, kind), Instant::now());
+            let mut waits = self.shared.worker_context.waits.lock();
+            // The calls that it is made of have been answered.
+            waits.note_served_kind(kind);
+            waits.issued_finally(request, now);
+            waits.settled_finally(request, now, if is_ok { Outcome::Served } else { Outcome::Failed }, now);
+        }
     }
 
     /// Restarts `final_reads_timeout`. One final read may call this only a bounded number of times.
@@ -301,33 +301,24 @@ impl<M: Listed> Session<M> {
         self.take_turn().await?;
         self.has_turn = false;
         let shared = self.shared.clone();
-        let unretried = match call.observes() {
-            true => Some((&shared.unreadable, (shared.part_of)(&call))),
-            false => (shared.part_written_once)(&call).map(|part| (&shared.unserved, part)),
-        };
-        let scope = unretried.map(|(_, part)| Scope { group: group.0, part, observes: call.observes() });
-        let permit = self.phase.unless_over(shared.admit(to.node(), group, call.observes(), scope)).await?;
+        let subjects = shared.subjects(&self.phase, group, &call);
+        let admitted = shared.admit(&self.phase, to.node(), group, call.observes(), &subjects);
+        let permit = self.phase.unless_over(admitted).await?;
         let lent = match &mut to {
             To::Connection(connection) => connection.client.take(),
             To::Any | To::Node(_) => shared.pool.lock().take(permit.lane),
         };
-        let parts = BTreeSet::from_iter((shared.written_parts)(&call));
-        parts.iter().for_each(|&part| shared.unserved.lock().issued(group, part, permit.granted));
-        unretried.inspect(|&(list, part)| list.lock().issued_once(group, part, permit.granted));
-        scope.inspect(|&scope| shared.hung.lock().issued(scope, permit.granted));
+        let (part, observes) = ((shared.part_of)(&call), call.observes());
+        let final_request = (self.phase.writes.is_none())
+            .then(|| FinalRequest::new(group, part, call.kind(), observes, permit.lane.node, shared.serves));
+        shared.note_issue(&subjects, final_request, permit.granted);
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
-        unretried.inspect(|&(list, part)| list.lock().ended(group, part, permit.granted));
-        let is_ok = matches!(answer, record::Answer::Ok(_));
-        scope.inspect(|&scope| shared.hung.lock().ended(scope, permit.granted, is_ok, Instant::now()));
         shared.settle(permit, &start, &answer);
-        self.last_kind = start.call.kind();
-        if let Call::Group(call) = &start.call
-            && !call.observes()
-        {
+        shared.note_answer(&subjects, final_request, permit.granted, &start.call, &answer);
+        if !observes {
             self.last_write = Instant::now();
-            shared.track_write(group, &parts, call, permit.granted, &answer);
         }
         match to {
             To::Connection(connection) => connection.client = client,
@@ -357,6 +348,7 @@ impl<M: Listed> Session<M> {
         request.visit_values(&mut |value| worker_context.payloads.encode(value));
 
         scoreboard.issued();
+        let abandonment = worker_context.pause.abandonment();
         let recording = awaiting_record.enter();
         self.handle.start(start).await?;
         if !worker_context.follower.is_fresh() {
@@ -364,14 +356,14 @@ impl<M: Listed> Session<M> {
         }
         drop(recording);
 
-        let deadline = Instant::now() + worker_context.timeout;
+        let deadline = Deadline { at: Instant::now() + worker_context.timeout, abandonment };
         // A new client would lack the state that the call was chosen for.
         let mut client = match lent {
             Some(mut client) if has_state => client
                 .is_open()
                 .then_some(client)
                 .ok_or_else(|| Failure::certain("the connection was closed")),
-            _ => worker_context.client(lent, start.node, deadline).await,
+            _ => worker_context.client(lent, start.node, &deadline).await,
         };
         let record_send = worker_context.activity.record_send();
         // The verdict does not count a final call as an overlap with a fault.
@@ -381,7 +373,7 @@ impl<M: Listed> Session<M> {
         let (mut reply, mut values) = with_received_values(async {
             let call =
                 client.as_mut().map_err(|failure| failure.clone())?.perform_call(Key(start.key), &request);
-            timeout_at(deadline, call).await.unwrap_or_else(|_| Err(Failure::unknown("timed out")))
+            deadline.run(call).await.unwrap_or_else(|| Err(Failure::unknown("timed out")))
         })
         .await;
         let received = worker_context.clock.now();
@@ -459,72 +451,95 @@ impl Shared {
         false
     }
 
-    fn track_write(
+    /// What waits for a `call` of the load or the last retries. A read may need a client's state, so none is retried.
+    fn subjects(&self, phase: &Phase, group: Key, call: &GroupCall) -> Vec<(Subject, Retry)> {
+        let of = |kind, retry| move |part| (Subject::of(kind, group, part), retry);
+        match (phase.writes, call.observes()) {
+            (Some(Kind::Write), true) => vec![of(Kind::Read, Retry::Never)((self.part_of)(call))],
+            (Some(kind), false) => {
+                let retried = BTreeSet::from_iter((self.written_parts)(call)).into_iter();
+                let once = (self.part_written_once)(call).map(of(kind, Retry::Never));
+                retried.map(of(kind, Retry::Directly)).chain(once).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn note_issue(&self, subjects: &[(Subject, Retry)], final_request: Option<FinalRequest>, now: Instant) {
+        let mut waits = self.worker_context.waits.lock();
+        subjects.iter().for_each(|&(subject, retry)| waits.issued(subject, retry, now));
+        final_request.inspect(|&request| waits.issued_finally(request, now));
+    }
+
+    fn note_answer(
         &self,
-        group: Key,
-        parts: &BTreeSet<Part>,
-        call: &GroupCall,
+        subjects: &[(Subject, Retry)],
+        final_request: Option<FinalRequest>,
         issued: Instant,
+        call: &Call,
         answer: &record::Answer,
     ) {
-        let mut unserved = self.unserved.lock();
-        parts.iter().for_each(|&part| unserved.ended(group, part, issued));
-        match answer {
-            record::Answer::Ok(Reply::Group(reply)) if call.service(reply).write => {
-                parts.iter().for_each(|&part| unserved.served(group, part, issued));
+        let (mut waits, now) = (self.worker_context.waits.lock(), Instant::now());
+        if let record::Answer::Ok(_) = answer {
+            waits.note_served_kind(call.kind());
+        }
+        final_request.inspect(|&request| waits.settled_finally(request, issued, Outcome::of(answer), now));
+        for &(subject, retry) in subjects {
+            let outcome = match answer {
+                record::Answer::Ok(_) if subject.kind == Kind::Read => Outcome::Served,
+                record::Answer::Ok(reply) if retry != Retry::Never && call.service(reply).write => {
+                    Outcome::Served
+                }
+                // Only the workload knows whether that was a refusal.
+                record::Answer::Ok(_) => Outcome::Answered,
+                record::Answer::Failed | record::Answer::Unknown => Outcome::Failed,
+            };
+            waits.settled(subject, issued, outcome, now);
+            if outcome == Outcome::Failed {
+                waits.refused(subject, retry, now);
             }
-            record::Answer::Ok(_) => {}
-            _ => parts.iter().for_each(|&part| {
-                unserved.failed(group, part, issued, Instant::now());
-                unserved.count_failure(group, part, call.kind(), issued..Instant::now());
-            }),
         }
     }
 
     /// Waits for a recent exchange of clocks, and for a node that can take the request.
-    async fn admit(&self, node: Option<NodeId>, group: Key, observes: bool, scope: Option<Scope>) -> Permit {
+    async fn admit(
+        &self,
+        phase: &Phase,
+        node: Option<NodeId>,
+        group: Key,
+        observes: bool,
+        subjects: &[(Subject, Retry)],
+    ) -> Permit {
         if !self.worker_context.follower.is_fresh() {
             self.worker_context.follower.fresh().await;
         }
         let intent = if observes { Intent::Read } else { Intent::Write };
         loop {
             let permit = match node {
+                _ if self.is_paused(phase) => {
+                    Some(self.lanes.lock().regardless(node, group, intent, Instant::now()))
+                }
                 Some(node) => self.lanes.lock().only(node, group, intent, Instant::now()),
                 None => self.lanes.lock().any(group, intent, Instant::now()),
             };
             if let Some(permit) = permit {
                 return permit;
             }
-            scope.inspect(|&scope| self.hung.lock().held_back(scope, Instant::now()));
+            for &(subject, _) in subjects {
+                self.worker_context.waits.lock().held_back(subject, Instant::now());
+            }
             sleep(ROUTE_RETRY).await;
         }
+    }
+
+    fn is_paused(&self, phase: &Phase) -> bool {
+        phase.load.is_some() && self.worker_context.pause.since().is_some()
     }
 
     fn settle(&self, permit: Permit, start: &Start, answer: &record::Answer) {
         let is_ok = matches!(answer, record::Answer::Ok(_));
         self.lanes.lock().release(permit, is_ok, Instant::now());
         self.worker_context.served.lock().settled(permit, &start.call, start.is_final, answer);
-        if let Call::Group(call) = &start.call {
-            let (group, part) = (Key(start.key), (self.part_of)(call));
-            let request = || Request::new(group, part, &start.call, permit.lane.node);
-            self.worker_context.unanswered.settled(request, is_ok);
-            if is_ok {
-                self.worker_context.unanswered.note_latency(group, &start.call, permit.granted);
-            }
-            let (mut unreadable, kind, now) = (self.unreadable.lock(), call.kind(), Instant::now());
-            let is_retry = match call.observes() {
-                true => unreadable.is_failing(group, &[], kind),
-                false => self.unserved.lock().is_failing(group, &(self.written_parts)(call), kind),
-            };
-            self.baseline.lock().add(kind, is_ok, is_retry, permit.granted..now);
-            self.overload.lock().settled(permit, &start.call, is_ok, now);
-            if call.observes() && is_ok {
-                unreadable.served(group, part, permit.granted);
-            } else if call.observes() {
-                unreadable.refused(group, part, permit.granted, expiry(self.limit, permit.granted, now));
-                unreadable.count_failure(group, part, kind, permit.granted..now);
-            }
-        }
         let mut failing = self.failing.lock();
         if is_ok {
             failing.remove(&permit.lane.node)

@@ -16,20 +16,17 @@ use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::hung::HungParts;
 use super::turns::Turns;
-use super::unserved::UnservedParts;
 use super::{Part, Phase, PhaseOver, Session, Shared};
-use crate::chance::Baseline;
-use crate::overload::OverloadTest;
+use crate::Settings;
 use crate::pace::Pace;
+use crate::pause::ProbeRate;
+use crate::waits::{Due, Kind, Retry, Subject};
 use crate::worker_pool::{Pool, SURVEY_INTERVAL, shards, tick_interval};
 use crate::workloads::{Resources, Workload};
 
 /// The pause before a failed final read is retried, once the load has ended.
 const FINAL_READ_RETRY: Duration = Duration::from_millis(25);
-/// A gap between two ticks that is longer than this is a stall of the driver.
-const SHORTEST_STALL: Duration = Duration::from_millis(100);
 /// Each driver numbers its groups from its own number times this.
 pub const GROUPS_PER_DRIVER: u64 = 1_000_000_000;
 
@@ -69,8 +66,7 @@ pub(crate) struct Sessions<W: SessionWorkload> {
     workload: Arc<W>,
     shared: Arc<Shared>,
     idle: Vec<Session<W::Model>>,
-    rate: Option<f64>,
-    final_reads_timeout: Duration,
+    settings: Settings,
 }
 
 /// One batch of final reads.
@@ -85,19 +81,13 @@ impl<W: SessionWorkload> Sessions<W> {
             worker_context,
             scoreboard,
             serves: settings.plan.serves(),
-            limit: settings.plan.store.ready.heal,
-            overload: Mutex::new(OverloadTest::new(settings.plan.store.ready.heal)),
-            baseline: Mutex::new(Baseline::new(settings.plan.store.ready.heal)),
             lanes: Mutex::new(lanes),
-            pool: Mutex::new(Pool::for_workers(handles.len())),
+            pool: Mutex::new(Pool::for_workers(handles.len(), settings.plan.role_counts().drivers)),
             awaiting_record: Default::default(),
             next_group: Mutex::new(u64::from(settings.number) * GROUPS_PER_DRIVER),
             retired: Arc::default(),
             offers: Mutex::default(),
             failing: Mutex::default(),
-            unserved: Mutex::default(),
-            unreadable: Mutex::default(),
-            hung: Mutex::new(HungParts::new(settings.plan.store.ready.heal, settings.plan.workload.timeout)),
             written_parts: |call| W::Model::unwrap_call(call).map(W::written_parts).unwrap_or_default(),
             part_written_once: |call| W::Model::unwrap_call(call).and_then(W::part_written_once),
             part_of: |call| W::Model::unwrap_call(call).map(W::part_of).unwrap_or_default(),
@@ -113,15 +103,13 @@ impl<W: SessionWorkload> Sessions<W> {
             is_urgent: false,
             has_turn: false,
             last_write: Instant::now(),
-            last_kind: "",
             model: PhantomData,
         };
         Box::new(Sessions {
             workload: Arc::new(workload),
             idle: handles.into_iter().map(session).collect(),
             shared,
-            rate: settings.rate(),
-            final_reads_timeout: settings.plan.tester.final_reads_timeout,
+            settings,
         })
     }
 
@@ -155,8 +143,11 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
     async fn load(&mut self, since: Time, stop: CancellationToken) -> Result<()> {
         self.shared.survey().await;
         stop.run_until_cancelled(self.shared.worker_context.follower.fresh()).await;
-        let pace = Pace::new(self.rate, self.idle.len(), self.shared.scoreboard.clone(), Instant::now());
-        let phase = Phase { load: Some((since, Turns::new(pace))), over: stop, ..Phase::default() };
+        let pace =
+            Pace::new(self.settings.rate(), self.idle.len(), self.shared.scoreboard.clone(), Instant::now());
+        let turns = Turns::new(pace, ProbeRate::new(&self.settings.plan, self.idle.len()));
+        let phase =
+            Phase { load: Some((since, turns)), writes: Some(Kind::Write), over: stop, ..Phase::default() };
         self.run(phase, |workload, mut session| async move {
             let result = offer_load(&*workload, &mut session).await;
             (session, result)
@@ -164,34 +155,25 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         .await
     }
 
-    fn has_unserved(&self) -> bool {
-        self.shared.unserved.lock().retried_group().is_some()
+    fn retry_of_writes(&self) -> Retry {
+        Retry::Directly
     }
 
-    fn adopt_unserved(&mut self, parts: &[(Key, Part)]) {
-        let (mut unserved, now) = (UnservedParts::default(), Instant::now());
-        parts.iter().for_each(|&(group, part)| unserved.failed(group, part, now, now));
-        *self.shared.unserved.lock() = unserved;
-    }
-
-    async fn retry_unserved(&mut self) -> Result<Option<Key>> {
+    async fn retry_last_writes(&mut self) -> Result<()> {
         self.shared.survey().await;
-        let (over, limit) = (CancellationToken::new(), self.shared.limit);
-        let retries =
-            self.run(Phase { over: over.clone(), ..Phase::default() }, |workload, mut session| async move {
-                let result = retry_until_served(&*workload, &mut session).await;
-                (session, result)
-            });
-        let give_up = async {
-            sleep(limit).await;
+        let (over, context) = (CancellationToken::new(), self.shared.worker_context.clone());
+        let phase = Phase { writes: Some(Kind::LastWrite), over: over.clone(), ..Phase::default() };
+        let retries = self.run(phase, |workload, mut session| async move {
+            let result = keep_retrying(&*workload, &mut session).await;
+            (session, result)
+        });
+        let end = async {
+            while context.waits.lock().has_time_left(Kind::LastWrite, Instant::now()) {
+                sleep(FINAL_READ_RETRY).await;
+            }
             over.cancel();
-            std::future::pending().await
         };
-        tokio::select! {
-            done = retries => done?,
-            () = give_up => {}
-        }
-        Ok(self.shared.unserved.lock().retried_group())
+        tokio::join!(retries, end).0
     }
 
     async fn read_finally(
@@ -206,9 +188,9 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         // The checkers keep retired groups on disk, in about this order.
         keys.sort_unstable();
         let unread = Arc::new(Unread(Mutex::new(keys.into_iter().map(Key).collect())));
-        let (over, limit) = (CancellationToken::new(), self.final_reads_timeout);
+        let (over, limit) = (CancellationToken::new(), self.settings.plan.tester.final_reads_timeout);
         let progress = Arc::new(Notify::new());
-        let phase = Phase { load: None, over: over.clone(), progress: progress.clone() };
+        let phase = Phase { over: over.clone(), progress: progress.clone(), ..Phase::default() };
         let give_up = async {
             while timeout(limit, progress.notified()).await.is_ok() {}
             over.cancel();
@@ -225,7 +207,11 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
             done = reads => done?,
             () = give_up => {}
         }
-        let failing = &*self.shared.failing.lock() | &self.shared.worker_context.unanswered.nodes();
+        let mut failing = self.shared.failing.lock().clone();
+        let members = self.shared.lanes.lock().members().to_vec();
+        for owed_by in self.shared.worker_context.waits.lock().failing_nodes() {
+            failing.extend(members.iter().filter(|&&node| owed_by.is_none_or(|owed_by| owed_by == node)));
+        }
         Ok(if over.is_cancelled() { failing } else { silent })
     }
 }
@@ -235,7 +221,7 @@ async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::M
     while !session.is_stopping() {
         retry_if_due(workload, session).await?;
         let retired = session.shared.retired.lock().take_due();
-        retired.inspect(|&group| session.shared.unserved.lock().forget_refusals(group));
+        retired.inspect(|&group| session.shared.worker_context.waits.lock().retire(group, Instant::now()));
         if let Some(group) = retired
             && !workload.final_read(session, group).await?
         {
@@ -249,12 +235,16 @@ async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::M
 }
 
 async fn retry_if_due<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
-    let unserved = session.shared.unserved.lock().take_due(session.shared.limit, Instant::now());
-    if let Some((group, part)) = unserved {
-        let issued = Instant::now();
+    let (shared, issued) = (session.shared.clone(), Instant::now());
+    let Some(kind) = session.phase.writes else { return Ok(()) };
+    let due = match shared.worker_context.waits.lock() {
+        mut waits if kind == Kind::LastWrite || shared.is_paused(&session.phase) => waits.probe(issued, Some),
+        mut waits => waits.retry(issued, Some),
+    };
+    if let Some(Due { key, part, .. }) = due {
         session.make_urgent();
-        if workload.retry_write(session, group, part).await? {
-            session.shared.unserved.lock().retry_served(group, part, issued);
+        if workload.retry_write(session, key, part).await? {
+            shared.worker_context.waits.lock().served(Subject::of(kind, key, part), issued, Instant::now());
         }
         session.is_urgent = false;
     }
@@ -262,12 +252,11 @@ async fn retry_if_due<W: SessionWorkload>(workload: &W, session: &mut Session<W:
 }
 
 /// See [`crate::last_retries`].
-async fn retry_until_served<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
-    while session.shared.unserved.lock().retried_group().is_some() {
+async fn keep_retrying<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
+    loop {
         retry_if_due(workload, session).await?;
         session.sleep(FINAL_READ_RETRY).await?;
     }
-    Ok(())
 }
 
 impl Unread {
@@ -288,38 +277,17 @@ impl Unread {
 impl Shared {
     async fn keep_ticking(&self, phase: &Phase, workers: usize) -> ! {
         let mut ticks = tick_interval(&self.worker_context);
-        let mut last_tick = Instant::now();
         loop {
             ticks.tick().await;
-            let stall = std::mem::replace(&mut last_tick, Instant::now()).elapsed();
-            if stall > SHORTEST_STALL {
-                self.unserved.lock().note_stall(stall);
-                self.unreadable.lock().note_stall(stall);
-                self.hung.lock().note_stall(stall);
-            }
-            self.unserved.lock().retry_overdue(self.limit, Instant::now());
-            for parts in [&self.unserved, &self.unreadable] {
-                parts.lock().refuse_overdue(self.limit, Instant::now());
-            }
-            let hung = self.hung.lock().oldest(Instant::now());
-            self.worker_context.served.lock().hung_key = hung.map(|(key, since)| (key.0, since));
-            let unserved = self.unserved.lock().waiting(&self.baseline.lock(), Instant::now());
-            let unreadable = self.unreadable.lock().waiting(&self.baseline.lock(), Instant::now());
-            let availability = self.overload.lock().availability(Instant::now());
+            let is_paused = self.is_paused(phase);
+            self.pool.lock().keep_idle_clients(!is_paused);
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
-            self.worker_context.served.lock().expect(
-                &lanes,
-                unserved,
-                unreadable,
-                availability,
-                self.limit,
-                Instant::now(),
-            );
+            self.worker_context.served.lock().expect(lanes.members());
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 let waited = self.awaiting_record.take_share(workers);
                 let is_able = self.worker_context.follower.is_fresh() && !self.worker_context.is_saturated();
-                turns.tick(if is_able { waited } else { 1.0 });
+                turns.tick(if is_able { waited } else { 1.0 }, is_paused.then(|| lanes.in_flight()));
             }
         }
     }

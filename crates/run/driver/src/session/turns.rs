@@ -1,4 +1,7 @@
 //! Shares the plan's rate among sessions, in order of arrival unless a call is urgent.
+//!
+//! While the load is [paused](crate::pause) the turns come at the rate of probes. Retries are urgent, and the rest are the
+//! workload's ordinary steps, since only those have the clients' state that a read or a commit may need.
 
 use std::collections::VecDeque;
 
@@ -7,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::pace::Pace;
+use crate::pause::ProbeRate;
 
 pub(super) struct Turns(Mutex<Queue>);
 
@@ -15,11 +19,20 @@ struct Queue {
     waiting: VecDeque<oneshot::Sender<()>>,
     /// The share of the workers' time in which the tester held them up, as of the last tick.
     tester_share: f64,
+    probe_rate: ProbeRate,
+    /// While the load is paused, how many calls were in flight at the last tick.
+    probes_in_flight: Option<usize>,
 }
 
 impl Turns {
-    pub fn new(pace: Pace) -> Turns {
-        Turns(Mutex::new(Queue { pace, waiting: VecDeque::new(), tester_share: 0.0 }))
+    pub fn new(pace: Pace, probe_rate: ProbeRate) -> Turns {
+        Turns(Mutex::new(Queue {
+            pace,
+            waiting: VecDeque::new(),
+            tester_share: 0.0,
+            probe_rate,
+            probes_in_flight: None,
+        }))
     }
 
     pub async fn take(&self, is_urgent: bool) {
@@ -34,16 +47,25 @@ impl Turns {
     }
 
     /// Called every few milliseconds.
-    pub fn tick(&self, tester_share: f64) {
+    pub fn tick(&self, tester_share: f64, probes_in_flight: Option<usize>) {
         let mut queue = self.0.lock();
-        queue.tester_share = tester_share;
+        (queue.tester_share, queue.probes_in_flight) = (tester_share, probes_in_flight);
         queue.release();
     }
 }
 
 impl Queue {
     fn release(&mut self) {
-        self.pace.advance(Instant::now(), || 1.0 - self.tester_share);
+        let now = Instant::now();
+        if let Some(in_flight) = self.probes_in_flight {
+            self.pace.skip(now);
+            if let Some(next) = self.waiting.pop_front_if(|_| self.probe_rate.is_due(in_flight, now)) {
+                self.probe_rate.spend(now);
+                next.send(()).ok();
+            }
+            return;
+        }
+        self.pace.advance(now, || 1.0 - self.tester_share);
         while self.pace.is_due()
             && let Some(next) = self.waiting.pop_front()
         {

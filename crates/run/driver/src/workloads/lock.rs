@@ -115,7 +115,7 @@ impl Locks {
                 let is_slow = |&(key, at): &(Key, Instant)| key == lock && at.elapsed() > SLOW_ACQUIRE;
                 match self.acquiring.lock().values().any(is_slow) {
                     true => session.end_wait(lock, GRANT),
-                    false => session.begin_wait(lock, GRANT, issued),
+                    false => session.begin_wait(lock, GRANT),
                 }
             }
             _ => {}

@@ -14,21 +14,21 @@ mod weak_reads;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use adapters::{Key, async_trait};
+use adapters::async_trait;
 use history::{GroupCall, GroupModel, Model, NodeId, Time};
 use recorder::WorkerHandle;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::Emptying;
 use crate::drain;
 use crate::final_reads::FinalReads;
+use crate::job::Retries;
 use crate::lanes::Lanes;
 use crate::last_retries::LastRetries;
 use crate::load::Load;
 use crate::progress::Scoreboard;
-use crate::session::{Part, SessionWorkload, Sessions};
-use crate::unserved::UnservedKeys;
+use crate::session::{SessionWorkload, Sessions};
+use crate::waits::{Part, Retry};
 use crate::worker::{Worker, WorkerContext};
 use crate::worker_pool::WorkerPool;
 use crate::{Drained, Search, Searched, Settings};
@@ -41,15 +41,11 @@ pub trait Workload: Send {
     /// Offers operations until `stop`. The run's load began at `since`.
     async fn load(&mut self, since: Time, stop: CancellationToken) -> anyhow::Result<()>;
 
-    /// Whether some key's last write had not succeeded when the load ended.
-    fn has_unserved(&self) -> bool;
+    /// How a write that waits is sent again.
+    fn retry_of_writes(&self) -> Retry;
 
-    /// Replaces those keys by some that were another driver's, no more than a driver tracks.
-    fn adopt_unserved(&mut self, parts: &[(Key, Part)]);
-
-    /// Retries those writes, for up to `store.ready.heal`. Returns a key that
-    /// took none.
-    async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>>;
+    /// Retries the writes that wait after the load, until each is served or has had its limit.
+    async fn retry_last_writes(&mut self) -> anyhow::Result<()>;
 
     /// Removes what a final read could not see past, without asking the nodes that are `down`.
     async fn drain(&mut self, _down: &[NodeId]) -> anyhow::Result<Drained> {
@@ -121,18 +117,15 @@ struct SingleKey {
     settings: Settings,
     worker_context: Arc<WorkerContext>,
     worker_pool: WorkerPool,
-    /// As the load left them, if it left any.
-    unserved: Option<UnservedKeys>,
 }
 
 impl From<Resources> for SingleKey {
     fn from(Resources { settings, worker_context, handles, lanes, scoreboard, .. }: Resources) -> SingleKey {
         let workers = handles.into_iter().map(|handle| Worker::new(worker_context.clone(), handle)).collect();
         SingleKey {
+            worker_pool: WorkerPool::new(&settings.plan, worker_context.clone(), workers, lanes, scoreboard),
             settings,
-            worker_pool: WorkerPool::new(worker_context.clone(), workers, lanes, scoreboard),
             worker_context,
-            unserved: None,
         }
     }
 }
@@ -144,24 +137,17 @@ impl SingleKey {
         let (worker_context, scoreboard) =
             (self.worker_context.clone(), self.worker_pool.scoreboard().clone());
         let mut load = Load::new(&self.settings, worker_context, scoreboard, since, stop)?;
-        self.worker_pool.run(&mut load).await?;
-        self.unserved = Some(load.into_unserved()).filter(|keys| keys.oldest().is_some());
-        Ok(())
+        self.worker_pool.run(&mut load).await
     }
 
-    fn adopt_unserved(&mut self, parts: &[(Key, Part)]) {
-        let keys = parts.iter().map(|&(key, _)| key);
-        self.unserved = Some(UnservedKeys::of_failed(&self.settings.plan.workload, keys, Instant::now()));
+    fn retries(&self) -> Retries {
+        Retries::of(&self.settings.plan.workload)
     }
 
-    async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
-        let Some(unserved) = self.unserved.take() else {
-            return Ok(None);
-        };
+    async fn retry_last_writes(&mut self) -> anyhow::Result<()> {
+        let mut retries = LastRetries::new(self.worker_context.clone(), self.retries());
         self.worker_pool.survey().await;
-        let mut retries = LastRetries::new(unserved, Instant::now() + self.settings.plan.store.ready.heal);
-        self.worker_pool.run(&mut retries).await?;
-        Ok(retries.unserved_key())
+        self.worker_pool.run(&mut retries).await
     }
 }
 
@@ -174,16 +160,12 @@ impl Workload for Queues {
         self.0.load(since, stop).await
     }
 
-    fn has_unserved(&self) -> bool {
-        self.0.unserved.is_some()
+    fn retry_of_writes(&self) -> Retry {
+        self.0.retries().of_writes()
     }
 
-    fn adopt_unserved(&mut self, parts: &[(Key, Part)]) {
-        self.0.adopt_unserved(parts)
-    }
-
-    async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
-        self.0.retry_unserved().await
+    async fn retry_last_writes(&mut self) -> anyhow::Result<()> {
+        self.0.retry_last_writes().await
     }
 
     async fn drain(&mut self, down: &[NodeId]) -> anyhow::Result<Drained> {
@@ -219,16 +201,12 @@ impl Workload for Values {
         self.0.load(since, stop).await
     }
 
-    fn has_unserved(&self) -> bool {
-        self.0.unserved.is_some()
+    fn retry_of_writes(&self) -> Retry {
+        self.0.retries().of_writes()
     }
 
-    fn adopt_unserved(&mut self, parts: &[(Key, Part)]) {
-        self.0.adopt_unserved(parts)
-    }
-
-    async fn retry_unserved(&mut self) -> anyhow::Result<Option<Key>> {
-        self.0.retry_unserved().await
+    async fn retry_last_writes(&mut self) -> anyhow::Result<()> {
+        self.0.retry_last_writes().await
     }
 
     async fn read_finally(

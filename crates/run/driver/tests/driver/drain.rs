@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use checker::{CheckResult, Limits};
-use driver::{Drain, Drained, ListUnanswered, Poll, Stop};
+use driver::{Drain, Drained, Poll, Stop};
 use history::{KeyHistory, Model, NodeId};
+use results::event_log::ServiceEvent;
 use tokio::time::sleep;
 
 use crate::rig::{Rig, by_key};
@@ -59,11 +60,12 @@ async fn an_empty_queue_that_refuses_the_probes_is_not_drained() {
     assert!(matches!(&drained, Drained::No { why } if why.contains("k1 did not accept")), "{drained:?}");
 }
 
-/// Whether a drain that is given up leaves an enqueue that the controller may hold against the store.
+/// Whether a drain that is given up leaves an enqueue that the verdict may hold against the store.
 async fn lists_an_enqueue(change: impl FnOnce(&mut State)) -> bool {
     let rig = loaded(change).await;
     assert_ne!(rig.ask(Drain::default()).await, Drained::Yes);
-    rig.ask(ListUnanswered).await.requests.iter().any(|request| request.kind == "enqueue")
+    let is_enqueue = |event: &ServiceEvent| matches!(event, ServiceEvent::Unserved { subject, .. } if subject.kind == "enqueue");
+    rig.service_events().await.iter().any(|(_, event)| is_enqueue(event))
 }
 
 #[tokio::test]
@@ -74,7 +76,7 @@ async fn a_queue_that_refuses_enqueues_is_listed_if_its_own_canary_is_not_hidden
 }
 
 #[tokio::test]
-async fn known_bug_d_704_a_queue_that_a_lost_delivery_keeps_full_is_not_listed() {
+async fn a_queue_that_a_lost_delivery_keeps_full_is_not_listed() {
     let hides =
         |store: &mut State| (store.redelivery, store.capacity, store.replies_to_lose) = (NEVER, Some(1), 1);
     assert!(!lists_an_enqueue(hides).await);

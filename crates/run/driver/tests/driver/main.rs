@@ -1,6 +1,7 @@
 //! A driver as the controller sees it, judged by what reaches the store and the record.
 
 mod drain;
+mod pause;
 mod rig;
 mod store;
 
@@ -14,9 +15,9 @@ use checker::{CheckResult, Limits};
 use driver::{
     Begin, Drain, Drained, HangUp, Poll, Prepare, Prepared, ReadFinally, RetryUnserved, RetryWrites, Stop,
 };
-use history::{Call, GroupCall, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
+use history::{Call, GroupCall, Interval, KeyHistory, Model, NodeId, Outcome, Reply, Time, Value};
 use record::{SentValues, Timed};
-use results::event_log::ReplyEvent;
+use results::event_log::{ReplyEvent, ServiceEvent};
 use rustix::io::Errno;
 use tokio::time::sleep;
 
@@ -221,21 +222,7 @@ async fn a_group_whose_reads_hang_is_reported_before_they_time_out() {
     tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
 }
 
-#[tokio::test]
-async fn a_group_whose_reads_hang_for_longer_than_the_limit_is_reported_as_hung() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let rig =
-        Rig::with_limit("4s", listener.local_addr().unwrap(), "model = 'weak-reads'\ntimeout = '100s'").await;
-    rig.store.state().unreadable_group = Some(adapters::Key(0));
-    let polling = async {
-        while !matches!(rig.ask(Begin { since: Time(0) }).await.served.hung_key, Some((0, _))) {
-            sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
-}
-
-/// Stops a load while k0 refuses writes, and returns the reply to its last retries. `recovers` is for after the load.
+/// Stops a load while k0 refuses writes, and returns the key that its last retries log as unserved. `recovers` is for after the load.
 async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) -> Option<u64> {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let rig =
@@ -245,10 +232,29 @@ async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) ->
     rig.load_until(|_| rig.store.state().refused_writes > 0).await;
     rig.ask(Stop).await;
     rig.store.state().read_only_key.take_if(|_| recovers);
-    let unserved = rig.ask(RetryUnserved).await;
+    let is_served = rig.ask(RetryUnserved).await;
     rig.store.state().read_only_key = None;
-    assert_eq!(rig.ask(RetryUnserved).await, unserved);
-    unserved
+    assert_eq!(rig.ask(RetryUnserved).await, is_served);
+    unserved_last_write(&rig, is_served).await
+}
+
+/// The key whose last retries have failed for a whole limit of 1 s, according to the driver's events.
+async fn unserved_last_write(rig: &Rig, is_served: bool) -> Option<u64> {
+    let mut unserved = std::collections::BTreeMap::<_, Vec<Interval>>::new();
+    for (during, event) in rig.service_events().await {
+        match event {
+            ServiceEvent::Unserved { subject, .. } if subject.is_final => {
+                unserved.entry(subject.key).or_default().push(during)
+            }
+            ServiceEvent::Served { subject } => drop(unserved.remove(&subject.key)),
+            _ => {}
+        }
+    }
+    let lasted = |waits: &[Interval]| waits[waits.len() - 1].until.since(waits[0].from);
+    let key =
+        unserved.iter().find(|(_, waits)| lasted(waits) > Duration::from_secs(1)).and_then(|(key, _)| *key);
+    assert_eq!(key.is_none(), is_served, "{unserved:?}");
+    key
 }
 
 /// A rig's tasks last as long as their runtime, and its driver panics some seconds after the rig is dropped.
@@ -278,13 +284,13 @@ async fn unserved_of_a_lost_driver(workload: &str, limit: &str, read_only: bool)
     rig.ask(Stop).await;
     rig.replace_driver().await;
     rig.store.state().read_only_key = read_only.then_some(adapters::Key(39));
-    assert_eq!(rig.ask(RetryUnserved).await, None);
+    assert!(rig.ask(RetryUnserved).await);
     // Under a short limit, a busy host could leave any other key unserved too.
     let retry = || RetryWrites { parts: (if read_only { 39 } else { 0 }..40).map(|key| (key, 0)).collect() };
-    let unserved = rig.ask(retry()).await;
+    let is_served = rig.ask(retry()).await;
     rig.store.state().read_only_key = None;
-    assert_eq!(rig.ask(retry()).await, unserved);
-    unserved
+    assert_eq!(rig.ask(retry()).await, is_served);
+    unserved_last_write(&rig, is_served).await
 }
 
 #[test]
@@ -302,7 +308,7 @@ async fn a_request_for_retries_that_arrives_after_the_drain_has_begun_writes_not
     let rig = Rig::with_limit("50s", listener.local_addr().unwrap(), QUEUES).await;
     rig.ask(Stop).await;
     rig.ask(HangUp { within: Duration::ZERO }).await;
-    assert_eq!(rig.ask(RetryWrites { parts: vec![(0, 0)] }).await, None);
+    assert!(rig.ask(RetryWrites { parts: vec![(0, 0)] }).await);
     assert_eq!(rig.store.state().requests, 0);
 }
 
@@ -340,7 +346,7 @@ fn a_queue_that_is_full_as_the_load_ends_is_given_room_for_its_retry() {
             rig.store.state().capacity = Some(20);
             rig.load_until(|_| rig.store.state().refused_writes > 50).await;
             rig.ask(Stop).await;
-            assert_eq!(rig.ask(RetryUnserved).await, None, "{name}");
+            assert!(rig.ask(RetryUnserved).await, "{name}");
             assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
             let mut record = rig.record().await;
             record.retain(|timed| timed.key < 2);
@@ -361,17 +367,7 @@ async fn a_key_that_is_refused_after_the_load_is_retried_at_once() {
         let mut store = rig.store.state();
         (store.read_only_key, store.outage) = (None, store.requests..store.requests + 220);
     }
-    assert_eq!(rig.ask(RetryUnserved).await, None);
-}
-
-#[tokio::test]
-async fn a_driver_that_reaches_no_node_retries_nothing_after_the_load() {
-    let rig = Rig::start("keys = 2").await;
-    rig.store.state().read_only_key = Some(adapters::Key(0));
-    rig.load_until(|_| rig.store.state().refused_writes > 0).await;
-    let issued = rig.ask(Stop).await.counts.issued;
-    assert_eq!(rig.ask(RetryUnserved).await, None);
-    assert_eq!(rig.ask(Poll).await.counts.issued, issued);
+    assert!(rig.ask(RetryUnserved).await);
 }
 
 async fn shows_a_corrupt_value(rig: &Rig) -> bool {

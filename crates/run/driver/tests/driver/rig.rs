@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use coordination::{Role, RoleContext, RoleKind, TestCluster};
 use driver::{Begin, Close, Poll, Progress, Settings};
-use history::{Op, Time};
+use history::{Interval, Op, Time};
 use plan::{Overrides, Plan};
 use record::{Timed, UnrecordedValue};
 use recorder::{Policy, Tail};
-use results::event_log::{EventLog, LoggedEvent, ReplyEvent, RunEvent};
+use results::event_log::{EventLog, LoggedEvent, ReplyEvent, RunEvent, ServiceEvent};
 use tempfile::TempDir;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
@@ -121,6 +121,22 @@ impl Rig {
                 return ops;
             }
         }
+    }
+
+    /// The durable events so far.
+    pub async fn events(&self) -> Vec<LoggedEvent> {
+        let name = format!("controller-{}", rand::random::<u32>());
+        let log =
+            recorder::RecordedLog::open(&self.context(RoleKind::Controller, &name).await, Policy::default());
+        timeout(HANG, log.read(0)).await.unwrap().unwrap()
+    }
+
+    pub async fn service_events(&self) -> Vec<(Interval, ServiceEvent)> {
+        let service = |logged: LoggedEvent| match logged.event {
+            RunEvent::Service(event) => Some((logged.during, event)),
+            _ => None,
+        };
+        self.events().await.into_iter().filter_map(service).collect()
     }
 
     /// Waits until the driver has committed that it dropped a reply, and returns why it did.

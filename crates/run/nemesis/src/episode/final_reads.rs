@@ -1,16 +1,16 @@
-//! Decides whether the store is to blame for requests that kept failing in the final reads or the drain.
+//! The nemesis's part in a second try of the final reads or the drain, whose requests kept failing.
 //!
-//! The rules are those of a recovery window: no fault or outage may be left, and a node whose disk has failed is
-//! restarted first.
+//! As in a recovery window, a node whose disk has failed is restarted first, and otherwise the cluster's health is logged.
 
 use anyhow::Result;
+use history::Time;
 use sandbox::Condition;
 
 use crate::cluster::evidence_at;
-use crate::episode::recovery::Doubt;
 use crate::executor::Executor;
 use crate::journal;
-use crate::requests::ReportUnanswered;
+use crate::requests::Examined;
+use crate::wait_pace::later;
 
 impl Executor {
     /// Whether every node runs, and no fault is left.
@@ -20,23 +20,19 @@ impl Executor {
             && self.is_free_of_faults().await
     }
 
-    /// Returns whether nodes were restarted, so that the store's limit begins again.
-    pub(crate) async fn judge_unanswered(&self, report: ReportUnanswered) -> Result<bool> {
-        let (ReportUnanswered { what, nodes, during }, limit) = (report, self.plan.store.ready.heal);
-        let doubt = self.failures.has_outlived_disk_faults().then_some(Doubt::LateRestart);
-        if self.restart_after_disk_faults(&self.all(), limit, doubt).await {
-            self.report_doubt(doubt).await?;
+    pub(crate) async fn examine_cluster(&self, since: Time) -> Result<Examined> {
+        let limit = self.plan.store.ready.heal;
+        if self.restart_after_disk_faults(&self.all(), limit, true).await {
             drop(self.await_ready().await);
-            return Ok(true);
+            return Ok(Examined::Restarted);
         }
         let incidents = journal::read_journal(&self.store).await?.incidents;
-        let was_disturbed = self.machine_monitor.is_alarmed()
-            || incidents.iter().any(|incident| incident.at.0 >= during.from.0);
-        if !was_disturbed && self.is_free_of_faults().await {
-            let why = format!("{what} within {limit:?} (store.ready.heal), although the load had ended");
-            let suspects = if nodes.is_empty() { self.all() } else { nodes };
-            self.failures.note_no_recovery(suspects, during, &why).await?;
-        }
-        Ok(false)
+        let undisturbed = incidents.iter().map(|incident| incident.at).fold(Time(i64::MIN), later);
+        let watched = self.log_watched_since(undisturbed).await;
+        self.windows.flush().await;
+        Ok(match watched {
+            Some(watched) if watched.until.since(later(since, watched.from)) >= limit => Examined::Watched,
+            _ => Examined::Unwatched,
+        })
     }
 }

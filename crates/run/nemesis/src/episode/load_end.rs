@@ -6,12 +6,11 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
 use history::Time;
 use parking_lot::Mutex;
+use results::journal::last_quarter;
 use tokio::time::sleep;
 
-use crate::episode::recovery_window::ServiceHistory;
 use crate::executor::Executor;
 
 /// A correct store that fails some requests may always have some key waiting. So after this many waits in a row, each
@@ -19,6 +18,8 @@ use crate::executor::Executor;
 const MAX_WAITS: u32 = 3;
 /// For how long it may end then. The controller asks four times a second.
 const OPEN_TIME: Duration = Duration::from_secs(2);
+/// A key that has waited this long is being retried.
+const LINGER_TIME: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -30,14 +31,21 @@ enum Gate {
     #[default]
     Closed,
     UnlessAKeyLingers,
+    EvenIfAKeyLingers,
     Open,
 }
 
 impl LoadEnd {
-    pub fn is_allowed(&self, executor: &Executor) -> bool {
+    /// The store must also have served in the last quarter of a load that began at `start`.
+    pub fn is_allowed(&self, executor: &Executor, start: Time) -> bool {
+        let Executor { traffic, plan, .. } = executor;
+        let has_served = || traffic.has_served(plan, last_quarter(executor.since(start)).from);
         match *self.0.lock() {
             Gate::Closed => false,
-            Gate::UnlessAKeyLingers => !executor.traffic.has_lingering_key(executor.cluster.now().latest),
+            Gate::UnlessAKeyLingers => {
+                has_served() && traffic.lingering_since(LINGER_TIME, executor.cluster.now().latest).is_none()
+            }
+            Gate::EvenIfAKeyLingers => has_served(),
             Gate::Open => true,
         }
     }
@@ -47,19 +55,20 @@ impl LoadEnd {
         *self.0.lock() = Gate::Open;
     }
 
-    /// Returns once the store has missed a limit, and the load may end at any time.
-    pub async fn guard(&self, executor: &Executor, history: &mut ServiceHistory) -> Result<()> {
-        let (traffic, now) = (&executor.traffic, || -> Time { executor.cluster.now().latest });
+    /// Returns once the nemesis has stopped waiting for the store, and the load may end at any time.
+    pub async fn guard(&self, executor: &Executor) {
+        let (Executor { traffic, plan, .. }, now) = (executor, || -> Time { executor.cluster.now().latest });
         let mut waits = 0;
-        while !history.has_failed {
-            if !traffic.has_lingering_key(now()) {
+        while executor.windows.stopped_waiting().is_none() {
+            let recently = Time(now().0.saturating_sub_unsigned(plan.store.ready.heal.as_nanos() as u64 / 2));
+            if traffic.lingering_since(LINGER_TIME, now()).is_none() && traffic.has_served(plan, recently) {
                 (*self.0.lock(), waits) = (Gate::UnlessAKeyLingers, 0);
                 sleep(POLL_INTERVAL).await;
             } else if waits < MAX_WAITS {
                 (*self.0.lock(), waits) = (Gate::Closed, waits + 1);
-                executor.await_service(now(), history).await?;
+                executor.await_service(now()).await;
             } else {
-                (*self.0.lock(), waits) = (Gate::Open, 0);
+                (*self.0.lock(), waits) = (Gate::EvenIfAKeyLingers, 0);
                 // Only a later report shows that the load has not ended, and that another wait could be served.
                 let until = now() + OPEN_TIME;
                 while traffic.as_of(now()).0 < until.0 {
@@ -68,6 +77,5 @@ impl LoadEnd {
             }
         }
         self.allow();
-        Ok(())
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use plan::{Fault, FaultKind, Step};
-use results::event_log::{Hazard, LogError};
+use results::event_log::{Hazard, LogError, ServiceEvent};
 use results::journal::Nodes;
 use sandbox::Evidence;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -49,7 +49,7 @@ impl<'a> RunningStep<'a> {
         let now = step.cluster().now().earliest;
         step.note(|injection| injection.begun = Some(now));
         // Another step's wait for the store has no limit while this fault is in force.
-        step.executor.recovery_timer.clear().await;
+        step.executor.windows.close(ServiceEvent::Interrupted, None);
         let injected = match noted {
             Ok(()) => self.mechanism.inject(step).await,
             Err(error) => Outcome::Unconfirmed(format!("the fault could not be recorded first: {error}")),

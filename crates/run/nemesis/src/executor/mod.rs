@@ -23,24 +23,21 @@ use crate::cluster::Cluster;
 use crate::cluster::network::Network;
 use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
-use crate::observe::past_reports::PastReports;
 use crate::observe::traffic::Traffic;
 use crate::supervise::desired::{Change, Desired};
 use crate::supervise::failures::Failures;
 use crate::supervise::holds::Holds;
 use crate::supervise::machine_monitor::MachineMonitor;
-use crate::supervise::recovery_timer::RecoveryTimer;
 use crate::supervise::watchdog::Watchdog;
+use crate::windows::Windows;
 
 const RETRIES: Retries = Retries { pause: Duration::from_millis(25), first_wait: Duration::from_secs(1) };
 
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
     pub traffic: Traffic,
-    pub past_reports: PastReports,
     pub given_up: SetOnce<String>,
     pub store: coordination::Coordinator,
-    pub log: Arc<dyn EventLog>,
     pub plan: Plan,
     pub cluster: Arc<dyn Cluster>,
     pub network: Network,
@@ -48,7 +45,7 @@ pub(crate) struct Executor {
     pub failures: Arc<Failures>,
     pub desired: Arc<Desired>,
     pub machine_monitor: MachineMonitor,
-    pub recovery_timer: RecoveryTimer,
+    pub windows: Windows,
     pub leaders: Arc<Leaders>,
     pub running: watch::Sender<Option<Episode>>,
     /// The faults of the steps that have begun and not ended, by step.
@@ -72,8 +69,7 @@ impl Executor {
         let Journal { episodes, incidents, given_up, .. } = journal;
         let incidents = Incidents::new(cluster.clone(), store.clone(), incidents.len());
         let leaders = Arc::new(Leaders::new(&plan, cluster.clone()));
-        let failures =
-            Failures::new(&plan, cluster.clone(), log.clone(), leaders.clone(), store.clone(), journal);
+        let failures = Failures::new(&plan, cluster.clone(), log.clone(), leaders.clone());
         let (failures, desired) =
             (Arc::new(failures.await?), Arc::new(Desired::read(&plan, store.clone()).await?));
         cluster.set_topology(desired.topology());
@@ -97,14 +93,12 @@ impl Executor {
             desired,
             failures,
             machine_monitor: MachineMonitor::new(cluster.clone(), incidents, nodes.collect(), last_seen),
-            recovery_timer: RecoveryTimer::read(store.clone(), episodes.last()).await?,
+            windows: Windows::new(cluster.clone(), log.clone(), !episodes.is_empty()).await?,
             leaders,
             plan,
             store,
-            log,
             invalid_reason: SetOnce::new(),
             traffic: Traffic::default(),
-            past_reports: PastReports::default(),
             given_up: SetOnce::new_with(given_up.clone()),
             cluster,
             network: Network::default(),
@@ -151,21 +145,25 @@ impl Executor {
     }
 
     pub async fn await_ready_within(&self, limit: Duration) -> Evidence {
+        self.check_ready_for(limit).await.unwrap_or_else(|error| Executor::unready(limit, &error))
+    }
+
+    /// Repeats the adapter's check until it says yes, or returns its last error after that `time`.
+    pub async fn check_ready_for(&self, time: Duration) -> Result<Evidence> {
         let began = Instant::now();
         let check = || async {
-            let asked = Instant::now();
+            let asked = (Instant::now(), self.cluster.now().earliest);
             self.cluster.ready().await.map(|()| asked)
         };
-        match retry_for(limit, check).await {
-            Ok(asked) => {
-                let ready = Evidence::confirmed(format!("ready after {:.0?}", began.elapsed()));
-                self.failures.note_ready(asked, self.pending_change().is_some()).await;
-                ready
-            }
-            Err(error) => {
-                Evidence::unconfirmed(format!("not ready within {limit:?} (store.ready.heal): {error:#}"))
-            }
-        }
+        let (asked, asked_at) = retry_for(time, check).await?;
+        let ready = Evidence::confirmed(format!("ready after {:.0?}", began.elapsed()));
+        self.windows.note_ready(asked_at);
+        self.failures.note_ready(asked, self.pending_change().is_some()).await;
+        Ok(ready)
+    }
+
+    pub fn unready(limit: Duration, error: &anyhow::Error) -> Evidence {
+        Evidence::unconfirmed(format!("not ready within {limit:?} (store.ready.heal): {error:#}"))
     }
 
     /// The store's shards. If the adapter can't say, returns those that it last named, with no leaders.

@@ -10,16 +10,15 @@ use anyhow::{Context, Result, ensure};
 use history::{NodeId, Time};
 use plan::{ActionKind, Fault};
 use rand::seq::IteratorRandom;
+use results::event_log::ServiceEvent;
 use results::journal::{Injection, Nodes};
 use sandbox::{Condition, Evidence};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 
 use super::{Drawing, Kind, Mechanism, Outcome, require};
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
-use crate::supervise::recovery_timer::Awaited;
 
 pub(super) const KIND: Kind = Kind { draw };
 
@@ -130,49 +129,31 @@ fn limit_start(step: &StepContext<'_>, began: Time) -> Option<Time> {
 /// Waits until the store is ready. A store that misses `ready.heal` with no other fault in force can't pass: a retry
 /// would meet a node that has already done the slow part of its start.
 async fn await_ready(step: &StepContext<'_>) -> Result<()> {
-    let (began, over) = (step.cluster().now().latest, CancellationToken::new());
-    let wait = async {
-        let _over = over.drop_guard_ref();
-        judge_readiness(step, began).await
-    };
-    let (ready, ()) = tokio::join!(wait, note_limit(step, began, &over));
-    step.executor.recovery_timer.clear().await;
-    ready
-}
-
-/// Keeps the start of the limit noted for a successor until the wait is `over`, as other faults come and go.
-async fn note_limit(step: &StepContext<'_>, began: Time, over: &CancellationToken) {
-    let (executor, mut episode) = (step.executor, step.executor.running.subscribe());
+    let (executor, began) = (step.executor, step.cluster().now().latest);
+    let (mut episode, give_up) = (executor.running.subscribe(), Instant::now() + limit(step));
     let start = || limit_start(step, began);
-    while !over.is_cancelled() {
-        let since = start();
-        let changed =
-            over.run_until_cancelled(async { while start() == since && episode.changed().await.is_ok() {} });
-        match since {
-            Some(since) => {
-                executor.recovery_timer.time(Awaited::Readiness, since, Duration::ZERO, changed).await
-            }
-            None => tokio::join!(changed, executor.recovery_timer.clear()).0,
-        };
-    }
-}
-
-async fn judge_readiness(step: &StepContext<'_>, began: Time) -> Result<()> {
-    let (executor, limit) = (step.executor, limit(step));
-    let mut left = limit;
     loop {
-        let ready = executor.await_ready_within(left).await;
-        let Some(since) = limit_start(step, began).filter(|_| !ready.confirmed) else {
-            return require(ready);
-        };
-        left = limit.saturating_sub(step.cluster().now().latest.since(since));
-        if left.is_zero() {
-            let is_blamed = executor.failures.owed_a_restart().is_empty()
-                && executor.is_no_recovery(since, &ready).await?;
-            if !is_blamed && !executor.machine_monitor.is_alarmed() {
-                executor.report_miss_within_action().await?;
+        // The store has a limit only while no other fault is in force.
+        let since = start();
+        let wait = async {
+            let Some(since) = since else {
+                return executor.await_ready_within(give_up.saturating_duration_since(Instant::now())).await;
+            };
+            executor.windows.open(ServiceEvent::HealedWithinAction);
+            let ready = executor.await_ready_since(since).await;
+            if executor.failures.owed_a_restart().is_empty() {
+                executor.log_if_unready(since, &ready).await;
             }
-            return require(ready);
+            executor.note_outage();
+            executor.windows.close(ServiceEvent::Disturbed, None);
+            ready
+        };
+        tokio::select! {
+            biased;
+            ready = wait => return require(ready),
+            () = async { while start() == since && episode.changed().await.is_ok() {} } => {
+                executor.windows.close(ServiceEvent::Interrupted, None);
+            }
         }
     }
 }

@@ -29,10 +29,7 @@ pub(crate) struct Failures {
     log: Arc<dyn EventLog>,
     leaders: Arc<Leaders>,
     plan: Plan,
-    pub(super) timeline: Mutex<Timeline>,
-    pub(super) store: coordination::Coordinator,
-    /// The missed limits, and whether the store has not been ready since the last.
-    pub(super) missed: Mutex<(Vec<results::StoreFailure>, bool)>,
+    timeline: Mutex<Timeline>,
     has_started_a_node: std::sync::atomic::AtomicBool,
     /// The damaged nodes and the killed. A successor replays every episode's, so they are logged only with the next event.
     budget: Mutex<(Nodes, Nodes)>,
@@ -48,8 +45,6 @@ impl Failures {
         cluster: Arc<dyn Cluster>,
         log: Arc<dyn EventLog>,
         leaders: Arc<Leaders>,
-        store: coordination::Coordinator,
-        journal: &results::journal::Journal,
     ) -> Result<Failures, LogError> {
         let timeline = Timeline::of(plan, &log.read(0).await?);
         Ok(Failures {
@@ -57,8 +52,6 @@ impl Failures {
             timeline: Mutex::new(timeline),
             starts: Mutex::new((0, Instant::now())),
             plan: plan.clone(),
-            store,
-            missed: Mutex::new((journal.store_failures().cloned().collect(), false)),
             has_started_a_node: false.into(),
             cluster,
             log,
@@ -67,10 +60,9 @@ impl Failures {
     }
 
     pub fn summary(&self) -> FailureSummary {
-        let (missed, timeline) = (self.missed.lock().0.clone(), self.timeline.lock());
+        let timeline = self.timeline.lock();
         let first = timeline.unaccounted().next().map(|exit| exit.as_failure());
-        let first = first.into_iter().chain(missed.first().cloned()).min_by_key(|it| it.during.until.0);
-        FailureSummary { count: (timeline.unaccounted().count() + missed.len()) as u64, first }
+        FailureSummary { count: timeline.unaccounted().count() as u64, first }
     }
 
     /// Whether this nemesis has.
@@ -139,7 +131,6 @@ impl Failures {
     pub async fn note_ready(&self, asked: Instant, is_changing: bool) {
         let Bounds { earliest, latest } = self.cluster.now();
         let during = Interval { from: before(earliest, asked.elapsed()), until: latest };
-        self.missed.lock().1 = false;
         let is_awaited = self.has_unrecovered_stop() || !self.nodes_with(|_| true).is_empty();
         self.append(during, ProcessEvent::StoreReady { is_changing });
         if is_awaited {

@@ -36,6 +36,8 @@ struct View {
     /// The missing nodes, each with its surviving state, or `None` while its machine is unreachable.
     missing: BTreeMap<NodeId, Option<SurvivingState>>,
     alarm: bool,
+    /// When the node that raised the alarm was last known to exist.
+    first_silence: Option<Time>,
 }
 
 impl MachineMonitor {
@@ -67,6 +69,11 @@ impl MachineMonitor {
 
     pub fn is_alarmed(&self) -> bool {
         self.view.borrow().alarm
+    }
+
+    /// The latest alarm's outage began after this.
+    pub fn first_silence(&self) -> Option<Time> {
+        self.view.borrow().first_silence
     }
 
     pub async fn alarm(&self) {
@@ -170,7 +177,9 @@ impl MachineMonitor {
     fn miss(&self, node: NodeId, surviving_state: Option<SurvivingState>) {
         self.view.send_modify(|view| {
             view.missing.insert(node, surviving_state);
-            view.alarm = true;
+            if !std::mem::replace(&mut view.alarm, true) {
+                view.first_silence = Some(self.last_seen.lock()[&node]);
+            }
         });
     }
 }

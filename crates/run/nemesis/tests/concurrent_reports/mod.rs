@@ -22,9 +22,9 @@ async fn a_write_that_is_in_flight_in_one_report_and_done_in_the_next_is_no_miss
     for tick in 0..120 {
         let (now, receiver) = (run.model.now().latest, nemesis.nemesis.clone());
         let nodes = vec![(NodeId(0), Some(now))];
-        let done = DriverReport { nodes, has_successes: true, ..served(now, now) };
+        let done = DriverReport { nodes, ..served(now, now) };
         let keys = vec![(7, now)];
-        let in_flight = DriverReport { unserved_keys: keys.clone(), unlucky_keys: keys, ..done.clone() };
+        let in_flight = DriverReport { unserved_keys: keys, ..done.clone() };
         let last = DriverReport { as_of: Some(now), is_partial: tick < 100, ..done.clone() };
         nemesis.nemesis.note_report(last);
         let reports = move || {

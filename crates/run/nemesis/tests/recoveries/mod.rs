@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use agent::{Awaited, READY_IN_TIME, RECOVERY_WAIT};
-use history::{Interval, NodeId, Time};
-use nemesis::{Cluster, DriverReport, Overload, PastReport, ReportUnanswered, Tries};
+use history::{NodeId, Time};
+use nemesis::{Cluster, DriverReport, Examined, Nemesis};
 use plan::Serves;
 use results::journal::{Ending, Nodes};
 use sandbox::Action;
@@ -30,16 +29,9 @@ fn with_every_key_served() -> DriverReport {
     DriverReport { unserved_keys: Vec::new(), ..with_a_read_only_key() }
 }
 
-/// As a driver does that finds the store ready within its limit.
-async fn note_ready_in_time(run: &Run) {
-    if let Some((Awaited::Readiness, since)) = run.store.value(&RECOVERY_WAIT).await.unwrap().flatten() {
-        run.store.put(&READY_IN_TIME, &since).await.unwrap();
-    }
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_new_nemesis_does_not_give_the_store_a_new_limit_to_be_ready_in() {
-    for (down_for, missed) in [(9000, 1), (5500, 0)] {
+    for (down_for, expected) in [(12_000, (1, false)), (9000, (0, true)), (5500, (0, false))] {
         let run = with_steps(&step(0, 20, "kill = 'all'")).await;
         run.model.facts().never_ready = true;
         let first = run.start_nemesis().await;
@@ -48,15 +40,18 @@ async fn a_new_nemesis_does_not_give_the_store_a_new_limit_to_be_ready_in() {
         let second = run.start_nemesis().await;
         sleep(Duration::from_millis(down_for - 4500)).await;
         run.model.facts().never_ready = false;
-        assert_eq!(failures(&run.run_to_end(second).await).len(), missed, "{down_for}");
+        let journal = run.run_to_end(second).await;
+        assert_eq!((failures(&journal).len(), journal.unserved.is_some()), expected, "{down_for}");
     }
 }
 
-/// The store may have stood still too, as in a frozen container. So it is blamed only once it has had its limit of 6 s
-/// besides, and passes only if it was ready within 6 s in all.
+/// The store may have stood still too, as in a frozen container. So it is blamed only once it has been watched for its
+/// limit of 6 s since, and passes only if it was ready within 6 s in all.
 #[tokio::test(start_paused = true)]
 async fn a_store_that_misses_its_limit_by_no_more_than_a_stall_of_the_nemesis_is_in_doubt() {
-    for (down_after_stall, expected) in [(500, (0, false)), (4500, (0, true)), (6000, (1, false))] {
+    for (down_after_stall, expected) in
+        [(500, (0, false)), (4500, (0, true)), (6000, (0, true)), (7000, (1, false))]
+    {
         let run = with_steps(&step(0, 20, "kill = 'all'")).await;
         run.model.facts().never_ready = true;
         let nemesis = run.start_nemesis().await;
@@ -88,15 +83,17 @@ async fn a_stall_in_the_time_that_was_added_for_another_is_added_too() {
 /// The drivers' reports show no stall, as if it was shorter than their timeout.
 #[tokio::test(start_paused = true)]
 async fn a_store_that_serves_late_by_no_more_than_a_stall_of_the_nemesis_is_in_doubt() {
-    for (down_after_stall, expected) in [(500, (0, false)), (4500, (0, true)), (6000, (1, false))] {
+    for (down_after_stall, expected) in
+        [(500, (0, false)), (4500, (0, true)), (6000, (0, true)), (7000, (1, false))]
+    {
         let run = with_steps(&step(0, 20, "kill = 'all'")).await;
         let nemesis = run.start_nemesis().await;
         run.model.until(|facts| !facts.actions_done.is_empty()).await;
-        nemesis.nemesis.note_report(with_a_read_only_key());
+        run.drivers.report(with_a_read_only_key());
         sleep(Duration::from_secs(1)).await;
         advance(Duration::from_secs(4)).await;
         sleep(Duration::from_millis(down_after_stall)).await;
-        nemesis.nemesis.note_report(with_every_key_served());
+        run.drivers.report(with_every_key_served());
         let journal = run.run_to_end(nemesis).await;
         assert_eq!((failures(&journal).len(), journal.unserved.is_some()), expected, "{down_after_stall}");
     }
@@ -104,7 +101,7 @@ async fn a_store_that_serves_late_by_no_more_than_a_stall_of_the_nemesis_is_in_d
 
 /// The store would be ready after 5 s of its own.
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_762_a_successor_allows_for_a_stall_that_its_predecessor_saw() {
+async fn a_successor_allows_for_a_stall_that_its_predecessor_saw() {
     let run = with_steps(&step(0, 20, "kill = 'all'")).await;
     run.model.facts().never_ready = true;
     let first = run.start_nemesis().await;
@@ -135,7 +132,7 @@ async fn a_store_is_not_blamed_if_a_node_is_restarted_late_after_an_expected_exi
         run.model.facts().never_ready = false;
         let journal = run.run_to_end(nemesis).await;
         assert_eq!(failures(&journal).len(), missed, "{delay}");
-        assert!(missed == 1 || !journal.invalid_reasons(&run.plan).is_empty());
+        assert!(missed == 1 || journal.unserved.is_some());
     }
 }
 
@@ -164,18 +161,19 @@ async fn a_store_is_not_blamed_for_a_slow_check_that_its_limit_cut_short() {
 
 #[tokio::test(start_paused = true)]
 async fn a_new_nemesis_does_not_give_the_store_a_new_limit_to_serve_in() {
-    for (down_for, missed) in [(9000, 1), (5500, 0)] {
+    for (down_for, expected) in [(12_000, (1, false)), (9000, (0, true)), (5500, (0, false))] {
         let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
         let first = run.start_nemesis().await;
         run.model.until(|facts| !facts.actions_done.is_empty()).await;
-        first.nemesis.note_report(with_a_read_only_key());
+        run.drivers.report(with_a_read_only_key());
         sleep(Duration::from_millis(4500)).await;
         drop(first);
         run.report = DriverReport { stretches: run.report.stretches, ..with_a_read_only_key() };
         let second = run.start_nemesis().await;
         sleep(Duration::from_millis(down_for - 4500)).await;
-        second.nemesis.note_report(with_every_key_served());
-        assert_eq!(failures(&run.run_to_end(second).await).len(), missed, "{down_for}");
+        run.drivers.report(with_every_key_served());
+        let journal = run.run_to_end(second).await;
+        assert_eq!((failures(&journal).len(), journal.unserved.is_some()), expected, "{down_for}");
     }
 }
 
@@ -231,11 +229,11 @@ async fn a_shard_that_is_found_read_only_long_after_a_disk_error_gets_one_restar
         let first = run.start_nemesis().await;
         sleep(Duration::from_secs(15)).await;
         let nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
-        nemesis.nemesis.note_report(with_a_read_only_key());
+        run.drivers.report(with_a_read_only_key());
         while run.model.now().latest.since(run.load.end) < 3 * LIMIT {
             sleep(Duration::from_millis(100)).await;
             if restart_helps && !run.model.facts().victims_of(&Action::Kill).is_empty() {
-                nemesis.nemesis.note_report(with_every_key_served());
+                run.drivers.report(with_every_key_served());
             }
         }
         let journal = run.run_to_end(nemesis).await;
@@ -380,7 +378,7 @@ async fn a_shard_that_serves_once_it_is_restarted_early_in_a_window_leaves_no_li
     let nemesis = run.start_nemesis().await;
     run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
     sleep(Duration::from_secs(1)).await;
-    nemesis.nemesis.note_report(with_every_key_served());
+    run.drivers.report(with_every_key_served());
     let journal = run.run_to_end(nemesis).await;
     assert_eq!((failures(&journal).len(), journal.unserved.as_deref()), (0, None));
 }
@@ -392,10 +390,10 @@ async fn a_key_that_serves_only_after_a_restart_that_an_earlier_episode_earned_d
     run.plan.store.ready.heal = LIMIT;
     let nemesis = run.start_nemesis().await;
     run.model.until(|facts| !facts.victims_of(&Action::Pause).is_empty()).await;
-    nemesis.nemesis.note_report(with_a_read_only_key());
+    run.drivers.report(with_a_read_only_key());
     run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
     sleep(Duration::from_secs(1)).await;
-    nemesis.nemesis.note_report(with_every_key_served());
+    run.drivers.report(with_every_key_served());
     let journal = run.run_to_end(nemesis).await;
     assert_eq!(failures(&journal), [""; 0]);
     assert!(journal.unserved.as_ref().unwrap().contains("in an earlier episode"), "{:?}", journal.unserved);
@@ -412,14 +410,14 @@ async fn a_store_that_a_new_nemesis_finds_down_after_its_limit_does_not_pass() {
             run.model.until(|facts| !facts.actions_done.is_empty()).await;
             if is_ready {
                 run.report = DriverReport { stretches: run.report.stretches, ..with_a_read_only_key() };
-                first.nemesis.note_report(with_a_read_only_key());
+                run.drivers.report(with_a_read_only_key());
             }
             sleep(Duration::from_millis(5500)).await;
             drop(first);
             let second = run.start_nemesis().await;
             sleep(Duration::from_millis(down_for - 5500)).await;
             run.model.facts().never_ready = false;
-            second.nemesis.note_report(with_every_key_served());
+            run.drivers.report(with_every_key_served());
             let journal = run.run_to_end(second).await;
             assert_eq!(failures(&journal), [""; 0]);
             assert_eq!(journal.unserved.is_some(), is_in_doubt, "{down_for} {is_ready}");
@@ -454,28 +452,20 @@ async fn a_store_passes_across_a_long_failover_only_if_the_drivers_saw_it_serve_
             run.model.facts().never_ready = !is_ready;
             let first = run.start_nemesis().await;
             run.model.until(|facts| !facts.actions_done.is_empty()).await;
-            first.nemesis.note_report(with_a_read_only_key());
-            let killed = run.model.now().latest;
+            run.drivers.report(with_a_read_only_key());
             sleep(Duration::from_millis(lost_at)).await;
             drop(first);
-            note_ready_in_time(&run).await;
-            sleep(2 * LIMIT).await;
+            run.drivers.find_ready();
+            run.drivers.stall_with_nemesis();
+            advance(Duration::from_millis(stall)).await;
+            sleep(Duration::from_millis(served_at - stall - lost_at)).await;
+            run.drivers.report(with_every_key_served());
+            sleep(2 * LIMIT - Duration::from_millis(served_at)).await;
             run.model.facts().never_ready = false;
             run.report.nodes = with_every_key_served().nodes;
 
-            let second = run.start_nemesis().await;
-            let answer = |wait: Interval| {
-                let has_served = wait.until.since(killed) >= Duration::from_millis(served_at);
-                let report = if has_served { with_every_key_served() } else { with_a_read_only_key() };
-                let stretches = vec![Interval { from: killed + Duration::from_millis(stall), until: END }];
-                second
-                    .nemesis
-                    .note_past_report(PastReport { wait, report: DriverReport { stretches, ..report } });
-            };
-            second.until(|progress| progress.unwatched.map(answer).is_none() && progress.done).await;
-            let journal = run.run_to_end(second).await;
-            let is_late =
-                journal.unserved.as_ref().map(|why| why.contains("had not seen all of the store serve"));
+            let journal = run.run_once().await;
+            let is_late = journal.unserved.as_ref().map(|why| why.contains("no write of k7 succeeded"));
             assert_eq!(is_late, (!passes).then_some(true), "{served_at} {is_ready} {lost_at}");
             assert_eq!(failures(&journal), [""; 0]);
         }
@@ -499,14 +489,12 @@ async fn a_store_that_serves_must_also_have_been_found_ready_within_its_limit() 
         sleep(Duration::from_secs(4)).await;
         drop(first);
         if is_found_ready {
-            note_ready_in_time(&run).await;
+            run.drivers.find_ready();
         }
         sleep(Duration::from_secs(down_for - 4)).await;
         run.model.facts().never_ready = false;
 
         let second = run.start_nemesis().await;
-        let answer = |wait| second.nemesis.note_past_report(PastReport { wait, report: run.report.clone() });
-        second.until(|progress| progress.unwatched.map(answer).is_none() && progress.done).await;
         let journal = run.run_to_end(second).await;
         assert_eq!((failures(&journal).len(), journal.unserved.is_none()), (0, passes), "{serves:?}");
     }
@@ -532,12 +520,11 @@ async fn a_correct_store_passes_whenever_its_nemesis_is_lost() {
             let first = run.start_nemesis().await;
             sleep(Duration::from_millis(lost_at)).await;
             drop(first);
-            note_ready_in_time(&run).await;
-            sleep(2 * LIMIT).await;
+            for _ in 0..8 {
+                sleep(LIMIT / 4).await;
+                run.model.ready().await.is_ok().then(|| run.drivers.find_ready());
+            }
             let second = run.start_nemesis().await;
-            let answer =
-                |wait| second.nemesis.note_past_report(PastReport { wait, report: run.report.clone() });
-            second.until(|progress| progress.unwatched.map(answer).is_none() && progress.done).await;
             run.run_to_end(second).await
         };
         let journal = tokio::select! { journal = failover => journal, never = needs_a_second => never };
@@ -589,7 +576,7 @@ async fn a_hang_after_a_later_fault_does_not_pass_because_a_disk_error_earned_a_
             }
         };
         run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
-        nemesis.nemesis.note_report(with_every_key_served());
+        run.drivers.report(with_every_key_served());
         let journal = run.run_to_end(nemesis).await;
         assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, true), "{report:?}");
     }
@@ -614,10 +601,16 @@ async fn a_hang_after_a_later_fault_does_not_pass_if_the_nemesis_is_lost_after_t
     assert_eq!((failures(&journal).len(), journal.unserved.is_some()), (0, true));
 }
 
-/// A driver is absent from 2 s to 10 s, so its key's limit ends at 14 s. A replacement finds the key again.
+/// A driver is absent from 2 s to 10 s, so its key's limit ends at 14 s. Blame takes a whole limit after that. A replacement finds the key again.
 #[tokio::test(start_paused = true)]
 async fn a_key_waits_while_its_driver_is_absent_and_that_time_is_not_held_against_the_store() {
-    for (is_replaced, served_at, missed) in [(false, 12, 0), (false, 15, 1), (true, 13, 0), (true, 18, 1)] {
+    for (is_replaced, served_at, expected) in [
+        (false, 12, (0, false)),
+        (false, 15, (0, true)),
+        (false, 18, (1, false)),
+        (true, 13, (0, false)),
+        (true, 18, (1, false)),
+    ] {
         let mut run = with_steps(&step(0, 20, "pause = 'n1'")).await;
         run.report = DriverReport {
             stretches: run.report.stretches,
@@ -632,41 +625,50 @@ async fn a_key_waits_while_its_driver_is_absent_and_that_time_is_not_held_agains
                 if is_replaced && tenth >= 100 { Time(0) + Duration::from_secs(10) } else { BEGINNING };
             let unserved_keys = Vec::from_iter((!is_partial && tenth < 10 * served_at).then_some((7, tried)));
             let as_of = Some(run.model.now().latest);
-            nemesis.nemesis.note_report(DriverReport {
-                is_partial,
-                unserved_keys,
-                as_of,
-                ..with_every_key_served()
-            });
+            run.drivers.report(DriverReport { is_partial, unserved_keys, as_of, ..with_every_key_served() });
             sleep(Duration::from_millis(100)).await;
         }
         let journal = run.run_to_end(nemesis).await;
-        assert_eq!((failures(&journal).len(), journal.unserved), (missed, None), "{is_replaced} {served_at}");
+        assert_eq!(
+            (failures(&journal).len(), journal.unserved.is_some()),
+            expected,
+            "{is_replaced} {served_at}"
+        );
     }
 }
 
+/// The final reads of k7 fail for a little over the limit, and the controller then asks. `trouble` runs meanwhile. Returns
+/// the reply, and the number of failures.
+async fn fail_final_reads(
+    run: &Run,
+    nemesis: &Nemesis,
+    trouble: impl Future<Output = ()>,
+) -> (Examined, usize) {
+    sleep(Duration::from_secs(1)).await;
+    let since = run.model.now().latest;
+    run.drivers.fail_final_reads(Some(7));
+    tokio::join!(sleep(LIMIT * 5 / 4), trouble);
+    let examined = nemesis.examine_cluster(since).await.unwrap();
+    (examined, failures(&run.journal().await).len())
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_nemesis_that_takes_over_in_the_final_reads_judges_them_if_it_watched_throughout() {
-    for (has_watched, missed) in [(true, 1), (false, 0)] {
+async fn a_nemesis_that_takes_over_in_the_final_reads_vouches_only_for_what_it_watched() {
+    for (has_watched, expected) in [(true, (Examined::Watched, 1)), (false, (Examined::Unwatched, 0))] {
         let run = with_steps(&step(0, 50, "pause = 'n1'")).await;
-        let first = run.start_nemesis().await;
-        run.run_to_end(first).await;
-        let lost = run.model.now().latest;
-        sleep(Duration::from_secs(1)).await;
+        run.run_once().await;
+        let since = run.model.now().latest;
+        run.drivers.fail_final_reads(Some(7));
+        sleep(if has_watched { Duration::ZERO } else { LIMIT / 2 }).await;
         let successor = run.new_nemesis().await;
-        let judge = async {
-            sleep(Duration::from_secs(1)).await;
-            let from = if has_watched { run.model.now().latest } else { lost };
-            sleep(LIMIT).await;
-            let (what, during) =
-                ("no read of k7 succeeded".into(), Interval { from, until: run.model.now().latest });
-            successor.report_unanswered(ReportUnanswered { what, nodes: Nodes::new(), during }).await
+        let examine = async {
+            sleep((LIMIT * 5 / 4).saturating_sub(run.model.now().latest.since(since))).await;
+            (successor.examine_cluster(since).await.unwrap(), failures(&run.journal().await).len())
         };
         tokio::select! {
-            judged = tokio::time::timeout(10 * LIMIT, judge) => assert!(!judged.unwrap().unwrap()),
+            examined = tokio::time::timeout(10 * LIMIT, examine) => assert_eq!(examined.unwrap(), expected),
             failed = successor.run() => panic!("{failed:?}"),
         }
-        assert_eq!(failures(&run.journal().await).len(), missed);
     }
 }
 
@@ -684,15 +686,8 @@ async fn a_node_that_a_successor_left_down_in_the_final_reads_is_revived_and_the
             } else {
                 run.model.facts().exit(N1, sandbox::ExitStatus::Code(1));
             }
-            for expected in [(true, 0), (false, 1)] {
-                sleep(Duration::from_secs(1)).await;
-                let from = run.model.now().latest;
-                sleep(LIMIT).await;
-                let (what, during) =
-                    ("no read of k7 succeeded".into(), Interval { from, until: run.model.now().latest });
-                let report = ReportUnanswered { what, nodes: Nodes::new(), during };
-                let begins_again = successor.report_unanswered(report).await.unwrap();
-                assert_eq!((begins_again, failures(&run.journal().await).len()), expected, "{is_paused}");
+            for expected in [(Examined::Restarted, 0), (Examined::Watched, 1)] {
+                assert_eq!(fail_final_reads(&run, &successor, async {}).await, expected, "{is_paused}");
                 assert!(run.model.facts().is_healthy());
             }
         };
@@ -706,27 +701,26 @@ async fn a_node_that_a_successor_left_down_in_the_final_reads_is_revived_and_the
 #[tokio::test(start_paused = true)]
 async fn an_unanswered_final_read_is_a_store_failure_unless_a_restart_is_owed_or_a_machine_was_out() {
     for (fault, has_outage, expected) in [
-        ("pause = 'n1'", false, vec![(false, 1)]),
-        ("pause = 'n1'", true, vec![(false, 0)]),
-        (DISK_FAULTS[2], false, vec![(true, 0), (false, 1)]),
+        ("pause = 'n1'", false, vec![(Examined::Watched, 1)]),
+        ("pause = 'n1'", true, vec![(Examined::Unwatched, 0)]),
+        (DISK_FAULTS[2], false, vec![(Examined::Restarted, 0), (Examined::Watched, 1)]),
     ] {
         let run = with_steps(&step(0, 50, fault)).await;
         let nemesis = run.start_nemesis().await;
         nemesis.until(|progress| progress.done).await;
+        run.drivers.end_load();
         assert!(nemesis.finish().await.confirmed);
-        for (is_restarted, missed) in expected {
-            sleep(Duration::from_secs(1)).await;
-            let from = run.model.now().latest;
-            run.model.facts().unreachable = has_outage.then_some(NodeId(2));
-            sleep(LIMIT).await;
-            run.model.facts().unreachable = None;
-            sleep(LIMIT).await;
-            let (what, during) =
-                ("no read of k7 succeeded".into(), Interval { from, until: run.model.now().latest });
-            let report = ReportUnanswered { what, nodes: Nodes::new(), during };
-            assert_eq!(nemesis.nemesis.report_unanswered(report).await.unwrap(), is_restarted, "{fault}");
-            let journal = run.journal().await;
-            assert_eq!((failures(&journal).len(), journal.unserved), (missed, None), "{fault} {has_outage}");
+        for expected in expected {
+            let outage = async {
+                run.model.facts().unreachable = has_outage.then_some(NodeId(2));
+                sleep(LIMIT).await;
+                run.model.facts().unreachable = None;
+            };
+            assert_eq!(
+                fail_final_reads(&run, &nemesis.nemesis, outage).await,
+                expected,
+                "{fault} {has_outage}"
+            );
         }
     }
 }
@@ -750,37 +744,6 @@ async fn a_store_that_misses_its_limit_after_an_outage_does_not_pass() {
     }
 }
 
-/// Runs a pause, after which a group is reported as hung for so many `tenths` of a second. Returns for how many of those
-/// the window lasted, the number of failures, and whether the store is in doubt.
-async fn after_a_hang(tenths: u32) -> (u32, usize, bool) {
-    let mut run = with_steps(&step(0, 20, "pause = 'n1'")).await;
-    run.plan.workload.timeout = Duration::from_secs(7);
-    run.report.nodes = with_every_key_served().nodes;
-    let nemesis = run.start_nemesis().await;
-    run.model.until(|facts| !facts.actions_done.is_empty()).await;
-    let mut lasted = 0;
-    while lasted < tenths && !nemesis.nemesis.begin(run.load).done {
-        let (hung_keys, as_of) = (vec![(7, BEGINNING)], Some(run.model.now().latest));
-        nemesis.nemesis.note_report(DriverReport { hung_keys, as_of, ..with_every_key_served() });
-        sleep(Duration::from_millis(100)).await;
-        lasted += 1;
-    }
-    nemesis.nemesis.note_report(with_every_key_served());
-    let journal = run.run_to_end(nemesis).await;
-    (lasted, failures(&journal).len(), journal.unserved.is_some())
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_window_waits_for_lost_calls_beyond_the_stores_limit_and_passes() {
-    assert_eq!(after_a_hang(180).await, (180, 0, false));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_group_whose_calls_keep_hanging_for_nearly_a_limit_each_does_not_pass() {
-    let (lasted, failures, is_in_doubt) = after_a_hang(300).await;
-    assert_eq!((lasted < 300, failures, is_in_doubt), (true, 0, true), "{lasted}");
-}
-
 /// Runs a pause, and then 20 s of reports. For each tenth of a second, `report` says whether a driver is absent, and since
 /// when the key has been waiting. Returns the number of failures, and whether the store is in doubt.
 async fn after_reports(report: impl Fn(u32) -> (bool, Option<Time>)) -> (usize, bool) {
@@ -791,19 +754,19 @@ async fn after_reports(report: impl Fn(u32) -> (bool, Option<Time>)) -> (usize, 
     for (is_partial, tried) in (0..200).map(report) {
         let (unserved_keys, as_of) = (Vec::from_iter(tried.map(|at| (7, at))), Some(run.model.now().latest));
         let report = DriverReport { is_partial, unserved_keys, as_of, ..with_every_key_served() };
-        nemesis.nemesis.note_report(report);
+        run.drivers.report(report);
         sleep(Duration::from_millis(100)).await;
     }
     let journal = run.run_to_end(nemesis).await;
     (failures(&journal).len(), journal.unserved.is_some())
 }
 
-/// The other driver is absent from 2 s to 10 s.
+/// The other driver is absent from 2 s to 10 s, and its clients may be what keeps the key from being served then.
 #[tokio::test(start_paused = true)]
 async fn the_absence_of_another_driver_does_not_extend_a_keys_limit() {
-    for (served_at, missed) in [(50, 0), (90, 1)] {
+    for (served_at, expected) in [(50, (0, false)), (90, (0, true)), (190, (1, false))] {
         let report = |tenth| ((20..100).contains(&tenth), (tenth < served_at).then_some(BEGINNING));
-        assert_eq!(after_reports(report).await, (missed, false), "{served_at}");
+        assert_eq!(after_reports(report).await, expected, "{served_at}");
     }
 }
 
@@ -820,122 +783,64 @@ async fn a_key_that_two_drivers_in_turn_saw_fail_for_its_limit_does_not_pass() {
     }
 }
 
-/// The limit ends at 6 s, and the wait for more tries at 13 s. Another driver's key 8 has waited for 1 s less.
-#[tokio::test(start_paused = true)]
-async fn a_key_that_misses_its_limit_is_blamed_only_once_chance_is_ruled_out_and_never_passes() {
-    // In tenths of a second: until when each key's failures may be chance, and when both are served.
-    for (unlucky_until, served_at, expected) in [
-        ([200, 200], 50, (0, false)),
-        ([200, 200], 70, (0, true)),
-        ([200, 200], 190, (0, true)),
-        ([50, 200], 70, (1, false)),
-        ([100, 200], 190, (1, true)),
-        ([200, 30], 190, (1, true)),
-    ] {
-        let mut run = with_steps(&step(0, 20, "pause = 'n1'")).await;
-        run.report.nodes = with_every_key_served().nodes;
-        let nemesis = run.start_nemesis().await;
-        run.model.until(|facts| !facts.actions_done.is_empty()).await;
-        let keys = [(7, BEGINNING), (8, run.model.now().latest + Duration::from_secs(1))];
-        for tenth in 0..200 {
-            let unserved_keys = Vec::from_iter(keys.into_iter().filter(|_| tenth < served_at));
-            let unlucky_keys =
-                (0..2).filter(|&nth| tenth < unlucky_until[nth]).map(|nth| keys[nth]).collect();
-            nemesis.nemesis.note_report(DriverReport {
-                unserved_keys,
-                unlucky_keys,
-                ..with_every_key_served()
-            });
-            sleep(Duration::from_millis(100)).await;
+/// Everything is served at first, and then nothing of one kind, or nothing on n1, after the second pause. If the store
+/// `serves_probes`, it serves that whenever the load is paused.
+async fn after_a_silence(
+    which: usize,
+    serves_probes: bool,
+    serves_again: bool,
+) -> (Vec<String>, Option<String>) {
+    let second = script("", &step(0, 20, "pause = 'n1'")) + "start = '20s'";
+    let mut run = Run::new(&(script("", &step(0, 20, "pause = 'n2'")) + &second)).await;
+    (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(25));
+    let report = |last| {
+        let at = |nth| if nth == which { last } else { END };
+        DriverReport { nodes: vec![(N1, Some(at(2)))], ..served(at(1), at(0)) }
+    };
+    let DriverReport { stretches, outstanding, .. } = run.report;
+    run.report = DriverReport { stretches, outstanding, ..report(Time(0) + Duration::from_secs(20)) };
+    let (nemesis, mut has_paused) = (run.start_nemesis().await, false);
+    run.model.until(|facts| facts.victims_of(&Action::Pause).len() == 2).await;
+    for _ in 0..400 {
+        sleep(Duration::from_millis(50)).await;
+        let is_paused = nemesis.nemesis.begin(run.load).is_load_paused;
+        if is_paused && has_paused && serves_probes {
+            run.drivers.report(report(if serves_again { END } else { run.model.now().latest }));
         }
-        let journal = run.run_to_end(nemesis).await;
-        let outcome = (failures(&journal).len(), journal.unserved.is_some());
-        assert_eq!(outcome, expected, "{unlucky_until:?} {served_at}");
+        has_paused = is_paused;
     }
+    let journal = run.run_to_end(nemesis).await;
+    (failures(&journal).into_iter().map(str::to_owned).collect(), journal.unserved)
 }
 
-/// The limit ends at 6 s, and the wait for more tries at 13 s.
 #[tokio::test(start_paused = true)]
-async fn no_write_no_read_or_a_silent_node_is_blamed_only_once_overload_is_ruled_out_and_never_passes() {
-    let possible = Overload { is_possible: true, ..Overload::default() };
-    let last = Time(0) + Duration::from_secs(20);
-    let scopes = [
-        ((END, last, END), Overload { fails_writes: true, ..possible.clone() }),
-        ((last, END, END), Overload { fails_reads: true, ..possible.clone() }),
-        ((END, END, last), Overload { failing_nodes: [N1].into(), ..possible.clone() }),
-    ];
-    for (index, ((read, write, node), proof)) in scopes.iter().enumerate() {
-        // What the drivers report from which tenth of a second on.
-        for (later, from, expected) in [
-            (&possible, 0, (0, true)),
-            (&scopes[(index + 1) % 3].1, 0, (0, true)),
-            (proof, 30, (1, false)),
-            (proof, 100, (1, true)),
-            (&Overload::default(), 100, (1, true)),
-        ] {
-            // Everything is served at first, and the second pause begins later than the last success.
-            let second = script("", &step(0, 20, "pause = 'n1'")) + "start = '20s'";
-            let mut run = Run::new(&(script("", &step(0, 20, "pause = 'n2'")) + &second)).await;
-            (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(25));
-            let report = DriverReport { nodes: vec![(N1, Some(*node))], ..served(*read, *write) };
-            run.report = DriverReport {
-                stretches: run.report.stretches,
-                outstanding: run.report.outstanding,
-                ..report.clone()
-            };
-            let nemesis = run.start_nemesis().await;
-            run.model.until(|facts| facts.victims_of(&Action::Pause).len() == 2).await;
-            for tenth in 0..200 {
-                let overload = if tenth < from { possible.clone() } else { later.clone() };
-                nemesis.nemesis.note_report(DriverReport { overload, ..report.clone() });
-                sleep(Duration::from_millis(100)).await;
-            }
-            let journal = run.run_to_end(nemesis).await;
-            assert_eq!(
-                (failures(&journal).len(), journal.unserved.is_some()),
-                expected,
-                "{index} {later:?} {from}"
-            );
-        }
-    }
-}
-
-/// A node serves only if it is asked to. Everything is served at first, and the last success is before the second pause.
-#[tokio::test(start_paused = true)]
-async fn a_store_is_not_blamed_for_writes_reads_or_a_node_that_the_load_hardly_asked_for() {
-    let [last, in_the_wait] = [20, 22].map(|second| Time(0) + Duration::from_secs(second));
-    let tries = |node, observes, issued: Vec<Time>| Tries { node, observes, issued, hangs: false };
-    for ((read, write, node), observes) in
-        [((END, last, END), false), ((last, END, END), true), ((END, END, last), true)]
+async fn no_write_no_read_or_a_silent_node_is_blamed_only_if_it_is_silent_without_load_too() {
+    for (which, what) in
+        ["no write succeeded", "no read succeeded", "no operation succeeded on n1"].iter().enumerate()
     {
-        let other_kind = if node == last { observes } else { !observes };
-        let others = tries(NodeId(1), other_kind, vec![in_the_wait; 6]);
-        for (own, is_blamed) in [
-            (vec![], false),
-            (vec![tries(N1, observes, vec![last; 6])], false),
-            (vec![tries(N1, observes, vec![in_the_wait; 5])], false),
-            (vec![tries(N1, observes, vec![in_the_wait; 3]); 2], true),
-            (vec![Tries { hangs: true, ..tries(N1, observes, vec![in_the_wait]) }], true),
-        ] {
-            let second = script("", &step(0, 20, "pause = 'n1'")) + "start = '20s'";
-            let mut run = Run::new(&(script("", &step(0, 20, "pause = 'n2'")) + &second)).await;
-            (run.plan.store.ready.heal, run.load.end) = (LIMIT, Time(0) + Duration::from_secs(25));
-            run.report = DriverReport {
-                reads: vec![read],
-                writes: vec![write],
-                // The load never sends n3 anything after the pause.
-                nodes: vec![(N1, Some(node)), (NodeId(2), Some(node))],
-                has_successes: true,
-                tries: [vec![others.clone()], own.clone()].concat(),
-                ..run.report
-            };
-            let journal = run.run_once().await;
-            let (failures, why) = (failures(&journal), journal.unserved.clone().unwrap_or_default());
-            let outcome = (failures.len(), why.contains("the load sent few such requests"));
-            assert_eq!(outcome, (usize::from(is_blamed), !is_blamed), "{own:?} {failures:?}");
-            assert!(!failures.iter().any(|failure| failure.contains("n3")), "{failures:?}");
-        }
+        let (failures, doubt) = after_a_silence(which, false, false).await;
+        assert!(
+            matches!((&failures[..], &doubt), ([failure], None) if failure.contains(what)),
+            "{failures:?} {doubt:?}"
+        );
+        let (failures, doubt) = after_a_silence(which, true, false).await;
+        assert!(failures.is_empty() && doubt.as_ref().is_some_and(|why| why.contains("paused")), "{doubt:?}");
+        assert_eq!(after_a_silence(which, true, true).await, (vec![], None));
     }
+}
+
+/// The tester's own clients hold every connection that the store allows.
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_ready_once_the_load_is_paused_passes() {
+    let run = with_steps(&step(0, 20, "pause = 'n1'")).await;
+    run.model.facts().never_ready = true;
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.is_load_paused).await;
+    sleep(Duration::from_millis(500)).await;
+    run.model.facts().never_ready = false;
+    let journal = run.run_to_end(nemesis).await;
+    run.assert_valid(&journal);
+    assert_eq!(failures(&journal), [""; 0]);
 }
 
 /// After the last window, each tenth of a second has a report with the key that `tried` names, and since when it has been
@@ -948,16 +853,8 @@ async fn after_the_last_window(tried: impl Fn(u32) -> Option<u32>) -> (u32, usiz
     let at = |tenth| start + Duration::from_millis(100) * tenth;
     loop {
         let unserved_keys = Vec::from_iter(tried(tenth).map(|since| (since.into(), at(since))));
-        // One failure may be chance, but not the three that half a second brings.
-        let unlucky_keys =
-            Vec::from_iter(unserved_keys.first().copied().filter(|it| at(tenth).0 < it.1.0 + 500_000_000));
         let as_of = Some(at(tenth));
-        nemesis.nemesis.note_report(DriverReport {
-            unserved_keys,
-            unlucky_keys,
-            as_of,
-            ..with_every_key_served()
-        });
+        run.drivers.report(DriverReport { unserved_keys, as_of, ..with_every_key_served() });
         if tenth >= 10 && nemesis.nemesis.begin(run.load).done {
             break;
         }
@@ -965,6 +862,7 @@ async fn after_the_last_window(tried: impl Fn(u32) -> Option<u32>) -> (u32, usiz
         tenth += 1;
         assert!(tenth < 600, "the load never ended");
     }
+    run.drivers.end_load();
     drop(nemesis.finish().await);
     let journal = run.journal().await;
     (tenth - 10, failures(&journal).len(), journal.unserved.is_some())
@@ -974,7 +872,7 @@ async fn after_the_last_window(tried: impl Fn(u32) -> Option<u32>) -> (u32, usiz
 async fn the_load_goes_on_until_a_key_that_fails_after_the_last_window_is_served_or_has_had_its_limit() {
     let waits = |tenths: std::ops::Range<u32>| move |tenth| tenths.contains(&tenth).then_some(tenths.start);
     assert!(matches!(after_the_last_window(waits(7..40)).await, (30..=32, 0, false)));
-    assert!(matches!(after_the_last_window(waits(7..600)).await, (60..=63, 1, false)));
+    assert!(matches!(after_the_last_window(waits(7..600)).await, (64..=68, 1, false)));
     // The second key begins to fail while the first is being waited for.
     let in_turn = |tenth| waits(7..40)(tenth).or(waits(30..600)(tenth));
     assert!(matches!(after_the_last_window(in_turn).await, (_, 1, false)));
@@ -994,7 +892,7 @@ async fn a_key_that_is_still_failing_when_the_load_ends_does_not_pass() {
     let nemesis = run.start_nemesis().await;
     sleep(Duration::from_secs(5)).await;
     let unserved_keys = vec![(7, run.model.now().latest)];
-    nemesis.nemesis.note_report(DriverReport { unserved_keys, ..with_every_key_served() });
+    run.drivers.report(DriverReport { unserved_keys, ..with_every_key_served() });
     sleep(Duration::from_secs(3)).await;
     let journal = run.run_to_end(nemesis).await;
     assert!(!failures(&journal).is_empty() || journal.unserved.is_some());

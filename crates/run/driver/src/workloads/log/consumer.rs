@@ -13,7 +13,6 @@ use anyhow::Result;
 use history::log::{Call, Commit, Group, Offset, Partition, Reply, Send, Transaction};
 use history::{GroupReply, Value};
 use rand::Rng;
-use tokio::time::Instant;
 
 use super::{LogSession, Logs, Topic, offsets_part};
 use crate::session::{Connection, Member, To};
@@ -129,7 +128,7 @@ impl Consumer {
 
     async fn commit(&mut self, logs: &Logs, session: &mut LogSession) -> Result<()> {
         session.make_urgent();
-        let (group, key, issued) = (self.membership.group, self.topic.key(), Instant::now());
+        let (group, key) = (self.membership.group, self.topic.key());
         let in_a_transaction =
             self.refused().unwrap_or_else(|| logs.settings.transactions && session.rng().random());
         // A store that has no coordinator for the offsets may still abort.
@@ -146,7 +145,7 @@ impl Consumer {
         let part = offsets_part(group, in_a_transaction);
         if !is_ok {
             self.topic.state().refused.insert(group, in_a_transaction);
-            session.note_refusal(key, part, issued);
+            session.note_refusal(key, part);
         } else if !aborts {
             self.topic.state().refused.remove(&group);
             session.end_wait(key, part);

@@ -21,7 +21,7 @@ fn span(from: u64, until: u64) -> Interval {
 
 fn hearing(report: impl IntoIterator<Item = DriverReport>) -> Traffic {
     let traffic = Traffic::default();
-    report.into_iter().for_each(|report| traffic.note_report(report));
+    report.into_iter().for_each(|report| drop(traffic.note_report(report, Time(0))));
     traffic
 }
 
@@ -40,12 +40,14 @@ fn sent(from: u64, until: u64) -> DriverReport {
 /// The second at which a wait that began at 100 is given up.
 fn overdue_at(timeout: &str, report: impl IntoIterator<Item = DriverReport>) -> u64 {
     let (plan, traffic) = (plan(&format!("timeout = '{timeout}'")), hearing(report));
-    (100..1000).find(|now| traffic.is_overdue(&plan, span(100, *now))).unwrap()
+    (100..1000)
+        .find(|now| traffic.has_been_sending_for(plan.store.ready.heal, &plan, span(100, *now)))
+        .unwrap()
 }
 
 #[test]
 fn service_is_a_write_and_a_read_from_any_drivers_in_any_order() {
-    let is_served = |report: Vec<DriverReport>| hearing(report).is_served(&plan(""), at(5));
+    let is_served = |report: Vec<DriverReport>| hearing(report).has_served(&plan(""), at(5));
     assert!(is_served(vec![read(6), write(7), read(1), write(1), DriverReport::default()]));
     assert!(!is_served(vec![read(6), write(4)]));
     assert!(!is_served(vec![read(4), write(6)]));
@@ -55,7 +57,7 @@ fn service_is_a_write_and_a_read_from_any_drivers_in_any_order() {
 
 #[test]
 fn no_read_is_asked_of_a_plan_that_has_none() {
-    assert!(hearing([write(6)]).is_served(&plan("mix = { write = 1 }"), at(5)));
+    assert!(hearing([write(6)]).has_served(&plan("mix = { write = 1 }"), at(5)));
 }
 
 #[test]
@@ -73,20 +75,9 @@ fn a_stall_of_the_drivers_is_added_to_the_limit_but_not_for_ever() {
 }
 
 #[test]
-fn a_load_may_end_if_its_last_quarter_had_service_or_the_store_has_had_its_limit() {
-    let may_end = |served, sent_until| {
-        hearing([read(served), write(served), sent(0, sent_until)]).may_end(&plan(""), span(0, 100))
-    };
-    assert!(may_end(76, 76));
-    assert!(!may_end(74, 74));
-    assert!(may_end(74, 100));
-}
-
-#[test]
 fn time_of_which_no_service_could_be_reported_is_not_held_against_the_store() {
     let (plan, traffic) = (plan(""), hearing([DriverReport { as_of: Some(at(105)), ..sent(0, 1000) }]));
-    assert!(!traffic.is_overdue(&plan, span(100, 139)));
-    assert!(!traffic.has_had_its_limit(&plan, span(100, 1000)));
+    assert!(!traffic.has_been_sending_for(plan.store.ready.heal, &plan, span(100, 139)));
 }
 
 #[test]
@@ -97,7 +88,9 @@ fn every_node_and_every_key_must_be_served() {
         ..DriverReport::default()
     };
     let unserved = |workload, report| {
-        hearing([read(9), write(9), report, DriverReport::default()]).unserved(&plan(workload), at(5))
+        hearing([read(9), write(9), report, DriverReport::default()])
+            .unserved(&plan(workload), at(5), true)
+            .map(|it| it.0)
     };
     assert_eq!(unserved("", report(6, 6)), None);
     assert_eq!(unserved("", report(4, 6)), Some(Unserved::Nodes([NodeId(1)].into())));

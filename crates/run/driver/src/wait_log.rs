@@ -1,0 +1,146 @@
+//! Logs the driver's long [waits](crate::waits), and the intervals in which it [probed alone](crate::pause).
+
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use history::{Interval, NodeId};
+use parking_lot::Mutex;
+use results::event_log::{self, HealthEvent, RunEvent, ServiceEvent};
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Settings;
+use crate::activity::placing;
+use crate::waits::{Kind, MIN_STALL, Report, State, Subject};
+use crate::worker::WorkerContext;
+
+const TICK: Duration = Duration::from_millis(25);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct WaitLog {
+    settings: Settings,
+    unreachable: Mutex<BTreeSet<NodeId>>,
+    /// The latest unbroken interval of probing that has been appended to the log, and the latest that is durable.
+    appended: watch::Sender<Option<Interval>>,
+    durable: Mutex<Option<Interval>>,
+    /// When the flush that is under way began.
+    flushing_since: Mutex<Option<Instant>>,
+}
+
+impl WaitLog {
+    pub fn new(settings: &Settings) -> WaitLog {
+        let (unreachable, appended, durable, flushing_since) = Default::default();
+        WaitLog { settings: settings.clone(), unreachable, appended, durable, flushing_since }
+    }
+
+    /// The latest unbroken interval for which the log has this driver probing.
+    pub fn probed(&self) -> Option<Interval> {
+        *self.durable.lock()
+    }
+
+    pub async fn run(&self, context: &WorkerContext) -> ! {
+        context.follower.fresh().await;
+        tokio::select! {
+            never = self.keep_logging(context) => never,
+            never = self.keep_flushing(context) => never,
+            never = self.keep_reaching(context) => never,
+        }
+    }
+
+    /// Returns once every wait so far is in the record.
+    pub async fn flush(&self, context: &WorkerContext) -> anyhow::Result<()> {
+        context.waits.lock().report_all(Instant::now());
+        log_reports(context);
+        Ok(context.log.flush().await?)
+    }
+
+    async fn keep_logging(&self, context: &WorkerContext) -> ! {
+        let limit = self.settings.plan.store.ready.heal;
+        // The interval of probing up to the last tick, and what of it has been appended.
+        let (mut probing, mut logged, mut last_tick) = (None::<Interval>, None, Instant::now());
+        loop {
+            sleep(TICK).await;
+            let now = Instant::now();
+            // A probe is sent only once it is recorded, so a driver that can't record is not asking.
+            let since = self.flushing_since.lock().unwrap_or(now).min(std::mem::replace(&mut last_tick, now));
+            let is_clear = context.pause.clear_the_way(limit / 16, now);
+            let is_probing = is_clear && now - since < MIN_STALL && context.follower.is_fresh();
+            context.waits.lock().set_probing(is_probing);
+            context.waits.lock().tick(context.activity.last_send(), now);
+            log_reports(context);
+
+            let time = context.follower.now().middle();
+            let from = probing.map_or(time, |so_far| so_far.from);
+            let so_far = if is_probing { Some(Interval { from, until: time }) } else { probing };
+            probing = so_far.filter(|_| is_probing);
+            let Some(so_far) = so_far else { continue };
+            let piece = Interval { from: logged.unwrap_or(so_far.from), until: so_far.until };
+            if !is_probing || piece.until.since(piece.from) >= limit / 16 {
+                let (slot, unreachable) = (self.settings.slot(), self.unreachable.lock().clone());
+                context.log.append(piece, RunEvent::Health(HealthEvent::Probing { slot, unreachable }));
+                self.appended.send_replace(Some(so_far));
+                logged = is_probing.then_some(piece.until);
+            }
+        }
+    }
+
+    async fn keep_flushing(&self, context: &WorkerContext) -> ! {
+        let mut appended = self.appended.subscribe();
+        loop {
+            appended.changed().await.expect("we are the sender");
+            let probed = *appended.borrow_and_update();
+            *self.flushing_since.lock() = Some(Instant::now());
+            // A log that fails is a record that has failed, which ends the driver.
+            if context.log.flush().await.is_ok() {
+                (*self.durable.lock(), *self.flushing_since.lock()) = (probed, None);
+            }
+        }
+    }
+
+    async fn keep_reaching(&self, context: &WorkerContext) -> ! {
+        let Settings { plan, target, .. } = &self.settings;
+        loop {
+            let is_paused = context.pause.since().is_some();
+            let mut attempts = JoinSet::new();
+            for node in if is_paused { target.whole(None).nodes } else { Vec::new() } {
+                let address = target.address(node);
+                attempts.spawn(async move { (!is_reachable(address).await).then_some(node) });
+            }
+            *self.unreachable.lock() = attempts.join_all().await.into_iter().flatten().collect();
+            sleep(if is_paused { plan.store.ready.heal / 8 } else { 4 * TICK }).await;
+        }
+    }
+}
+
+/// Whether packets pass between this driver and a node, even if nothing listens there.
+async fn is_reachable(address: SocketAddr) -> bool {
+    let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+    connected.is_ok_and(|it| it.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused))
+}
+
+fn log_reports(context: &WorkerContext) {
+    let reports = context.waits.lock().take_reports();
+    for Report { subject, since, until, attempts, probes, state } in reports {
+        let (subject, place) = (logged(subject), placing(context.follower.now().middle()));
+        let event = match state {
+            State::Unserved => ServiceEvent::Unserved { subject, attempts, probes },
+            State::Served => ServiceEvent::Served { subject },
+            State::Released => ServiceEvent::Released { subject },
+        };
+        context.log.append(Interval { from: place(since), until: place(until) }, RunEvent::Service(event));
+    }
+}
+
+fn logged(Subject { key, part, kind, node }: Subject) -> event_log::Subject {
+    let (kind, is_final) = match kind {
+        Kind::Write => ("write", false),
+        Kind::Read => ("read", false),
+        Kind::LastWrite => ("write", true),
+        Kind::Final(kind) => (kind, true),
+    };
+    event_log::Subject { kind: kind.to_owned(), key: key.map(|key| key.0), part, node, is_final }
+}

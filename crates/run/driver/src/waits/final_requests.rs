@@ -1,0 +1,59 @@
+//! The waits of the final reads and the drain.
+//!
+//! A final read may be given up although every request is answered, as when a replica lags, and that is legal. So only
+//! outcomes count: one kind of request has failed each time that it was sent, for one key or for all.
+
+use adapters::Key;
+use history::NodeId;
+use plan::Serves;
+use tokio::time::Instant;
+
+use super::{Kind, Outcome, Part, Retry, Subject, Waits};
+
+#[derive(Clone, Copy)]
+pub struct FinalRequest(Subject);
+
+impl FinalRequest {
+    /// Each node owes a read, unless only the leader `serves`. Any node will do for a write, since a replica may be
+    /// read-only.
+    pub fn new(key: Key, part: Part, kind: &'static str, observes: bool, to: NodeId, serves: Serves) -> Self {
+        let node = (observes && serves == Serves::All).then_some(to);
+        FinalRequest(Subject { node, ..Subject::of(Kind::Final(kind), key, part) })
+    }
+
+    pub fn of_any_node(key: Key, kind: &'static str) -> FinalRequest {
+        FinalRequest(Subject::of(Kind::Final(kind), key, 0))
+    }
+
+    fn subjects(self) -> [Subject; 2] {
+        [self.0, Subject { key: None, part: 0, ..self.0 }]
+    }
+}
+
+impl Waits {
+    /// Call it for each success of any phase.
+    pub fn note_served_kind(&mut self, kind: &'static str) {
+        if !self.served_kinds.contains(&kind) {
+            self.served_kinds.push(kind);
+        }
+    }
+
+    pub fn issued_finally(&mut self, request: FinalRequest, now: Instant) {
+        request.subjects().into_iter().for_each(|subject| self.issued(subject, Retry::Never, now));
+    }
+
+    pub fn settled_finally(
+        &mut self,
+        request: FinalRequest,
+        issued: Instant,
+        outcome: Outcome,
+        now: Instant,
+    ) {
+        for subject in request.subjects() {
+            self.settled(subject, issued, outcome, now);
+            if outcome == Outcome::Failed {
+                self.refused(subject, Retry::Never, now);
+            }
+        }
+    }
+}

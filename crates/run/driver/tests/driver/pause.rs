@@ -1,0 +1,77 @@
+//! What a driver sends and logs while the store is overdue, and its load is paused.
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use adapters::Key;
+use driver::{Begin, Pacing};
+use history::Time;
+use results::event_log::{HealthEvent, RunEvent, ServiceEvent};
+use tokio::time::{sleep, timeout};
+
+use crate::in_own_runtime;
+use crate::rig::Rig;
+use crate::store::State;
+
+/// Pauses a load whose k0 is `broken`, and returns once the log has the driver probing and six probes of that `kind`.
+async fn probes_alone(workload: &str, kind: &str, broken: fn(&mut State)) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let rig = Rig::with_limit("2s", listener.local_addr().unwrap(), workload).await;
+    broken(&mut rig.store.state());
+    let polling = async {
+        let mut served = driver::Served::default();
+        while served.unserved_key.into_iter().chain(served.unreadable_key).all(|(key, _)| key != 0) {
+            served = rig.ask(Begin { since: Time(0) }).await.served;
+        }
+        rig.ask(Pacing { is_paused: true }).await;
+        let is_probed = |event: &RunEvent| {
+            matches!(event, RunEvent::Service(ServiceEvent::Unserved { subject, probes: 6.., .. })
+                if (subject.key, subject.kind.as_str()) == (Some(0), kind))
+        };
+        let is_probing =
+            |event: &RunEvent| matches!(event, RunEvent::Health(HealthEvent::Probing { slot: 0, .. }));
+        loop {
+            sleep(Duration::from_millis(200)).await;
+            let events = rig.events().await;
+            if events.iter().any(|it| is_probed(&it.event)) && events.iter().any(|it| is_probing(&it.event)) {
+                break;
+            }
+        }
+    };
+    timeout(Duration::from_secs(30), polling)
+        .await
+        .unwrap_or_else(|_| panic!("k0 is not probed: {workload}"));
+}
+
+#[test]
+fn a_key_that_refuses_writes_is_probed_by_either_engine() {
+    for workload in ["keys = 2", "model = 'fifo-queue'\nkeys = 2", "model = 'weak-reads'"] {
+        in_own_runtime(probes_alone(workload, "write", |store| store.read_only_key = Some(Key(0))));
+    }
+}
+
+/// By then the calls that hang hold every worker, for far longer than the limit.
+#[test]
+fn a_group_whose_calls_hang_for_longer_than_the_limit_is_probed() {
+    let workload = "model = 'weak-reads'\ntimeout = '100s'";
+    in_own_runtime(probes_alone(workload, "read", |store| store.unreadable_group = Some(Key(0))));
+    in_own_runtime(probes_alone(workload, "write", |store| store.hung_group = Some(Key(0))));
+}
+
+#[tokio::test]
+async fn a_pause_frees_the_workers_that_lost_requests_hold_and_offers_no_load() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let workload = "workers = 2\nrate = 1000\ntimeout = '100s'\nleader_share = 1.0";
+    let rig = Rig::with_limit("2s", listener.local_addr().unwrap(), workload).await;
+    rig.store.state().frozen = Some(history::NodeId(0));
+    rig.load_until(|_| rig.store.state().swallowed > 0).await;
+    rig.store.state().frozen = None;
+    rig.ask(Pacing { is_paused: true }).await;
+    rig.load_until(|progress| progress.counts.unknown > 0).await;
+    let paused = rig.ask(driver::Poll).await.counts;
+    rig.load_until(|progress| progress.counts.ok > paused.ok + 2).await;
+    let later = rig.ask(driver::Poll).await.counts;
+    assert_eq!((later.offered, later.missed), (paused.offered, paused.missed));
+    rig.ask(Pacing { is_paused: false }).await;
+    rig.load_until(|progress| progress.counts.offered > paused.offered).await;
+}

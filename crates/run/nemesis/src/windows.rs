@@ -1,0 +1,182 @@
+//! The nemesis's part of the events from which availability is judged: when a recovery window opens and closes, when
+//! the store was ready, and for how long the cluster was watched.
+//!
+//! Nothing here is handed to a successor. It logs its own heal, and the verdict takes the first.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use history::{Interval, Time};
+use parking_lot::Mutex;
+use results::event_log::{EventLog, HealthEvent, RunEvent, ServiceEvent};
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use crate::cluster::Cluster;
+use crate::wait_pace;
+
+/// A nemesis that can't record goes on healing. What it then fails to log can only prevent a pass.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Windows {
+    cluster: Arc<dyn Cluster>,
+    log: Arc<dyn EventLog>,
+    appended: Notify,
+    /// The load is paused for as long as a receiver lives.
+    pauses: watch::Sender<()>,
+    state: Mutex<State>,
+}
+
+struct State {
+    is_open: bool,
+    opened: Time,
+    /// When the store was first found ready in the open window.
+    ready: Option<Time>,
+    watched: Interval,
+    /// A window that a predecessor left open.
+    inherited: Option<Inherited>,
+    stopped_waiting: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Inherited {
+    pub opened: Time,
+    /// Whether an operator action was waiting in it for the store to be ready.
+    pub is_awaited_by_action: bool,
+}
+
+/// Keeps the load paused.
+pub(crate) struct Paused {
+    _pause: watch::Receiver<()>,
+}
+
+impl Windows {
+    pub async fn new(
+        cluster: Arc<dyn Cluster>,
+        log: Arc<dyn EventLog>,
+        has_episodes: bool,
+    ) -> Result<Windows> {
+        let (mut inherited, mut stopped_waiting, mut is_first) = (None::<Inherited>, None, !has_episodes);
+        for logged in log.read(0).await? {
+            let opened =
+                |is_awaited_by_action| Some(Inherited { opened: logged.during.from, is_awaited_by_action });
+            match logged.event {
+                RunEvent::Service(ServiceEvent::Healed) => inherited = inherited.or(opened(false)),
+                RunEvent::Service(ServiceEvent::HealedWithinAction) => inherited = opened(true),
+                RunEvent::Service(
+                    ServiceEvent::Disturbed
+                    | ServiceEvent::Interrupted
+                    | ServiceEvent::RestartedAfterDiskFault { .. },
+                ) => (inherited, is_first) = (None, false),
+                RunEvent::Health(HealthEvent::ClusterWatched) => stopped_waiting = Some(logged.during.until),
+                _ => {}
+            }
+        }
+        let now = cluster.now().latest;
+        // The load begins only once the store is ready.
+        let (ready, watched) = (is_first.then_some(now), Interval { from: now, until: now });
+        let state =
+            Mutex::new(State { is_open: is_first, opened: now, ready, watched, inherited, stopped_waiting });
+        Ok(Windows { cluster, log, appended: Notify::new(), pauses: watch::Sender::new(()), state })
+    }
+
+    pub fn append(&self, during: Interval, event: ServiceEvent) {
+        self.log.append(during, RunEvent::Service(event));
+        self.appended.notify_one();
+    }
+
+    pub fn append_now(&self, event: ServiceEvent) {
+        let now = self.cluster.now();
+        self.append(Interval { from: now.earliest, until: now.latest }, event);
+    }
+
+    pub async fn flush(&self) {
+        if !matches!(timeout(FLUSH_TIMEOUT, self.log.flush()).await, Ok(Ok(()))) {
+            tracing::warn!("the latest events could not be recorded within {FLUSH_TIMEOUT:?}");
+        }
+    }
+
+    /// Flushes each event soon, so that a wait for the store need not.
+    pub async fn keep_flushing(&self) -> ! {
+        loop {
+            self.appended.notified().await;
+            self.flush().await;
+        }
+    }
+
+    /// Logs that the cluster is `healed`, unless a window is open.
+    pub fn open(&self, healed: ServiceEvent) {
+        let mut state = self.state.lock();
+        if !std::mem::replace(&mut state.is_open, true) {
+            state.opened = self.cluster.now().earliest;
+            self.append_now(healed);
+        }
+    }
+
+    /// Logs why the window ends, if one is open. That happened at some time `since` then, or else now.
+    pub fn close(&self, why: ServiceEvent, since: Option<Time>) {
+        let (mut state, now) = (self.state.lock(), self.cluster.now());
+        let inherited = state.inherited.take();
+        if std::mem::take(&mut state.is_open) || inherited.is_some() {
+            let opened = inherited.map_or(state.opened, |inherited| inherited.opened);
+            let from = wait_pace::later(opened, since.unwrap_or(now.earliest));
+            self.append(Interval { from, until: now.latest }, why);
+        }
+        state.ready = None;
+    }
+
+    /// When this nemesis opened its latest window.
+    pub fn opened(&self) -> Time {
+        self.state.lock().opened
+    }
+
+    pub fn inherited(&self) -> Option<Inherited> {
+        let state = self.state.lock();
+        state.inherited.filter(|_| !state.is_open)
+    }
+
+    /// The store has said yes to a check that was `asked` then.
+    pub fn note_ready(&self, asked: Time) {
+        let (mut state, until) = (self.state.lock(), self.cluster.now().latest);
+        if state.is_open || state.inherited.is_some() {
+            state.ready = state.ready.or(state.is_open.then_some(until));
+            let ready = ServiceEvent::Readiness { is_ready: true, detail: String::new() };
+            self.append(Interval { from: asked, until }, ready);
+        }
+    }
+
+    pub fn ready_at(&self) -> Option<Time> {
+        self.state.lock().ready
+    }
+
+    /// Returns the latest unbroken interval for which the cluster has been watched. Call it many times a second.
+    pub fn watch(&self, is_outage: bool) -> Interval {
+        let watched = &mut self.state.lock().watched;
+        *watched = wait_pace::watch(*watched, is_outage, self.cluster.now().latest);
+        *watched
+    }
+
+    pub fn log_watched(&self, watched: Interval) {
+        self.log.append(watched, RunEvent::Health(HealthEvent::ClusterWatched));
+    }
+
+    pub fn pause_load(&self) -> Paused {
+        Paused { _pause: self.pauses.subscribe() }
+    }
+
+    pub fn is_load_paused(&self) -> bool {
+        !self.pauses.is_closed()
+    }
+
+    /// The run can't pass, and to wait for service in each later window would only delay a violation.
+    pub async fn stop_waiting(&self, detail: String) {
+        self.append_now(ServiceEvent::StoppedWaiting { detail });
+        self.flush().await;
+        self.state.lock().stopped_waiting.get_or_insert(self.cluster.now().latest);
+    }
+
+    pub fn stopped_waiting(&self) -> Option<Time> {
+        self.state.lock().stopped_waiting
+    }
+}
