@@ -71,6 +71,18 @@ impl<'a> KeyWaits<'a> {
         silences
     }
 
+    /// When a subject that was being probed was served, and how many probes that took.
+    pub fn served_to_probes(&self) -> Vec<(Time, u32)> {
+        let successes = self.0.values().flat_map(|waits| waits.served.iter().map(move |wait| (waits, wait)));
+        let probes = successes.filter_map(|(waits, served)| {
+            let reports =
+                &waits.unserved[..waits.unserved.partition_point(|(it, _)| it.until.0 <= served.until.0)];
+            let (_, probes) = reports.last().filter(|(last, _)| last.until.0 > served.from.0)?;
+            (*probes > 0).then_some((served.until, *probes))
+        });
+        probes.collect()
+    }
+
     /// The writes that were retried after the load for a whole `limit`, and never succeeded. No later request will show
     /// that they can, so not even an interruption waives them.
     pub fn given_up(&self, limit: Duration) -> impl Iterator<Item = &'a Subject> {
@@ -123,15 +135,15 @@ impl Outage<'_> {
         let counted: Spans = self.asked.within(owed).collect();
         let during = counted.hull()?;
         let reports = self.reports.iter().filter(|(wait, _)| overlap(*wait, owed).is_some());
-        // The reports of one wait share its beginning, and each repeats the earlier ones' counts.
-        let probes = BTreeMap::from_iter(reports.clone().map(|(wait, probes)| (wait.from.0, *probes)));
+        // Each report of a wait repeats the counts of the earlier ones.
+        let probes = reports.clone().map(|(_, probes)| *probes).max().unwrap_or(0);
         let past_end = window.during.until + CLOCK_MARGIN;
         Some(Silence {
             what: What::Key(self.subject.clone()),
             during,
             is_served: self.success.is_some_and(|at| at.0 <= past_end.0),
             last_failure: reports.map(|(wait, _)| earlier(wait.until, owed.until)).reduce(later),
-            probes: probes.values().sum(),
+            probes,
             holds_window: during.from == ready && self.asked.contains(past_end),
             counted,
         })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use history::Interval;
+use history::{Interval, Time};
 use plan::Plan;
 use results::event_log::{HealthEvent, RunEvent};
 use results::journal::Nodes;
@@ -11,10 +11,12 @@ use super::MIN_PROBES;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, length};
 use super::windows::{End, Window};
-use crate::Facts;
+use crate::{Facts, Service};
 
 /// How much longer a limit can become because the tester sent nothing. Replacing a driver takes less.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);
+/// A request that succeeds at random, in n tries on average, fails this many times n in a row once in a million.
+const TRIES_BEYOND_CHANCE: u32 = 14;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Answer {
@@ -32,9 +34,12 @@ pub(super) enum Doubt {
     NotAwaited,
     LateRestart,
     NeverServed,
+    /// It was served this long after its limit began.
+    ServedLate(Duration),
     Unwatched,
     NotProbed,
     HardlyAsked,
+    Erratic,
     OnlyWithoutLoad,
 }
 
@@ -47,10 +52,12 @@ pub(super) struct Limit<'a> {
     watched: Spans,
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
     probing: Vec<(Interval, u32, &'a Nodes)>,
+    /// When any key was served to a probe, and how many probes that took.
+    served_to_probes: Vec<(Time, u32)>,
 }
 
 impl<'a> Limit<'a> {
-    pub fn new(facts: &'a Facts, sending: &[Interval]) -> Limit<'a> {
+    pub fn new(facts: &'a Facts, sending: &[Interval], served_to_probes: Vec<(Time, u32)>) -> Limit<'a> {
         let (plan, mut watched, mut probing) = (&facts.plan, Vec::new(), Vec::new());
         for logged in &facts.log {
             match &logged.event {
@@ -68,7 +75,14 @@ impl<'a> Limit<'a> {
         let gaps =
             Spans::from_iter(sending.iter().copied()).gaps_after(plan.longest_lull() - plan.workload.timeout);
         let idle = load.into_iter().flat_map(|load| gaps.within(load)).collect();
-        Limit { plan, length: plan.store.ready.heal, idle, watched: Spans::from_iter(watched), probing }
+        Limit {
+            plan,
+            length: plan.store.ready.heal,
+            idle,
+            watched: Spans::from_iter(watched),
+            probing,
+            served_to_probes,
+        }
     }
 
     /// Whether the whole store `has_served` before the `silence` decides only whom a miss is blamed on.
@@ -103,7 +117,9 @@ impl<'a> Limit<'a> {
     fn proof(&self, silence: &Silence) -> Result<Interval, Doubt> {
         let is_whole = |part: &Interval| length(*part) >= self.length + self.idle.length_within(*part);
         let watched = silence.counted.within(silence.during).flat_map(|asked| self.watched.within(asked));
-        let watched = nonempty(watched.filter(is_whole), Doubt::Unwatched)?;
+        let unwatched =
+            if silence.is_served { Doubt::ServedLate(length(silence.during)) } else { Doubt::Unwatched };
+        let watched = nonempty(watched.filter(is_whole), unwatched)?;
         let probed =
             nonempty(watched.into_iter().filter(|it| self.was_probed(silence, *it)), Doubt::NotProbed)?;
         let last_failure =
@@ -113,8 +129,24 @@ impl<'a> Limit<'a> {
             [part.from + self.length, earlier(part.until, last_failure)]
                 .map(|until| Interval { until, ..part })
         });
-        let mut proofs = candidates.filter(|it| it.until.0 <= last_failure.0 && is_whole(it));
-        proofs.find(|it| self.was_probed(silence, *it)).ok_or(Doubt::HardlyAsked)
+        let is_proof =
+            |it: &Interval| it.until.0 <= last_failure.0 && is_whole(it) && self.was_probed(silence, *it);
+        let proofs = nonempty(candidates.filter(is_proof), Doubt::HardlyAsked)?;
+        proofs.into_iter().find(|it| !self.may_be_chance(silence, *it)).ok_or(Doubt::Erratic)
+    }
+
+    /// Whether other requests were served to probes in this `wait`, after so many tries that this one may be unlucky. A
+    /// write or a read may need several requests in a row to succeed, as a lock's does, so its tries can't be counted.
+    fn may_be_chance(&self, silence: &Silence, wait: Interval) -> bool {
+        let others =
+            self.served_to_probes.iter().filter(|(at, _)| (wait.from.0..wait.until.0).contains(&at.0));
+        let (served, tries) =
+            others.fold((0, 0), |(served, tries), (_, probes)| (served + 1, tries + u64::from(*probes)));
+        match silence.what {
+            What::Readiness { .. } => false,
+            What::Service(Service::Writes | Service::Reads) => served > 0,
+            _ => u64::from(silence.probes) * served < u64::from(TRIES_BEYOND_CHANCE) * tries,
+        }
     }
 
     /// Whether the load and the idle clients of every driver were out of the way for a quarter of the limit, late enough

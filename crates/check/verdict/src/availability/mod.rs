@@ -106,7 +106,11 @@ fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[
         facts,
         windows: &windows,
         services: Services::new(facts, &windows, answers),
-        limit: Limit::new(facts, sending),
+        limit: Limit::new(facts, sending, keys.served_to_probes()),
+        stopped_waiting: facts.log.iter().find_map(|logged| match &logged.event {
+            RunEvent::Service(ServiceEvent::StoppedWaiting { detail }) => Some(detail.as_str()),
+            _ => None,
+        }),
         has_served: false,
         accounted_for: Vec::new(),
         found: Availability::default(),
@@ -122,6 +126,7 @@ struct Judge<'a> {
     windows: &'a Windows,
     services: Services<'a>,
     limit: Limit<'a>,
+    stopped_waiting: Option<&'a str>,
     /// Whether the whole store has served in some window so far.
     has_served: bool,
     /// When each window began that the whole store served in, or that has a finding.
@@ -160,7 +165,11 @@ impl Judge<'_> {
     }
 
     fn answer(&self, silence: &Silence, window: &Window) -> Answer {
-        let (answer, served) = (self.limit.judge(silence, window, self.has_served), silence.during.until);
+        // A retry reads its key first, even in a plan whose load has never shown that the adapter can read.
+        let is_untried = matches!(&silence.what, What::Key(it) if !it.is_final && it.kind == Subject::READ)
+            && !self.facts.plan.workload.observes();
+        let answer = self.limit.judge(silence, window, self.has_served && !is_untried);
+        let served = silence.during.until;
         match silence.what {
             What::Service(service)
                 if answer == Answer::Met
@@ -186,22 +195,25 @@ impl Judge<'_> {
             Answer::Inconclusive(_) => 2,
             Answer::Met | Answer::CutShort => 0,
         };
-        let Some((answer, Silence { what, during, .. })) =
-            judged.iter().rev().max_by_key(|it| (gravity(&it.0), !it.1.what.is_of_every_key()))
-        else {
-            return false;
-        };
-        let alike = judged.iter().filter(|it| gravity(&it.0) == gravity(answer) && it.1.what.is_like(what));
+        let Some((answer, first)) = judged.iter().rev().max_by_key(|it| gravity(&it.0)) else { return false };
+        let alike =
+            judged.iter().filter(|it| gravity(&it.0) == gravity(answer) && it.1.what.is_like(&first.what));
+        let what = &first.what.narrowed(judged.iter().map(|(_, silence)| &silence.what));
         let nodes: Nodes = alike.filter_map(|(_, silence)| silence.what.node()).collect();
         match *answer {
             Answer::Missed(during) => {
                 self.found.missed.push(wording::failure(self.facts, what, &nodes, during))
             }
-            // The nemesis holds no window for a store that has failed.
-            Answer::Inconclusive(Doubt::NotAwaited) if self.found != Availability::default() => {}
-            Answer::Inconclusive(doubt) => {
-                self.found.inconclusive.push(wording::doubt(self.facts, what, &nodes, during.from, doubt))
-            }
+            // The nemesis holds no window for a store that has failed, or that it has stopped waiting for.
+            Answer::Inconclusive(Doubt::NotAwaited)
+                if self.found != Availability::default() || self.stopped_waiting.is_some() => {}
+            Answer::Inconclusive(doubt) => self.found.inconclusive.push(wording::doubt(
+                self.facts,
+                what,
+                &nodes,
+                first.during.from,
+                doubt,
+            )),
             Answer::Met | Answer::CutShort => return false,
         }
         true
@@ -209,13 +221,10 @@ impl Judge<'_> {
 
     fn finish(mut self, keys: &KeyWaits) -> Availability {
         if self.found == Availability::default() {
-            let stopped = self.facts.log.iter().find_map(|logged| match &logged.event {
-                RunEvent::Service(ServiceEvent::StoppedWaiting { detail }) => {
-                    Some(vec![format!("the nemesis stopped waiting for the store, since {detail}")])
-                }
-                _ => None,
-            });
-            self.found.inconclusive = stopped.unwrap_or_else(|| self.unconfirmed_recoveries());
+            self.found.inconclusive = match self.stopped_waiting {
+                Some(detail) => vec![format!("the nemesis stopped waiting for the store: {detail}")],
+                None => self.unconfirmed_recoveries(),
+            };
             let given_up = keys.given_up(self.facts.plan.store.ready.heal);
             self.found.inconclusive.extend(given_up.map(|write| wording::given_up(self.facts, write)));
         }

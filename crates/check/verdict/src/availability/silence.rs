@@ -60,6 +60,16 @@ impl What {
         }
     }
 
+    /// A kind of request that has failed for every key is named by the first key of that kind among the `others`.
+    pub fn narrowed<'a>(&self, mut others: impl Iterator<Item = &'a What>) -> What {
+        let What::Key(subject @ Subject { key: None, .. }) = self else { return self.clone() };
+        let key = others.find_map(|other| match other {
+            What::Key(other) if other.is_final && other.kind == subject.kind => other.key,
+            _ => None,
+        });
+        What::Key(Subject { key, ..subject.clone() })
+    }
+
     /// As in "no read of k7 succeeded on n1 n2".
     pub fn on<'a>(&'a self, nodes: &'a Nodes) -> impl fmt::Display + 'a {
         fmt::from_fn(move |f| {

@@ -69,9 +69,17 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
                 "{late}, but the whole store had never served, so the plan or the adapter may be wrong{hint}"
             )
         }
+        Doubt::ServedLate(after) => format!(
+            "{late}: it succeeded only after it had failed or waited for {after:.1?}, but the tester had not watched \
+             it fail for one whole limit. Raise store.ready.heal if the store may take that long"
+        ),
         Doubt::Unwatched => format!(
-            "{late}, but the tester did not watch it fail for one whole limit: the store served just after, a process of \
-             the tester stalled or was replaced, or a machine was out. Run it again, or raise store.ready.heal"
+            "{late}, but the tester did not watch it fail for one whole limit: the nemesis had stopped waiting, a \
+             process of the tester stalled or was replaced, or a machine was out"
+        ),
+        Doubt::Erratic => format!(
+            "{late}, but that could be chance, since other requests too succeeded only after many tries. If the store \
+             is overloaded, lower workload.rate or raise workload.timeout"
         ),
         Doubt::NotProbed => format!(
             "{late}, but the tester's own load or clients may be the cause: not every driver had paused its load and \

@@ -71,4 +71,6 @@ pub struct Subject {
 impl Subject {
     /// The kind of every write of the load, and of the retries that follow it.
     pub const WRITE: &str = "write";
+    /// The kind of every read and dequeue of the load.
+    pub const READ: &str = "read";
 }
