@@ -45,6 +45,7 @@ mod wait_time;
 mod waits;
 mod worker;
 mod worker_pool;
+mod workload;
 mod workloads;
 mod write_once;
 mod written;

@@ -38,7 +38,8 @@ use crate::wait_log::WaitLog;
 use crate::wait_time::WaitTime;
 use crate::waits::{self, Kind, Part, Subject, Waits};
 use crate::worker::{Unacknowledged, WorkerContext};
-use crate::workloads::{self, Compactions, Resources, Workload};
+use crate::workload::{Resources, Workload};
+use crate::workloads::{self, Compactions};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Progress,
     ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Stop, Undelivered,
@@ -227,11 +228,10 @@ impl Driver {
             handles,
             lanes,
             scoreboard: scoreboard.clone(),
-            compactions: Arc::default(),
         };
-        let compactions = resources.compactions.clone();
+        let compactions = Arc::default();
         let (exchanged, recorded, polled, begun, stopping, closing, closed) = Default::default();
-        let workload = Mutex::new(Some(workloads::open(resources)));
+        let workload = Mutex::new(Some(workloads::open(resources, Arc::clone(&compactions))));
         Ok(Driver {
             wait_log: WaitLog::new(&settings),
             settings,
@@ -413,7 +413,8 @@ impl Driver {
         let waits = &self.worker_context.waits;
         // One limit is for no more keys than the load samples, since a correct store may be slow.
         for parts in parts.chunks(waits::CAPACITY) {
-            if self.has_unserved_write.load(Ordering::Relaxed) {
+            // As during the load, the keys of a driver that may be cut off from the store do not count.
+            if self.has_unserved_write.load(Ordering::Relaxed) || self.wait_log.reach().await.is_cut_off {
                 break;
             }
             for &(key, part) in parts {

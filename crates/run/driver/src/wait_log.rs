@@ -1,8 +1,7 @@
 //! Logs the driver's long [waits](crate::waits), and the intervals in which it [probed alone](crate::pause).
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
-use std::net::SocketAddr;
+use std::io;
 use std::time::Duration;
 
 use history::{Interval, NodeId};
@@ -29,6 +28,13 @@ pub struct WaitLog {
     durable: Mutex<Option<Interval>>,
     /// When the flush that is under way began.
     flushing_since: Mutex<Option<Instant>>,
+}
+
+pub struct Reach {
+    /// Whether no node accepts a connection.
+    pub is_cut_off: bool,
+    /// The nodes that don't even refuse one.
+    unreachable: BTreeSet<NodeId>,
 }
 
 impl WaitLog {
@@ -102,24 +108,35 @@ impl WaitLog {
     }
 
     async fn keep_reaching(&self, context: &WorkerContext) -> ! {
-        let Settings { plan, target, .. } = &self.settings;
         loop {
-            let is_paused = context.pause.since().is_some();
-            let mut attempts = JoinSet::new();
-            for node in if is_paused { target.whole(None).nodes } else { Vec::new() } {
-                let address = target.address(node);
-                attempts.spawn(async move { (!is_reachable(address).await).then_some(node) });
+            let mut is_needed = context.pause.since().is_some();
+            while is_needed {
+                let Reach { is_cut_off, unreachable } = self.reach().await;
+                *self.unreachable.lock() = unreachable;
+                context.waits.lock().set_cut_off(is_cut_off, Instant::now());
+                sleep(if is_cut_off { 4 * TICK } else { self.settings.plan.store.ready.heal / 8 }).await;
+                is_needed = is_cut_off || context.pause.since().is_some();
             }
-            *self.unreachable.lock() = attempts.join_all().await.into_iter().flatten().collect();
-            sleep(if is_paused { plan.store.ready.heal / 8 } else { 4 * TICK }).await;
+            self.unreachable.lock().clear();
+            sleep(4 * TICK).await;
         }
     }
-}
 
-/// Whether packets pass between this driver and a node, even if nothing listens there.
-async fn is_reachable(address: SocketAddr) -> bool {
-    let connected = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
-    connected.is_ok_and(|it| it.err().is_none_or(|error| error.kind() == ErrorKind::ConnectionRefused))
+    /// Opens a bare connection to each node.
+    pub async fn reach(&self) -> Reach {
+        let (target, mut attempts) = (&self.settings.target, JoinSet::new());
+        for node in target.whole(None).nodes {
+            let connect = timeout(CONNECT_TIMEOUT, TcpStream::connect(target.address(node)));
+            attempts.spawn(
+                async move { (node, connect.await.unwrap_or_else(|late| Err(late.into())).map(drop)) },
+            );
+        }
+        let outcomes = attempts.join_all().await;
+        let is_silent = |error: &io::Error| error.kind() != io::ErrorKind::ConnectionRefused;
+        let silent = outcomes.iter().filter(|(_, outcome)| outcome.as_ref().is_err_and(is_silent));
+        let unreachable = silent.map(|&(node, _)| node).collect();
+        Reach { is_cut_off: outcomes.iter().all(|(_, outcome)| outcome.is_err()), unreachable }
+    }
 }
 
 fn log_reports(context: &WorkerContext) {

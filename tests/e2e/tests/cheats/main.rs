@@ -10,6 +10,7 @@ mod every_model;
 mod excuses;
 mod faults;
 mod models;
+mod pacing;
 mod plans;
 mod queues;
 mod serving;

@@ -1,7 +1,8 @@
 """Registers and queues on one node, in the reference store's protocol: one_node.py MODE
 
 Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses", "garbles",
-"exits-and-forgets", "forgets-at-third-exit", "mixes-up-late", "stale-late" and "waits-for-new-keys" break a rule.
+"exits-and-forgets", "forgets-at-third-exit", "forgets-and-is-unready", "mixes-up-late", "stale-late" and
+"waits-for-new-keys" break a rule.
 """
 
 import asyncio
@@ -16,7 +17,7 @@ import time
 MODE, REBORN, BEGAN = sys.argv[1], os.path.exists("/data/log"), time.monotonic()
 NIL, OK, NO, REDELIVERY = "$-1\r\n", "+OK\r\n", "-BUSY no\r\n", 600 if MODE == "holds-one" else 0.5
 registers, queues = {}, collections.defaultdict(dict)
-reads, key_numbers = [], {}
+reads, key_numbers, clients = [], {}, set()
 counts = collections.defaultdict(lambda: itertools.count(1))
 first_asked = collections.defaultdict(time.monotonic)
 first_offset, is_astray = time.time() - BEGAN, False
@@ -100,6 +101,8 @@ def answer(verb, key="", value=None):
     count, is_read = next(counts[verb]), verb in ("GET", "RESERVE")
     if MODE == "garbles-after-restart" and REBORN:
         return bulk("\xff")
+    if MODE == "forgets-and-is-unready" and REBORN and verb in ("READY", "GET"):
+        return NO if verb == "READY" else NIL
     if MODE == "refuses-after-restart" and REBORN:
         return NO
     if verb == "GROUPS":
@@ -149,6 +152,9 @@ def answer(verb, key="", value=None):
 
 
 async def serve(reader, writer):
+    if MODE == "few-connections" and len(clients) >= 40:
+        return writer.close()
+    clients.add(writer)
     try:
         while header := await reader.readline():
             lines = [await reader.readline() for _ in range(2 * int(header[1:]))]
@@ -168,6 +174,8 @@ async def serve(reader, writer):
             writer.write(answer(*words).encode("latin-1"))
     except OSError:
         pass
+    finally:
+        clients.remove(writer)
 
 
 async def main():

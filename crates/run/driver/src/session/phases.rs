@@ -23,7 +23,7 @@ use crate::pace::Pace;
 use crate::pause::ProbeRate;
 use crate::waits::{Due, Kind, Retry, Subject};
 use crate::worker_pool::{Pool, SURVEY_INTERVAL, shards, tick_interval};
-use crate::workloads::{Resources, Workload};
+use crate::workload::{Resources, Workload};
 
 /// The pause before a failed final read is retried, once the load has ended.
 const FINAL_READ_RETRY: Duration = Duration::from_millis(25);

@@ -8,7 +8,7 @@ use history::NodeId;
 use plan::Serves;
 use tokio::time::Instant;
 
-use super::{Kind, Outcome, Part, Retry, Subject, Waits};
+use super::{Kind, MIN_REFUSALS, Outcome, Part, Retry, Subject, Wait, Waits};
 
 #[derive(Clone, Copy)]
 pub struct FinalRequest(Subject);
@@ -31,6 +31,17 @@ impl FinalRequest {
 }
 
 impl Waits {
+    /// Whether a request of the final reads or the drain was failing when it was last sent.
+    pub fn has_unanswered_final_request(&self) -> bool {
+        let is_failing = |wait: &Wait| matches!(wait.subject.kind, Kind::Final(_)) && wait.has_failed;
+        self.has_released_final_request || self.waits.iter().any(is_failing)
+    }
+
+    /// The nodes that owe each request of the final reads which keeps failing, or `None` if any would do.
+    pub fn failing_nodes(&self) -> impl Iterator<Item = Option<NodeId>> {
+        self.waits.iter().filter(|it| it.has_failed && it.attempts >= MIN_REFUSALS).map(|it| it.subject.node)
+    }
+
     /// Call it for each success of any phase.
     pub fn note_served_kind(&mut self, kind: &'static str) {
         if !self.served_kinds.contains(&kind) {

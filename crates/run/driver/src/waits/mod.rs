@@ -8,6 +8,8 @@
 //! [reported](Waits::take_reports) for the event log, from which the verdict judges it.
 
 mod final_requests;
+mod reports;
+mod retries;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +23,9 @@ use record::Answer;
 use tokio::time::Instant;
 
 pub use self::final_requests::FinalRequest;
+use self::reports::Stretch;
+pub use self::reports::{MIN_STALL, Report, State};
+pub use self::retries::Due;
 use crate::written::push_within;
 
 /// How many waits of one kind are sampled at once. As many more may begin with a failure.
@@ -29,16 +34,8 @@ pub const CAPACITY: usize = 32;
 const SILENCE: Duration = Duration::from_millis(250);
 /// The minimum interval between two retries of one key.
 const KEY_GAP: Duration = Duration::from_millis(100);
-/// The minimum interval between two retries of any key, unless retries are succeeding.
-const GAP: Duration = Duration::from_millis(25);
-/// The minimum interval between two probes of one key.
-const PROBE_GAP: Duration = Duration::from_millis(5);
 /// A correct store refuses a request now and then, so one that is not retried lags only after so many in a row.
 const MIN_REFUSALS: u32 = 3;
-/// A shorter gap between two ticks is only a busy host.
-pub const MIN_STALL: Duration = Duration::from_secs(1);
-/// How many waits are reported before they have lasted for half of the limit. An outage makes every key wait.
-const MAX_REPORTED_EARLY: usize = 4;
 
 /// A part of a group that one shard holds. The workload numbers them. A single key has only part 0.
 pub type Part = u16;
@@ -83,36 +80,6 @@ pub enum Outcome {
     Answered,
 }
 
-/// A request to send for a subject that waits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Due {
-    pub key: Key,
-    pub part: Part,
-    pub observes: bool,
-    /// Whether it has waited for so long that it is worth sending to a node that is not answering.
-    pub is_overdue: bool,
-}
-
-/// A stretch of a long wait. A stall of the driver ends one stretch, and the next begins after it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Report {
-    pub subject: Subject,
-    pub since: Instant,
-    pub until: Instant,
-    pub attempts: u32,
-    /// Those of the attempts that were sent while the load was out of the way, by an adapter that is known to work.
-    pub probes: u32,
-    pub state: State,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum State {
-    Unserved,
-    Served,
-    /// The driver has stopped asking.
-    Released,
-}
-
 pub struct Waits {
     /// `store.ready.heal`.
     limit: Duration,
@@ -124,6 +91,7 @@ pub struct Waits {
     /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
     burst: usize,
     is_probing: bool,
+    is_cut_off: bool,
     was_oldest_probed: bool,
     last_tick: Instant,
     /// For how long this driver has been frozen, or unable to send, in all.
@@ -151,12 +119,6 @@ struct Wait {
     stretch: Stretch,
     /// Up to when the wait has been reported.
     reported: Option<Instant>,
-}
-
-struct Stretch {
-    since: Instant,
-    attempts: u32,
-    probes: u32,
 }
 
 impl Outcome {
@@ -188,12 +150,6 @@ impl Wait {
     fn wanted_until(&self, now: Instant) -> Instant {
         if self.is_retried() || self.in_flight > 0 { now } else { self.last_asked }
     }
-
-    fn report(&mut self, state: State, until: Instant) -> Report {
-        let Stretch { since, attempts, probes } = self.stretch;
-        self.reported = Some(until);
-        Report { subject: self.subject, since, until: until.max(since), attempts, probes, state }
-    }
 }
 
 impl Waits {
@@ -206,6 +162,7 @@ impl Waits {
             next_retry: now,
             burst: 0,
             is_probing: false,
+            is_cut_off: false,
             was_oldest_probed: false,
             last_tick: now,
             stalled: Duration::ZERO,
@@ -219,7 +176,7 @@ impl Waits {
     pub fn issued(&mut self, subject: Subject, retry: Retry, now: Instant) {
         let index = self.position(subject).or_else(|| {
             let sampled = self.waits.iter().filter(|wait| wait.subject.kind == subject.kind).count();
-            (sampled < CAPACITY || subject.key.is_none()).then(|| self.begin(subject, retry, now))
+            (sampled < self.room(subject) || subject.key.is_none()).then(|| self.begin(subject, retry, now))
         });
         let Some(wait) = index.map(|index| &mut self.waits[index]) else { return };
         (wait.in_flight, wait.last_asked) = (wait.in_flight + 1, now);
@@ -253,7 +210,7 @@ impl Waits {
     pub fn refused(&mut self, subject: Subject, retry: Retry, now: Instant) {
         let index = self.position(subject).or_else(|| {
             let failing = self.waits.iter().filter(|it| it.subject.kind == subject.kind && it.has_failed);
-            (failing.count() < CAPACITY).then(|| self.begin(subject, retry, now))
+            (failing.count() < self.room(subject)).then(|| self.begin(subject, retry, now))
         });
         let Some(wait) = index.map(|index| &mut self.waits[index]) else { return };
         (wait.has_failed, wait.last_asked, wait.attempts) = (true, now, wait.attempts.max(1));
@@ -313,85 +270,19 @@ impl Waits {
         self.waits.iter().any(|wait| wait.subject.kind == kind && now - wait.since < allowed(wait))
     }
 
-    /// Whether a request of the final reads or the drain was failing when it was last sent.
-    pub fn has_unanswered_final_request(&self) -> bool {
-        let is_failing = |wait: &Wait| matches!(wait.subject.kind, Kind::Final(_)) && wait.has_failed;
-        self.has_released_final_request || self.waits.iter().any(is_failing)
-    }
-
-    /// The nodes that owe each request of the final reads which keeps failing, or `None` if any would do.
-    pub fn failing_nodes(&self) -> impl Iterator<Item = Option<NodeId>> {
-        self.waits.iter().filter(|it| it.has_failed && it.attempts >= MIN_REFUSALS).map(|it| it.subject.node)
-    }
-
-    /// A node answers again, so the keys that have been waiting are worth a retry at once.
-    pub fn recovered(&mut self, now: Instant) {
-        self.waits.iter_mut().filter(|wait| now - wait.since > 2 * GAP).for_each(|wait| wait.due = now);
-        self.next_retry = now;
-    }
-
-    /// Offers `send` the retries that are due until it takes one. They are few, to leave the workers to the load, and
-    /// take turns, so that a key which stays down does not hold up the rest.
-    pub fn retry<T>(&mut self, now: Instant, send: impl FnMut(Due) -> Option<T>) -> Option<T> {
-        if self.burst == 0 && now < self.next_retry {
-            return None;
-        }
-        let sent = self.offer(now, |wait| (wait.due <= now).then_some(wait.due), send);
-        self.burst = if sent.is_some() { self.burst.saturating_sub(1) } else { 0 };
-        self.next_retry = now + GAP;
-        sent
-    }
-
-    /// As [`retry`](Self::retry), while there is no load. The oldest key gets every second probe, so that one key at
-    /// least is asked for many times, however many wait.
-    pub fn probe<T>(&mut self, now: Instant, send: impl FnMut(Due) -> Option<T>) -> Option<T> {
-        let (by_age, patience) = (!self.was_oldest_probed, PROBE_GAP.max(self.limit / 16));
-        let rank = |wait: &Wait| {
-            let is_due = now - wait.last_asked >= if wait.in_flight > 0 { patience } else { PROBE_GAP };
-            is_due.then_some(if by_age { wait.since } else { wait.last_asked })
-        };
-        self.offer(now, rank, send).inspect(|_| self.was_oldest_probed = by_age)
-    }
-
     /// Whether the requests from now on are sent with the load out of the way.
     pub fn set_probing(&mut self, is_probing: bool) {
         self.is_probing = is_probing;
     }
 
-    /// Call it many times a second, with the time of the driver's `last_send`.
-    pub fn tick(&mut self, last_send: Option<Instant>, now: Instant) {
-        self.note_freeze(now);
-        let passed = now - std::mem::replace(&mut self.last_tick, now);
-        if last_send.is_none_or(|sent| now - sent > self.longest_lull) {
-            self.note_stall(passed);
-        }
-        // The controller may take a while between two rounds of final reads.
-        let limit = self.limit;
-        let idle = |wait: &Wait| if let Kind::Final(_) = wait.subject.kind { limit } else { limit / 4 };
-        self.release(now, |wait| now - wait.wanted_until(now) > idle(wait));
-        for (index, wait) in self.waits.iter_mut().enumerate() {
-            let until = wait.wanted_until(now);
-            let is_wanted = index < MAX_REPORTED_EARLY || until - wait.since >= limit / 2;
-            if is_wanted && until - wait.reported.unwrap_or(wait.since).max(wait.stretch.since) >= limit / 8 {
-                self.reports.push(wait.report(State::Unserved, until));
-            }
-        }
+    /// The keys of a driver that no node accepts a connection from show nothing about their shards, so they don't wait.
+    pub fn set_cut_off(&mut self, is_cut_off: bool, now: Instant) {
+        self.is_cut_off = is_cut_off;
+        self.release(now, |wait| is_cut_off && matches!(wait.subject.kind, Kind::Write | Kind::Read));
     }
 
-    /// Brings the report of each long wait up to `now`.
-    pub fn report_all(&mut self, now: Instant) {
-        self.note_freeze(now);
-        self.report_until(now);
-    }
-
-    /// Each wait is reported at every eighth of the store's limit, and when it ends. A shorter one never is.
-    pub fn take_reports(&mut self) -> Vec<Report> {
-        for report in &mut self.reports {
-            if matches!(report.subject.kind, Kind::Final(kind) if !self.served_kinds.contains(&kind)) {
-                report.probes = 0;
-            }
-        }
-        std::mem::take(&mut self.reports)
+    fn room(&self, subject: Subject) -> usize {
+        if self.is_cut_off && matches!(subject.kind, Kind::Write | Kind::Read) { 0 } else { CAPACITY }
     }
 
     fn position(&self, subject: Subject) -> Option<usize> {
@@ -439,72 +330,6 @@ impl Waits {
     fn release(&mut self, now: Instant, is_over: impl Fn(&Wait) -> bool) {
         while let Some(index) = self.waits.iter().position(&is_over) {
             self.end(index, State::Released, now);
-        }
-    }
-
-    /// A retry's read has succeeded, so its write may follow.
-    fn note_read(&mut self, read: Subject, issued: Instant, now: Instant) {
-        let follows = |wait: &&mut Wait| {
-            wait.retry == Retry::AfterARead
-                && wait.subject.key == read.key
-                && wait.first_retry.is_some_and(|retried| retried <= issued)
-        };
-        if let Some(wait) = self.waits.iter_mut().find(follows) {
-            (wait.retry, wait.due) = (Retry::Directly, now);
-            self.burst = (self.burst + 2).min(CAPACITY);
-        }
-    }
-
-    /// Offers `send` the waits that have a `rank`, the lowest first.
-    fn offer<T>(
-        &mut self,
-        now: Instant,
-        rank: impl Fn(&Wait) -> Option<Instant>,
-        mut send: impl FnMut(Due) -> Option<T>,
-    ) -> Option<T> {
-        let retried = self.waits.iter_mut().filter(|wait| wait.is_retried());
-        let mut ranked: Vec<_> = retried.filter_map(|wait| Some((rank(wait)?, wait))).collect();
-        ranked.sort_by_key(|&(rank, _)| rank);
-        ranked.into_iter().find_map(|(_, wait)| {
-            let sent = send(Due {
-                key: wait.subject.key?,
-                part: wait.subject.part,
-                observes: wait.subject.kind == Kind::Read || wait.retry == Retry::AfterARead,
-                is_overdue: now - wait.since > self.limit / 4,
-            })?;
-            (wait.due, wait.last_asked) = (now + KEY_GAP, now);
-            wait.first_retry.get_or_insert(now);
-            Some(sent)
-        })
-    }
-
-    /// After a freeze, an answer may be handled before the next tick.
-    fn note_freeze(&mut self, now: Instant) {
-        let gap = now - self.last_tick;
-        if gap >= MIN_STALL {
-            self.last_tick = now;
-            self.note_stall(gap);
-        }
-    }
-
-    /// The `stall` has ended at the last tick.
-    fn note_stall(&mut self, stall: Duration) {
-        self.report_until(self.last_tick - stall);
-        self.stalled += stall;
-        for wait in &mut self.waits {
-            wait.stretch = Stretch { since: self.last_tick, attempts: 0, probes: 0 };
-            if !wait.is_retried() {
-                wait.last_asked = self.last_tick.min(wait.last_asked + stall);
-            }
-        }
-    }
-
-    fn report_until(&mut self, time: Instant) {
-        for wait in &mut self.waits {
-            let until = wait.wanted_until(time).min(time);
-            if wait.reported.is_some_and(|reported| until > reported.max(wait.stretch.since)) {
-                self.reports.push(wait.report(State::Unserved, until));
-            }
         }
     }
 }

@@ -183,6 +183,36 @@ fn a_hang_is_remembered_while_its_call_is_in_flight_or_the_next_waits_for_a_perm
     }
 }
 
+/// Each call hangs for nearly a limit, and the next follows a second later. Another part of the group serves throughout.
+#[test]
+fn a_part_whose_calls_keep_hanging_has_one_long_wait_although_its_sibling_serves() {
+    let (mut script, sibling) = (Script::new(), Subject { part: 1, ..read(7) });
+    script.run(23_001, |waits, tick, now| {
+        match tick % 8000 {
+            0 => waits.issued(read(7), Retry::Never, now),
+            7000 => waits.settled(read(7), now - MS * 7000, Outcome::Failed, now),
+            _ => {}
+        }
+        waits.issued(sibling, Retry::Never, now);
+        waits.settled(sibling, now, Outcome::Served, now);
+    });
+    assert_eq!(
+        (script.oldest(Kind::Read), script.reports()),
+        (Some((7, 0)), vec![(State::Unserved, 0, 23_000)])
+    );
+}
+
+#[test]
+fn no_key_waits_for_a_driver_that_is_cut_off_from_every_node() {
+    let mut script = Script::new();
+    script.load(|_, _| false);
+    for is_cut_off in [true, false] {
+        script.waits.set_cut_off(is_cut_off, script.at(script.now));
+        script.load(|_, _| false);
+        assert_eq!(script.oldest(Kind::Write).is_none(), is_cut_off);
+    }
+}
+
 #[test]
 fn the_oldest_key_gets_half_of_the_probes_and_one_that_hangs_gets_enough() {
     let (mut script, mut probed) = (Script::new(), Vec::new());

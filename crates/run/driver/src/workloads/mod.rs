@@ -16,74 +16,31 @@ use std::sync::Arc;
 
 use adapters::async_trait;
 use history::{GroupCall, GroupModel, Model, NodeId, Time};
-use recorder::WorkerHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::Emptying;
 use crate::drain;
 use crate::final_reads::FinalReads;
 use crate::job::Retries;
-use crate::lanes::Lanes;
 use crate::last_retries::LastRetries;
 use crate::load::Load;
-use crate::progress::Scoreboard;
 use crate::session::{SessionWorkload, Sessions};
 use crate::waits::{Part, Retry};
 use crate::worker::{Worker, WorkerContext};
 use crate::worker_pool::WorkerPool;
+use crate::workload::{Resources, Workload};
 use crate::{Drained, Search, Searched, Settings};
 
 pub use self::watch::Compactions;
 
-/// The phases of a run, for one model. Each fails only if the record does, and leaves nothing in flight.
-#[async_trait]
-pub trait Workload: Send {
-    /// Offers operations until `stop`. The run's load began at `since`.
-    async fn load(&mut self, since: Time, stop: CancellationToken) -> anyhow::Result<()>;
-
-    /// How a write that waits is sent again.
-    fn retry_of_writes(&self) -> Retry;
-
-    /// Retries the writes that wait after the load, until each is served or has had its limit.
-    async fn retry_last_writes(&mut self) -> anyhow::Result<()>;
-
-    /// Removes what a final read could not see past, without asking the nodes that are `down`.
-    async fn drain(&mut self, _down: &[NodeId]) -> anyhow::Result<Drained> {
-        Ok(Drained::Yes)
-    }
-
-    /// Looks again for messages that the drain did not find.
-    async fn search(&mut self, _search: Search) -> anyhow::Result<Searched> {
-        Ok(Searched::No { why: "the model has no queues".into() })
-    }
-
-    /// Gives each of these keys its final read. Returns `silent`, and any other node that was given up on.
-    async fn read_finally(
-        &mut self,
-        keys: Vec<u64>,
-        silent: BTreeSet<NodeId>,
-    ) -> anyhow::Result<BTreeSet<NodeId>>;
-}
-
-/// What every workload is built from.
-pub struct Resources {
-    pub settings: Settings,
-    pub worker_context: Arc<WorkerContext>,
-    /// One record handle for each worker.
-    pub handles: Vec<WorkerHandle>,
-    pub lanes: Lanes,
-    pub scoreboard: Scoreboard,
-    pub compactions: Arc<parking_lot::Mutex<Compactions>>,
-}
-
-pub fn open(resources: Resources) -> Box<dyn Workload> {
+pub fn open(resources: Resources, compactions: Arc<parking_lot::Mutex<Compactions>>) -> Box<dyn Workload> {
     let driver = &resources.settings;
     match driver.plan.workload.model {
         Model::Register | Model::Append => Box::new(Values(resources.into())),
         Model::FifoQueue | Model::AtLeastOnceQueue => Box::new(Queues(resources.into())),
         Model::Group(GroupModel::Log(settings)) => Sessions::open(log::Logs::new(settings), resources),
         Model::Group(GroupModel::Watch(settings)) => {
-            Sessions::open(watch::Watches::new(settings, driver, resources.compactions.clone()), resources)
+            Sessions::open(watch::Watches::new(settings, driver, compactions), resources)
         }
         Model::Group(GroupModel::WeakReads(settings)) => {
             Sessions::open(weak_reads::WeakReads::new(settings, driver), resources)

@@ -370,6 +370,16 @@ async fn a_key_that_is_refused_after_the_load_is_retried_at_once() {
     assert!(rig.ask(RetryUnserved).await);
 }
 
+#[tokio::test]
+async fn a_driver_that_reaches_no_node_retries_nothing_after_the_load() {
+    let rig = Rig::start("keys = 2").await;
+    rig.store.state().read_only_key = Some(adapters::Key(0));
+    rig.load_until(|_| rig.store.state().refused_writes > 0).await;
+    let issued = rig.ask(Stop).await.counts.issued;
+    assert!(rig.ask(RetryUnserved).await);
+    assert_eq!(rig.ask(Poll).await.counts.issued, issued);
+}
+
 async fn shows_a_corrupt_value(rig: &Rig) -> bool {
     let (model, limits) = (rig.store.target.model, Limits { time: Duration::from_secs(30), memory: 1 << 30 });
     by_key(&rig.record().await).values().any(|ops| {

@@ -96,17 +96,22 @@ impl Executor {
         if recovery.confirmed || self.cluster.now().latest.since(since) < limit {
             return false;
         }
+        let mut why = format!("{:.600}", recovery.detail);
         let examine = async {
             let _paused = self.windows.pause_load();
-            let error = self.last_attempt().await.err().filter(|error| !adapters::is_own_failure(error))?;
+            let error = self.last_attempt().await.err()?;
             let detail = format!("{:.400}", format!("{error:#}"));
+            if adapters::is_own_failure(&error) {
+                why = format!("the store's recovery could not be checked: {detail}");
+                return None;
+            }
             let asked = self.since(later(since, self.windows.opened()));
             self.log_watched_since(self.windows.opened()).await?;
             self.windows.append(asked, ServiceEvent::Readiness { is_ready: false, detail });
             Some(())
         };
         let Some(examined) = self.machine_monitor.unless_outage(examine).await else { return false };
-        self.stop_waiting(format!("{:.600}", recovery.detail)).await;
+        self.stop_waiting(why).await;
         examined.is_some()
     }
 
@@ -135,7 +140,8 @@ impl Executor {
 
     pub(crate) async fn stop_waiting(&self, why: String) {
         tracing::warn!("no longer waiting for the store: {why}");
-        self.invalid_reason.set(why.clone()).ok();
-        self.windows.stop_waiting(why).await;
+        self.windows.stop_waiting(why.clone()).await;
+        // Only now, or `--fail-fast` could end the load without the time that it allows after a missed limit.
+        self.invalid_reason.set(why).ok();
     }
 }

@@ -1,0 +1,90 @@
+//! Which waiting key to ask for next, beside the load or in its place.
+
+use std::time::Duration;
+
+use adapters::Key;
+use tokio::time::Instant;
+
+use super::{CAPACITY, KEY_GAP, Kind, Part, Retry, Subject, Wait, Waits};
+
+/// The minimum interval between two retries of any key, unless retries are succeeding.
+const GAP: Duration = Duration::from_millis(25);
+/// The minimum interval between two probes of one key.
+const PROBE_GAP: Duration = Duration::from_millis(5);
+
+/// A request to send for a subject that waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Due {
+    pub key: Key,
+    pub part: Part,
+    pub observes: bool,
+    /// Whether it has waited for so long that it is worth sending to a node that is not answering.
+    pub is_overdue: bool,
+}
+
+impl Waits {
+    /// A node answers again, so the keys that have been waiting are worth a retry at once.
+    pub fn recovered(&mut self, now: Instant) {
+        self.waits.iter_mut().filter(|wait| now - wait.since > 2 * GAP).for_each(|wait| wait.due = now);
+        self.next_retry = now;
+    }
+
+    /// Offers `send` the retries that are due until it takes one. They are few, to leave the workers to the load, and
+    /// take turns, so that a key which stays down does not hold up the rest.
+    pub fn retry<T>(&mut self, now: Instant, send: impl FnMut(Due) -> Option<T>) -> Option<T> {
+        if self.burst == 0 && now < self.next_retry {
+            return None;
+        }
+        let sent = self.offer(now, |wait| (wait.due <= now).then_some(wait.due), send);
+        self.burst = if sent.is_some() { self.burst.saturating_sub(1) } else { 0 };
+        self.next_retry = now + GAP;
+        sent
+    }
+
+    /// As [`retry`](Self::retry), while there is no load. The oldest key gets every second probe, so that one key at
+    /// least is asked for many times, however many wait.
+    pub fn probe<T>(&mut self, now: Instant, send: impl FnMut(Due) -> Option<T>) -> Option<T> {
+        let (by_age, patience) = (!self.was_oldest_probed, PROBE_GAP.max(self.limit / 16));
+        let rank = |wait: &Wait| {
+            let is_due = now - wait.last_asked >= if wait.in_flight > 0 { patience } else { PROBE_GAP };
+            is_due.then_some(if by_age { wait.since } else { wait.last_asked })
+        };
+        self.offer(now, rank, send).inspect(|_| self.was_oldest_probed = by_age)
+    }
+
+    /// A retry's read has succeeded, so its write may follow.
+    pub(super) fn note_read(&mut self, read: Subject, issued: Instant, now: Instant) {
+        let follows = |wait: &&mut Wait| {
+            wait.retry == Retry::AfterARead
+                && wait.subject.key == read.key
+                && wait.first_retry.is_some_and(|retried| retried <= issued)
+        };
+        if let Some(wait) = self.waits.iter_mut().find(follows) {
+            (wait.retry, wait.due) = (Retry::Directly, now);
+            self.burst = (self.burst + 2).min(CAPACITY);
+        }
+    }
+
+    /// Offers `send` the waits that have a `rank`, the lowest first.
+    fn offer<T>(
+        &mut self,
+        now: Instant,
+        rank: impl Fn(&Wait) -> Option<Instant>,
+        mut send: impl FnMut(Due) -> Option<T>,
+    ) -> Option<T> {
+        let retried = self.waits.iter_mut().filter(|wait| wait.is_retried());
+        let mut ranked: Vec<_> = retried.filter_map(|wait| Some((rank(wait)?, wait))).collect();
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked.into_iter().find_map(|(_, wait)| {
+            let sent = send(Due {
+                key: wait.subject.key?,
+                part: wait.subject.part,
+                observes: wait.subject.kind == Kind::Read || wait.retry == Retry::AfterARead,
+                is_overdue: now - wait.since > self.limit / 4,
+            })?;
+            (wait.due, wait.last_asked) = (now + KEY_GAP, now);
+            wait.first_retry.get_or_insert(now);
+            Some(sent)
+        })
+    }
+}
