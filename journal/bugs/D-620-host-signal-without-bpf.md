@@ -1,6 +1,6 @@
 # D-620 Without root or BPF, a store that a signal from its host has stopped can be blamed
 
-Status: open.
+Status: fixed.
 
 This is what [D-435's fix](D-435-sigterm-that-no-counter-sees.md) leaves, and its author found it. That fix needs root, Linux 5.7, and a host that allows BPF, which a container may not.
 
@@ -11,5 +11,10 @@ With BPF and no version 2 cgroup, a sender on the host that runs as `nobody` is 
 The attempt that fixed D-435 fails here, since Linux refuses the programs. Only the process that takes a signal is told who sent it, and a tracer is not told of one that is waited for.
 What is left is to stop the store at each `sigwait` and each `read`, which would change the timing of every store for the sake of a rare signal. That has not been tried.
 
-The test is `as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host_that_the_store_waited_for` in `sandbox/tests/faults/exits.rs`.
-`as_root_without_bpf_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_no_other` keeps the counters working.
+The fix stops guessing. An exit now says that the senders of signals were not watched. If the store ended as it does at a SIGTERM, with status 0 or one that its plan expects after an `action`, the exit is inconclusive.
+A supervised server's every orderly stop during the load then counts as a possible stop from outside.
+
+The tests are `as_root_without_bpf_an_exit_does_not_rule_out_a_sigterm_from_the_host_that_the_store_waited_for` in `sandbox/tests/faults/exits.rs`, and three cases in `verdict/tests/golden/scripts/attribution/exits.txt`.
+
+Cost: without BPF, a store that exits with 0 by itself is `invalid`, and no longer a store failure. Left: a store that answers an unseen SIGTERM with an error's status, which its plan does not declare, is still blamed.
+Calling every exit code inconclusive would have made each panic `invalid` for a user without root.

@@ -10,6 +10,7 @@ The disk's daemon now tells init before it fails a request, and waits while init
 Two other ways were rejected, since each could excuse a new server's crash. Noting the sockets at the server's exit races with a supervisor that restarts it at once. Comparing the worker's start with the error would excuse a standby that was forked in advance.
 
 Cost: an injected `EIO` waits for one reading of the node's table of sockets. To bound that, init is told of a fault's first error, and then of one in each 200 ms.
-A process that begins to listen only after the last of those still counts as a new server, as a standby that takes over must.
+Init also notes the processes that ran then. One of those that begins to listen later may be a worker or a standby, so its exit within 10 s of the error is inconclusive.
+One that was started after the error is a new server.
 
 The tests are in `sandbox/tests/faults/lifecycle.rs`: `as_root_a_worker_with_a_listener_of_its_own_had_the_servers_disk_error`, and as a control `as_root_a_server_that_listens_only_after_a_disk_error_did_not_have_it`.
