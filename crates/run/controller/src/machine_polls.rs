@@ -80,7 +80,6 @@ impl Run {
             async |machine| timeout(LAST_CHECK_TIMEOUT, self.check_health(machine)).await.unwrap_or(Ok(()));
         let checks = join_all(self.run_spec.machines.iter().map(|machine| check(&machine.name))).await;
         checks.into_iter().collect::<Result<()>>()?;
-        self.log_checks();
         Ok(self.with_checks(self.state().hosts))
     }
 

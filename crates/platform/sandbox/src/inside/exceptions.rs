@@ -34,7 +34,8 @@ pub struct Exceptions {
 
 enum Source {
     Tracepoints([Counters; 2]),
-    Pidfds(BTreeMap<Pid, OwnedFd>),
+    /// A process whose exit has been reported has none, and stays listed until it is reaped.
+    Pidfds(BTreeMap<Pid, Option<OwnedFd>>),
 }
 
 impl Exceptions {
@@ -67,11 +68,11 @@ impl Exceptions {
                 // A process that is gone from this list has been reaped, so its pidfd has the status if it ever will.
                 let living = processes::numbered("/proc").unwrap_or_default();
                 for (_, pidfd) in watched.extract_if(.., |pid, _| !living.contains(pid)) {
-                    seen.extend(wait_status(&pidfd).and_then(fatal_signal));
+                    seen.extend(pidfd.as_ref().and_then(wait_status).and_then(fatal_signal));
                 }
                 for pid in living {
                     if watched.len() < MAX_WATCHED && !watched.contains_key(&pid) {
-                        watched.extend(open_pidfd(pid).ok().map(|pidfd| (pid, pidfd)));
+                        watched.extend(open_pidfd(pid).ok().map(|pidfd| (pid, Some(pidfd))));
                     }
                 }
             }
@@ -81,8 +82,9 @@ impl Exceptions {
 
     /// Init has reaped this process, and so knows its status on any kernel.
     pub fn note_reaped(&mut self, end: Event) {
-        if let Source::Pidfds(watched) = &mut self.source {
-            watched.remove(&end.pid);
+        if let Source::Pidfds(watched) = &mut self.source
+            && !matches!(watched.remove(&end.pid), Some(None))
+        {
             fatal_signal(end.status).into_iter().for_each(|signal| self.note(signal));
         }
     }
@@ -90,7 +92,7 @@ impl Exceptions {
     /// The exit of this process is being reported. If that was by an exception, it stands for those that came with it.
     pub fn note_reported(&mut self, process: Pid, status: &ExitStatus) {
         if let Source::Pidfds(watched) = &mut self.source {
-            watched.remove(&process);
+            watched.insert(process, None);
         }
         if status.is_hardware_exception() {
             self.take();

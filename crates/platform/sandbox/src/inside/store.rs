@@ -291,10 +291,10 @@ impl Store {
         signal_all(Signal::SIGKILL)?;
         let mut ends = Vec::from_iter(self.end_after_disk_kill.take());
         self.expedited(|| wait::until(|| kill_and_reap(&mut ends)))?;
+        ends.iter().for_each(|end| self.exceptions.note_reaped(*end));
         if has_server_ended && let Err(error) = self.note_servers_exit() {
             log::note(format_args!("cannot note the server's exit: {error:#}"));
         }
-        ends.iter().for_each(|end| self.exceptions.note_reaped(*end));
         if let Some(end) = ends.into_iter().find(|end| Some(end.pid) == first_process) {
             self.note_exit_before_kill(end);
         }

@@ -172,6 +172,21 @@ fn as_root_a_request_that_outgrows_the_disk_is_a_problem_of_the_plan_unless_a_fa
     }
 }
 
+#[test]
+fn as_root_a_disk_below_a_stores_watermark_is_reported() {
+    for disk in [fuse(Persistence::Journal), sandbox::Disk::Ext4 { bytes: 256 << 20 }] {
+        let (shell, monitor) = (Shell::on(disk), Monitor::start(&[]).unwrap());
+        let causes_after = |command| {
+            shell.run(&format!("{command}; df . >/dev/null"));
+            shell.0.sandbox.check_health(&monitor);
+            let causes = monitor.check().into_iter().map(|report| report.problem.cause);
+            Vec::from_iter(causes.filter(|cause| matches!(cause, Cause::NodeDiskLow | Cause::NodeDiskFull)))
+        };
+        assert_eq!(causes_after("fallocate -l 100M first"), []);
+        assert_eq!(causes_after("fallocate -l 100M second"), [Cause::NodeDiskLow]);
+    }
+}
+
 fn is_found_full(shell: &Shell) -> bool {
     let monitor = Monitor::start(&[]).unwrap();
     shell.0.sandbox.check_health(&monitor);

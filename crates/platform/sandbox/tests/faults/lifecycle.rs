@@ -631,3 +631,24 @@ fn as_root_a_wrapper_that_exits_long_after_its_server_had_the_servers_disk_error
         assert_eq!(exits.last().unwrap().had_io_error(), had_io_error, "{then}: {exits:?}");
     }
 }
+
+/// A failed sync is reported once to each open file.
+#[test]
+fn as_root_an_exit_dates_its_disk_error_by_the_delivery() {
+    let store = r#"perl -MIO::Handle -e '$| = 1;
+        sub await { select(undef, undef, undef, 0.01) until -e "/tmp/$_[0]" }
+        open F, ">f"; open G, ">>f"; syswrite F, 1; print "up\n"; await "go";
+        F->sync or print "failed\n"; await "end"; G->sync or exit 1'"#;
+    let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..script(store) });
+    rig.await_lines(N1, 1);
+    let error = DiskFault::Error { operation: DiskOperation::Sync, count: Some(1), any_of: Vec::new() };
+    rig.act(&[N1], Action::InjectDiskFault(error));
+    fs::write(rig.inside(N1, "/tmp/go"), "").unwrap();
+    rig.await_lines(N1, 2);
+    std::thread::sleep(Duration::from_millis(300));
+    let before_delivery = std::time::Instant::now();
+    fs::write(rig.inside(N1, "/tmp/end"), "").unwrap();
+    assert!(eventually(|| exits(&rig) == [ExitStatus::Code(1)]), "{:?}", exits(&rig));
+    let error = rig.sandbox.status(N1).unwrap().recent_exits[0].io_error.unwrap();
+    assert!(error.is_its_own && error.age <= before_delivery.elapsed(), "{error:?}");
+}
