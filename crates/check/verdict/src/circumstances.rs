@@ -24,7 +24,7 @@ impl Circumstances {
     /// Takes what `other` has beyond these. All of them only grow during a run, so either may be the earlier.
     pub fn add(&mut self, other: Circumstances) {
         let Circumstances { load, journal, healed, drained_without, hosts, log } = other;
-        let Journal { episodes, incidents, failures, given_up, unserved } = journal;
+        let Journal { episodes, incidents, given_up } = journal;
         self.load = self.load.filter(|own| own.end.is_some()).or(load).or(self.load);
         self.healed = self.healed.or(healed);
         self.hosts.add(hosts);
@@ -33,9 +33,7 @@ impl Circumstances {
         let own = &mut self.journal;
         add_episodes(&mut own.episodes, episodes);
         keep_longer(&mut own.incidents, incidents);
-        keep_longer(&mut own.failures, failures);
         own.given_up = own.given_up.take().or(given_up);
-        own.unserved = own.unserved.take().or(unserved);
     }
 
     pub(crate) fn add_to(self, facts: &mut Facts) {

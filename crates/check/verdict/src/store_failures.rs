@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use history::{NodeId, count};
+use plan::Plan;
 use results::{StoreFailure, StoreFailureKind};
 
 use crate::attribution::Timeline;
@@ -11,12 +12,6 @@ use crate::{Facts, log_excerpt};
 
 /// Logs are quoted for this many of a failure's nodes.
 const NODES_QUOTED: usize = 5;
-
-/// Every missed recovery of the run.
-pub(crate) fn collect(facts: &Facts, missed: Vec<StoreFailure>) -> Vec<StoreFailure> {
-    let journalled = facts.journal.store_failures().filter(|it| it.kind == StoreFailureKind::NoRecovery);
-    journalled.cloned().chain(missed).collect()
-}
 
 /// Why it is not known which failures the store had, if it is not. One that was left out may be new.
 pub(crate) fn left_out(timeline: &Timeline) -> Option<String> {
@@ -37,12 +32,9 @@ pub(crate) fn uncollected(facts: &Facts) -> Option<String> {
 }
 
 /// The nodes that a missed recovery has singled out.
-pub fn unrecovered_nodes(facts: &Facts, missed: Vec<StoreFailure>) -> Vec<NodeId> {
-    let singles_out = |failure: &StoreFailure| {
-        failure.kind == StoreFailureKind::NoRecovery
-            && failure.nodes.len() < facts.plan.store.node_ids().count()
-    };
-    let names = collect(facts, missed).into_iter().filter(singles_out).flat_map(|failure| failure.nodes);
+pub fn unrecovered_nodes(plan: &Plan, missed: Vec<StoreFailure>) -> Vec<NodeId> {
+    let singles_out = |failure: &StoreFailure| failure.nodes.len() < plan.store.node_ids().count();
+    let names = missed.into_iter().filter(singles_out).flat_map(|failure| failure.nodes);
     names.filter_map(|name| NodeId::named(&name)).collect::<BTreeSet<_>>().into_iter().collect()
 }
 

@@ -5,8 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use history::{Interval, NodeId, Time};
 use plan::{Overrides, Plan};
-use results::event_log::{Arrival, LoggedEvent, ReplyEvent, RunEvent};
-use results::journal::{Ending, Episode, Failure};
+use results::event_log::{Arrival, LoggedEvent, ReplyEvent, RunEvent, ServiceEvent};
+use results::journal::{Ending, Episode};
 use results::{DriverProgress, StoreFailure, StoreFailureKind};
 use verdict::{Analysis, CheckConfig, Facts, Load, RunResult, Verdict, conclude, questions};
 
@@ -14,6 +14,13 @@ const PLAN: &str = r#"
 store = { nodes = 1, port = 1, command = ["store"], adapter = { kind = "refstore" } }
 workload = { rate = 1000, duration = "100s" }
 "#;
+
+/// Makes `failure` the conclusion on the run's availability.
+fn miss(facts: &mut Facts, failure: StoreFailure) {
+    let during = failure.during;
+    let event = RunEvent::Service(ServiceEvent::JudgedLive { missed: vec![failure], inconclusive: None });
+    facts.log.push(LoggedEvent { source: "migration".into(), during, event });
+}
 
 fn at(seconds: u64) -> Time {
     Time(0) + Duration::from_secs(seconds)
@@ -65,7 +72,7 @@ fn a_missed_recovery_is_the_stores_only_if_the_clients_worked_through_the_second
         let result = result(|facts| {
             let waited = Interval { from: at(20), until: at(50) };
             let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [NodeId(0)], waited, "n1 is down");
-            facts.journal.failures.push(Failure { failure, exit: None });
+            miss(facts, failure);
             let during = Interval { from: at(from), until: at(until) };
             log(facts, during, ReplyEvent::ClientFailed { detail: "the adapter's program hung".into() });
         });
@@ -80,7 +87,7 @@ fn a_missed_recovery_is_not_the_stores_if_a_client_hung_in_one_operation_through
         let result = result(|facts| {
             let waited = Interval { from: at(20), until: at(24) };
             let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [], waited, "no write of k1");
-            facts.journal.failures.push(Failure { failure, exit: None });
+            miss(facts, failure);
             let during = Interval { from: at(from), until: at(until) };
             log(facts, during, ReplyEvent::Unanswered { detail: "no answer".into() });
         });

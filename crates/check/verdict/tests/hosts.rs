@@ -6,9 +6,8 @@ use std::time::{Duration, SystemTime};
 use analysis::KeyVerdict;
 use history::{Call, Header, Interval, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
 use plan::{FaultKind, Overrides, Plan};
-use results::event_log::{LoggedEvent, ProcessEvent, RunEvent};
+use results::event_log::{LoggedEvent, ProcessEvent, RunEvent, ServiceEvent};
 use results::health::{Cause, Problem};
-use results::journal::Failure;
 use results::{DeviationKind, Exit, ExitStatus, OutsideSignal, StoreFailure, StoreFailureKind, StoreProcess};
 use serde_json::json;
 use verdict::attribution::migrate;
@@ -17,6 +16,13 @@ use verdict::{Analysis, CheckConfig, Facts, HostProblem, RunResult, Verdict, con
 const PLAN: &str = r#"
 store = { nodes = 2, port = 1, command = ["store"], adapter = { kind = "refstore" }, ready = { heal = "30s" } }
 "#;
+
+/// Makes `failure` the conclusion on the run's availability.
+fn miss(facts: &mut Facts, failure: StoreFailure) {
+    let during = failure.during;
+    let event = RunEvent::Service(ServiceEvent::JudgedLive { missed: vec![failure], inconclusive: None });
+    facts.log.push(LoggedEvent { source: "migration".into(), during, event });
+}
 
 fn at(seconds: u64) -> Time {
     Time(0) + Duration::from_secs(seconds)
@@ -156,7 +162,7 @@ fn nothing_is_lost_in_a_drain_that_lacked_a_node_because_of_its_host() {
     for (mut facts, violated) in [(healthy(), 1), (unhealthy("m1", Cause::Network, 150), 0)] {
         let waited = Interval { from: at(150), until: at(180) };
         let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [NodeId(0)], waited, "n1 is down");
-        facts.journal.failures.push(Failure { failure, exit: None });
+        miss(&mut facts, failure);
         facts.drained_without = vec![NodeId(0)];
         assert_eq!(lost_write(&facts).run_verdict.keys().violated, violated);
     }
@@ -301,10 +307,10 @@ fn a_missed_recovery_is_not_the_stores_if_its_host_stopped_a_node_within_the_las
         facts.plan.store.expected_exits.push(plan::ExpectedExit { code: Some(7), ..Default::default() });
         let failure = |kind, from, until, evidence| {
             let during = Interval { from: at(from), until: at(until) };
-            Failure { failure: StoreFailure::new(kind, [NodeId(1)], during, evidence), exit: None }
+            StoreFailure::new(kind, [NodeId(1)], during, evidence)
         };
         log_exit(&mut facts, 1, when, exit.clone());
-        facts.journal.failures.push(failure(StoreFailureKind::NoRecovery, 500, 530, "not ready"));
+        miss(&mut facts, failure(StoreFailureKind::NoRecovery, 500, 530, "not ready"));
         let result =
             conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)));
         let is_blamed = result.store_failures.iter().any(|it| it.kind == StoreFailureKind::NoRecovery);

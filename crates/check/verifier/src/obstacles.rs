@@ -88,6 +88,7 @@ fn among(events: &[LoggedEvent], expects_exits: bool) -> Option<&'static str> {
         RunEvent::Service(ServiceEvent::JudgedLive { missed, inconclusive }) => {
             (!missed.is_empty() || inconclusive.is_some()).then_some(UNSERVED)
         }
+        RunEvent::Service(ServiceEvent::StoppedWaiting { .. }) => Some(UNSERVED),
         _ => None,
     })
 }

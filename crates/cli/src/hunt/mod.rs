@@ -358,7 +358,8 @@ mod tests {
 
     #[test]
     fn a_cancelled_run_that_had_failed_is_kept_although_its_fetch_was_cut_short() {
-        use results::{StoreFailure, StoreFailureKind, journal};
+        use results::event_log::{LoggedEvent, RunEvent, ServiceEvent};
+        use results::{StoreFailure, StoreFailureKind};
         use verdict::{Analysis, CheckConfig, Facts, conclude, questions};
 
         let folder = tempfile::tempdir().unwrap();
@@ -374,8 +375,9 @@ mod tests {
         let (n1, during) =
             ([history::NodeId(0)], history::Interval { from: history::Time(1), until: history::Time(2) });
         facts.hosts.checked("m1", &n1, Some(history::Time(i64::MAX)));
-        let failure = StoreFailure::new(StoreFailureKind::Crash, n1, during, "n1 crashed");
-        facts.journal.failures.push(journal::Failure { failure, exit: None });
+        let failure = StoreFailure::new(StoreFailureKind::NoRecovery, n1, during, "n1 is down");
+        let event = RunEvent::Service(ServiceEvent::JudgedLive { missed: vec![failure], inconclusive: None });
+        facts.log.push(LoggedEvent { source: "migration".into(), during, event });
         let result =
             conclude(&facts, None, &Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts)));
         std::fs::write(folder.path().join("result.json"), serde_json::to_vec(&result).unwrap()).unwrap();

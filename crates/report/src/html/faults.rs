@@ -50,7 +50,8 @@ impl<'a> Bands<'a> {
         }
         let timeline = run.facts.timeline();
         let exits = timeline.exits().iter().map(|exit| exit.during);
-        let uncounted: Vec<Interval> = journal.uncounted().chain(exits).collect();
+        let failures = run.result.store_failures.iter().map(|failure| failure.during);
+        let uncounted: Vec<Interval> = journal.uncounted().chain(exits).chain(failures).collect();
         let begun = journal.injections().filter_map(|injection| injection.begun);
         let starts = begun.chain(uncounted.iter().map(|impairment| impairment.from)).map(Time::exact);
         let first_fault = starts.chain(all.first().map(|band| band.from)).min();

@@ -41,7 +41,7 @@ impl Run {
         let mut drain = driver::Drain::default();
         while let Drained::No { why } = self.ask_while_busy(DRIVER, &drain).await?.1 {
             ensure!(drain.down.is_empty(), "the drain failed: {why}");
-            drain.down = verdict::unrecovered_nodes(&self.facts().await?, self.missed_recoveries().await?);
+            drain.down = verdict::unrecovered_nodes(plan, self.missed_recoveries().await?);
             ensure!(!drain.down.is_empty(), "the drain failed: {why}");
         }
         // Without a node no message can be called lost, however long the search.

@@ -22,13 +22,16 @@ pub struct FailedWrite {
     pub key: u64,
     pub part: Part,
     pub began: Moment,
+    /// Whether the driver had logged that it was retrying the part.
+    pub was_awaited: bool,
 }
 
 impl FailedWrite {
-    /// The latest of the `writes`, as many as are retried, and the latest first.
+    /// As many of the `writes` as are retried: those that were awaited first, and then the latest.
     pub fn latest(writes: impl Iterator<Item = FailedWrite>) -> Vec<FailedWrite> {
         let mut writes = Vec::from_iter(writes);
-        writes.sort_unstable_by_key(|write| (Reverse(write.began), write.key, write.part));
+        writes
+            .sort_unstable_by_key(|write| (!write.was_awaited, Reverse(write.began), write.key, write.part));
         writes.truncate(MAX_LISTED);
         writes
     }
@@ -81,10 +84,20 @@ impl FailedWrites {
     }
 
     /// The [latest](FailedWrite::latest) writes of the drivers that are not `live`, of the keys below `keys_below`.
-    pub fn of_lost_drivers(&self, live: &BTreeSet<u32>, keys_below: u64) -> Vec<FailedWrite> {
+    pub fn of_lost_drivers(
+        &self,
+        live: &BTreeSet<u32>,
+        keys_below: u64,
+        awaited: &BTreeSet<(u64, Part)>,
+    ) -> Vec<FailedWrite> {
         let writes = self.by_part.iter().filter_map(|(&(key, part), failures)| {
             let lost = failures.iter().filter(|(driver, _)| !live.contains(driver));
-            Some(FailedWrite { key, part, began: lost.map(|&(_, began)| began).max()? })
+            Some(FailedWrite {
+                key,
+                part,
+                began: lost.map(|&(_, began)| began).max()?,
+                was_awaited: awaited.contains(&(key, part)),
+            })
         });
         FailedWrite::latest(writes.filter(|write| write.key < keys_below))
     }
@@ -116,7 +129,11 @@ mod tests {
     fn listed(ops: &[Timed], keys_below: u64) -> Vec<(u64, Part)> {
         let mut writes = FailedWrites::new(WORKERS);
         writes.note(ops);
-        writes.of_lost_drivers(&[1].into(), keys_below).iter().map(|it| (it.key, it.part)).collect()
+        writes
+            .of_lost_drivers(&[1].into(), keys_below, &[].into())
+            .iter()
+            .map(|it| (it.key, it.part))
+            .collect()
     }
 
     #[test]
@@ -142,6 +159,16 @@ mod tests {
         let send = Send { messages: vec![(1, 7.into()), (2, 8.into())], transaction: None };
         let call = Call::Group(Arc::new(log::Settings::wrap_call(log::Call::Send(send))));
         assert_eq!(listed(&[timed(9, LOST, 10, call, Outcome::Failed)], u64::MAX), [(9, 1), (9, 2)]);
+    }
+
+    #[test]
+    fn a_key_that_its_driver_was_retrying_is_listed_however_many_failed_later() {
+        let mut writes = FailedWrites::new(WORKERS);
+        writes.note(&Vec::from_iter(
+            (0..5000).map(|key| timed(key, LOST, key as i64, Call::Delete, Outcome::Failed)),
+        ));
+        let listed = writes.of_lost_drivers(&[1].into(), u64::MAX, &[(7, 0), (9000, 0)].into());
+        assert_eq!([listed[0].key, listed[1].key], [7, 4999]);
     }
 
     #[test]

@@ -90,6 +90,8 @@ pub struct LostDriversWrites {
     /// The numbers of the drivers that are not lost.
     pub live: BTreeSet<u32>,
     pub keys_below: u64,
+    /// The parts of keys that lost drivers were known to be retrying.
+    pub awaited: BTreeSet<(u64, u16)>,
     pub as_of: Time,
 }
 
@@ -330,10 +332,10 @@ impl Checker {
 
     async fn lost_drivers_writes(
         self: Arc<Self>,
-        LostDriversWrites { live, keys_below, as_of }: LostDriversWrites,
+        LostDriversWrites { live, keys_below, awaited, as_of }: LostDriversWrites,
     ) -> Result<Vec<FailedWrite>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
-        Ok(self.failed_writes.lock().await.of_lost_drivers(&live, keys_below))
+        Ok(self.failed_writes.lock().await.of_lost_drivers(&live, keys_below, &awaited))
     }
 
     async fn served(self: Arc<Self>, Served { waits, as_of }: Served) -> Result<ServiceAnswers> {

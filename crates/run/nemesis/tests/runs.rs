@@ -21,7 +21,7 @@ use history::{Interval, NodeId, Time};
 use nemesis::{Begin, Cluster, DriverReport, Nemesis, Progress};
 use plan::{CrashEffect, ExpectedExit, Fault, FaultKind, Overrides, Plan, Shape, Strategy, Target};
 use results::event_log::{EventLog, MemoryLog};
-use results::journal::{Coverage, Covers, Ending, Failure, Journal, Nodes};
+use results::journal::{Coverage, Covers, Ending, Journal, Nodes};
 use sandbox::{Action, Evidence, ExitStatus, State};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -128,7 +128,7 @@ impl Run {
         RunningNemesis { nemesis, load: self.load, _task: AbortOnDropHandle::new(incarnation) }
     }
 
-    async fn run_to_end(&self, nemesis: RunningNemesis) -> Journal {
+    async fn run_to_end(&self, nemesis: RunningNemesis) -> Judged {
         let to_the_end = async {
             nemesis.until(|progress| progress.done).await;
             self.drivers.end_load();
@@ -139,13 +139,11 @@ impl Run {
         self.journal().await
     }
 
-    async fn run_once(&self) -> Journal {
+    async fn run_once(&self) -> Judged {
         self.run_to_end(self.start_nemesis().await).await
     }
 
-    /// With what the verdict makes of the events: the crashes, expected exits and missed limits, and as `unserved` its
-    /// first doubt about availability.
-    async fn journal(&self) -> Journal {
+    async fn journal(&self) -> Judged {
         let (mut journal, timeline) = (nemesis::read_journal(&self.store).await.unwrap(), self.timeline());
         let verdict::Availability { mut missed, mut inconclusive } = self.availability(&journal).await;
         missed.retain(|failure| {
@@ -157,11 +155,9 @@ impl Run {
             excuse.map(|excuse| inconclusive.push(excuse.why)).is_none()
         });
         journal.incidents.extend(timeline.incidents());
-        let failures = timeline.crashes().into_iter().chain(missed);
-        journal.failures.extend(failures.map(|failure| Failure { failure, exit: None }));
-        journal.failures.sort_by_key(|each| each.failure.during.until.0);
-        journal.unserved = inconclusive.into_iter().next();
-        journal
+        let mut failures = Vec::from_iter(timeline.crashes().into_iter().chain(missed));
+        failures.sort_by_key(|failure| failure.during.until.0);
+        Judged { journal, failures, unserved: inconclusive.into_iter().next() }
     }
 
     fn timeline(&self) -> Timeline {
@@ -184,7 +180,7 @@ impl Run {
         verdict::availability(&facts, &self.drivers.answers(&self.plan, &verdict::questions(&facts).waits))
     }
 
-    async fn until_journalled(&self, holds: impl Fn(Journal) -> bool) {
+    async fn until_journalled(&self, holds: impl Fn(Judged) -> bool) {
         bounded(async {
             while !holds(self.journal().await) {
                 sleep(Duration::from_millis(50)).await;
@@ -194,7 +190,7 @@ impl Run {
     }
 
     #[track_caller]
-    fn assert_valid(&self, journal: &Journal) {
+    fn assert_valid(&self, journal: &Judged) {
         assert_eq!(journal.invalid_reasons(&self.plan), [""; 0]);
         assert_eq!(journal.unserved, None);
         assert!(self.model.facts().is_healthy());
@@ -207,8 +203,26 @@ impl Run {
     }
 }
 
-fn failures(journal: &Journal) -> Vec<&str> {
-    journal.store_failures().map(|failure| failure.evidence.as_str()).collect()
+/// The journal, with what the verdict makes of the events. Expected exits are among its incidents.
+#[derive(Debug)]
+struct Judged {
+    journal: Journal,
+    /// The crashes and the missed limits, earliest first.
+    failures: Vec<results::StoreFailure>,
+    /// The first doubt about availability.
+    unserved: Option<String>,
+}
+
+impl std::ops::Deref for Judged {
+    type Target = Journal;
+
+    fn deref(&self) -> &Journal {
+        &self.journal
+    }
+}
+
+fn failures(journal: &Judged) -> Vec<&str> {
+    journal.failures.iter().map(|failure| failure.evidence.as_str()).collect()
 }
 
 fn segfault() -> ExitStatus {
@@ -307,7 +321,7 @@ async fn a_store_that_does_not_sync_loses_power_on_no_more_nodes_than_may_be_dam
     };
     run.until_journalled(|journal| power_losses(&journal).len() > 4).await;
     assert!(nemesis.finish().await.confirmed);
-    let victims: Nodes = power_losses(&run.journal().await).into_iter().flatten().collect();
+    let victims: Nodes = power_losses(&run.journal().await.journal).into_iter().flatten().collect();
     assert!(victims.len() <= 2, "{victims:?}");
 }
 
@@ -341,7 +355,7 @@ async fn a_crash_point_is_given_up_at_its_deadline_and_one_that_is_due_later_is_
 async fn the_search_too_names_a_pause_that_does_nothing() {
     let run = Run::new(r#"kinds = ["kill", "pause"]"#).await;
     run.model.facts().ignores = Some(Action::Pause);
-    run.assert_invalid(&run.run_once().await, "was not confirmed");
+    run.assert_invalid(&run.run_once().await.journal, "was not confirmed");
 }
 
 #[tokio::test(start_paused = true)]
@@ -349,13 +363,13 @@ async fn a_partition_that_is_removed_by_someone_else_is_named() {
     let cut = r#"{ at = "0s", until = "1h", fault.partition = [{ from = "n1", to = "rest" }] }"#;
     let run = Run::new(&script("", cut).replace("1h", "30m")).await;
     let nemesis = run.start_nemesis().await;
-    let says = |journal: Journal, words| journal.faults().iter().any(|fault| fault.evidence.contains(words));
+    let says = |journal: Judged, words| journal.faults().iter().any(|fault| fault.evidence.contains(words));
     run.until_journalled(|journal| says(journal, "; held")).await;
     assert_eq!(nemesis.nemesis.begin(run.load).in_force, ["partition n1 | n2 n3 n4 n5"]);
     run.model.facts().rules.clear();
     run.until_journalled(|journal| says(journal, "NOT held: not so")).await;
     assert!(nemesis.finish().await.confirmed);
-    run.assert_invalid(&run.journal().await, "partition n1 | n2 n3 n4 n5 was not confirmed");
+    run.assert_invalid(&run.journal().await.journal, "partition n1 | n2 n3 n4 n5 was not confirmed");
 }
 
 #[tokio::test(start_paused = true)]
@@ -426,7 +440,7 @@ async fn a_successor_heals_what_was_in_force_and_takes_the_turn_again() {
     let first = run.start_nemesis().await;
     run.model.until(|facts| facts.actions_done.len() >= 3 && !facts.rules.is_empty()).await;
     drop(first);
-    run.assert_invalid(&run.journal().await, "never seen to recover");
+    run.assert_invalid(&run.journal().await.journal, "never seen to recover");
 
     let journal = run.run_once().await;
     run.assert_valid(&journal);
@@ -596,7 +610,7 @@ async fn a_fault_that_misfires_as_the_load_ends_is_still_retried_and_a_run_that_
         journal.faults().iter().map(|fault| (fault.confirmed, fault.earlier_attempts.len())).collect();
     assert_eq!(attempts, [(true, 0), (true, 1)]);
 
-    journal.episodes.pop();
+    journal.journal.episodes.pop();
     run.assert_invalid(&journal, "was not confirmed");
 }
 
@@ -707,7 +721,7 @@ async fn a_node_is_recreated_only_if_the_plan_could_have_done_as_much_to_it() {
         };
         nemesis.until(|progress| progress.has_given_up).await;
         assert!(!nemesis.finish().await.confirmed);
-        run.assert_invalid(&run.journal().await, refusal);
+        run.assert_invalid(&run.journal().await.journal, refusal);
         assert_eq!(run.model.facts().recreated, []);
     };
     bounded(join_all(cases.map(try_one))).await;
@@ -730,7 +744,7 @@ async fn a_store_that_recovers_late_is_reported_at_once_and_gets_more_faults() {
     bounded(test).await;
     let journal = run.journal().await;
     assert_eq!(failures(&journal), [NO_RECOVERY]);
-    let failure = journal.store_failures().next().unwrap();
+    let failure = journal.failures.first().unwrap();
     assert!(journal.faults_before(failure.during.until).unwrap().starts_with("pause of"));
 }
 
@@ -826,7 +840,7 @@ async fn faults_of_different_resources_overlap_on_one_node_and_it_is_started_onl
         let journal = run.run_once().await;
         run.assert_valid(&journal);
         assert_eq!((journal.episodes.len(), journal.faults().len()), (1, 2), "{first} and {second}");
-        assert_eq!(journal.store_failures().count(), 0, "{first} and {second}");
+        assert_eq!(journal.failures.len(), 0, "{first} and {second}");
         assert_eq!(run.model.facts().victims_of(&Action::Start).len(), starts, "{first} and {second}");
     };
     join_all(cases.map(try_one)).await;
@@ -882,7 +896,7 @@ async fn a_node_that_stays_up_without_serving_after_a_disk_error_is_restarted() 
     run.model.facts().never_ready = false;
     let journal = run.run_to_end(nemesis).await;
     run.assert_valid(&journal);
-    assert_eq!((journal.store_failures().count(), journal.unplanned().len()), (0, 1));
+    assert_eq!((journal.failures.len(), journal.unplanned().len()), (0, 1));
 }
 
 const TWO_FAILOVERS: &str = r#"[[faults.scripts]]
@@ -1068,7 +1082,7 @@ async fn an_event_that_never_occurs_makes_the_run_invalid_unless_its_script_is_o
     let script = TWO_FAILOVERS.replace("WITHIN", "50ms");
     let run = Run::new(&script).await;
     run.assert_invalid(
-        &run.run_once().await,
+        &run.run_once().await.journal,
         "waited for `elected`, and the event did not occur within 50ms",
     );
 
@@ -1089,7 +1103,7 @@ async fn the_search_gives_every_fault_a_victim_in_a_store_of_one_node() {
         run.load.end = Time(i64::MAX / 2);
         let _hired = run.start_nemesis().await;
         run.until_journalled(|journal| journal.episodes.len() > 4).await;
-        let episodes = run.journal().await.episodes;
+        let episodes = run.journal().await.journal.episodes;
         assert!(
             episodes[..4].iter().flat_map(|episode| &episode.faults).all(|fault| fault.nodes().len() == 1),
             "{episodes:#?}"

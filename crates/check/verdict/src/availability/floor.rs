@@ -32,7 +32,7 @@ pub(super) fn requirements(facts: &Facts) -> Vec<Requirement> {
     let is_covered = windows.last().is_some_and(|window| window.from.0 >= interval.from.0);
     let at_the_end =
         Requirement { interval, when: "in the last quarter of the load".into(), covers_nodes: false };
-    let has_no_events = super::was_judged_live(facts);
+    let has_no_events = super::stored_conclusions(facts).is_some();
     let after_heals = windows.into_iter().filter(|_| has_no_events).map(|window| Requirement {
         interval: Interval { from: window.from, until: window.until.unwrap_or(end) },
         when: format!("after {} was healed", window.after),

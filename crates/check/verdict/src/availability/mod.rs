@@ -19,7 +19,7 @@ mod spans;
 mod windows;
 mod wording;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use history::{Interval, Time};
@@ -62,10 +62,8 @@ pub(crate) fn waits(facts: &Facts) -> Vec<Interval> {
 pub fn availability(facts: &Facts, answers: &ServiceAnswers) -> Availability {
     let requirements = floor::requirements(facts);
     let (of_requirements, of_windows) = answers.waits.split_at(requirements.len().min(answers.waits.len()));
-    let mut found = match was_judged_live(facts) {
-        true => stored_conclusions(facts),
-        false => judge_windows(facts, of_windows, &answers.sending),
-    };
+    let mut found =
+        stored_conclusions(facts).unwrap_or_else(|| judge_windows(facts, of_windows, &answers.sending));
     // A finding accounts for whatever else the record lacks.
     if found == Availability::default() {
         let lack =
@@ -76,28 +74,21 @@ pub fn availability(facts: &Facts, answers: &ServiceAnswers) -> Availability {
 }
 
 /// The parts of keys whose writes a driver was retrying when it was lost.
-pub fn abandoned_writes(log: &[LoggedEvent]) -> Vec<(u64, u16)> {
+pub fn abandoned_writes(log: &[LoggedEvent]) -> BTreeSet<(u64, u16)> {
     let keys = KeyWaits::of(log);
     let writes = keys.abandoned().filter(|subject| subject.kind == Subject::WRITE);
     writes.filter_map(|subject| Some((subject.key?, subject.part))).collect()
 }
 
-/// Whether the run's processes logged conclusions, in place of events.
-fn was_judged_live(facts: &Facts) -> bool {
-    let is_event = |event: &RunEvent| matches!(event, RunEvent::Service(event) if !matches!(event, ServiceEvent::JudgedLive { .. }));
-    !facts.log.iter().any(|logged| is_event(&logged.event))
-}
-
-fn stored_conclusions(facts: &Facts) -> Availability {
-    let stored = facts.log.iter().filter_map(|logged| match &logged.event {
+/// `None` unless the run was made by a version that logged conclusions, in place of events.
+fn stored_conclusions(facts: &Facts) -> Option<Availability> {
+    facts.log.iter().find_map(|logged| match &logged.event {
         RunEvent::Service(ServiceEvent::JudgedLive { missed, inconclusive }) => Some(Availability {
             missed: missed.clone(),
             inconclusive: inconclusive.iter().cloned().collect(),
         }),
         _ => None,
-    });
-    // A run that was killed left an early copy of its conclusions, and a later one.
-    stored.max_by_key(|it| it.missed.len() + it.inconclusive.len()).unwrap_or_default()
+    })
 }
 
 fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[Interval]) -> Availability {

@@ -73,7 +73,7 @@ impl Windows {
         let is_probing = |event: &RunEvent| matches!(event, RunEvent::Health(HealthEvent::Probing { .. }));
         let probing = facts.log.iter().filter(|it| is_probing(&it.event)).map(|it| it.during).collect();
         let mut windows = Windows { all: Vec::new(), waits: Vec::new(), probing };
-        if let Some(load) = facts.load.filter(|_| !super::was_judged_live(facts)) {
+        if let Some(load) = facts.load.filter(|_| super::stored_conclusions(facts).is_none()) {
             windows.all = delimit(facts, load.start);
             windows.add_waits(facts, load.end.unwrap_or(NEVER));
         }

@@ -34,7 +34,6 @@ pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     reasons.extend(faults::answers_from_stopped_nodes(facts, analysis));
     reasons.extend(load::shortfalls(facts, analysis, load));
     reasons.extend(operations::shortfalls(facts, analysis));
-    reasons.extend(facts.journal.unserved.clone());
     reasons
 }
 

@@ -58,7 +58,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let Availability { missed, inconclusive } = availability(facts, &analysis.service);
     let timeline = facts.timeline();
     let Attribution { tally, failures, withdrawn, note } =
-        Attribution::of(facts, &timeline, &clock, tally, store_failures::collect(facts, missed));
+        Attribution::of(facts, &timeline, &clock, tally, missed);
 
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
     let unknown = unknown.into_iter().chain(listed(doubts));

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::coverage::Coverage;
 pub use self::summary::{Attempt, FaultReport, RecoveryWindow, last_quarter};
+use crate::Evidence;
 use crate::events::Firing;
-use crate::{Evidence, StoreFailure};
 
 /// A wait for a leader that is over this soon found one that was there already.
 const SHORTEST_ELECTION: Duration = Duration::from_millis(30);
@@ -33,13 +33,8 @@ pub type Nodes = BTreeSet<NodeId>;
 pub struct Journal {
     pub episodes: Vec<Episode>,
     pub incidents: Vec<Incident>,
-    #[serde(default)]
-    pub failures: Vec<Failure>,
     /// Why the nemesis stopped waiting for the store to recover, if it did.
     pub given_up: Option<String>,
-    /// What was not served within the plan's limit, if the store could not be blamed for that.
-    #[serde(default)]
-    pub unserved: Option<String>,
 }
 
 /// One run of one script, from a healthy store to a healthy store.
@@ -182,14 +177,6 @@ pub struct Incident {
     pub at: Time,
     pub nodes: Vec<String>,
     pub what: String,
-}
-
-/// A failure of the store that the nemesis saw.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Failure {
-    pub failure: StoreFailure,
-    /// For a crash, the id of the node's exit.
-    pub exit: Option<u64>,
 }
 
 impl Episode {

@@ -12,7 +12,6 @@ use plan::{Fault, FaultKind, Names, Plan, Script, Step};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::StoreFailure;
 use crate::journal::{Covers, Ending, Episode, Incident, Injection, Journal, names};
 
 /// One fault, as a run's result lists it.
@@ -104,10 +103,6 @@ impl Journal {
             .collect()
     }
 
-    pub fn store_failures(&self) -> impl Iterator<Item = &StoreFailure> {
-        self.failures.iter().map(|journalled| &journalled.failure)
-    }
-
     /// The faults that had begun by `time`, of the last episode that had any.
     pub fn faults_before(&self, time: Time) -> Option<String> {
         self.episodes.iter().rev().find_map(|episode| {
@@ -137,13 +132,13 @@ impl Journal {
         incidents
     }
 
-    /// The intervals of the faults and failures that [`Journal::faults`] does not list.
+    /// The intervals of the faults and incidents that [`Journal::faults`] does not list.
     pub fn uncounted(&self) -> impl Iterator<Item = Interval> {
         let span = |episode: &Episode| Some(Interval { from: episode.began, until: episode.voided_at()? });
         let void = self.episodes.iter().filter_map(span);
         let incidents =
             self.incidents.iter().map(|incident| Interval { from: incident.at, until: incident.at });
-        void.chain(incidents).chain(self.store_failures().map(|failure| failure.during))
+        void.chain(incidents)
     }
 
     /// A description of each episode that was retried. These are events of the tester, and not of the store.

@@ -229,7 +229,8 @@ impl Process {
             .on(|checker, live_check::LostDriversWrites { live, as_of, .. }| async move {
                 checker.reach(RoleKind::Recorder).await;
                 // The first driver is always lost with a write of k7 in flight.
-                let write = live_check::FailedWrite { key: 7, part: 0, began: as_of.exact() };
+                let write =
+                    live_check::FailedWrite { key: 7, part: 0, began: as_of.exact(), was_awaited: false };
                 Ok(Vec::from_iter((!live.contains(&0)).then_some(write)))
             })
             .on(move |checker, piece: live_check::Conclude| {

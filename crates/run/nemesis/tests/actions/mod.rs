@@ -115,7 +115,7 @@ async fn each_declared_action_occurs_however_short_the_load_and_a_run_without_on
                 .await;
         let mut journal = run.run_once().await;
         run.assert_valid(&journal);
-        journal.episodes.retain(|episode| !episode.faults[0].to_string().contains("vacuum"));
+        journal.journal.episodes.retain(|episode| !episode.faults[0].to_string().contains("vacuum"));
         run.assert_invalid(&journal, "the declared action vacuum was never carried out");
     }
 }

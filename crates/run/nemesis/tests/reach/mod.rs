@@ -10,7 +10,7 @@ const ON_ALL: [&str; 4] = [
 ];
 
 /// Runs it with only the first `writers` of the five nodes using their disks.
-async fn with_writers(run: &Run, writers: u16) -> Journal {
+async fn with_writers(run: &Run, writers: u16) -> super::Judged {
     run.model.facts().diskless = (writers..5).map(NodeId).collect();
     run.run_once().await
 }
@@ -62,7 +62,10 @@ async fn a_kind_that_only_a_sidecar_met_does_not_count_unless_the_group_is_exemp
     for scheduler in ["search", "rounds"] {
         let faults = format!("kinds = ['slow-disk']\nscheduler = '{scheduler}'");
         let run = beside_sidecars("", &faults, 1).await;
-        run.assert_invalid(&with_writers(&run, 3).await, "no node of the group db met the planned slow-disk");
+        run.assert_invalid(
+            &with_writers(&run, 3).await.journal,
+            "no node of the group db met the planned slow-disk",
+        );
 
         let run = beside_sidecars("", &faults, 1).await;
         run.assert_valid(&with_writers(&run, 4).await);

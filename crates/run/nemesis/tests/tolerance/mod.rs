@@ -34,7 +34,7 @@ pub fn cuts_power(fault: &Fault<Nodes>) -> bool {
 }
 
 /// The nemesis stalls for 1.7 s, from 0.3 s into the script.
-async fn valid_despite_a_stall(run: &Run) -> Journal {
+async fn valid_despite_a_stall(run: &Run) -> super::Judged {
     let nemesis = run.start_nemesis().await;
     run.model.until(|facts| !facts.actions_done.is_empty()).await;
     sleep(Duration::from_millis(300)).await;
@@ -331,5 +331,5 @@ async fn a_step_that_is_never_reached_is_named_although_another_script_has_the_s
     let nemesis = run.start_nemesis().await;
     sleep(Duration::from_millis(500)).await;
     run.model.facts().leaves_its_disk_alone = true;
-    run.assert_invalid(&run.run_to_end(nemesis).await, "the store never reached crash-point");
+    run.assert_invalid(&run.run_to_end(nemesis).await.journal, "the store never reached crash-point");
 }
