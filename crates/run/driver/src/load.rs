@@ -215,7 +215,10 @@ impl Load {
 
     fn sampled(&self, job: Job) -> Job {
         let retry = if job.intent.observes() { Retry::Directly } else { self.retries.of_writes() };
-        self.worker_context.waits.lock().issued(subject(&job), retry, job.permit.granted);
+        // A retry begins with a read even if the plan has none, and then the load owes no read.
+        if self.has_reads || !job.intent.observes() {
+            self.worker_context.waits.lock().issued(subject(&job), retry, job.permit.granted);
+        }
         job
     }
 

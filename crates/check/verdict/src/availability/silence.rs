@@ -46,11 +46,6 @@ impl What {
         }
     }
 
-    /// A message that can name a key should.
-    pub fn is_of_every_key(&self) -> bool {
-        matches!(self, What::Key(Subject { key: None, .. }))
-    }
-
     /// Whether the two differ at most in their nodes.
     pub fn is_like(&self, other: &What) -> bool {
         match (self, other) {
