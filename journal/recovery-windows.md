@@ -1,5 +1,7 @@
 # Extending a recovery window
 
+This is how windows came to be extended. [Pacing](pacing.md) has replaced its rules for stalls and limits.
+
 ## The problem
 
 A run must show a successful write and read after each heal, and in the last quarter of its load. The time between a heal and the next fault is the *recovery window*.

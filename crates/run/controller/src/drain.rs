@@ -11,7 +11,7 @@ use coordination::RoleKind;
 use coordination::timeouts::LONG_CALL_TIMEOUT;
 use driver::{Drained, Search, Searched};
 use futures::future::try_join_all;
-use history::count;
+use history::{Time, count};
 use rpc::Request;
 use tokio::time::sleep;
 use tracing::info;
@@ -79,11 +79,7 @@ impl Run {
         let mut last_driver = None;
         loop {
             let as_of = self.stamp().await?;
-            let question = live_check::Undelivered { as_of };
-            let shares = Slot::all(RoleKind::Checker, plan)
-                .map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
-            let queues: BTreeMap<u64, u64> =
-                try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share).collect();
+            let queues = self.undelivered(as_of).await?;
             let missing = queues.values().sum();
             let clocks_ahead = outlasted_at.map(|at| at.since(as_of)).unwrap_or_default();
             if missing < fewest || !clocks_ahead.is_zero() {
@@ -110,6 +106,14 @@ impl Run {
             in_vain += Search::TIME;
             undisturbed = if is_disturbed { Duration::ZERO } else { undisturbed + Search::TIME };
         }
+    }
+
+    /// For each queue that has yet to deliver an acknowledged message, how many.
+    pub(crate) async fn undelivered(&self, as_of: Time) -> Result<BTreeMap<u64, u64>> {
+        let question = live_check::Undelivered { as_of };
+        let shares = Slot::all(RoleKind::Checker, &self.run_spec.plan)
+            .map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
+        Ok(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share).collect())
     }
 
     /// A night's queues can take hours to drain, and its topics to read, so the limit is on the time in which no driver

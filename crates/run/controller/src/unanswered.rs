@@ -36,7 +36,11 @@ impl Run {
                 "some requests keep failing, and are tried with new clients for {:?}",
                 plan.store.ready.heal
             );
-            let reconnect = |slot| self.roles.ask(slot, &driver::Reconnect, ROLE_FAILOVER_TIMEOUT);
+            let mut request = driver::Reconnect { undelivered: Vec::new() };
+            if plan.workload.model.properties().redelivers {
+                request.undelivered.extend(self.undelivered(self.stamp().await?).await?.into_keys());
+            }
+            let reconnect = |slot| self.roles.ask(slot, &request, ROLE_FAILOVER_TIMEOUT);
             try_join_all(Slot::all(RoleKind::Driver, plan).map(reconnect)).await?;
             let Some(since) = self.while_probing(self.fail_for_a_limit(since)).await? else { break };
             let timeout = nemesis::finish_timeout(plan) + ROLE_FAILOVER_TIMEOUT;

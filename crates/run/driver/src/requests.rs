@@ -111,7 +111,10 @@ pub struct HasUnanswered;
 
 /// Replaces the driver's clients.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Reconnect;
+pub struct Reconnect {
+    /// The queues that have yet to deliver a message. It may be hidden, and keep its queue too full for an enqueue.
+    pub undelivered: Vec<u64>,
+}
 
 /// Closes the driver's stream with its own count. It issues nothing afterwards.
 #[derive(Debug, Serialize, Deserialize)]

@@ -474,8 +474,11 @@ impl Driver {
         Ok(self.worker_context.waits.lock().has_unanswered_final_request())
     }
 
-    async fn reconnect(self: Arc<Self>, _: Reconnect) -> anyhow::Result<()> {
+    async fn reconnect(self: Arc<Self>, Reconnect { undelivered }: Reconnect) -> anyhow::Result<()> {
         let _idle = self.stop_load().await;
+        undelivered
+            .into_iter()
+            .for_each(|queue| self.worker_context.unacknowledged.note_lost_delivery(Key(queue)));
         self.worker_context.adapter.close_consumers().await;
         Ok(())
     }

@@ -340,7 +340,7 @@ struct Values {
     left: FxHashSet<i64>,
     /// Those of `left` that have not been delivered again, with their queues.
     hidden: FxHashMap<i64, Key>,
-    /// The queues at which a dequeue after the load had an unknown outcome, and may have hidden a message.
+    /// The queues in which a dequeue with an unknown outcome, or of another driver, may have hidden a message.
     lost: FxHashSet<Key>,
 }
 
@@ -365,7 +365,7 @@ impl Unacknowledged {
         self.0.lock().lost.insert(queue);
     }
 
-    /// Whether the `queue` may hold a message that this driver has received, and that it has yet to deliver again.
+    /// Whether the `queue` may hold a message that it has delivered, and has yet to deliver again.
     pub fn may_be_hidden_in(&self, queue: Key) -> bool {
         let Values { hidden, lost, .. } = &*self.0.lock();
         lost.contains(&queue) || hidden.values().any(|&other| other == queue)

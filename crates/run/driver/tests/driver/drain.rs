@@ -62,7 +62,10 @@ async fn an_empty_queue_that_refuses_the_probes_is_not_drained() {
 
 /// Whether a drain that is given up leaves an enqueue that the verdict may hold against the store.
 async fn lists_an_enqueue(change: impl FnOnce(&mut State)) -> bool {
-    let rig = loaded(change).await;
+    drain_lists_an_enqueue(&loaded(change).await).await
+}
+
+async fn drain_lists_an_enqueue(rig: &Rig) -> bool {
     assert_ne!(rig.ask(Drain::default()).await, Drained::Yes);
     let is_enqueue = |event: &ServiceEvent| matches!(event, ServiceEvent::Unserved { subject, .. } if subject.kind == "enqueue");
     rig.service_events().await.iter().any(|(_, event)| is_enqueue(event))
@@ -80,6 +83,14 @@ async fn a_queue_that_a_lost_delivery_keeps_full_is_not_listed() {
     let hides =
         |store: &mut State| (store.redelivery, store.capacity, store.replies_to_lose) = (NEVER, Some(1), 1);
     assert!(!lists_an_enqueue(hides).await);
+}
+
+/// The load, or a driver that was lost, has hidden a message in k1.
+#[tokio::test]
+async fn a_queue_that_has_yet_to_deliver_a_message_is_not_listed() {
+    let rig = loaded(|store| (store.redelivery, store.read_only_key) = (NEVER, Some(adapters::Key(1)))).await;
+    rig.ask(driver::Reconnect { undelivered: vec![1] }).await;
+    assert!(!drain_lists_an_enqueue(&rig).await);
 }
 
 #[tokio::test]
