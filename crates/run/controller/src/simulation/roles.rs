@@ -326,7 +326,10 @@ impl Driver {
             .on(|_, _: driver::Prepare| async { Ok(driver::Prepared::Yes) })
             .on(|driver, _: driver::Poll| async move { Ok(driver.state.lock().progress.clone()) })
             .on(|driver, _: driver::Begin| async move { Ok(driver.begin()) })
-            .on(|driver, driver::Pacing { is_paused }| async move { Ok(driver.pace(is_paused)) })
+            .on(|driver, driver::Pacing { is_paused }| async move {
+                driver.pace(is_paused);
+                Ok(())
+            })
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))
             .on(|driver, _: driver::RetryUnserved| async move {
