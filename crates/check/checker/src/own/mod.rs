@@ -33,8 +33,10 @@ const WORK_GROWTH: u64 = 8;
 /// The work allowed to show that a witness can do without some operations, beyond a multiple of what refuting the whole
 /// key took. It is 20 times what the verifier spends on showing that a witness is not minimal.
 const SHRINKING_WORK: u64 = 100_000 * STEP_WORK;
-/// After this many searches in a row were too large, a witness that is hard to refute loses no more writes.
+/// A witness that is hard to refute loses no more writes once so many searches in a row were too large, or all the
+/// searches together have done this much work, beyond a multiple of what refuting the whole key took.
 const MAX_TOO_LARGE: u32 = 3;
+const TOTAL_SHRINKING_WORK: u64 = 50 * SHRINKING_WORK;
 const MAX_REPLIES_NAMED: usize = 5;
 /// How often a read's reply differed from that of the same call before it.
 const OBSERVED_CHANGES: &str = "observed_changes";
@@ -74,6 +76,8 @@ struct OwnModel<'a> {
     /// By index in the history.
     is_write: Vec<bool>,
     transitions: RefCell<Box<Transitions>>,
+    /// What refuting the whole key took, and what the searches since then have.
+    deciding_work: Cell<u64>,
     shrinking_work: Cell<u64>,
     /// How many searches have run out of work since the witness last shrank.
     too_large: Cell<u32>,
@@ -127,6 +131,7 @@ impl OwnModel<'_> {
         let mut transitions = self.transitions.borrow_mut();
         let mut search = Search::new(problem, &mut transitions, strategy);
         let (found, work) = (search.run(max_work, budget)?, search.work);
+        self.shrinking_work.update(|total| total + work);
         if let Found::NoOrder { front, states } = &found {
             let culprit = problem.required[*front as usize].step;
             let writes = problem.required.iter().filter(|it| !it.step.is_read).count();
@@ -156,13 +161,14 @@ impl<'a> Rules<'a> for OwnModel<'a> {
         }
         let mut is_write = vec![false; ops.len()];
         steps.iter().for_each(|step| is_write[step.index as usize] = !step.is_read);
-        let (shrinking_work, too_large, refutation) = Default::default();
+        let (deciding_work, shrinking_work, too_large, refutation) = Default::default();
         OwnModel {
             settings,
             ops,
             steps,
             is_write,
             transitions: transitions.into(),
+            deciding_work,
             shrinking_work,
             too_large,
             refutation,
@@ -191,7 +197,8 @@ impl<'a> Rules<'a> for OwnModel<'a> {
                 Found::Order(order) => return Ok(Decision::Legal(order)),
                 Found::NoOrder { front, .. } => {
                     let work = self.refutation.borrow().as_ref().map_or(0, |refutation| refutation.work);
-                    self.shrinking_work.set(SHRINKING_WORK + 4 * work);
+                    self.deciding_work.set(work);
+                    self.shrinking_work.set(0);
                     return self.suspects(&problem, front, budget).map(Decision::Illegal);
                 }
                 Found::OutOfWork => max_work = max_work.saturating_mul(WORK_GROWTH),
@@ -202,15 +209,17 @@ impl<'a> Rules<'a> for OwnModel<'a> {
     fn refutes(&self, witness_ops: &[WitnessOp], _: Effort, budget: Budget) -> Result<bool, Exhausted> {
         let too_large = self.too_large.get();
         let writes = witness_ops.iter().filter(|witness_op| self.is_write[witness_op.index as usize]).count();
-        if too_large >= MAX_TOO_LARGE
+        let is_spent = self.shrinking_work.get() > TOTAL_SHRINKING_WORK + 8 * self.deciding_work.get();
+        if (is_spent || too_large >= MAX_TOO_LARGE)
             && self.refutation.borrow().as_ref().is_some_and(|last| last.rules_out(writes))
         {
+            self.too_large.set(too_large.max(1));
             return Ok(false);
         }
         let shown: FxHashSet<u32> = witness_ops.iter().map(|witness_op| witness_op.index).collect();
         let problem = Problem::new(&self.steps, |step| shown.contains(&step.index), budget)?;
         for strategy in [Strategy::RefuteRelaxed, Strategy::Refute] {
-            match self.search(&problem, strategy, self.shrinking_work.get(), budget)? {
+            match self.search(&problem, strategy, SHRINKING_WORK + 2 * self.deciding_work.get(), budget)? {
                 Found::NoOrder { .. } => {
                     self.too_large.set(0);
                     return Ok(true);

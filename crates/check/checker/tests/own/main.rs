@@ -43,15 +43,15 @@ fn history<'a>(lua: &str, ops: &'a [Op]) -> KeyHistory<'a> {
 }
 
 /// A correct store's history, in which one reply may then have been replaced by that of another state.
-fn random_ops(model: &TestModel, rng: &mut ChaCha8Rng) -> Vec<Op> {
+fn random_ops(model: &TestModel, length: usize, ok_share: f64, rng: &mut ChaCha8Rng) -> Vec<Op> {
     let (mut state, mut ops, width) = (State::new(), Vec::new(), rng.random_range(1..8));
     let mut states = vec![State::new(), vec![2]];
-    for seq in 0..rng.random_range(1..=7) {
+    for seq in 0..length {
         let (f, value, at) =
             (*model.operations.choose(rng).unwrap(), rng.random_range(1..=3), 2 * seq as i64);
         let (next, reply) = (model.outcomes)(&state, f, value).choose(rng).unwrap().clone();
         let interval = (at - rng.random_range(0..width), at + rng.random_range(0..width));
-        let mut new = op(seq, f, value, interval, rng.random_bool(0.75).then_some(reply));
+        let mut new = op(seq, f, value, interval, rng.random_bool(ok_share).then_some(reply));
         new.skew = Skew(rng.random_bool(0.1).into());
         match (new.is_ok(), rng.random_range(0..10)) {
             (false, 0..=1) => new.outcome = Outcome::Failed,
@@ -117,7 +117,7 @@ fn compare_with_brute_force(model: &TestModel) {
     let cases = std::env::var("OWN_MODEL_CASES").map_or(10_000, |cases| cases.parse().unwrap());
     let (mut rng, mut violations) = (ChaCha8Rng::seed_from_u64(1), 0);
     for _ in 0..cases {
-        let ops = random_ops(model, &mut rng);
+        let ops = random_ops(model, rng.random_range(1..=7), 0.75, &mut rng);
         let history = history(model.lua, &ops);
         match check(history, &LIMITS) {
             CheckResult::Legal { order } => {
@@ -194,6 +194,23 @@ fn violation(history: KeyHistory) -> (Vec<u64>, String) {
 fn assert_passes(history: KeyHistory) {
     let CheckResult::Legal { order } = check(history, &LIMITS) else { panic!("no order") };
     confirm_order(history, &order).unwrap();
+}
+
+/// At this length some searches run out of work, and the verifier must not then find the witness too long.
+#[test]
+fn the_verifier_accepts_the_witnesses_of_keys_as_long_as_a_runs() {
+    let cases = std::env::var("OWN_MODEL_LONG_CASES").map_or(10, |cases| cases.parse().unwrap());
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for model in [REGISTER, COUNTER, BAG] {
+        for _ in 0..cases {
+            let ops = random_ops(&model, 64, 0.95, &mut rng);
+            let history = history(model.lua, &ops);
+            match check(history, &LIMITS) {
+                CheckResult::Illegal { .. } => drop(violation(history)),
+                _ => assert_passes(history),
+            }
+        }
+    }
 }
 
 #[test]
