@@ -71,7 +71,10 @@ fn report(audit: &audit::Audit, json: bool) -> ExitCode {
                 "{word}: {passed} with a legal order, {violated} with a witness, {rejected} with neither"
             ),
         );
-        print(stdout(), &format!("  by the model {}", serde_json::json!(audit.model)));
+        let mut model = serde_json::json!(audit.model);
+        // A team's own model is named by its hash.
+        model.as_object_mut().and_then(|settings| settings.remove("source"));
+        print(stdout(), &format!("  by the model {model}"));
         for objection in &audit.objections {
             print(stdout(), &format!("  {objection}"));
         }

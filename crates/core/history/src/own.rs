@@ -18,7 +18,7 @@ use sha2::{Digest, Sha256};
 use crate::group_model::brief;
 use crate::{Operations, Service, Value};
 
-/// A plan that holds the file must fit in one of etcd's values.
+/// Every copy of a plan and of a result holds the file.
 pub const MAX_SOURCE_BYTES: usize = 64 << 10;
 const MAX_NAME_BYTES: usize = 40;
 
