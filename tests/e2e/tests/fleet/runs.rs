@@ -169,3 +169,16 @@ async fn as_root_a_hunt_and_its_shrinking_share_the_fleet_and_leave_it_free() {
     let red = fleet.access("team-red").by_any_agent().await.unwrap();
     eventually("no run has a claim", async || Survey::take(&red).await.unwrap().claims.is_empty()).await;
 }
+
+/// No machine of the fleet can see the user's folder.
+#[tokio::test]
+async fn as_root_a_teams_own_model_reaches_the_fleet_in_its_plan() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let plan = fs::read_to_string(e2e::repository("examples/refstore-own-model.toml")).unwrap();
+    fs::write(fleet.folder.path("own.toml"), plan.replace(r#""partition", "kill", "pause""#, "")).unwrap();
+    let model = "refstore-own-model.lua";
+    fs::copy(e2e::repository("examples").join(model), fleet.folder.path(model)).unwrap();
+    let arguments = ["run", "own.toml", "--seed=1", "--rate=200", "--duration=3s"];
+    let result = result(fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap());
+    assert_eq!(result["verdict"], "pass", "{} {}", result["error"], result["reasons"]);
+}
