@@ -43,9 +43,10 @@ async fn conduct(
         let run_spec = controller::provision(&plan, options.on_failure, &store, &reservation.agents).await?;
         // Save the facts now, so that even a run that is killed leaves a folder that can be checked.
         run_dir.save_facts(&facts)?;
+        let log = recorder::RecordedLog::reader(&store, &access.dialer);
         let ending = tokio::select! {
             biased;
-            never = remember_violations(&store, None, &so_far, Some(run_dir)) => match never {},
+            never = remember_violations(&store, &log, &so_far, Some(run_dir)) => match never {},
             ending = watch(&store, &plan, Some(&mut interrupts), options) => ending,
         };
         if let Ok(Ending::Broken(_)) = ending {

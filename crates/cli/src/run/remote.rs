@@ -142,9 +142,10 @@ async fn follow(
         || format!("run {id} is unreachable, and may still be running; try `faultline fleet attach {id}`");
     // The folder stays empty until the fetch, so that `fleet attach` can use it if this command dies.
     let (store, seen) = (access.run(id)?, tokio::sync::watch::Sender::default());
+    let log = recorder::RecordedLog::reader(&store, &access.dialer);
     let ending = tokio::select! {
         biased;
-        never = remember_violations(&store, None, &seen, None) => match never {},
+        never = remember_violations(&store, &log, &seen, None) => match never {},
         ending = watch(&store, &run_spec.plan, interrupts.as_deref_mut(), options) => ending.with_context(later)?,
     };
     let conclude = async {

@@ -41,8 +41,8 @@ pub(crate) async fn keep_copy(context: &RoleContext) -> Infallible {
     if let Ok(Err(error)) = spawn_blocking(move || run_dir.save_facts(&facts)).await {
         warn!("{error:#}");
     }
-    let log = RecordedLog::open(context, run_spec.policy());
-    remember_violations(&context.store, Some(&log), &watch::Sender::default(), Some(&own)).await
+    let log = RecordedLog::reader(&context.store, &context.dialer);
+    remember_violations(&context.store, &log, &watch::Sender::default(), Some(&own)).await
 }
 
 /// The controllers' copies in a folder that was gathered from a run's machines.
@@ -51,11 +51,11 @@ pub fn fallback_copies(run_dir: &RunDir) -> Vec<RunDir> {
     folders.map(|role| RunDir::at(role.path())).collect()
 }
 
-/// Keeps `so_far` up to date. The `copy` gets the same, since this process may be killed too. With a `log`, both have
+/// Keeps `so_far` up to date. The `copy` gets the same, since this process may be killed too. Both have
 /// the events that may excuse the store, in case the record is lost. Never returns.
 pub async fn remember_violations(
     store: &Coordinator,
-    log: Option<&dyn EventLog>,
+    log: &dyn EventLog,
     so_far: &watch::Sender<ConfirmedSoFar>,
     copy: Option<&RunDir>,
 ) -> Infallible {
@@ -103,15 +103,13 @@ async fn first_failure(store: &Coordinator) {
 /// Takes violations only together with circumstances that were read after them.
 async fn refresh(
     store: &Coordinator,
-    log: Option<&dyn EventLog>,
+    log: &dyn EventLog,
     so_far: &watch::Sender<ConfirmedSoFar>,
 ) -> Result<()> {
     let confirmed = Confirmed::merge(store.list(&Confirmed::ALL).await?);
     let mut circumstances = read_circumstances(store).await?;
     // A violation is kept although no recorder answers, since that may be why this copy is needed.
-    if let Some(log) = log
-        && let Ok(Ok(events)) = timeout(EVENTS_TIMEOUT, log.read(0)).await
-    {
+    if let Ok(Ok(events)) = timeout(EVENTS_TIMEOUT, log.read(0)).await {
         circumstances.log = events.into_iter().filter(may_excuse).collect();
     }
     // A store that was restored from a backup has fewer, and that may have happened between the two reads.
@@ -162,7 +160,7 @@ mod tests {
         };
         tokio::select! {
             () = run => {}
-            never = remember_violations(&store, Some(&log), &so_far, None) => match never {},
+            never = remember_violations(&store, &log, &so_far, None) => match never {},
         }
         let copy = so_far.borrow();
         assert_eq!((copy.confirmed.len(), &copy.circumstances.log), (1, &log.events()));

@@ -5,10 +5,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use coordination::{Dir, Key, Role, RoleContext, RoleKind, RoleName};
+use coordination::{Coordinator, Dir, Key, Role, RoleContext, RoleKind, RoleName};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use rpc::Link;
+use rpc::{Dialer, Link};
 use tokio::time::timeout;
 
 use crate::listing::{Published, Slot};
@@ -55,7 +55,8 @@ const PUBLISHED: Key<Published> = Key::new("record/published");
 
 /// The production [`World`]: TLS links and the run's coordination store.
 pub struct RealWorld {
-    context: RoleContext,
+    store: Coordinator,
+    dialer: Dialer,
     /// A link carries one request at a time, and comes back here only with its answer. So a late
     /// answer can't be taken for another's.
     idle: Mutex<HashMap<RoleName, Vec<Link<Request, Response>>>>,
@@ -63,7 +64,11 @@ pub struct RealWorld {
 
 impl RealWorld {
     pub fn around(context: &RoleContext) -> Arc<dyn World> {
-        Arc::new(RealWorld { context: context.clone(), idle: Mutex::default() })
+        RealWorld::of_run(&context.store, &context.dialer)
+    }
+
+    pub fn of_run(store: &Coordinator, dialer: &Dialer) -> Arc<dyn World> {
+        Arc::new(RealWorld { store: store.clone(), dialer: dialer.clone(), idle: Mutex::default() })
     }
 }
 
@@ -73,7 +78,7 @@ impl World for RealWorld {
             let idle = lock(&self.idle).get_mut(&recorder.name).and_then(Vec::pop);
             let mut link = match idle {
                 Some(link) => link,
-                None => Box::pin(self.context.dialer.link(&recorder.address)).await?,
+                None => Box::pin(self.dialer.link(&recorder.address)).await?,
             };
             link.send(&request).await?;
             let response = link.recv().await?;
@@ -85,7 +90,7 @@ impl World for RealWorld {
 
     fn live(&self, kind: RoleKind) -> BoxFuture<'_, Result<Vec<Role>>> {
         async move {
-            let roles = self.context.roles(kind).await?;
+            let roles = self.store.values(&Role::of_kind(kind)).await?;
             if kind == RoleKind::Recorder {
                 lock(&self.idle).retain(|name, _| roles.iter().any(|role| role.name == *name));
             }
@@ -95,28 +100,25 @@ impl World for RealWorld {
     }
 
     fn slots(&self) -> BoxFuture<'_, Result<Vec<Slot>>> {
-        async { Ok(self.context.store.values(&SLOTS).await?) }.boxed()
+        async { Ok(self.store.values(&SLOTS).await?) }.boxed()
     }
 
     fn swap(&self, slot: usize, old: Option<Slot>, new: Slot) -> BoxFuture<'_, Result<bool>> {
         async move {
             // Padded, so that the store's order of names is the order of numbers.
             let key = SLOTS.key(format_args!("{slot:010}"));
-            Ok(self.context.store.update(&key, |found| (found == old).then(|| new.clone())).await?.is_some())
+            Ok(self.store.update(&key, |found| (found == old).then(|| new.clone())).await?.is_some())
         }
         .boxed()
     }
 
     fn published(&self) -> BoxFuture<'_, Result<Published>> {
-        async { Ok(self.context.store.value(&PUBLISHED).await?.unwrap_or_default()) }.boxed()
+        async { Ok(self.store.value(&PUBLISHED).await?.unwrap_or_default()) }.boxed()
     }
 
     fn publish(&self, positions: Published) -> BoxFuture<'_, Result<()>> {
         async move {
-            self.context
-                .store
-                .update(&PUBLISHED, |old| Some(raised(old.unwrap_or_default(), &positions)))
-                .await?;
+            self.store.update(&PUBLISHED, |old| Some(raised(old.unwrap_or_default(), &positions))).await?;
             Ok(())
         }
         .boxed()

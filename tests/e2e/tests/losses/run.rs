@@ -34,8 +34,8 @@ pub struct Run {
     pub id: RunId,
     store: Coordinator,
     subject: Subject,
-    /// How many operations of each stream had been acknowledged before any of the losses so far.
-    acknowledged: BTreeMap<StreamId, u64>,
+    /// How far each stream had been acknowledged before any of the losses so far.
+    acknowledged: BTreeMap<StreamId, Position>,
 }
 
 impl Run {
@@ -94,10 +94,12 @@ impl Run {
     /// Waits for two more rounds of acknowledgements, the second of which follows this call for certain.
     pub async fn progress(&self) {
         for _ in 0..2 {
-            let before = self.store.value(&PUBLISHED).await.unwrap();
-            let has_moved = async || {
-                self.store.value(&PUBLISHED).await.unwrap() != before || self.phase().await > Phase::Loading
+            let issued = async || {
+                let published = self.store.value(&PUBLISHED).await.unwrap().unwrap_or_default();
+                published.values().map(|position| position.issued).sum::<u64>()
             };
+            let before = issued().await;
+            let has_moved = async || issued().await != before || self.phase().await > Phase::Loading;
             eventually("more is acknowledged", has_moved).await;
         }
     }
@@ -155,7 +157,7 @@ impl Run {
 
     async fn note_acknowledged(&mut self) {
         let published = self.store.value(&PUBLISHED).await.unwrap().unwrap_or_default();
-        self.acknowledged.extend(published.into_iter().map(|(stream, position)| (stream, position.issued)));
+        self.acknowledged.extend(published);
     }
 
     /// Returns once every slot is filled, and none on `lost`.
@@ -207,10 +209,20 @@ impl Run {
     }
 
     fn assert_holds_what_was_acknowledged(&self, folder: &Path) {
-        assert!(self.acknowledged.values().sum::<u64>() > 0, "nothing was at stake");
-        let read =
-            Record::open(&RunDir::at(folder).record()).unwrap().each(|_| anyhow::Ok(())).unwrap().streams;
-        for (stream, &acknowledged) in &self.acknowledged {
+        assert!(
+            self.acknowledged.values().map(|position| position.issued).sum::<u64>() > 0,
+            "nothing was at stake"
+        );
+        let record = Record::open(&RunDir::at(folder).record()).unwrap();
+        assert_eq!(record.each_event(|_| anyhow::Ok(())).unwrap(), []);
+        let (read, events) =
+            (record.each(|_| anyhow::Ok(())).unwrap().streams, &record.manifest().unwrap().event_streams);
+        for (stream, acknowledged) in &self.acknowledged {
+            if let Some(sealed) = events.iter().find(|sealed| sealed.stream.id == *stream) {
+                assert!(sealed.closure.end >= *acknowledged, "{acknowledged:?}, but {sealed:?}");
+                continue;
+            }
+            let acknowledged = acknowledged.issued;
             let found = read.iter().find(|summary| summary.stream == *stream).unwrap();
             assert!(found.gap.is_none() && found.recorded >= acknowledged, "{acknowledged}, but {found:?}");
         }

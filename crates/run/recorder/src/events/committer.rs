@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use clock::Local;
 use coordination::RoleName;
-use record::CHUNK_BYTES;
 use tokio::time::timeout;
 
 use super::Outbox;
@@ -21,6 +20,8 @@ use crate::{Policy, Stopped, Writer, lock};
 /// How long an event that nobody waits for may be held back, in order to share a commit.
 const LINGER: Duration = Duration::from_millis(20);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// Small, because a recorder reads back every file that has changed, and the last one always has.
+const CHUNK_BYTES: usize = 256 << 10;
 
 pub struct Committer {
     pub world: Arc<dyn World>,

@@ -9,9 +9,10 @@ mod follower;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use coordination::{RoleContext, RoleName};
+use coordination::{Coordinator, RoleContext, RoleName};
 use history::Interval;
 use results::event_log::{EventLog, LogError, LoggedEvent, Pending, RunEvent};
+use rpc::Dialer;
 use tokio::sync::{Notify, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -50,6 +51,12 @@ struct Progress {
 impl RecordedLog {
     pub fn open(context: &RoleContext, policy: Policy) -> RecordedLog {
         RecordedLog::open_in(RealWorld::around(context), policy, context.name.clone(), rand::random())
+    }
+
+    /// For a process that only reads, and need not be a role of the run. `store` is the run's.
+    pub fn reader(store: &Coordinator, dialer: &Dialer) -> RecordedLog {
+        let name = "reader".parse().expect("that is a valid name");
+        RecordedLog::open_in(RealWorld::of_run(store, dialer), Policy::default(), name, 0)
     }
 
     pub(crate) fn open_in(world: Arc<dyn World>, policy: Policy, source: RoleName, salt: u32) -> RecordedLog {
