@@ -47,6 +47,11 @@ unknown for availability, or a store that answers only after the timeout would c
 
 A driver's crash still goes through etcd. Its agent is the witness, and an agent writes no stream.
 
+## A wrong guess
+
+The plan was that no test would notice the new streams, since operations keep their numbers and their manifest entry. But the controller publishes every stream's position under one key, and the tests of lost
+machines read it. Heartbeats also move those positions, which would have made "wait until more is acknowledged" return with no operation acknowledged.
+
 ## Old folders
 
 Each version of the record only adds kinds of entry, so operations need no migration. Facts do, and their compatibility was spread over serde aliases and defaults, one of which made a missing fact favour a pass. Now `facts.json`
