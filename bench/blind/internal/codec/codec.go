@@ -25,6 +25,8 @@ func (w Writer) Strings(items []string) Writer {
 	return w
 }
 
+func (w Writer) Uints(values []uint64) Writer { return w.Len(len(values)).Uint(values...) }
+
 // Reader decodes what a Writer encoded. Past the end of its input it returns zero values.
 type Reader struct{ rest []byte }
 
@@ -38,6 +40,14 @@ func (r *Reader) Uint() uint64 {
 	}
 	r.rest = r.rest[size:]
 	return value
+}
+
+// Uints returns nil for an empty list.
+func (r *Reader) Uints() (values []uint64) {
+	for range r.Len() {
+		values = append(values, r.Uint())
+	}
+	return values
 }
 
 // Len reads a count of items that take at least one byte each.

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"faultline/bench/blind/internal/disk"
@@ -28,6 +29,12 @@ type Node interface {
 	Leader() (leader, term uint64)
 }
 
+// Sharded is a Node whose keys are not all in one group.
+type Sharded interface {
+	// Groups is the reply to GROUPS.
+	Groups() state.Reply
+}
+
 // Request is a client's command. Answer is called once at most, and does not block.
 type Request struct {
 	Command state.Command
@@ -47,6 +54,7 @@ type Env struct {
 	// Background runs work on another thread, and then done on the node's.
 	Background func(work func() error, done func(error))
 	Logf       func(format string, args ...any)
+	Rand       *rand.Rand
 }
 
 // Open recovers a node from its disk.

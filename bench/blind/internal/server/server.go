@@ -4,6 +4,7 @@ package server
 import (
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ func Run(config Config, open node.Open) (err error) {
 		Wall:       func() time.Time { return time.Now().Round(0) },
 		Background: s.background,
 		Logf:       log.Printf,
+		Rand:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	if s.node, err = open(env); err != nil {
 		return err
@@ -87,6 +89,10 @@ func (s *server) background(work func() error, done func(error)) {
 }
 
 func (s *server) publishLeader() {
+	if sharded, ok := s.node.(node.Sharded); ok {
+		s.groups.Store(sharded.Groups())
+		return
+	}
 	leader, term := s.node.Leader()
 	members := make([]state.Reply, len(s.Hosts))
 	for i := range members {

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -21,42 +21,47 @@ type clients struct {
 	writes map[string]map[string][]*operation
 	// superseded is when the latest acknowledged write of each key began.
 	superseded map[string]time.Duration
-	longest    map[string][]string
-	delivered  map[string]bool
+	// enqueued is a time for each queue. Every message that was acknowledged before it has been dequeued.
+	enqueued map[string]time.Duration
+	// abandons is how many deliveries in 100 are lost on their way to the consumer.
+	abandons  int
+	longest   map[string][]string
+	delivered map[string]bool
 	// excused counts each queue's dequeues whose outcome is unknown.
 	excused map[string]int
 }
 
 type operation struct {
-	acknowledged   time.Duration
-	refused, found bool
+	began, acknowledged time.Duration
+	refused, found      bool
 }
 
 func newClients(c *cluster, model string) *clients {
 	return &clients{
 		cluster: c, model: model, writes: map[string]map[string][]*operation{}, superseded: map[string]time.Duration{},
 		longest: map[string][]string{}, delivered: map[string]bool{}, excused: map[string]int{},
+		enqueued: map[string]time.Duration{},
 	}
 }
 
 func (c *clients) load() {
 	for _, perform := range []func(*machine, string, func(state.Reply)){c.write, c.read} {
-		key := fmt.Sprint("k", rand.N(1+rand.N(keys)))
+		key := fmt.Sprint("k", draw(1+draw(keys)))
 		if c.model == "append" {
-			key = fmt.Sprint("k", c.issued/50+rand.N(4))
+			key = fmt.Sprint("k", c.issued/50+draw(4))
 		}
-		perform(c.machines[rand.N(size)], key, func(state.Reply) {})
+		perform(c.machines[draw(c.size())], key, func(state.Reply) {})
 	}
 }
 
 func (c *clients) write(m *machine, key string, done func(state.Reply)) {
 	c.issued++
-	value, start, op := fmt.Sprint("v", c.issued), c.now, &operation{}
+	value, start, op := fmt.Sprint("v", c.issued), c.now, &operation{began: c.now}
 	command := state.Command{"ENQUEUE", key, value}
 	switch {
 	case c.model == "append":
 		command[0] = "RPUSH"
-	case c.model == "register" && len(key) > 2 && rand.N(5) == 0:
+	case c.model == "register" && len(key) > 2 && draw(5) == 0:
 		command, value = state.Command{"DEL", key}, ""
 	case c.model == "register":
 		command[0] = "SET"
@@ -79,7 +84,7 @@ func (c *clients) write(m *machine, key string, done func(state.Reply)) {
 func isRefusal(reply state.Reply) bool { return reply == state.NotLeader || reply == state.Busy }
 
 func (c *clients) read(m *machine, key string, done func(state.Reply)) {
-	start, superseded, known := c.now, c.superseded[key], len(c.longest[key])
+	start, superseded, known, passed := c.now, c.superseded[key], len(c.longest[key]), c.enqueued[key]
 	command := map[string]state.Command{
 		"register": {"GET", key}, "append": {"LRANGE", key, "0", "-1"},
 		"fifo-queue": {"DEQUEUE", key}, "at-least-once-queue": {"RESERVE", key},
@@ -110,15 +115,29 @@ func (c *clients) read(m *machine, key string, done func(state.Reply)) {
 		case c.model == "append":
 			c.checkList(key, values, start, known)
 		case len(values) == 0:
+			if command[0] == "DEQUEUE" {
+				c.enqueued[key] = max(c.enqueued[key], start)
+			}
 		case c.model == "fifo-queue" && c.delivered[values[0]]:
 			c.fail("%s: delivered %s twice", key, values[0])
-		default:
+		case c.model == "fifo-queue":
 			c.delivered[values[0]] = true
-			if command[0] == "RESERVE" {
-				m.submit(state.Command{"ACK", key, lines[1][1:]}, func(state.Reply) {})
-			}
+			c.checkOrder(key, values[0], passed)
+		case draw(100) >= c.abandons:
+			c.delivered[values[0]] = true
+			m.submit(state.Command{"ACK", key, lines[1][1:]}, func(state.Reply) {})
 		}
 	})
+}
+
+// checkOrder fails if the message was in the queue when an earlier dequeue passed over it.
+func (c *clients) checkOrder(key, value string, passed time.Duration) {
+	for _, op := range c.writes[key][value] {
+		if op.acknowledged != 0 && op.acknowledged < passed {
+			c.fail("%s: %s was passed over", key, value)
+		}
+		c.enqueued[key] = max(c.enqueued[key], op.began)
+	}
 }
 
 func (c *clients) checkRegister(key, value string, superseded time.Duration) {
@@ -150,10 +169,12 @@ func (c *clients) checkList(key string, values []string, start time.Duration, kn
 
 // finish reads every key from every node, or drains every queue.
 func (c *clients) finish() {
+	c.abandons = 0
 	for end := c.now + 2*state.RedeliveryTimeout; c.now < end; {
 		c.advance()
 	}
-	for key, writes := range c.writes {
+	for _, key := range slices.Sorted(maps.Keys(c.writes)) {
+		writes := c.writes[key]
 		read := func(m *machine, done func(state.Reply)) { c.read(m, key, done) }
 		if !strings.HasSuffix(c.model, "queue") {
 			for _, m := range c.machines {

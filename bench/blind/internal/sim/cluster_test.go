@@ -11,16 +11,24 @@ import (
 	"faultline/bench/blind/internal/state"
 )
 
-const (
-	size = 3
-	step = 5 * time.Millisecond
-)
+const step = 5 * time.Millisecond
+
+// random makes every choice of a trial.
+var random = rand.New(rand.NewPCG(rand.Uint64(), 0))
+
+func draw[T ~int | ~int64 | ~uint64](n T) T { return T(random.Uint64N(uint64(n))) }
 
 type cluster struct {
 	open     node.Open
 	now      time.Duration
-	machines [size]*machine
-	links    [size][size]link
+	machines []*machine
+	links    [][]link
+	// onLog, if set, is told each line that a node logs.
+	onLog func(m *machine, line string)
+	// elected has the node that last logged its election in each group.
+	elected map[int]*machine
+	// soon runs at the end of this step.
+	soon []func()
 	// failure is the first thing that the store did wrong.
 	failure string
 }
@@ -51,13 +59,16 @@ type packet struct {
 	data []byte
 }
 
-func newCluster(open node.Open) *cluster {
-	c := &cluster{open: open}
-	for i := range c.machines {
-		c.machines[i] = &machine{id: uint64(i + 1), disk: newDisk(), clockRate: 1}
+func newCluster(open node.Open, size int) *cluster {
+	c := &cluster{open: open, elected: map[int]*machine{}}
+	for i := range size {
+		c.machines = append(c.machines, &machine{id: uint64(i + 1), disk: newDisk(), clockRate: 1})
+		c.links = append(c.links, make([]link, size))
 	}
 	return c
 }
+
+func (c *cluster) size() uint64 { return uint64(len(c.machines)) }
 
 func (c *cluster) fail(format string, args ...any) {
 	if c.failure == "" {
@@ -74,10 +85,14 @@ func (c *cluster) advance() {
 	}
 	for _, m := range c.machines {
 		m.clock += time.Duration(float64(step) * m.clockRate)
-		if !m.held && !m.paused && rand.N(4) > 0 {
+		if !m.held && !m.paused && draw(4) > 0 {
 			c.run(m)
 		}
 	}
+	for _, event := range c.soon {
+		event()
+	}
+	c.soon = nil
 }
 
 func (c *cluster) deliver(from, to *machine, l *link) {
@@ -111,12 +126,12 @@ func (c *cluster) run(m *machine) {
 		}
 	}()
 	if m.node == nil {
-		if rand.N(8) == 0 {
+		if draw(8) == 0 {
 			m.node, err = c.open(c.env(m))
 		}
 		return
 	}
-	if len(m.jobs) > 0 && rand.N(4) == 0 {
+	if len(m.jobs) > 0 && draw(4) == 0 {
 		job := m.jobs[0]
 		m.jobs = m.jobs[1:]
 		job()
@@ -135,7 +150,7 @@ func (c *cluster) run(m *machine) {
 
 func (c *cluster) env(m *machine) node.Env {
 	return node.Env{
-		Self: m.id, Size: size, SnapshotEvery: 200, FS: m.disk,
+		Self: m.id, Size: c.size(), SnapshotEvery: 200, FS: m.disk, Rand: random,
 		Send: func(to uint64, data []byte) {
 			l := &c.links[m.id-1][to-1]
 			l.queue = append(l.queue, packet{c.now, data})
@@ -148,7 +163,17 @@ func (c *cluster) env(m *machine) node.Env {
 				m.post(func() { done(err) })
 			})
 		},
-		Logf: func(format string, args ...any) { log.Printf("%v n%d %s", c.now, m.id, fmt.Sprintf(format, args...)) },
+		Logf: func(format string, args ...any) {
+			line := fmt.Sprintf(format, args...)
+			log.Printf("%v n%d %s", c.now, m.id, line)
+			var group int
+			if _, err := fmt.Sscanf(line, "group %d: leading", &group); err == nil {
+				c.elected[group] = m
+			}
+			if c.onLog != nil {
+				c.onLog(m, line)
+			}
+		},
 	}
 }
 

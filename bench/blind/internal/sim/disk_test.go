@@ -3,7 +3,6 @@ package sim
 import (
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"syscall"
@@ -43,7 +42,7 @@ func (d *memoryDisk) begin(operation string) error {
 			panic(crash{})
 		}
 	}
-	if d.failing == operation && rand.N(2) == 0 {
+	if d.failing == operation && draw(2) == 0 {
 		return syscall.EIO
 	}
 	return nil
@@ -100,14 +99,15 @@ func (d *memoryDisk) SyncDir() error {
 
 func (d *memoryDisk) losePower() {
 	for _, edit := range d.pending {
-		if rand.N(2) == 0 {
+		if draw(2) == 0 {
 			edit(d.durable)
 		}
 	}
 	d.names, d.pending = maps.Clone(d.durable), nil
-	for _, f := range d.names {
-		if rand.N(2) == 0 {
-			f.writeBack(func() bool { return rand.N(2) == 0 })
+	for _, name := range slices.Sorted(maps.Keys(d.names)) {
+		f := d.names[name]
+		if draw(2) == 0 {
+			f.writeBack(func() bool { return draw(2) == 0 })
 		}
 		f.cached = slices.Clone(f.durable)
 		clear(f.dirty)
@@ -120,9 +120,9 @@ func (d *memoryDisk) damage() {
 	if len(names) == 0 {
 		return
 	}
-	if f := d.names[names[rand.N(len(names))]]; len(f.cached) > 0 {
-		if at := rand.N(len(f.cached)); rand.N(2) == 0 {
-			f.cached[at] ^= 1 << rand.N(8)
+	if f := d.names[names[draw(len(names))]]; len(f.cached) > 0 {
+		if at := draw(len(f.cached)); draw(2) == 0 {
+			f.cached[at] ^= 1 << draw(8)
 		} else {
 			f.cached = f.cached[:at]
 		}
@@ -135,7 +135,7 @@ func (f *file) Close() error { return nil }
 func (f *file) WriteAt(b []byte, offset int64) (int, error) {
 	err := f.disk.begin("write")
 	if err != nil {
-		b = b[:rand.N(len(b)+1)]
+		b = b[:draw(len(b)+1)]
 	}
 	end := int(offset) + len(b)
 	f.cached = resize(f.cached, max(end, len(f.cached)))
@@ -155,7 +155,7 @@ func (f *file) Sync() error {
 
 func (f *file) writeBack(succeeds func() bool) {
 	f.durable = resize(f.durable, len(f.cached))
-	for at := range f.dirty {
+	for _, at := range slices.Sorted(maps.Keys(f.dirty)) {
 		if from := at * sector; from < len(f.cached) && succeeds() {
 			copy(f.durable[from:], f.cached[from:min(from+sector, len(f.cached))])
 		}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"faultline/bench/blind/internal/state"
@@ -20,7 +19,7 @@ var faults = map[string]fault{
 		return func() {}
 	},
 	"crash point": func(_ *cluster, m *machine) func() {
-		m.disk.crashIn, m.disk.namesOnly, m.powerLossAtCrash = 1+rand.N(8), rand.N(3) > 0, rand.N(2) == 0
+		m.disk.crashIn, m.disk.namesOnly, m.powerLossAtCrash = 1+draw(8), draw(3) > 0, draw(2) == 0
 		return func() {}
 	},
 	"pause": func(_ *cluster, m *machine) func() {
@@ -31,36 +30,36 @@ var faults = map[string]fault{
 		return c.onLinks(m, 3, func(l *link, on bool) { l.cut = on })
 	},
 	"cut one way": func(c *cluster, m *machine) func() {
-		return c.onLinks(m, 1+rand.N(2), func(l *link, on bool) { l.cut = on })
+		return c.onLinks(m, 1+draw(2), func(l *link, on bool) { l.cut = on })
 	},
 	"cut a link": func(c *cluster, m *machine) func() {
-		l := &c.links[m.id-1][rand.N(size)]
+		l := &c.links[m.id-1][draw(c.size())]
 		l.cut = true
 		return func() { l.cut = false }
 	},
 	"delay": func(c *cluster, m *machine) func() {
-		return c.onLinks(m, 1+rand.N(3), func(l *link, on bool) {
+		return c.onLinks(m, 1+draw(3), func(l *link, on bool) {
 			if l.delay = 0; on {
-				l.delay = rand.N(400 * time.Millisecond)
+				l.delay = draw(400 * time.Millisecond)
 			}
 		})
 	},
 	"connection reset": func(c *cluster, m *machine) func() {
-		peer := (m.id+rand.N[uint64](size-1))%size + 1
+		peer := (m.id+draw(c.size()-1))%c.size() + 1
 		c.links[m.id-1][peer-1].queue = nil
 		m.post(func() { m.node.Reconnected(peer) })
 		return func() {}
 	},
 	"clock jump": func(_ *cluster, m *machine) func() {
-		m.wallSkew = rand.N(2*time.Minute) - time.Minute
+		m.wallSkew = draw(2*time.Minute) - time.Minute
 		return func() { m.wallSkew = 0 }
 	},
 	"clock rate": func(_ *cluster, m *machine) func() {
-		m.clockRate = []float64{0.25, 0.5, 2, 4}[rand.N(4)]
+		m.clockRate = []float64{0.25, 0.5, 2, 4}[draw(4)]
 		return func() { m.clockRate = 1 }
 	},
 	"disk error": func(_ *cluster, m *machine) func() {
-		m.disk.failing = []string{"read", "write", "sync"}[rand.N(3)]
+		m.disk.failing = []string{"read", "write", "sync"}[draw(3)]
 		return func() { m.disk.failing = "" }
 	},
 	"wipe":   func(c *cluster, m *machine) func() { return c.damage(m, func() { m.disk = newDisk() }) },
@@ -106,10 +105,10 @@ func (c *cluster) damage(m *machine, harm func()) (undo func()) {
 func (c *cluster) episode(kinds []fault, load func()) {
 	events := map[time.Duration][]func(){}
 	at, end := c.now, c.now
-	for range 1 + rand.N(6) {
+	for range 1 + draw(6) {
 		at += someTime()
-		until, inject, undo := at+someTime(), kinds[rand.N(len(kinds))], func() {}
-		events[at] = append(events[at], func() { undo = inject(c, c.machines[rand.N(size)]) })
+		until, inject, undo := at+someTime(), kinds[draw(len(kinds))], func() {}
+		events[at] = append(events[at], func() { undo = inject(c, c.machines[draw(c.size())]) })
 		events[until] = append(events[until], func() { undo() })
 		end = max(end, until)
 	}
@@ -130,4 +129,4 @@ func (c *cluster) awaitReady() {
 }
 
 // someTime is up to 2.5 s, and often much less.
-func someTime() time.Duration { return step * time.Duration(1+rand.N(512>>(2*rand.N(3)))) }
+func someTime() time.Duration { return step * time.Duration(1+draw(512>>(2*draw(3)))) }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"faultline/bench/blind/internal/bug"
@@ -13,7 +12,7 @@ const ms = time.Millisecond
 var scripts = map[*bug.Bug]func(*clients){
 	bug.ReplayKeepsFirstEntry: func(c *clients) {
 		leader, _, _ := c.roles()
-		c.during("isolate", leader, 700*ms+rand.N(500*ms))
+		c.during("isolate", leader, 700*ms+draw(500*ms))
 		c.runFor(150 * ms)
 		c.during("kill", leader, 0)
 	},
@@ -68,8 +67,8 @@ var scripts = map[*bug.Bug]func(*clients){
 	bug.ExpandBeforeCaughtUp: func(c *clients) {
 		leader, lagging, _ := c.roles()
 		c.during("kill", lagging, 1500*ms)
-		lagging.disk.crashIn, lagging.disk.namesOnly = 8+rand.N(3), true
-		c.runFor(rand.N(30 * step))
+		lagging.disk.crashIn, lagging.disk.namesOnly = 8+draw(3), true
+		c.runFor(draw(30 * step))
 		c.during("kill", leader, 1500*ms)
 	},
 	bug.AckBeforePersist: func(c *clients) {
@@ -90,7 +89,7 @@ var scripts = map[*bug.Bug]func(*clients){
 		leader, _, _ := c.roles()
 		heal := faults["isolate"](c.cluster, leader)
 		c.runFor(100 * ms)
-		c.during("kill", leader, rand.N(700*ms))
+		c.during("kill", leader, draw(700*ms))
 		heal()
 	},
 	bug.RepeatedSyncApplied: func(c *clients) {
@@ -110,17 +109,17 @@ var scripts = map[*bug.Bug]func(*clients){
 	bug.ManifestRewrittenInPlace: func(c *clients) {
 		_, a, _ := c.roles()
 		c.during("kill", a, 0)
-		a.disk.crashIn, a.disk.namesOnly = 1+rand.N(16), false
+		a.disk.crashIn, a.disk.namesOnly = 1+draw(16), false
 	},
 	bug.RepairKeepsManifest: func(c *clients) {
 		_, a, _ := c.roles()
 		c.during("damage", a, 0)
-		c.runFor(rand.N(20 * step))
+		c.runFor(draw(20 * step))
 		c.during("kill", a, 0)
 	},
 	bug.LengthSavedBeforeRecords: func(c *clients) {
 		for _, m := range c.machines {
-			m.disk.crashIn, m.disk.namesOnly = 1+rand.N(4), false
+			m.disk.crashIn, m.disk.namesOnly = 1+draw(4), false
 		}
 	},
 }
@@ -135,7 +134,7 @@ func isolateSlowLeader(c *clients) {
 func failOverThrice(c *clients) {
 	for range 3 {
 		leader, _, _ := c.roles()
-		c.during("isolate", leader, time.Second+rand.N(time.Second))
+		c.during("isolate", leader, time.Second+draw(time.Second))
 		c.runFor(500 * ms)
 	}
 }
@@ -190,5 +189,5 @@ func (c *cluster) roles() (leader, a, b *machine) {
 	if leader = c.leader(); leader == nil {
 		leader = c.machines[0]
 	}
-	return leader, c.machines[leader.id%size], c.machines[(leader.id+1)%size]
+	return leader, c.machines[leader.id%c.size()], c.machines[(leader.id+1)%c.size()]
 }

@@ -1,14 +1,13 @@
-// Package sim runs both stores on simulated disks, clocks and links under random faults. It shows
+// Package sim runs the stores on simulated disks, clocks and links under random faults. It shows
 // that each bug can be seen by a client, and that the correct builds survive the same faults.
 //
-// A trial can't be replayed, because etcd's Raft draws its own election timeouts.
+// A seed replays a trial of the sharded store or the queue. The other two stores draw their own timeouts.
 package sim
 
 import (
 	"flag"
 	"io"
 	"log"
-	"math/rand/v2"
 	"os"
 	"runtime/debug"
 	"testing"
@@ -40,14 +39,14 @@ func TestMain(m *testing.M) {
 // trial returns what the store did wrong under the script, or under random faults if it is nil, or else "".
 func trial(open node.Open, model string, script func(*clients)) (failure string, chosen []string) {
 	var kinds []fault
-	for share := 2 + rand.N(5); kinds == nil; {
+	for share := 2 + draw(5); kinds == nil; {
 		for name, kind := range faults {
-			if rand.N(share) == 0 {
+			if draw(share) == 0 {
 				kinds, chosen = append(kinds, kind), append(chosen, name)
 			}
 		}
 	}
-	c := newClients(newCluster(open), model)
+	c := newClients(newCluster(open, 3), model)
 	c.awaitReady()
 	for range 8 {
 		if script == nil {
@@ -80,6 +79,9 @@ func TestCorrectStoresSurvive(t *testing.T) {
 
 func TestEachBugIsReachable(t *testing.T) {
 	for _, b := range bug.All {
+		if stores[b.Store] == nil {
+			continue // See seeded_test.go.
+		}
 		t.Run(b.ID, func(t *testing.T) {
 			bug.Enable(b.ID)
 			for n := 1; n <= searchLimit; n++ {
