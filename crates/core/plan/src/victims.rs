@@ -122,8 +122,8 @@ impl Plan {
         shards: &[Shard],
         is_such: fn(FaultKind) -> bool,
     ) -> bool {
-        let is_eligible =
-            |node: &NodeId| script.group.as_ref().is_none_or(|name| self.store.group_of(*node).name == *name);
+        let group = self.store.groups().into_iter().find(|group| script.group.as_ref() == Some(&group.name));
+        let is_eligible = |node: &NodeId| group.as_ref().is_none_or(|group| group.contains(*node));
         let followers =
             script.fixed_roles().filter(|(_, role)| !matches!(role, Role::Leader | Role::Any)).count();
         let reaches_outside = binds_outside(shards, followers, is_eligible);

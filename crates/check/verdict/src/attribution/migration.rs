@@ -89,3 +89,32 @@ fn exit_in_evidence(id: u64, evidence: &str) -> Exit {
     let outside_signal = if outside.is_some() { OutsideSignal::Seen } else { OutsideSignal::None };
     Exit { was_terminating: terminated.is_some(), outside_signal, ..Exit::new(id, status) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_wording_of_an_old_crash_is_read_back() {
+        let ended = |status| Exit::new(1, status);
+        for (evidence, exit) in [
+            ("n1 crashed with SIGABRT", ended(ExitStatus::Signal("SIGABRT".into()))),
+            ("n1 crashed with exit code 137", ended(ExitStatus::Code(137))),
+            ("n1's server ended with an unknown status", ended(ExitStatus::Unknown)),
+            (
+                "n1 crashed with SIGKILL for using over 100 MiB of memory (store.limits.memory)",
+                ended(ExitStatus::OverMemory { limit_bytes: 100 << 20 }),
+            ),
+            (
+                "n1 ended with exit code 1 in answer to SIGTERM",
+                Exit { was_terminating: true, ..ended(ExitStatus::Code(1)) },
+            ),
+            (
+                "n1 ended with exit code 0 after a SIGTERM from outside its node",
+                Exit { outside_signal: OutsideSignal::Seen, ..ended(ExitStatus::Code(0)) },
+            ),
+        ] {
+            assert_eq!(exit_in_evidence(1, evidence), exit);
+        }
+    }
+}

@@ -99,7 +99,9 @@ impl Timeline {
                 let answer = self.answer(*node, exit, during, *full_disk_unnoticed);
                 self.add_exit(JudgedExit { node: *node, exit: exit.clone(), during, answer }, roles.as_ref());
             }
-            ProcessEvent::ExitsForgotten { .. } => self.forgotten_exits += 1,
+            ProcessEvent::ExitsForgotten { .. } => {
+                self.forgotten_exits = self.forgotten_exits.saturating_add(1)
+            }
             ProcessEvent::Deviated { node, kind, .. } => {
                 let (scope, why) = (Scope::Involving(Nodes::from([*node])), format!("on {node}, {kind}"));
                 let excuse = Excuse { scope, ..Excuse::of_silence(excuse::from(during.from), why) };
@@ -287,7 +289,9 @@ impl Timeline {
             Conclusion::OutsideStop { what } => {
                 self.excuses.push(Excuse::of_silence(during, self.left_too_little(what)));
             }
-            Conclusion::LeftOut { count } => self.forgotten_exits += count,
+            Conclusion::LeftOut { count } => {
+                self.forgotten_exits = self.forgotten_exits.saturating_add(*count)
+            }
             Conclusion::ExcessKill { .. } => {}
         }
     }

@@ -30,12 +30,17 @@ pub(crate) struct Failures {
     leaders: Arc<Leaders>,
     plan: Plan,
     timeline: Mutex<Timeline>,
-    has_started_a_node: std::sync::atomic::AtomicBool,
     /// The damaged nodes and the killed. A successor replays every episode's, so they are logged only with the next event.
     budget: Mutex<(Nodes, Nodes)>,
-    /// How often this nemesis has been about to start a node, or has seen an exit, after which a supervisor may start the
-    /// server. And when it last did, or else took over.
-    starts: Mutex<(u64, Instant)>,
+    starts: Mutex<Starts>,
+}
+
+/// The times that this nemesis was about to start a node, or saw an exit, after which a supervisor may start the server.
+struct Starts {
+    count: u64,
+    /// The last of them, or else when it took over.
+    last: Instant,
+    any_by_nemesis: bool,
 }
 
 impl Failures {
@@ -50,9 +55,8 @@ impl Failures {
         Ok(Failures {
             budget: Mutex::new((timeline.kills().damaged().clone(), timeline.kills().killed().clone())),
             timeline: Mutex::new(timeline),
-            starts: Mutex::new((0, Instant::now())),
+            starts: Mutex::new(Starts { count: 0, last: Instant::now(), any_by_nemesis: false }),
             plan: plan.clone(),
-            has_started_a_node: false.into(),
             cluster,
             log,
             leaders,
@@ -63,11 +67,6 @@ impl Failures {
         let timeline = self.timeline.lock();
         let first = timeline.unaccounted().next().map(|exit| exit.as_failure());
         FailureSummary { count: timeline.unaccounted().count() as u64, first }
-    }
-
-    /// Whether this nemesis has.
-    pub fn has_started_a_node(&self) -> bool {
-        self.has_started_a_node.load(std::sync::atomic::Ordering::SeqCst)
     }
 
     /// An episode is about to begin, which it must not if this fails.
@@ -121,7 +120,7 @@ impl Failures {
     pub async fn note_start(&self, nodes: &Nodes) {
         if !nodes.is_empty() {
             self.count_start();
-            self.has_started_a_node.store(true, std::sync::atomic::Ordering::SeqCst);
+            self.starts.lock().any_by_nemesis = true;
             self.note_change_of(nodes, ProcessEvent::Starting { nodes: nodes.clone() }).await;
         }
     }
@@ -267,19 +266,24 @@ impl Failures {
         !self.damaged().is_empty()
     }
 
+    /// Whether this nemesis has.
+    pub fn has_started_a_node(&self) -> bool {
+        self.starts.lock().any_by_nemesis
+    }
+
     /// How often this nemesis has started nodes, or seen one exit.
     pub fn starts(&self) -> u64 {
-        self.starts.lock().0
+        self.starts.lock().count
     }
 
     /// A time since which no node has been started. A predecessor may have started one at any time.
     pub fn last_start(&self) -> Time {
-        before(self.cluster.now().latest, self.starts.lock().1.elapsed())
+        before(self.cluster.now().latest, self.starts.lock().last.elapsed())
     }
 
     fn count_start(&self) {
         let mut starts = self.starts.lock();
-        *starts = (starts.0 + 1, Instant::now());
+        (starts.count, starts.last) = (starts.count + 1, Instant::now());
     }
 
     fn has_seen(&self, id: u64) -> bool {
