@@ -133,8 +133,9 @@ func (r *replica) replicate() {
 		r.round = r.reads[n-1].round
 	}
 	for _, m := range r.current.members {
-		// A member's id is unique only once the entry that added it is committed.
-		if m.ID != r.id && m.ID <= max(r.commit, foundingIndex) {
+		// A member's id is unique only once the entry that added it is committed. A voter's always
+		// is, though a leader that has restarted may not know it.
+		if m.ID != r.id && (m.Voter || m.ID <= r.commit) {
 			r.replicateTo(m, r.progress[m.ID])
 		}
 	}
