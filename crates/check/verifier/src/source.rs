@@ -48,8 +48,8 @@ pub fn read_record(
         }
         anyhow::Ok(decoder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     })?;
-    let Ok(of_events) = record.each_event(|_| Ok::<_, std::convert::Infallible>(()));
-    let gaps = reading.gaps.into_iter().chain(of_events).map(|gap| gap.what).collect();
+    let reading = record.with_gaps_in_events(reading);
+    let gaps = reading.gaps.into_iter().map(|gap| gap.what).collect();
     Ok(Source {
         header: record.header(settings.model),
         drained: settings.drained,

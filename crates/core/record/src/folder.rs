@@ -144,6 +144,13 @@ impl Record {
         Ok(gaps)
     }
 
+    /// Adds the gaps of the event streams to a `reading` of the operations.
+    pub fn with_gaps_in_events(&self, mut reading: Reading) -> Reading {
+        let Ok(gaps) = self.each_event(|_| Ok::<_, Infallible>(()));
+        reading.gaps.extend(gaps);
+        reading
+    }
+
     /// Hands every operation to `sink` on this thread, a stream at a time, until it fails.
     pub fn each<E>(&self, mut sink: impl FnMut(&Timed) -> Result<(), E>) -> Result<Reading, E> {
         let (mut ops, mut summaries) = (Vec::new(), Vec::new());

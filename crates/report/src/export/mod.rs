@@ -61,7 +61,9 @@ impl Source {
 
     pub fn to_jsonl(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = jsonl::Writer::new(out, self.record.header(self.settings.model))?;
-        let reading = self.record.each(|timed| writer.push(&timed.key_name(), &self.exported(timed).op))?;
+        let reading = self.record.with_gaps_in_events(
+            self.record.each(|timed| writer.push(&timed.key_name(), &self.exported(timed).op))?,
+        );
         if reading.gaps.is_empty() {
             writer.finish(self.settings.drained)
         } else {
@@ -77,14 +79,17 @@ impl Source {
 
     pub fn to_jepsen(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = edn::Writer::new(out, self.settings.model, self.settings.drained)?;
-        let reading = self.by_earliest(|timed| writer.push(&timed.key_name(), &timed.op))?;
+        let reading = self
+            .record
+            .with_gaps_in_events(self.by_earliest(|timed| writer.push(&timed.key_name(), &timed.op))?);
         if reading.gaps.is_empty() { writer.finish() } else { writer.leave_incomplete() }?;
         Ok(reading)
     }
 
     pub fn to_parquet(&self, out: impl Write + Send) -> io::Result<Reading> {
         let mut table = table::Writer::new(out, self.record.header(self.settings.model))?;
-        let reading = self.record.each(|timed| table.push(&self.exported(timed)))?;
+        let reading =
+            self.record.with_gaps_in_events(self.record.each(|timed| table.push(&self.exported(timed)))?);
         table.finish(reading.gaps.is_empty())?;
         Ok(reading)
     }

@@ -121,6 +121,11 @@ fn the_events_of_a_record_are_judged_afresh_and_one_that_is_lost_or_unknown_is_n
         let file = add_event(&folder, json!({ "reply": reply }));
         if is_lost {
             std::fs::remove_file(file).unwrap();
+            for format in ["jsonl", "jepsen"] {
+                let export = scratch.path(format);
+                let exported = faultline("export", &folder, &["--to", format, "--out", text(&export)]);
+                assert_eq!((exported.status.code(), check(&export, &[]).0), (Some(4), 4), "{format}");
+            }
         }
         let code = faultline("check", &folder, &[]).status.code().unwrap();
         assert_eq!((code, verify(&folder)), (checked, verified), "{reply}, lost: {is_lost}");
