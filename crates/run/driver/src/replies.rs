@@ -45,8 +45,11 @@ struct State {
 #[derive(Default)]
 struct Batch {
     failures: Vec<(Range<Instant>, ReplyEvent)>,
-    values: BTreeMap<(Arrival, u64), Vec<(i64, Option<i64>)>>,
+    values: BTreeMap<(Arrival, u64), Values>,
 }
+
+/// As in [`ReplyEvent::Received`].
+type Values = Vec<(i64, Option<i64>)>;
 
 impl Replies {
     pub fn note_failure(&self, AdapterFailure { what, lasted, lost_reply, unanswered }: AdapterFailure) {
