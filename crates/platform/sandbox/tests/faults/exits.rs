@@ -38,14 +38,16 @@ fn serving_on_an_old_kernel(source: &str, command: &str, flags: &str) -> (Rig, [
 
 /// Waits until init has found the server that has printed the last of these lines. Init then has a pidfd for it.
 pub fn await_server(rig: &Rig, lines: usize) {
-    let pid = format!("\nPid:\t{}\n", rig.await_lines(N1, lines)[lines - 1]);
-    let init = rig.init(N1);
+    let (server, init) = (rig.await_lines(N1, lines).remove(lines - 1), rig.init(N1));
     // The node's own `/proc` has the node's ids.
-    let is_found = || {
-        let descriptors = fs::read_dir(format!("/proc/{init}/root/proc/1/fdinfo")).unwrap();
-        descriptors.flatten().any(|it| fs::read_to_string(it.path()).is_ok_and(|info| info.contains(&pid)))
+    let pidfds = |pid: &str| {
+        let descriptors = fs::read_dir(format!("/proc/{init}/root/proc/1/fdinfo")).unwrap().flatten();
+        let line = format!("\nPid:\t{pid}\n");
+        descriptors.filter(|it| fs::read_to_string(it.path()).is_ok_and(|info| info.contains(&line))).count()
     };
-    assert!(eventually(is_found));
+    // Without root, a poll gives init one pidfd for every process, its own included.
+    rig.sandbox.status(N1).unwrap();
+    assert!(eventually(|| pidfds(&server) > pidfds("1")));
     // Init answers only once it has finished the search.
     rig.sandbox.status(N1).unwrap();
 }
