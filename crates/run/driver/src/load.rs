@@ -162,7 +162,9 @@ impl Load {
 
     /// In place of the load, which has been `paused` since then.
     fn probe(&mut self, lanes: &mut Lanes, paused: Instant, now: Instant) -> Option<Job> {
-        if !self.probe_rate.is_due(lanes.in_flight(), now) {
+        if !self.probe_rate.is_due(lanes.in_flight(), now)
+            && !self.worker_context.waits.lock().take_extra_probe()
+        {
             return None;
         }
         let job = match self.probes % PROBES_A_ROUND {

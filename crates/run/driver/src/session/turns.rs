@@ -46,6 +46,13 @@ impl Turns {
         turn.await.ok();
     }
 
+    /// Gives the next session a turn beyond the rate.
+    pub fn release_one(&self) {
+        if let Some(next) = self.0.lock().waiting.pop_front() {
+            next.send(()).ok();
+        }
+    }
+
     /// Called every few milliseconds.
     pub fn tick(&self, tester_share: f64, probes_in_flight: Option<usize>) {
         let mut queue = self.0.lock();

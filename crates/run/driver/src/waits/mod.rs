@@ -90,6 +90,8 @@ pub struct Waits {
     next_retry: Instant,
     /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
     burst: usize,
+    /// How many probes may be sent beyond their fixed rate.
+    extra_probes: usize,
     is_probing: bool,
     is_cut_off: bool,
     was_oldest_probed: bool,
@@ -161,6 +163,7 @@ impl Waits {
             reports: Vec::new(),
             next_retry: now,
             burst: 0,
+            extra_probes: 0,
             is_probing: false,
             is_cut_off: false,
             was_oldest_probed: false,
@@ -273,6 +276,7 @@ impl Waits {
     /// Whether the requests from now on are sent with the load out of the way.
     pub fn set_probing(&mut self, is_probing: bool) {
         self.is_probing = is_probing;
+        self.extra_probes = if is_probing { self.extra_probes } else { 0 };
     }
 
     /// The keys of a driver that no node accepts a connection from show nothing about their shards, so they don't wait.
@@ -319,7 +323,9 @@ impl Waits {
             }
         }
         match state {
-            State::Served if wait.first_retry.is_some() => self.burst = (self.burst + 2).min(CAPACITY),
+            State::Served if wait.first_retry.is_some() || wait.has_failed && self.is_probing => {
+                self.note_progress()
+            }
             State::Released if matches!(wait.subject.kind, Kind::Final(_)) => {
                 self.has_released_final_request |= wait.attempts >= MIN_REFUSALS
             }

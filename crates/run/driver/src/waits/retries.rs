@@ -52,6 +52,18 @@ impl Waits {
         self.offer(now, rank, send).inspect(|_| self.was_oldest_probed = by_age)
     }
 
+    /// Whether a probe may be sent ahead of the fixed rate.
+    pub fn take_extra_probe(&mut self) -> bool {
+        self.extra_probes.checked_sub(1).inspect(|&left| self.extra_probes = left).is_some()
+    }
+
+    /// Each success earns two more requests at once. So a store that is back serves every waiting key within a few round
+    /// trips, and the tester's own pace does not use up its limit.
+    pub(super) fn note_progress(&mut self) {
+        self.burst = (self.burst + 2).min(CAPACITY);
+        self.extra_probes = (self.extra_probes + 2).min(CAPACITY);
+    }
+
     /// A retry's read has succeeded, so its write may follow.
     pub(super) fn note_read(&mut self, read: Subject, issued: Instant, now: Instant) {
         let follows = |wait: &&mut Wait| {
@@ -61,7 +73,7 @@ impl Waits {
         };
         if let Some(wait) = self.waits.iter_mut().find(follows) {
             (wait.retry, wait.due) = (Retry::Directly, now);
-            self.burst = (self.burst + 2).min(CAPACITY);
+            self.note_progress();
         }
     }
 

@@ -235,6 +235,27 @@ fn the_oldest_key_gets_half_of_the_probes_and_one_that_hangs_gets_enough() {
     assert_eq!((last.attempts, last.probes), (9, 8));
 }
 
+/// The fixed rate is one probe in 40 ms, and an answer takes 5 ms.
+#[test]
+fn a_store_that_returns_while_the_load_is_paused_is_asked_for_every_key_at_once() {
+    let (mut script, mut in_flight) = (Script::new(), Vec::<(Subject, Instant)>::new());
+    script.load(|_, _| false);
+    script.waits.set_probing(true);
+    script.run(200, |waits, tick, now| {
+        for (subject, issued) in in_flight.extract_if(.., |it| now - it.1 >= MS * 5) {
+            waits.settled(subject, issued, Outcome::Served, now);
+        }
+        let mut is_due = tick % 40 == 0;
+        while std::mem::take(&mut is_due) || waits.take_extra_probe() {
+            let Some(Due { key, observes, .. }) = waits.probe(now, Some) else { continue };
+            let subject = if observes { read(key.0) } else { write(key.0, 0) };
+            waits.issued(subject, Retry::Directly, now);
+            in_flight.push((subject, now));
+        }
+    });
+    assert_eq!([Kind::Write, Kind::Read].map(|kind| script.oldest(kind)), [None, None]);
+}
+
 #[test]
 fn a_stall_of_the_driver_is_in_no_report_and_extends_the_last_retries() {
     for is_frozen in [true, false] {
