@@ -7,6 +7,7 @@ A review of the code found it, as a part of [D-415](D-415-overload-with-no-succe
 One fix was tried and dropped. It blamed a key only after 20 times the longest run of failures that had ended in a success, so one election during the final reads would have excused any dead key.
 
 The significance tests are gone. A key is blamed only if it also fails for a whole limit in which the tester asks for little else ([the design](../availability.md)). An overload that the tester caused is then over, and a key that is asked again
-and again meets the next burst. A store that serves no burst for a whole limit without load has missed that limit.
+and again meets the next burst. That alone was not enough: a store may serve at random or in bursts with no load at all, and both test stores were blamed for a key with 6 to 13 probes.
+So if other keys are served to probes in the same limit, a key needs 14 times as many probes as those took. An election does not excuse a dead key by this, since the other keys then need few probes or none.
 
 Tests: "A read that missed every burst of an overloaded store is served once it is asked alone" in `verdict/tests/golden/scripts/availability/final_reads.txt`, the cases on bursts in `probing.txt`, and the two overloaded stores in `e2e/tests/cheats/every_model.rs`.

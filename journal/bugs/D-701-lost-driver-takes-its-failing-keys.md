@@ -11,7 +11,10 @@ Unless they are queues, they first get a final read, since a retry could overwri
 
 An earlier fix was not kept. Each driver committed its list when it was told to stop, which did nothing for a driver that was killed before the stop. To rule out a pass whenever a driver is lost late would make the runs of correct stores invalid.
 
-What it does not cover: only the latest 1,024 such keys are retried. Each 32 have a limit of their own, which begins once the checkers have caught up and the reads are done, so such a key may get longer than `store.ready.heal`.
+At first only the latest 1,024 such keys were retried, so a key that kept failing could be crowded out by later failures of cold keys. A driver now logs each key that has waited for long, and those
+keys come first (`a_key_that_its_driver_was_retrying_is_listed_however_many_failed_later`). A write that fails all of its retries rules out a pass even if an outage interrupts them.
+
+What it does not cover: each 32 have a limit of their own, which begins once the checkers have caught up and the reads are done, so such a key may get longer than `store.ready.heal`.
 A free lock that a lost driver was refused with `busy` is not listed, since the record shows an answer.
 
 The tests are `a_key_that_was_failing_only_for_a_lost_driver_rules_out_a_pass` in the controller's simulation, `a_key_that_was_failing_for_a_lost_driver_is_retried_by_its_successor` in `driver`, and those of `failed_writes.rs`.

@@ -121,13 +121,13 @@ fn as_root_a_retired_lock_that_is_never_granted_again_is_a_store_failure() {
 
 /// After its restart the store answers 15% of all requests in time, and a lock's write needs a grant first.
 #[test]
-fn as_root_known_bug_d_610_an_overloaded_store_is_not_blamed_for_the_few_writes_that_were_tried() {
+fn as_root_an_overloaded_store_is_not_blamed_for_the_few_writes_that_were_tried() {
     assert_not_blamed("serves-at-random hangs");
 }
 
 /// After its restart the store refuses every request but for 120 ms in each 1.5 s.
 #[test]
-fn as_root_known_bug_d_610_an_overloaded_store_that_serves_in_bursts_is_not_blamed() {
+fn as_root_an_overloaded_store_that_serves_in_bursts_is_not_blamed() {
     assert_not_blamed("serves-in-bursts");
 }
 

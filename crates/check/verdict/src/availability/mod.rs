@@ -189,7 +189,8 @@ impl Judge<'_> {
         let Some((answer, first)) = judged.iter().rev().max_by_key(|it| gravity(&it.0)) else { return false };
         let alike =
             judged.iter().filter(|it| gravity(&it.0) == gravity(answer) && it.1.what.is_like(&first.what));
-        let what = &first.what.narrowed(judged.iter().map(|(_, silence)| &silence.what));
+        let unmet = judged.iter().filter(|(answer, _)| *answer != Answer::Met);
+        let what = &first.what.narrowed(unmet.map(|(_, silence)| &silence.what));
         let nodes: Nodes = alike.filter_map(|(_, silence)| silence.what.node()).collect();
         match *answer {
             Answer::Missed(during) => {
