@@ -15,6 +15,8 @@ use crate::{Facts, Service};
 
 /// How much longer a limit can become because the tester sent nothing. Replacing a driver takes less.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);
+/// The least by which one interval that may prove a miss is longer than the one before.
+const MIN_STEP: Duration = Duration::from_millis(250);
 /// A request that succeeds at random, in n tries on average, fails this many times n in a row once in a million.
 const TRIES_BEYOND_CHANCE: u32 = 14;
 
@@ -124,15 +126,18 @@ impl<'a> Limit<'a> {
             nonempty(watched.into_iter().filter(|it| self.was_probed(silence, *it)), Doubt::NotProbed)?;
         let last_failure =
             silence.last_failure.filter(|_| silence.probes >= MIN_PROBES).ok_or(Doubt::HardlyAsked)?;
-        // The shorter the interval, the less trouble on a host can overlap it.
+        // The shorter the interval, the less trouble on a host, or success of other keys, can overlap it.
         let candidates = probed.into_iter().flat_map(|part| {
-            [part.from + self.length, earlier(part.until, last_failure)]
-                .map(|until| Interval { until, ..part })
+            let (last, step) = (earlier(part.until, last_failure), (self.length / 4).max(MIN_STEP));
+            let ends = (0..).map(move |steps| part.from + self.length + step * steps);
+            let ends = ends.take_while(move |until| until.0 < last.0).chain([last]);
+            ends.map(move |until| Interval { until, ..part })
         });
         let is_proof =
             |it: &Interval| it.until.0 <= last_failure.0 && is_whole(it) && self.was_probed(silence, *it);
-        let proofs = nonempty(candidates.filter(is_proof), Doubt::HardlyAsked)?;
-        proofs.into_iter().find(|it| !self.may_be_chance(silence, *it)).ok_or(Doubt::Erratic)
+        let mut proofs = candidates.filter(is_proof).peekable();
+        proofs.peek().ok_or(Doubt::HardlyAsked)?;
+        proofs.find(|it| !self.may_be_chance(silence, *it)).ok_or(Doubt::Erratic)
     }
 
     /// Whether other requests were served to probes in this `wait`, after so many tries that this one may be unlucky. A
