@@ -156,7 +156,14 @@ impl Kills {
     /// was the store's own decision, so the store's later failures still count.
     fn note_stop_without_kills(&mut self, stop: &JudgedExit) {
         let effects = if stop.answer.may_be_from_the_host() { EVERY_EFFECT } else { ONLY_DATA_LOSS };
-        self.add_excess(stop.during.from, effects, format!("{}, and the plan has no kills", stop.describe()));
+        self.add_excess(
+            stop.during.from,
+            effects,
+            format!(
+                "{}, and the plan's own faults may never do as much, since the plan has no kills",
+                stop.describe()
+            ),
+        );
     }
 
     fn count_unplanned(&mut self, plan: &Plan, kill: Kill, what: &str) {
