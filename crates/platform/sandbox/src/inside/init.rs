@@ -313,10 +313,12 @@ impl Init {
         self.store.note_power_loss();
         log::note("cut the power");
         self.boot.again()?;
-        // Look for a listener outside the node before its socket is destroyed. The disk comes back whatever the probe finds.
+        // The disk comes back whatever the probe finds.
         let dead = self.store.probe_dead()?;
         let outage = Outage::begin(self.outage.take())?;
-        let surviving_sockets = self.outage.insert(outage).surviving_sockets;
+        let outage = self.outage.insert(outage);
+        // A server outside the node has lost no power, and nothing would restart it if it lost its listener.
+        let surviving_sockets = if dead.confirmed { outage.destroy_sockets()? } else { 0 };
         let mut lost = self.disk.lose_power(seed)?;
         if surviving_sockets > 0 {
             lost.detail +=

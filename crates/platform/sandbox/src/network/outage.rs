@@ -48,8 +48,6 @@ pub struct Outage {
     raw: OwnedFd,
     /// What to send at the node's return.
     owed: BTreeMap<Connection, Segment>,
-    /// How many sockets the kernel would not destroy.
-    pub surviving_sockets: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -100,19 +98,23 @@ fn commit(transaction: Transaction) -> nix::Result<Nftables> {
 }
 
 impl Outage {
-    /// Call it once the node is [silent](silence) and the store is dead. `earlier` is an outage that has not ended.
+    /// Call it once the node is [silent](silence). `earlier` is an outage that has not ended.
     pub fn begin(earlier: Option<Outage>) -> Result<Outage> {
         let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
         let raw = socket::socket(AddressFamily::Inet, SockType::Raw, flags, SockProtocol::Tcp)
             .context("cannot open a raw socket")?;
-        let mut owed = earlier.map(|outage| outage.owed).unwrap_or_default();
+        Ok(Outage { raw, owed: earlier.map(|outage| outage.owed).unwrap_or_default() })
+    }
+
+    /// Call it once the store is dead. Returns how many sockets the kernel would not destroy.
+    pub fn destroy_sockets(&mut self) -> Result<u64> {
         let (connections, surviving_sockets) = reset::destroy_all()?;
         let is_of_client =
             |it: &Connection| matches!(Endpoint::at(it.remote.ip().octets()), Some(Endpoint::Client(_)));
         // A peer answers a segment that is outside its window with an acknowledgement, which the node's kernel resets.
         let probe = Segment { sequence: 0, acknowledged: 0, flags: ACK };
-        owed.extend(connections.into_iter().filter(is_of_client).map(|connection| (connection, probe)));
-        Ok(Outage { raw, owed, surviving_sockets })
+        self.owed.extend(connections.into_iter().filter(is_of_client).map(|connection| (connection, probe)));
+        Ok(surviving_sockets)
     }
 
     /// Call it when this is readable.
