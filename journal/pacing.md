@@ -22,6 +22,8 @@ The change removed 4,563 lines of source outside the test files, and added 2,508
 | `driver/src/wait_log.rs` | Nothing. It logs the waits and the probing | No |
 
 A healthy window adds a few events and no wait. The cluster's health is logged only at the end of a wait in vain, since only blame needs it.
+Runs of `examples/refstore.toml` for 15 s had 9 episodes before and after, with each of two seeds. The median window was 529 and 483 ms before, and 541 and 525 ms after; the shortest was 324 and 454 ms, and then 327 and 460.
+That is one run each on a busy machine, of a release build against a development build, so it shows only that there is no large cost.
 
 ## The options
 
