@@ -62,7 +62,9 @@ So the number is fixed for each limit: 800.
 
 **That a final request which any node may serve needs no node's name.** The controller took a reply with no silent node for success, and repeated the reads four times: 193 s for a test that had taken 50.
 
-**That three eighths of a limit of probing is enough after a driver's stall.** The driver logs its key's wait afresh, so the verdict had no whole limit. The wait now begins again then.
+**That three eighths of a limit of probing is enough after a driver's stall.** The driver logs its key's wait afresh, so the verdict had no whole limit. The wait now begins again when the driver says that its stall ended. The last report that lacked the driver was up to a second too early.
 
 **That the rate of probes could stay fixed.** A correct store that came back at 70% of a limit of 4 s had about 100 waits in each driver. At 50 probes a second the last write was not sent until the limit had ended, and the run was `invalid`.
 Each success now earns two more probes at once.
+
+**That the drivers could be paused for the last heal once they had stopped.** With a timeout of 30 s and a store that hung, they had not stopped by the limit's end, so nothing showed them out of its way. They are now paused as they stop.

@@ -232,19 +232,19 @@ impl Run {
         let heal_limit =
             if failover.is_zero() { POLL_INTERVAL * 20 } else { nemesis::finish_timeout(plan) + failover };
         let has_finished = SetOnce::new();
-        let stop_all = async {
-            let stopped = try_join_all(Slot::all(RoleKind::Driver, plan).map(stop)).await;
+        let stop_all = try_join_all(Slot::all(RoleKind::Driver, plan).map(stop));
+        // A driver stops only once its requests have ended, which a pause does not wait for.
+        let clear_the_way = async {
             if timeout(plan.store.ready.heal / 4, has_finished.wait()).await.is_err() {
                 self.while_probing(has_finished.wait()).await;
             }
-            stopped
         };
         let finish = async {
             let healed = self.roles.ask(Slot::NEMESIS, &nemesis::Finish, heal_limit).await;
             has_finished.set(()).ok();
             healed
         };
-        let (stopped, healed) = tokio::join!(stop_all, finish);
+        let (stopped, healed, ()) = tokio::join!(stop_all, finish, clear_the_way);
         self.reports().faults_in_force.clear();
         self.reports().note_drivers(stopped?);
         self.commit_counts().await?;
@@ -294,6 +294,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.unreadable_keys.extend(served.unreadable_key);
         report.as_of = report.as_of.into_iter().chain(served.as_of).min_by_key(|time| time.0);
         report.is_paused |= is_paused;
+        report.last_stall = report.last_stall.into_iter().chain(served.last_stall).max_by_key(|time| time.0);
         report.probed = report.probed.zip(*probed).map(|(all, one)| Interval {
             from: Time(all.from.0.max(one.from.0)),
             until: Time(all.until.0.min(one.until.0)),

@@ -26,6 +26,8 @@ pub struct Served<T = Time> {
     pub unserved_key: Option<(u64, T)>,
     /// The same for a read or a dequeue.
     pub unreadable_key: Option<(u64, T)>,
+    /// When the driver was last frozen, or unable to send.
+    pub last_stall: Option<T>,
     /// When this snapshot was taken.
     pub as_of: Option<T>,
     /// The latest operation, whatever its outcome.
@@ -43,6 +45,7 @@ impl<T> Default for Served<T> {
             nodes: BTreeMap::new(),
             unserved_key: None,
             unreadable_key: None,
+            last_stall: None,
             as_of: None,
             issued: None,
             needs_new_clients: false,
@@ -82,7 +85,13 @@ impl Served<Instant> {
         let now = Instant::now();
         let oldest = |kind| waits.oldest(kind, now).map(|(key, since)| (key.0, since));
         let (unserved_key, unreadable_key) = (oldest(Kind::Write), oldest(Kind::Read));
-        Served { as_of: Some(now), unserved_key, unreadable_key, ..self.clone() }
+        Served {
+            as_of: Some(now),
+            unserved_key,
+            unreadable_key,
+            last_stall: waits.last_stall(),
+            ..self.clone()
+        }
     }
 
     /// Converts the times to the run's timeline.
@@ -94,6 +103,7 @@ impl Served<Instant> {
             nodes: self.nodes.iter().map(|(&node, latest)| (node, latest.map(place))).collect(),
             unserved_key: waiting(self.unserved_key),
             unreadable_key: waiting(self.unreadable_key),
+            last_stall: self.last_stall.map(place),
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),
             needs_new_clients: self.needs_new_clients,

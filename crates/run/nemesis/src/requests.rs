@@ -57,6 +57,8 @@ pub struct DriverReport {
     pub probed: Option<Interval>,
     /// Whether some driver has paused its load.
     pub is_paused: bool,
+    /// When a driver was last frozen, or unable to send. It logs its keys' waits afresh from then on.
+    pub last_stall: Option<Time>,
     /// Service after this may not have been reported yet.
     pub as_of: Option<Time>,
     /// Whether some driver did not report, so that its keys may be waiting unseen.

@@ -27,7 +27,7 @@ pub(crate) struct Health {
     pub watched: Interval,
     /// The latest for which every driver has probed alone.
     pub probed: Option<Interval>,
-    /// When some driver last failed to report.
+    /// When some driver last stalled, or failed to report.
     pub last_absence: Option<Time>,
 }
 

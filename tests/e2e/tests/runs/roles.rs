@@ -221,7 +221,7 @@ fn a_store_that_recovers_in_time_passes_although_no_nemesis_saw_that() {
 #[test]
 fn a_store_that_recovers_late_does_not_pass_although_no_nemesis_saw_that() {
     with_no_nemesis_at_the_limit(12)
-        .assert_because(Verdict::Invalid, &["the drivers had not seen all of the store serve"]);
+        .assert_because(Verdict::Invalid, &["was not ready within 8s", "had not watched it fail"]);
 }
 
 #[test]

@@ -98,6 +98,7 @@ pub struct Waits {
     last_tick: Instant,
     /// For how long this driver has been frozen, or unable to send, in all.
     stalled: Duration,
+    last_stall: Option<Instant>,
     /// The latest waits that were reported as released. The next success of each is reported too.
     released: VecDeque<Subject>,
     has_released_final_request: bool,
@@ -169,6 +170,7 @@ impl Waits {
             was_oldest_probed: false,
             last_tick: now,
             stalled: Duration::ZERO,
+            last_stall: None,
             released: VecDeque::new(),
             has_released_final_request: false,
             served_kinds: Vec::new(),

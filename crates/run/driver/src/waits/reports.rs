@@ -67,6 +67,11 @@ impl Waits {
         }
     }
 
+    /// When the driver's latest stall ended, and every wait's stretch began again.
+    pub fn last_stall(&self) -> Option<Instant> {
+        self.last_stall
+    }
+
     /// Brings the report of each long wait up to `now`.
     pub fn report_all(&mut self, now: Instant) {
         self.note_freeze(now);
@@ -95,7 +100,7 @@ impl Waits {
     /// The `stall` has ended at the last tick.
     fn note_stall(&mut self, stall: Duration) {
         self.report_until(self.last_tick - stall);
-        self.stalled += stall;
+        (self.stalled, self.last_stall) = (self.stalled + stall, Some(self.last_tick));
         for wait in &mut self.waits {
             wait.stretch = Stretch { since: self.last_tick, attempts: 0, probes: 0 };
             if !wait.is_retried() {

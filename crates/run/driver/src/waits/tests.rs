@@ -272,6 +272,7 @@ fn a_stall_of_the_driver_is_in_no_report_and_extends_the_last_retries() {
         script.idle(5002);
         assert!(script.waits.has_time_left(Kind::LastWrite, script.at(script.now)));
         assert_eq!(script.reports(), [(State::Unserved, 0, 3000), (State::Unserved, 23_000, 28_000)]);
+        assert_eq!(script.waits.last_stall(), Some(script.at(23_000)));
         script.idle(600);
         assert!(!script.waits.has_time_left(Kind::LastWrite, script.at(script.now)));
     }

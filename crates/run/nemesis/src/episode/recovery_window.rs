@@ -11,7 +11,7 @@ use results::event_log::ServiceEvent;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::executor::Executor;
-use crate::observe::traffic::Unserved;
+use crate::observe::traffic::{MARGIN, Unserved};
 use crate::wait_pace::{Pace, later};
 
 /// The shards are sampled by the writes among this many operations, or within this time if it is shorter.
@@ -98,7 +98,9 @@ impl Executor {
                 match self.pace(later(began, self.windows.ready_at().unwrap_or(began))) {
                     Pace::Stop => return Waited::InVain(unserved),
                     Pace::Probe if paused.is_none() => {
-                        self.windows.append(Interval { from: since, until: since }, ServiceEvent::Sampled);
+                        // A success within the margin has not ended this wait, so it must not end the verdict's.
+                        let from = since + 2 * MARGIN;
+                        self.windows.append(Interval { from, until: from }, ServiceEvent::Sampled);
                         paused = Some((self.windows.pause_load(), unserved));
                     }
                     Pace::Load | Pace::Probe => {}

@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use crate::requests::DriverReport;
 
 /// The error of the drivers' times. A request this close to the edge of an interval may lie outside it in the record.
-const MARGIN: Duration = Duration::from_millis(10);
+pub(crate) const MARGIN: Duration = Duration::from_millis(10);
 /// Maximum stretches that are kept. Older ones are dropped.
 const MAX_STRETCHES: usize = 4096;
 /// Spans of outstanding requests that are closer together than this are merged.
@@ -84,6 +84,7 @@ pub(crate) struct Reports {
     last_absence: Option<Time>,
     last_paused: Option<Time>,
     is_paused: bool,
+    last_stall: Option<Time>,
 }
 
 impl Traffic {
@@ -120,9 +121,10 @@ impl Traffic {
         self.reports.borrow().probed
     }
 
-    /// When a report last lacked a driver.
+    /// When a driver last stalled, or a report lacked one.
     pub fn last_absence(&self) -> Option<Time> {
-        self.reports.borrow().last_absence
+        let reports = self.reports.borrow();
+        reports.last_absence.into_iter().chain(reports.last_stall).max_by_key(|time| time.0)
     }
 
     /// The latest time at which a driver may have had its load paused.
@@ -200,6 +202,7 @@ impl Reports {
     fn add(&mut self, report: DriverReport, now: Time) {
         let DriverReport { stretches, outstanding, reads, writes, nodes, .. } = report;
         (self.as_of, self.probed) = (report.as_of.or(self.as_of), report.probed);
+        self.last_stall = report.last_stall.or(self.last_stall);
         self.last_absence = report.is_partial.then_some(now).or(self.last_absence);
         if std::mem::replace(&mut self.is_paused, report.is_paused) || report.is_paused {
             self.last_paused = Some(now);
