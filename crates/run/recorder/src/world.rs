@@ -57,6 +57,8 @@ const PUBLISHED: Key<Published> = Key::new("record/published");
 pub struct RealWorld {
     store: Coordinator,
     dialer: Dialer,
+    /// A role's lease ends with the last clone of its context, and a writer needs that lease.
+    _role: Option<RoleContext>,
     /// A link carries one request at a time, and comes back here only with its answer. So a late
     /// answer can't be taken for another's.
     idle: Mutex<HashMap<RoleName, Vec<Link<Request, Response>>>>,
@@ -64,11 +66,14 @@ pub struct RealWorld {
 
 impl RealWorld {
     pub fn around(context: &RoleContext) -> Arc<dyn World> {
-        RealWorld::of_run(&context.store, &context.dialer)
+        Arc::new(RealWorld {
+            _role: Some(context.clone()),
+            ..RealWorld::of_run(&context.store, &context.dialer)
+        })
     }
 
-    pub fn of_run(store: &Coordinator, dialer: &Dialer) -> Arc<dyn World> {
-        Arc::new(RealWorld { store: store.clone(), dialer: dialer.clone(), idle: Mutex::default() })
+    pub fn of_run(store: &Coordinator, dialer: &Dialer) -> RealWorld {
+        RealWorld { store: store.clone(), dialer: dialer.clone(), _role: None, idle: Mutex::default() }
     }
 }
 

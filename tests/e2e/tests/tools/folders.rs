@@ -30,7 +30,7 @@ fn assert_removes_only_the_verdict(user_dir: &UserDir, folder: &str) {
 /// The folder has a finished run in `run`.
 fn with_a_run() -> UserDir {
     let user_dir = UserDir::new();
-    user_dir.run(&format!("cp -r {:?} run", repository("tests/e2e/tests/check/record-version-1")), 0);
+    user_dir.run(&format!("cp -r {:?} run", repository("tests/e2e/tests/check/record-version-4")), 0);
     user_dir
 }
 

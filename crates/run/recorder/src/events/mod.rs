@@ -56,7 +56,7 @@ impl RecordedLog {
     /// For a process that only reads, and need not be a role of the run. `store` is the run's.
     pub fn reader(store: &Coordinator, dialer: &Dialer) -> RecordedLog {
         let name = "reader".parse().expect("that is a valid name");
-        RecordedLog::open_in(RealWorld::of_run(store, dialer), Policy::default(), name, 0)
+        RecordedLog::open_in(Arc::new(RealWorld::of_run(store, dialer)), Policy::default(), name, 0)
     }
 
     pub(crate) fn open_in(world: Arc<dyn World>, policy: Policy, source: RoleName, salt: u32) -> RecordedLog {
