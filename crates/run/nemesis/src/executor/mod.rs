@@ -152,7 +152,8 @@ impl Executor {
     pub async fn check_ready_for(&self, time: Duration) -> Result<Evidence> {
         let began = Instant::now();
         let check = || async {
-            let asked = (Instant::now(), self.cluster.now().earliest);
+            // A new exchange of clocks may move the earliest bound back, to before the window that was just opened.
+            let asked = (Instant::now(), self.cluster.now().latest);
             self.cluster.ready().await.map(|()| asked)
         };
         let (asked, asked_at) = retry_for(time, check).await?;
