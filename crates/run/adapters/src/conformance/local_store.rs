@@ -20,6 +20,7 @@ use crate::{Operator, Target};
 
 const LOG_LINES: usize = 10;
 const EXIT_POLL: Duration = Duration::from_millis(200);
+const REAP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Dropping it removes the store and its files.
 pub struct LocalStore<'a> {
@@ -92,7 +93,13 @@ impl<'a> LocalStore<'a> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let start = async |nodes: Vec<NodeId>| {
             for started in self.sandbox.act(&nodes, &Action::Start)? {
-                anyhow::ensure!(started.confirmed, "a node did not start: {}", started.detail);
+                if !started.confirmed {
+                    // The probe may see an exit before init has reaped the process, and only init knows its status.
+                    let exit = tokio::time::timeout(REAP_TIMEOUT, self.await_exit()).await;
+                    return Err(
+                        exit.unwrap_or_else(|_| anyhow::anyhow!("a node did not start: {}", started.detail))
+                    );
+                }
             }
             Ok(())
         };
