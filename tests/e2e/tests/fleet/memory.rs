@@ -89,7 +89,7 @@ async fn a_watch_does_not_hold_the_values_that_changed() {
     }
     let before = peak_mib_of_m1(&fleet);
     try_join_all((0..8).map(|_| backend.await_change(&all, start))).await.unwrap();
-    let grown = peak_mib_of_m1(&fleet) - before;
+    let grown = peak_mib_of_m1(&fleet).saturating_sub(before);
     assert!(grown < 40, "{grown} MiB");
 }
 
@@ -98,7 +98,7 @@ async fn a_keeper_that_is_listed_many_times_is_read_once() {
     let fleet = Fleet::up_with(2, 1, &[("FAULTLINE_KEEP", "1h")]);
     let before = peak_mib_of_m1(&fleet);
     restore_on_m1(&fleet, 4, 60).await;
-    let grown = peak_mib_of_m1(&fleet) - before;
+    let grown = peak_mib_of_m1(&fleet).saturating_sub(before);
     assert!(grown < 120, "{grown} MiB");
 }
 
@@ -107,7 +107,7 @@ async fn the_manifests_of_a_teams_restores_share_a_quota() {
     let fleet = Fleet::up_with(2, 1, &[("FAULTLINE_KEEP", "1h")]);
     let before = peak_mib_of_m1(&fleet);
     join_all((0..12).map(|_| restore_on_m1(&fleet, 64, 2))).await;
-    let grown = peak_mib_of_m1(&fleet) - before;
+    let grown = peak_mib_of_m1(&fleet).saturating_sub(before);
     assert!(grown < 512, "{grown} MiB");
 }
 
@@ -124,7 +124,7 @@ async fn a_million_short_names_are_restored_within_the_quota() {
         }
         assert_eq!(restore(&fleet, run, "m1", 2).await, "Damaged");
     }
-    let grown = peak_mib_of_m1(&fleet) - before;
+    let grown = peak_mib_of_m1(&fleet).saturating_sub(before);
     assert!(grown < 512, "{grown} MiB");
 }
 
@@ -136,6 +136,6 @@ async fn a_manifest_that_is_one_long_string_is_restored_within_the_quota() {
     let manifest = fleet.data("m1").join(format!("archive/blue/{run}/attempt-1/.manifest.json"));
     write(&manifest, &format!("\"{}\"", "\u{7f}".repeat(79 << 20)));
     assert_eq!(restore(&fleet, run, "m1", 2).await, "Damaged");
-    let grown = peak_mib_of_m1(&fleet) - before;
+    let grown = peak_mib_of_m1(&fleet).saturating_sub(before);
     assert!(grown < 512, "{grown} MiB");
 }
