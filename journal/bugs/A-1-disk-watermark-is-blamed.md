@@ -8,4 +8,6 @@ Under 64 MiB or 15% free is now a problem of its own. It withdraws missed recove
 
 The tests are `as_root_a_disk_below_a_stores_watermark_is_reported` in `sandbox/tests/faults/as_linux.rs`, and three cases in `verdict/tests/golden/scripts/attribution/silence.txt`.
 
-Cost: on an ext4 disk of 64 MiB or less, every missed recovery is `invalid`. The default is 1 GiB. Left: a store with a higher watermark is still blamed.
+At first an empty disk of 32 MiB counted as low, so no miss on it was ever blamed. A tenth of the disk must now be in use.
+
+Cost: on a small ext4 disk that is a tenth full, every missed recovery is `invalid`. The default is 1 GiB. Left: a store with a higher watermark is still blamed.

@@ -21,6 +21,8 @@ const MIN_FREE_BYTES: u64 = 1 << 20;
 /// Stores stop taking writes at a watermark of free space. RabbitMQ's is 50 MB, and Elasticsearch's first is 15%.
 const WATERMARK_BYTES: u64 = 64 << 20;
 const WATERMARK_PERCENT: u64 = 15;
+/// A store that has served on an empty disk has no watermark near its size, however small that is.
+const MAX_WATERMARK_PERCENT: u64 = 90;
 
 pub struct ImageHealth {
     /// A separate open file from the loop device's, since the kernel reports an error once to each open file.
@@ -98,7 +100,8 @@ pub fn image_shortage(mount: &Path) -> Option<String> {
 
 /// The problem of a node's disk that has `free` bytes of `total` left, if a store's watermark may be above that.
 pub fn low_space(free: u64, total: u64) -> Option<Problem> {
-    (free < WATERMARK_BYTES.max(total / 100 * WATERMARK_PERCENT)).then(|| {
+    let share = |percent: u64| total / 100 * percent;
+    (free < WATERMARK_BYTES.clamp(share(WATERMARK_PERCENT), share(MAX_WATERMARK_PERCENT))).then(|| {
         let detail =
             format!("{} MiB free, at which a store may stop taking writes; raise store.disk", free >> 20);
         Problem::new(Cause::NodeDiskLow, detail)
@@ -118,4 +121,15 @@ pub fn writeback_error(file: &File) -> Option<io::Error> {
         .err()
         .filter(|error| !matches!(error, Errno::ENOSYS | Errno::EINVAL))
         .map(io::Error::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_disk_is_low_only_once_the_store_has_used_some_of_it() {
+        let is_low = |(free, total): (u64, u64)| low_space(free << 20, total << 20).is_some();
+        assert_eq!([(31, 32), (47, 60), (65, 256), (150, 1024)].map(is_low), [false, true, false, true]);
+    }
 }
