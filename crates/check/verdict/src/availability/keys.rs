@@ -23,6 +23,8 @@ pub(super) struct KeyWaits<'a>(BTreeMap<&'a Subject, Waits>);
 struct Waits {
     /// Each `Unserved`, with its probes.
     unserved: Vec<(Interval, u32)>,
+    /// The parts of those in which no fault had to wait for the subject.
+    sporadic: Vec<Interval>,
     served: Vec<Interval>,
     released: Vec<Time>,
 }
@@ -33,8 +35,12 @@ impl<'a> KeyWaits<'a> {
         for LoggedEvent { during, event, .. } in log {
             let RunEvent::Service(event) = event else { continue };
             match event {
-                ServiceEvent::Unserved { subject, probes, .. } => {
-                    all.entry(subject).or_default().unserved.push((*during, *probes))
+                ServiceEvent::Unserved { subject, probes, sporadic_for, .. } => {
+                    let waits = all.entry(subject).or_default();
+                    waits.unserved.push((*during, *probes));
+                    if !sporadic_for.is_zero() {
+                        waits.sporadic.push(Interval { until: during.from + *sporadic_for, ..*during });
+                    }
                 }
                 ServiceEvent::Served { subject } => all.entry(subject).or_default().served.push(*during),
                 ServiceEvent::Released { subject } => {
@@ -56,14 +62,15 @@ impl<'a> KeyWaits<'a> {
         for (&subject, waits) in &self.0 {
             let asked: Spans =
                 waits.unserved.iter().map(|(wait, _)| *wait).chain(waits.served.clone()).collect();
+            let sporadic = &Spans::from_iter(waits.sporadic.iter().copied());
             let (mut from, mut unserved) = (Time(i64::MIN), &waits.unserved[..]);
             for success in waits.served.iter().map(|wait| Some(wait.until)).chain([None]) {
                 let until = success.unwrap_or(Time(i64::MAX));
                 let reports =
                     unserved.split_off(..unserved.partition_point(|(wait, _)| wait.until.0 <= until.0));
                 let asked = asked.within(Interval { from, until }).filter(|part| part.from != part.until);
-                let outage =
-                    Outage { subject, asked: asked.collect(), reports: reports.unwrap_or_default(), success };
+                let (asked, reports) = (asked.collect(), reports.unwrap_or_default());
+                let outage = Outage { subject, asked, sporadic, reports, success };
                 outage.add_to(windows, &mut silences);
                 from = until;
             }
@@ -115,6 +122,7 @@ impl<'a> KeyWaits<'a> {
 struct Outage<'a> {
     subject: &'a Subject,
     asked: Spans,
+    sporadic: &'a Spans,
     reports: &'a [(Interval, u32)],
     success: Option<Time>,
 }
@@ -138,13 +146,15 @@ impl Outage<'_> {
         // Each report of a wait repeats the counts of the earlier ones.
         let probes = reports.clone().map(|(_, probes)| *probes).max().unwrap_or(0);
         let past_end = window.during.until + CLOCK_MARGIN;
+        // The load may not have asked for a sporadic subject in this window at all.
+        let is_sporadic = self.sporadic.contains(ready) || self.sporadic.contains(owed.until);
         Some(Silence {
             what: What::Key(self.subject.clone()),
             during,
             is_served: self.success.is_some_and(|at| at.0 <= past_end.0),
             last_failure: reports.map(|(wait, _)| earlier(wait.until, owed.until)).reduce(later),
             probes,
-            holds_window: during.from == ready && self.asked.contains(past_end),
+            holds_window: during.from == ready && self.asked.contains(past_end) && !is_sporadic,
             counted,
         })
     }

@@ -5,7 +5,7 @@
 //! | `ready`, `unready` | `Readiness` |
 //! | `watched` | `ClusterWatched` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
-//! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N]` | That event, for that subject |
+//! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [sporadic=SECONDS]` | That event, for that subject |
 //! | `exit NODE STATUS [FIELDS]` | `Exited`. The status is a code or a signal, and lengths of time are in seconds |
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -31,8 +31,10 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
         "ready" => ServiceEvent::Readiness { is_ready: true, detail: String::new() },
         "unready" => ServiceEvent::Readiness { is_ready: false, detail: "no leader".into() },
         "unserved" => {
-            let probes = rest.split_once("probes=").map_or(0, |(_, count)| count.parse().unwrap());
-            ServiceEvent::Unserved { subject: subject(rest), attempts: probes + 1, probes }
+            let field = |name| rest.split(' ').find_map(|word| word.strip_prefix(name)).unwrap_or("0");
+            let probes: u32 = field("probes=").parse().unwrap();
+            let sporadic_for = Duration::from_secs_f64(field("sporadic=").parse().unwrap());
+            ServiceEvent::Unserved { subject: subject(rest), attempts: probes + 1, probes, sporadic_for }
         }
         "served" => ServiceEvent::Served { subject: subject(rest) },
         "released" => ServiceEvent::Released { subject: subject(rest) },

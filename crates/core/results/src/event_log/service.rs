@@ -4,6 +4,8 @@
 //! which of millions of failed keys was then retried, or that an answer such as `busy` was a refusal, so drivers log
 //! those waits. `docs/design/availability.md` has the rules.
 
+use std::time::Duration;
+
 use history::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +44,10 @@ pub enum ServiceEvent {
         attempts: u32,
         /// Those of them that were sent while the driver was probing.
         probes: u32,
+        /// For how much of the interval, from its beginning, the driver did not retry the subject and the load's own
+        /// requests had failed too seldom to show anything. No fault waits for a subject in that time.
+        #[serde(default)]
+        sporadic_for: Duration,
     },
     /// The wait for `subject` ended with a success, at the end of the interval.
     Served { subject: Subject },

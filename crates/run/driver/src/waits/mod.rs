@@ -119,6 +119,8 @@ struct Wait {
     in_flight: u32,
     attempts: u32,
     has_failed: bool,
+    /// Since when the subject has been retried, or has been refused [`MIN_REFUSALS`] times.
+    persistent_since: Option<Instant>,
     stretch: Stretch,
     /// Up to when the wait has been reported.
     reported: Option<Instant>,
@@ -142,7 +144,14 @@ impl Wait {
     }
 
     fn is_lagging(&self, now: Instant) -> bool {
-        self.is_retried() || self.attempts >= MIN_REFUSALS && self.has_failed || self.is_hanging(now)
+        self.persistent_since.is_some() || self.is_hanging(now)
+    }
+
+    /// Call it after each request and each failure.
+    fn note_persistence(&mut self, now: Instant) {
+        if self.attempts >= MIN_REFUSALS && self.has_failed {
+            self.persistent_since.get_or_insert(now);
+        }
     }
 
     fn is_hanging(&self, now: Instant) -> bool {
@@ -188,6 +197,7 @@ impl Waits {
         wait.attempts = wait.attempts.saturating_add(1);
         wait.stretch.attempts = wait.stretch.attempts.saturating_add(1);
         wait.stretch.probes = wait.stretch.probes.saturating_add(self.is_probing.into());
+        wait.note_persistence(now);
     }
 
     /// Learns the outcome of a request that was `issued` then. One from before the wait shows nothing.
@@ -205,6 +215,7 @@ impl Waits {
         (wait.in_flight, wait.last_asked) = (wait.in_flight.saturating_sub(1), now);
         if outcome == Outcome::Failed {
             wait.has_failed = true;
+            wait.note_persistence(now);
             wait.due = if wait.first_retry.is_none() { now } else { wait.due };
         } else if !wait.has_failed {
             self.end(index, State::Served, now);
@@ -219,6 +230,7 @@ impl Waits {
         });
         let Some(wait) = index.map(|index| &mut self.waits[index]) else { return };
         (wait.has_failed, wait.last_asked, wait.attempts) = (true, now, wait.attempts.max(1));
+        wait.note_persistence(now);
         wait.due = wait.due.min(now + KEY_GAP);
     }
 
@@ -233,8 +245,16 @@ impl Waits {
     pub fn served(&mut self, subject: Subject, issued: Instant, now: Instant) {
         if let Some(index) = self.released.iter().position(|&released| released == subject) {
             self.released.remove(index);
-            let (attempts, probes, state) = (0, 0, State::Served);
-            self.reports.push(Report { subject, since: now, until: now, attempts, probes, state });
+            let (attempts, probes, sporadic_for, state) = (0, 0, Duration::ZERO, State::Served);
+            self.reports.push(Report {
+                subject,
+                since: now,
+                until: now,
+                attempts,
+                probes,
+                sporadic_for,
+                state,
+            });
         }
         if let Some(index) = self.position(subject).filter(|&index| self.waits[index].since <= issued) {
             self.end(index, State::Served, now);
@@ -308,6 +328,7 @@ impl Waits {
             in_flight: 0,
             attempts: 0,
             has_failed: false,
+            persistent_since: (retry != Retry::Never).then_some(now),
             stretch: Stretch { since: now, attempts: 0, probes: 0 },
             reported: None,
         });

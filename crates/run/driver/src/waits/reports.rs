@@ -21,6 +21,8 @@ pub struct Report {
     pub attempts: u32,
     /// Those of the attempts that were sent while the load was out of the way, by an adapter that is known to work.
     pub probes: u32,
+    /// For how long from `since` the subject was not retried, and had been refused too seldom to lag.
+    pub sporadic_for: Duration,
     pub state: State,
 }
 
@@ -42,7 +44,10 @@ impl Wait {
     pub(super) fn report(&mut self, state: State, until: Instant) -> Report {
         let Stretch { since, attempts, probes } = self.stretch;
         self.reported = Some(until);
-        Report { subject: self.subject, since, until: until.max(since), attempts, probes, state }
+        let until = until.max(since);
+        let sporadic_for =
+            self.persistent_since.map_or(until, |at| at.min(until)).saturating_duration_since(since);
+        Report { subject: self.subject, since, until, attempts, probes, sporadic_for, state }
     }
 }
 

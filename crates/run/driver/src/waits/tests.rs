@@ -307,3 +307,23 @@ fn after_the_load_each_node_owes_a_read_and_any_node_a_write() {
 fn a_kind_of_request_that_has_never_succeeded_counts_no_probes() {
     assert_eq!(unanswered(&[("read", 7, 0, false)]), [(Some(7), Some(0), 0), (None, Some(0), 0)]);
 }
+
+#[test]
+fn a_wait_is_reported_as_sporadic_for_as_long_as_no_fault_waits_for_it() {
+    let mut script = Script::new();
+    let mut lagged_from = None;
+    script.run(5000, |waits, tick, now| {
+        if tick % 1500 == 0 {
+            waits.answered_with_refusal(read(1), Retry::Never, now);
+            waits.answered_with_refusal(write(2, 0), Retry::Directly, now);
+        }
+        lagged_from = lagged_from.or(waits.oldest(Kind::Read, now).map(|_| tick));
+    });
+    let reports = script.waits.take_reports();
+    let sporadic = |subject| {
+        let own = reports.iter().filter(|it| it.subject == subject);
+        own.map(|it| it.sporadic_for.as_millis()).collect::<Vec<_>>()
+    };
+    assert_eq!((lagged_from, sporadic(read(1))), (Some(3000), vec![1500, 3000, 3000]));
+    assert_eq!(sporadic(write(2, 0)).iter().max(), Some(&0));
+}

@@ -141,7 +141,12 @@ impl Drivers {
             let (wait, probes) =
                 state.waits.entry(subject.clone()).or_insert((Interval { from, until: now }, 0));
             (wait.until, *probes) = (now, *probes + u32::from(is_probing));
-            let unserved = ServiceEvent::Unserved { subject, attempts: *probes, probes: *probes };
+            let unserved = ServiceEvent::Unserved {
+                subject,
+                attempts: *probes,
+                probes: *probes,
+                sporadic_for: Duration::ZERO,
+            };
             self.log.append(*wait, RunEvent::Service(unserved));
         }
     }
