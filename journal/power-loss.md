@@ -72,7 +72,8 @@ A power loss began as a kill and a loss of data, so the kernel closed the store'
 | A firewall in the node's namespace, and `SOCK_DESTROY` after the kill | Chosen. A kernel that can't destroy a closed socket keeps it, which the evidence and `doctor` say |
 
 TCP doubles the time between retransmissions, so a peer would learn of the return up to as long again as the outage lasted, and the store would be charged for it. Init therefore notes
-the segments that arrive meanwhile, and answers each connection's last with a reset at the next start. A client's idle connection is probed too. Another node's is left half open, since that is the case to test.
+the segments that arrive meanwhile, and answers each connection's last with a reset at the next start. A client's idle connection is probed too. Another node's was at first left half open for good, since that is the case to test. That was a wrong guess: etcd then waited for its keepalive of 30 s, which is also the default limit.
+One run was `invalid`, and six passed with 28 faults where the earlier build had 59. A real machine boots slowly enough to hide that wait, so such a connection is now probed from 2 s after the start.
 
 The first version answered no client's SYN either. With all three nodes off for 100 ms, every worker was then waiting to connect, no request overlapped the fault, and a correct store
 was `invalid` in `as_root_disk_faults_overlap_other_faults_on_the_same_nodes`. A client's new connection is now refused, as before. Another node's still gets no answer.

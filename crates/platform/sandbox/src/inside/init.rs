@@ -37,7 +37,7 @@ use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{EventCounts, Hit};
 use crate::health::{Cause, Problem, Report};
-use crate::network::{self, Outage, Resetter};
+use crate::network::{self, HalfOpen, Outage, Resetter};
 use crate::{Action, Condition, Configuration, Evidence, Reaction, State};
 
 /// The store comes first, so that it is stopped before its disk is dropped.
@@ -52,6 +52,7 @@ struct Init {
     resetter: Resetter,
     /// From a power loss until the next start.
     outage: Option<Outage>,
+    half_open: HalfOpen,
     child_ended: SignalFd,
     health_checked: Instant,
 }
@@ -115,6 +116,7 @@ impl Init {
             triggers: Triggers::default(),
             resetter: Resetter::default(),
             outage: None,
+            half_open: HalfOpen::default(),
             child_ended,
             health_checked: Instant::now(),
         })
@@ -170,6 +172,7 @@ impl Init {
             self.traps.next_look().filter(|_| self.store.state() != State::Paused),
             self.disk.next_check_at(),
             self.resetter.next_reset(),
+            self.half_open.next_probe(),
             self.store.next_check(),
         ];
         let timeout =
@@ -209,6 +212,7 @@ impl Init {
             log::note(format_args!("stopped resetting connections: {error:#}"));
         }
         self.outage.iter_mut().for_each(Outage::note_segments);
+        self.half_open.probe_if_due();
         self.disk.look();
         Ok(())
     }
@@ -243,7 +247,7 @@ impl Init {
     fn act(&mut self, action: Action) -> Result<Evidence> {
         match action {
             Action::Start => {
-                self.outage.take().map_or(Ok(()), Outage::end)?;
+                self.outage.take().map_or(Ok(()), |outage| outage.end(&mut self.half_open))?;
                 if !self.store.is_alive() {
                     self.triggers.observe_start();
                 }

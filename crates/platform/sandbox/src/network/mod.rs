@@ -35,7 +35,7 @@ use crate::health::ProblemLog;
 use crate::namespace::NetworkNamespace;
 use crate::{Evidence, Overlay, Peer, Rule};
 
-pub use self::outage::{Outage, can_destroy_closed_sockets, silence};
+pub use self::outage::{HalfOpen, Outage, can_destroy_closed_sockets, silence};
 pub use self::reset::Resetter;
 pub use self::tunnel_probe::{PathQuality, TunnelProbe};
 

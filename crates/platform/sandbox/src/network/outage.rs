@@ -6,7 +6,8 @@
 //!
 //! A peer learns of the loss when it next sends, as in life. TCP doubles the time between retransmissions, so the node answers
 //! at its return each segment that came while it was off, as if that had been delayed. An idle connection of another node
-//! stays half open.
+//! stays half open for 2 s more, and is then probed. A real machine takes so long to boot that its peers' keepalives do that,
+//! and a store must not be blamed for a wait that only an instant boot leaves.
 //!
 //! How a client copes says nothing of the store. So its idle connections are reset at the return too, and its new ones are
 //! refused meanwhile. Otherwise every worker would soon be waiting to connect, and the fault would meet no load.
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::net::{Ipv4Addr, SocketAddrV4, TcpListener, TcpStream};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use nix::sys::socket::{self, AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType, SockaddrIn};
@@ -32,6 +34,13 @@ const LOOPBACK: Link = Link(1);
 const MAX_OWED: usize = 100_000;
 /// Segments read before init looks at its other work.
 const BURST: usize = 256;
+const HALF_OPEN_TIME: Duration = Duration::from_secs(2);
+/// A partition may drop the probes of half-open connections, so they are repeated.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_ROUNDS: u32 = 120;
+/// A peer answers a segment that is outside its window with an acknowledgement, which the node's kernel resets. A new
+/// connection between the same ports ignores it.
+const PROBE: Segment = Segment { sequence: 0, acknowledged: 0, flags: ACK };
 const SYN: u8 = 0x02;
 const RST: u8 = 0x04;
 const ACK: u8 = 0x10;
@@ -48,7 +57,12 @@ pub struct Outage {
     raw: OwnedFd,
     /// What to send at the node's return.
     owed: BTreeMap<Connection, Segment>,
+    with_nodes: Vec<Connection>,
 }
+
+/// The connections that other nodes may still believe in, each with the time and the number of its remaining probes.
+#[derive(Default)]
+pub struct HalfOpen(Vec<(Connection, Instant, u32)>);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Connection {
@@ -100,10 +114,8 @@ fn commit(transaction: Transaction) -> nix::Result<Nftables> {
 impl Outage {
     /// Call it once the node is [silent](silence). `earlier` is an outage that has not ended.
     pub fn begin(earlier: Option<Outage>) -> Result<Outage> {
-        let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
-        let raw = socket::socket(AddressFamily::Inet, SockType::Raw, flags, SockProtocol::Tcp)
-            .context("cannot open a raw socket")?;
-        Ok(Outage { raw, owed: earlier.map(|outage| outage.owed).unwrap_or_default() })
+        let (owed, with_nodes) = earlier.map(|outage| (outage.owed, outage.with_nodes)).unwrap_or_default();
+        Ok(Outage { raw: raw_socket()?, owed, with_nodes })
     }
 
     /// Call it once the store is dead. Returns how many sockets the kernel would not destroy.
@@ -111,9 +123,9 @@ impl Outage {
         let (connections, surviving_sockets) = reset::destroy_all()?;
         let is_of_client =
             |it: &Connection| matches!(Endpoint::at(it.remote.ip().octets()), Some(Endpoint::Client(_)));
-        // A peer answers a segment that is outside its window with an acknowledgement, which the node's kernel resets.
-        let probe = Segment { sequence: 0, acknowledged: 0, flags: ACK };
-        self.owed.extend(connections.into_iter().filter(is_of_client).map(|connection| (connection, probe)));
+        let (with_clients, with_nodes): (Vec<_>, Vec<_>) = connections.into_iter().partition(is_of_client);
+        self.owed.extend(with_clients.into_iter().map(|connection| (connection, PROBE)));
+        self.with_nodes.extend(with_nodes);
         Ok(surviving_sockets)
     }
 
@@ -129,18 +141,44 @@ impl Outage {
         }
     }
 
-    pub fn end(mut self) -> Result<()> {
+    pub fn end(mut self, half_open: &mut HalfOpen) -> Result<()> {
         self.note_segments();
         let mut transaction = Transaction::default();
         transaction.clear(Family::Inet);
         let _nftables = commit(transaction).context("cannot reconnect the node")?;
         for (connection, segment) in self.owed {
-            let to = SockaddrIn::from(SocketAddrV4::new(*connection.remote.ip(), 0));
-            // If this is lost, the peer retransmits.
-            let _ = socket::sendto(self.raw.as_raw_fd(), &segment.encode(connection), &to, MsgFlags::empty());
+            segment.send(&self.raw, connection);
         }
+        let due = Instant::now() + HALF_OPEN_TIME;
+        half_open.0.extend(self.with_nodes.into_iter().map(|connection| (connection, due, PROBE_ROUNDS)));
         Ok(())
     }
+}
+
+impl HalfOpen {
+    pub fn next_probe(&self) -> Option<Instant> {
+        self.0.iter().map(|(_, due, _)| *due).min()
+    }
+
+    pub fn probe_if_due(&mut self) {
+        let now = Instant::now();
+        if self.next_probe().is_none_or(|due| due > now) {
+            return;
+        }
+        // A raw socket that stayed open would get a copy of all that the node receives.
+        let raw = raw_socket();
+        for (connection, due, rounds) in self.0.iter_mut().filter(|(_, due, _)| *due <= now) {
+            raw.iter().for_each(|raw| PROBE.send(raw, *connection));
+            (*due, *rounds) = (now + PROBE_INTERVAL, *rounds - 1);
+        }
+        self.0.retain(|(_, _, rounds)| *rounds > 0);
+    }
+}
+
+fn raw_socket() -> Result<OwnedFd> {
+    let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
+    socket::socket(AddressFamily::Inet, SockType::Raw, flags, SockProtocol::Tcp)
+        .context("cannot open a raw socket")
 }
 
 impl AsFd for Outage {
@@ -171,6 +209,12 @@ fn reset_for(packet: &[u8]) -> Option<(Connection, Segment)> {
 }
 
 impl Segment {
+    /// If it is lost, the peer retransmits or is probed again.
+    fn send(self, raw: &OwnedFd, connection: Connection) {
+        let to = SockaddrIn::from(SocketAddrV4::new(*connection.remote.ip(), 0));
+        let _ = socket::sendto(raw.as_raw_fd(), &self.encode(connection), &to, MsgFlags::empty());
+    }
+
     fn encode(self, Connection { local, remote }: Connection) -> Vec<u8> {
         const LENGTH: u8 = 20;
         let mut header = [

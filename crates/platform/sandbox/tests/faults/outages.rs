@@ -3,7 +3,7 @@
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use sandbox::{Action, ClientId, Disk, NodeSpec, Persistence, Reaction, Trigger, When, node_address};
 
@@ -76,14 +76,32 @@ fn assert_sends_nothing_and_leaves_no_socket(disk: Disk) {
     // Only the node's own answer can reset `busy` now.
     let rule = "table inet t { chain c { type filter hook output priority 0; tcp dport 8000 drop; }; }";
     within(&peer, || shell(&format!("nft '{rule}'")));
+    let started = Instant::now();
     rig.act(&[N1], Action::Start);
     assert_eq!(rig.await_lines(N1, 2), ["listening"; 2]);
     assert!(is_reset(&mut busy) && is_reset(&mut of_client));
     within(&peer, || shell("nft flush ruleset"));
-    assert_eq!(hears(&mut idle, BRIEF), Err(ErrorKind::WouldBlock));
-    idle.write_all(b"x").unwrap();
-    assert!(is_reset(&mut idle));
+    match hears(&mut idle, BRIEF) {
+        Err(ErrorKind::WouldBlock) => assert!(idle.write_all(b"x").is_err() || is_reset(&mut idle)),
+        heard => {
+            assert!(heard == Err(ErrorKind::ConnectionReset) && started.elapsed() >= Duration::from_secs(2))
+        }
+    }
     connect(&peer);
+}
+
+#[test]
+fn as_root_an_idle_connection_of_another_node_is_reset_although_its_first_probes_are_lost() {
+    let rig = serving(EXT4);
+    let peer = rig.network_of(N2);
+    let mut idle = connect(&peer);
+    drop(rig.attempt(Action::PowerLoss { seed: 0 }));
+    let rule = "table inet t { chain c { type filter hook input priority 0; tcp sport 8000 drop; }; }";
+    within(&peer, || shell(&format!("nft '{rule}'")));
+    rig.act(&[N1], Action::Start);
+    assert_eq!(hears(&mut idle, Duration::from_secs(3)), Err(ErrorKind::WouldBlock));
+    within(&peer, || shell("nft flush ruleset"));
+    assert!(is_reset(&mut idle));
 }
 
 #[test]
