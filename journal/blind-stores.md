@@ -52,3 +52,6 @@ In the simulation the correct builds survived 300 seeds of random faults under e
 - **These are too few tries to compare the halves,** or to show that the correct builds never raise a false alarm.
 - **The baseline can't catch the 6 at-least-once bugs within 60 s,** since it proves a loss only in the drain. For those, only "armed" says anything about its faults.
 - **Most bugs have been seen only in the simulation,** which has more writes to fewer keys, and aims its faults by script.
+- **Only 21 of the 32 bugs were measured,** for lack of cores. The lowest ids of each set were left, which are all 4 shallow bugs and 7 of the 12 that need a sequence. So the true rate may be higher.
+- **The whole of `go test` has not been run in one go.** Most bugs were reached before the fix above. The correct builds have survived only 4 of the aimed scripts so far, and the two older stores
+  have not been simulated since the simulation's FIFO check became stricter.
