@@ -122,5 +122,6 @@ while True:
                 reply = json.loads(job["data"])
                 is_wedged = is_wedged or "wedge" in reply
                 finish(fd, reply["outcome"], keep=True, **reply["fields"])
-    for fd in [fd for fd, job in busy.items() if now() > job["request"]["until"]]:
+    patience = 3 * 10**9 * (sys.argv[1] == "patient")  # Like a client library that has a timeout of its own.
+    for fd in [fd for fd, job in busy.items() if now() > job["request"]["until"] + patience * job["sent"]]:
         finish(fd, "unknown" if busy[fd]["sent"] else "failed", error="timed out")

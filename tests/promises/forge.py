@@ -70,6 +70,7 @@ def prove(case, log, ops, result, code, score):
         ("P1", "a dropped write", lambda log, ops, result: ops.remove(write(ops))),
         ("P1", "a dropped read", lambda log, ops, result: ops.remove(read(ops))),
         ("P1", "a changed answer", lambda log, ops, result: read(ops).update(value=1)),
+        ("D69", "an ok called unknown", lambda log, ops, result: read(ops).update(outcome="unknown")),
         ("D2", "another node", lambda log, ops, result: write(ops).update(node="n4")),
         ("D3", "an ok called failed", lambda log, ops, result: write(ops).update(outcome="failed")),
         (
@@ -156,7 +157,19 @@ def cut_each_stream(run, case, log, folder, score, random):
         record.check(Run(case, log, ops, json.loads(checked.stdout), checked.returncode, score))
 
 
+def without_each_event_stream(run: str, folder: str, score: Score) -> None:
+    streams = {os.path.basename(path).split("-")[0] for path in glob.glob(f"{run}/record/*/e*.frames")}
+    score("D70", bool(streams), "the record has no events")
+    for stream in sorted(streams):
+        changed = copy_of(run, folder)
+        for path in glob.glob(f"{changed}/record/*/{stream}-*.frames"):
+            os.unlink(path)
+        codes = code_of(FAULTLINE, "check", changed), code_of(VERIFY, changed)
+        score("D70", codes[0] == 4 and codes[1] != 0, f"without the stream {stream}, check and verify exit with {codes}")
+
+
 def tamper(run, code, folder, score, random):
+    without_each_event_stream(run, folder, score)
     for how in ["cut", "flip", "remove"] * 4:
         changed = copy_of(run, folder)
         stream = os.path.basename(random.choice(glob.glob(f"{changed}/record/*/*.frames"))).split("-")[0]

@@ -4,6 +4,7 @@ It passes each request to the one copy of the data in `truth.py`, so the store i
 It also reports what happens to it: its starts, its disk, its wall clock, and which peers it hears.
 """
 
+import ctypes
 import json
 import os
 import select
@@ -47,6 +48,19 @@ for each in (server, gossip, truth):
     poller.register(each, select.POLLIN)
 clients, buffers, waiting, heard, next_beat, beats = {}, {truth.fileno(): b""}, {}, [], 0, 0
 
+links: dict[int, tuple[socket.socket, str]] = {}  # Idle connections to the peers, which show how a peer ends.
+
+
+def link_to_peers() -> None:
+    for peer in set(peers) - {address} - {peer for _, peer in links.values()}:
+        link = socket.socket()
+        link.settimeout(0.005)
+        if link.connect_ex((peer, port)):
+            link.close()
+        else:
+            links[link.fileno()] = link, peer
+            poller.register(link, select.POLLIN)
+
 
 def lines(sock):
     try:
@@ -83,9 +97,18 @@ while True:
                         client.sendall(json.dumps(reply).encode() + b"\n")
                 except OSError:
                     pass
+                if reply.get("segfault") and not os.fork():
+                    ctypes.string_at(0)
+                elif reply.get("segfault"):
+                    os.wait()
                 if reply.get("crash"):
                     tell(e="crash", t=now())
                     os._exit(42)
+        elif fd in links:
+            poller.unregister(fd)
+            link, peer = links.pop(fd)
+            link.close()
+            tell(e="hangup", t=now(), peer="n" + peer.split(".")[-1])
         elif fd in clients:
             requests = lines(clients[fd])
             if requests is None:
@@ -101,6 +124,8 @@ while True:
                 gossip.sendto(json.dumps([name, now()]).encode(), (peer, port))
             except OSError:
                 pass
+        if "LINKS" in os.environ:
+            link_to_peers()
         if beats == 100 and "OUTGROWS" in os.environ:  # It asks for twice the plan's disk, and exits if refused.
             os.posix_fallocate(unsynced, 0, 64 << 20)
         took = None

@@ -10,6 +10,7 @@ import signal
 import time
 
 import commands
+import files
 import forge
 import models
 from rig import FAULTLINE, VERIFY, processes, send, tool
@@ -95,6 +96,8 @@ def check(trial, result, code, exported, story):
         commands.check(folder, score)
     if case.get("models"):
         models.check(folder, score, trial.random)
+    if case.get("files"):
+        files.check(folder, score, trial.random)
     if case.get("archive"):
         commands.foreign_certificates(folder, trial.rig.flags, score)
         copies = glob.glob(f"{trial.rig.data('*')}/archive/*/*")

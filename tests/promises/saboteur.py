@@ -120,7 +120,7 @@ class Saboteur:
                     or how == "fill_disk",
                 )
             )
-        if how in ("sigint", "sigterm", "sigabrt"):
+        if how in ("sigint", "sigterm", "sigabrt", "sighup", "sigquit"):
             return send(victims, getattr(signal, how.upper()))
         if how == "attach":
             self.attaching = True

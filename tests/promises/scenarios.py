@@ -9,6 +9,7 @@ style         single: one disruption at a time, with time to recover. double: tw
 survives      the promise that the verdict is still the right one. Without it, the verdict need only not be wrong
 never_passes  the promise that a pass would break. One of the result's reasons must then have the words `reason`
 expect        the right verdict, where the bug's name does not give it. The bug must then show
+delivers      the promise that a pass would break, once the adapter has passed the planted reply on
 blame, catch, orders, records
               more promises for which the checks of blame, of a planted bug, of order and of the record count
 """
@@ -62,6 +63,24 @@ UNREADABLE = dict(
     expect="store-failure",
     survives="D53",
 )
+# The store is out for a while after each restart. Its faults are single kills, so each restart begins its limit of 4 s.
+OUTAGE = dict(
+    SHORT,
+    seconds=10,
+    plant_at="starting",
+    scripts='scheduler = "rounds"',
+    store='ready.heal = "4s"\nmin_success = 0.01',
+    workload="min_rate = 0",
+    tester='final_reads_timeout = "4s"',
+)
+OUTAGES = {
+    "refuses": dict(of="all"),
+    "hangs": dict(of="all", hangs=True),
+    "reads": dict(of="reads"),
+    "node": dict(of="node", hangs=True),
+    "shard": dict(of="shard"),
+}
+WATCHERS = each("kill freeze pause_3s", ["nemesis", "driver", "leading-controller", "recorder", "checker"])
 
 KILL_THEN_WIPE = """
 [[faults.scripts]]
@@ -650,5 +669,88 @@ CASES = {
     ),
     # Here the store alone leaves half of the load unsent.
     "few-workers-control": dict(SCRIPT, seconds=12, rate=400, workers=40, how=dict(takes_ms=200), survives="P12"),
+    # A store that needs 70% of its limit, and so is probed.
+    **{
+        f"in-time-{name}": dict(OUTAGE, how=dict(outage=dict(outage, seconds=2.8)), survives="D72", blame="D71")
+        for name, outage in OUTAGES.items()
+    },
+    **{
+        f"in-time-{name}": dict(OUTAGE, **case, how=dict(outage=dict(of="all", seconds=2.8)), survives="D72", blame="D71")
+        for name, case in dict(lists=dict(model="append"), queue=QUEUE).items()
+    },
+    "in-time-disrupted": dict(
+        OUTAGE,
+        how=dict(outage=dict(of="all", seconds=2.8)),
+        disruptions=WATCHERS,
+        at=["running"],
+        late=6,
+        survives="D53",
+        blame="D71",
+    ),
+    # One that needs 125% of it.
+    **{
+        f"too-late-{name}": dict(
+            OUTAGE,
+            how=dict(bug="outage-stops", outage=dict(outage, seconds=5)),
+            catch="D73",
+            survives="D73",
+            expect="store-failure",
+        )
+        for name, outage in OUTAGES.items()
+    },
+    # The time in which no driver sent anything does not count, so this one is out for far longer.
+    "too-late-disrupted": dict(
+        OUTAGE,
+        style="plant",
+        how=dict(bug="outage-stops", outage=dict(of="all", seconds=15)),
+        disruptions=WATCHERS,
+        catch="D73",
+    ),
+    "over-capacity": dict(OUTAGE, how=dict(capacity=100), blame="D71"),
+    # Replies that come after the timeout, or that the store holds while it is probed.
+    "overdue": dict(SHORT, seconds=8, adapter="patient", how=dict(overdue=0.02, drops=0), survives="D69"),
+    "overdue-roles": dict(
+        adapter="patient", seconds=20, how=dict(overdue=0.02, drops=0), disruptions=PROCESSES, survives="D53"
+    ),
+    **{
+        f"overdue-{bug}": dict(
+            SHORT,
+            seconds=10,
+            faults=["partition"],  # A kill could take the reply with it.
+            adapter="patient",
+            how=dict(bug=bug, plants_late=True, drops=0),
+            delivers="D69 P11",
+        )
+        for bug in ("stale", "corrupt")
+    },
+    **{
+        f"held-{bug}": dict(
+            OUTAGE,
+            plant_at="running",
+            workload='min_rate = 0\ntimeout = "5s"',
+            workers=200,
+            how=dict(bug=bug, drops=0, outage=dict(of="all", hangs=True, seconds=2.8)),
+            delivers="D69 P11",
+        )
+        for bug in ("stale", "corrupt")
+    },
+    **{
+        f"helper-crash{name}": dict(
+            SHORT, style="plant", seconds=6, how=dict(bug="helper-crash"), disruptions=them, catch="D75", survives="D75"
+        )
+        for name, them in [("", each("kill freeze", ["nemesis", "leading-controller", "recorder"])), ("-control", [])]
+    },
+    "silent-power-loss": dict(
+        SHORT,
+        seconds=10,
+        faults=["kill", "power-loss"],
+        scripts='scheduler = "rounds"',
+        store='env.LINKS = "1"',
+        survives="P12",
+    ),
+    "hangup": dict(
+        SHORT, seconds=8, disruptions=["sighup command", "sigquit command"], at=["running"], late=5, never_passes="D38 D77"
+    ),
+    "files": dict(SHORT, files=True),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

@@ -32,6 +32,7 @@ class Truth(threading.Thread):
         self.delayed, self.armed, self.phase, self.on_plant, self.stopped = [], False, None, None, False
         self.removed, self.links, self.before_crash = set(), {}, lambda node: None
         self.restarted, self.has_wedged, self.unreadable = None, False, None
+        self.arrivals: list[int] = []
         self.server = socket.socket(socket.AF_UNIX)
         self.server.bind("/etc/opt/truth")
         os.chmod("/etc/opt/truth", 0o777)
@@ -87,6 +88,8 @@ class Truth(threading.Thread):
             if self.how.get("bug") == "restart-crash" and len(self.incarnations) > 3 and not self.plants:
                 self.plant({"uid": None}, node=peer["incarnation"]["node"])
                 self.send(sock, {"uid": None, "crash": True})
+        elif event == "hangup":
+            peer["incarnation"].setdefault("hangups", []).append(m)
         elif event == "crash":
             peer["incarnation"]["crashed"] = m["t"]
         elif event == "request":
@@ -105,6 +108,8 @@ class Truth(threading.Thread):
                 return self.change_members(m, sock, reply)
             elif self.is_read_only(m, peer["incarnation"]):
                 reply.update(outcome="failed", fields={"error": "read-only after a disk error"})
+            elif self.outage_left(m, node) and not self.how["outage"].get("hangs"):
+                reply.update(outcome="failed", fields={"error": "recovering"})
             elif m["f"] in self.how.get("refuses", ()) or self.is_stuck(m, node) or self.chance("fails"):
                 reply.update(outcome="failed", fields={"error": "refused"})
             else:
@@ -118,9 +123,14 @@ class Truth(threading.Thread):
                 self.send(sock, reply)
                 return
             planted = self.plants and self.plants[-1]["uid"] == m["uid"]
+            if delay := self.delay(m, node, planted) if reply["outcome"] == "ok" else 0:
+                return heapq.heappush(self.delayed, (now() + delay, m["uid"], sock, reply))
             is_hot_write = m["f"] == "write" and m["key"] == "k0"
             if m["f"] in OPS and self.restarted and "overloaded" in self.how:  # From a restart on, whatever the key.
                 reply["drop"] = self.chance("overloaded")
+            elif m["f"] in OPS and self.restarted and "capacity" in self.how:  # More a second, and it answers none.
+                self.arrivals = [t for t in self.arrivals if t > now() - S] + [now()]
+                reply["drop"] = len(self.arrivals) > self.how["capacity"]
             elif m["f"] in OPS and not planted and self.phase == "running":
                 if self.chance("drops") or is_hot_write and self.chance("drops_hot"):
                     reply["drop"] = True
@@ -132,6 +142,24 @@ class Truth(threading.Thread):
             self.send(sock, reply)
             if planted and self.on_plant:
                 self.on_plant()
+
+    def outage_left(self, m: dict, node: str) -> int:
+        """For how many more nanoseconds this request can't be served. An `outage` follows every restart of a node."""
+        outage, since = self.how.get("outage"), now() - self.incarnations[-1]["t"]
+        if not outage or not self.restarted or m["f"] not in OPS:
+            return 0
+        is_write = m["f"] not in ("read", "read-list")
+        in_shard = int(m["key"][1:]) % 4 == 1
+        scopes = dict(all=True, writes=is_write, reads=not is_write, node=node == "n2", shard=in_shard and is_write)
+        left = max(0, int(outage["seconds"] * S) - since) * scopes[outage["of"]]
+        if left and since > 600 * MS and self.how.get("bug") == "outage-stops" and not self.plants:
+            self.plants.append(dict(bug="outage-stops", uid=None, key=None, t=now()))
+        return left
+
+    def delay(self, m: dict, node: str, is_planted: bool) -> int:
+        """How long the reply is held: through an outage, or until 0.5 s after the request's timeout."""
+        is_overdue = is_planted and self.how.get("plants_late") or self.phase == "running" and self.chance("overdue")
+        return self.outage_left(m, node) or m["f"] in OPS and is_overdue and (m["timeout_ms"] + 500) * MS
 
     def is_read_only(self, m, incarnation):
         """After a disk error, until a restart: the whole node, or else only one of its `shards`."""
@@ -164,7 +192,8 @@ class Truth(threading.Thread):
         return self.random.randrange(self.how.get("partitions", 1))
 
     def wants(self, bug):
-        return self.armed and self.how.get("bug") == bug
+        is_due = "outage" not in self.how or self.restarted and now() > self.incarnations[-1]["t"] + 300 * MS
+        return self.armed and is_due and self.how.get("bug") == bug
 
     def plant(self, m, **more):
         self.armed = False
@@ -200,6 +229,9 @@ class Truth(threading.Thread):
 
     def apply(self, m, node, reply):
         f, key = m["f"], m["key"]
+        if self.wants("helper-crash"):
+            self.plant(m, node=node)
+            reply["segfault"] = True
         if self.wants("crash"):
             self.before_crash(node)
             self.plant(m, node=node)

@@ -15,11 +15,12 @@ import blame
 import deployments
 import disks
 import models
+import probing
 import schedules
 import teams
 from case import Bench, Case, Outcome
 
-CASES = [case for part in (schedules, teams, models, disks, deployments, blame) for case in part.CASES]
+CASES = [case for part in (schedules, teams, models, disks, deployments, blame, probing) for case in part.CASES]
 
 
 def play(case: Case, bench: Bench) -> str:

@@ -4,6 +4,7 @@ import bisect
 import collections
 import itertools
 import re
+from typing import Any
 
 from operations import NEVER, hi, lo, node_of
 from truth import MS, S
@@ -54,6 +55,8 @@ def check(run):
     nodes = Nodes(run.log["incarnations"])
     confirmed_faults_took_effect(run, nodes)
     restarts_are_listed(run, nodes)
+    if "LINKS" in run.case["store"]:
+        only_a_kill_tells_the_peers(run, nodes)
     if run.passed and not hosts_were_disrupted(run) and "final reads" in run.log["phases"]:
         faults_ended_before_the_final_reads(run, nodes)
 
@@ -115,6 +118,21 @@ def confirmed_faults_took_effect(run, nodes):
                 for op in run.ops
             )
             score("D28", any(was_open), f"no request during {text}")
+
+
+def only_a_kill_tells_the_peers(run: Any, nodes: Nodes) -> None:
+    """The kills are the control: without them, nodes that saw no end of any connection would look right."""
+    hangups = [each for incarnation in nodes.incarnations for each in incarnation.get("hangups", [])]
+    told = collections.defaultdict(list)
+    for fault in (f for f in run.result["faults"] if f["confirmed"] and f["window"]):
+        a, b = span(run, fault)
+        for node in fault["nodes"]:
+            last = max(each["t"] for each in nodes.of(node) if each["t"] < a)
+            died = max(between(nodes.signs[node], last, a + run.slack), default=last)
+            told[fault["kind"]].append([h for h in hangups if h["peer"] == node and died < h["t"] < b - run.slack])
+    for seen in told["power-loss"]:
+        run.score("D76", not seen, f"a peer saw a connection end at a power loss: {seen}")
+    run.score("forged", any(told["kill"]), "no peer saw a connection end at a kill")
 
 
 def restarts_are_listed(run, nodes):

@@ -2,8 +2,11 @@
 
 import bisect
 import collections
+from collections.abc import Callable
+from typing import Any
 
 from operations import WRITES, asked, hi, kept, lo, number, recorded, told
+from truth import MS, S
 
 
 def unmatched(left, candidates):
@@ -85,6 +88,9 @@ def check(run):
         len(oks),
     )
 
+    if not any(each["role"] or each["hosts"] or each["owner"] for each in run.disruptions) and run.case["mode"] == "local":
+        no_reply_is_dropped(run, oks, inside)
+
     writes = [r for r in run.requests if r["f"] in WRITES]
     twice = [v for v, n in collections.Counter(r["value"][:13] for r in writes).items() if n > 1]
     score("D4", not twice, lambda: f"{twice[0]} was written twice", len(writes))
@@ -111,3 +117,21 @@ def check(run):
     if lost and run.case.get("survives"):
         count = result["record"]["in_flight_at_driver_loss"]
         score("D6", count <= (lost + 2) * run.case["workers"] // 2, f"{count} unknown for {lost} lost drivers")
+
+
+def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict], bool]) -> None:
+    """An answer must be an outcome if it came in time, or was to a read and came during the load."""
+
+    def is_owed(r: dict) -> bool:
+        is_in_time = r["answered"] < r["t"] + r["timeout_ms"] * MS * 0.9 - run.slack
+        return is_in_time or r["f"] in ("read", "read-list") and r["answered"] < load_end - S
+
+    load_end, outcomes = run.log["phases"].get("healing", 0), collections.defaultdict(list)
+    if run.case["adapter"] not in ("honest", "patient") or run.disruptions and not run.passed:
+        return
+    for op in oks:
+        outcomes[recorded(op), kept(op)].append(op)
+    planted = {plant["uid"] for plant in run.log["plants"] if plant["bug"] in ("undecodable", "huge")}  # See D5.
+    owed = [r for r in run.requests if r.get("outcome") == "ok" and is_owed(r) and r["uid"] not in planted]
+    dropped = unmatched(owed, lambda r: [op for op in outcomes[asked(r), told(r)] if inside(r, op)])
+    run.score("D69", not dropped, lambda: f"{len(dropped)} answers are in no outcome, such as {dropped[0]}", len(owed))

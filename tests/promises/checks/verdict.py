@@ -1,5 +1,7 @@
 """The verdict is the one that the store deserves."""
 
+from typing import Any
+
 from operations import WRITES, hi, kept, lo, number
 from truth import S
 
@@ -31,17 +33,19 @@ def check(run):
     else:
         plant = plants[0]
         if plant["bug"].endswith("crash"):
-            score("D31", not run.passed, "a node exited with 42, and the run passed")
+            score("D31 " + case.get("catch", ""), not run.passed, f"the run passed after a {plant['bug']}")
             expected = "store-failure"
         elif plant["bug"].endswith("stops"):
             promise = {"stops": "D29", "final-read-stops": "D32"}.get(plant["bug"], "D30")
-            score(promise, not run.passed, f"a store that {plant['bug']} passed")
+            score(f"{promise} {case.get('catch', '')}", not run.passed, f"a store that {plant['bug']} passed")
             score("D35", not keys["violated"], f"a store that lost nothing has a violation: {why}")
             expected = None
         else:
             expected = "violation" if is_visible(run, plant) else None
             if expected:
                 score("P11 " + case.get("catch", ""), not run.passed, f"passed with {plant}")
+            if "delivers" in case and was_delivered(run, plant):
+                score(case["delivers"], not run.passed, f"the adapter passed on {plant}, and the run passed")
             others = {v["key"] for v in result["violations"]} - {plant["key"]}
             score("P12", not others and not result["store_failures"], f"blamed for what it did not do: {why}")
     expected = case.get("expect", expected if plants else "pass")
@@ -85,6 +89,10 @@ def check_lying_adapter(run):
         is_answered = any(op["node"] in pause["nodes"] and since < lo(op) and hi(op) < until for op in run.ops or [])
         is_shown = is_answered or "n1" not in pause["nodes"]
         run.score("D26", not (run.passed and is_shown), f"it passed after {pause['description']}")
+
+
+def was_delivered(run: Any, plant: dict) -> bool:
+    return any(r["uid"] == plant["uid"] and r.get("outcome") == "ok" for r in run.requests)
 
 
 def is_visible(run, plant):

@@ -3,6 +3,7 @@
 from .lines import line, misplace, outcome, precedes
 
 LEVELS = ("strict-serializable", "serializable", "strong-snapshot-isolation", "snapshot-isolation")
+LEVELS += ("strong-session-serializable", "strong-session-snapshot-isolation")
 SETTINGS = [dict(name="transaction", isolation=level) for level in LEVELS]
 KEYS = 3
 
@@ -53,6 +54,12 @@ def history(random, _settings):
 def is_legal(ops, settings):
     may_overlap, respects_time = "snapshot" in settings["isolation"], settings["isolation"].startswith("str")
 
+    def is_before(first: int, second: int) -> bool:
+        a, b = ops[first], ops[second]
+        if "session" in settings["isolation"]:
+            return a["outcome"] == "ok" and a["worker"] == b["worker"] and first < second
+        return respects_time and precedes(a, b)
+
     def search(left, running, state):
         """`running` has the writes of each transaction that has begun, and has not committed."""
         if not running and all(ops[index]["outcome"] != "ok" for index in left):
@@ -65,7 +72,7 @@ def is_legal(ops, settings):
         for index in left if may_overlap or not running else []:
             op = ops[index]
             reply, written = run(op["args"]["steps"], state)
-            is_early = respects_time and any(precedes(ops[other], op) for other in [*left, *running])
+            is_early = any(is_before(other, index) for other in [*left, *running])
             fits = reply == op["reply"] if op["outcome"] == "ok" else not reply["refused"]
             if fits and not is_early and search(left - {index}, running | {index: written}, state):
                 return True

@@ -64,6 +64,11 @@ def is_overloaded() -> bool:
     return "serves-at-random" in MODES and random.random() < 0.85
 
 
+def outage_left() -> float:
+    """The limit is 8 s."""
+    return BEGAN + 5.6 * ("returns-in-time" in MODES) + 11.2 * ("returns-too-late" in MODES) - time.monotonic()
+
+
 def is_late_in_the_run() -> bool:
     return wal.is_restart or time.monotonic() > BEGAN + 7
 
@@ -139,6 +144,10 @@ async def answer(request: Json) -> Json:
             return {"outcome": "ok" if request["output"] in checkpoints else "failed", "error": "absent"}
     request["is_write"] = is_write(request)
     is_stored = request["is_write"] and request["f"] not in ("dequeue", "ack")
+    if wal.is_restart and "key" in request and (left := outage_left()) > 0:
+        if "hangs" not in MODES:
+            return {"outcome": "failed", "error": "recovering"}
+        await asyncio.sleep(left)
     if wal.is_restart and "key" in request and is_overloaded():
         if "hangs" not in MODES:
             return {"outcome": "failed", "error": "overloaded"}
