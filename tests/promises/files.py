@@ -1,4 +1,4 @@
-"""Other tools' history files, and the folders of earlier versions.
+"""Files that users bring: other tools' histories, the folders of earlier versions, and models in Lua.
 
 Each short Jepsen history is judged by trying every order, and is given to `faultline check` in one of the spellings of
 docs/reference/histories.md.
@@ -16,6 +16,13 @@ from rig import FAULTLINE, VERIFY, tool
 
 FILES = 400
 OLD_FOLDERS = os.path.join(os.path.dirname(__file__), "../e2e/tests/check/record-version-*")
+HOSTILE_MODEL = """return { initial = 0, operations = {
+  add = {
+    draw = function(random) return { amount = random(5) } end,
+    step = function(total, args) if args.amount == 9 then DEED end return total + args.amount end,
+  },
+  get = { read = function(total) return total end },
+} }"""
 #: Each state that a call may leave, with the value of its completion. There is none if the call can't succeed.
 Step = Callable[[object, str, object], Iterator[tuple[object, object]]]
 
@@ -120,6 +127,29 @@ def check(folder: str, score: Score, random: Random) -> None:
             illegal += not legal
         score("forged", 0.05 < illegal / FILES < 0.9, f"{step.__name__}: {illegal} of the files are illegal")
     old_folders(folder, score)
+    hostile_models(folder, score)
+
+
+def hostile_models(folder: str, score: Score) -> None:
+    """The first is the control. The others misbehave only at an amount that no draw gives, so they are loaded."""
+    add = dict(worker=0, seq=0, key="k", f="add", args={"amount": 9}, start=1, end=2, outcome="ok", reply=None)
+    with open(f"{folder}/own.jsonl", "w") as file:
+        file.writelines(json.dumps(line) + "\n" for line in [{"faultline": 1, "model": "own"}, add, {"issued": {0: 1}}])
+    for deed in [
+        "",
+        f"io.open('{folder}/canary', 'w')",
+        f"os.execute('touch {folder}/canary')",
+        "require('os')",
+        "load('return 1')()",
+        "leaked = 1",
+        "while true do end",
+        "local text = 'x' while true do text = text .. text end",
+        "local function again() return 1 + again() end again()",
+    ]:
+        with open(f"{folder}/hostile.lua", "w") as file:
+            file.write(HOSTILE_MODEL.replace("DEED", deed))
+        code = tool(FAULTLINE, "check", f"{folder}/own.jsonl", "--model", f"{folder}/hostile.lua").returncode
+        score("D81", code == (3 if deed else 0) and not os.path.exists(f"{folder}/canary"), f"exit {code} at {deed}")
 
 
 def old_folders(folder: str, score: Score) -> None:

@@ -39,6 +39,21 @@ if syncs_all:  # Python's handlers lack SA_RESTART, and `sync` has no result tha
     signal.signal(signal.SIGALRM, lambda *_: None)
     signal.setitimer(signal.ITIMER_REAL, 0.002, 0.002)
 
+
+def check_timer(*_: object) -> None:
+    """Linux never ends a timer early, so a store may assert that."""
+    global timer_set
+    if time.monotonic() < timer_set + 0.1:
+        os.abort()
+    timer_set = time.monotonic()
+    signal.setitimer(signal.ITIMER_REAL, 0.1)
+
+
+if "CHECKS_TIMERS" in os.environ:
+    timer_set = time.monotonic() - 1
+    signal.signal(signal.SIGALRM, check_timer)
+    check_timer()
+
 server = socket.create_server((address, port), backlog=512)
 gossip = socket.socket(type=socket.SOCK_DGRAM)
 gossip.bind((address, port))

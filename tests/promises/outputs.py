@@ -75,7 +75,7 @@ def check(trial, result, code, exported, story):
         )
     elif not whole:
         score("D13", exported != 0 or again.returncode != 4, "the export of a record with a gap exited with 0")
-    if whole and not trial.truth.plants and not result["keys"]["violated"]:
+    if whole and not trial.truth.plants and not result["keys"]["violated"] and "in_memory" not in case["how"]:
         checked = tool(FAULTLINE, "check", f"{folder}/history.jsonl").returncode
         score("D13 P12", checked != 1, f"the run is {verdict}, and its export blames a correct store")
     if os.path.exists(f"{out}/schedule.toml"):

@@ -752,5 +752,39 @@ CASES = {
         SHORT, seconds=8, disruptions=["sighup command", "sigquit command"], at=["running"], late=5, never_passes="D38 D77"
     ),
     "files": dict(SHORT, files=True),
+    # A store that keeps nothing on disk, and whose plan has no kills. The host kills it, and what would log that.
+    **{
+        f"forgetful{name}": dict(
+            SCRIPT,
+            mode=mode,
+            seconds=10,
+            limit=120,
+            how=dict(in_memory=True),
+            only_verdict=True,
+            blame="D74",
+            steps=[("running", 3, first), ("running", 0.03, second), *more],
+        )
+        for name, mode, first, second, *more in [
+            ("-nemesis", "local", "kill every-store", "kill nemesis"),
+            ("-unflushed", "local", "freeze every-recorder", "kill every-store", ("running", 1, "kill nemesis")),
+            ("-etcd", "up", "kill every-store", "pause checker", ("running", 4, "kill every-etcd")),
+        ]
+    },
+    # A crash whose event can't be flushed before its nemesis is lost.
+    "unflushed-crash": dict(
+        SHORT,
+        style="plant",
+        seconds=8,
+        how=dict(bug="crash"),
+        disruptions=["lose_unflushed nemesis"],
+        catch="D70",
+    ),
+    "early-timers": dict(
+        SHORT, seconds=10, faults=["clock-rate"], store='env.CHECKS_TIMERS = "1"', only_verdict=True, blame="D80"
+    ),
+    # Many keys wait when the store returns, 5 s before the end of the default limit.
+    "in-time-by-default": dict(
+        OUTAGE, seconds=4, store="min_success = 0.01", tester="", how=dict(outage=dict(of="all", seconds=25)), survives="D72"
+    ),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

@@ -75,6 +75,8 @@ class Truth(threading.Thread):
             peer["incarnation"] = dict(m, beats=[], served=[], ended=None, crashed=None)
             self.incarnations.append(peer["incarnation"])
             self.links[m["node"]] = sock
+            if self.how.get("in_memory") and len(self.incarnations) > 3:
+                self.registers.clear()
             if self.armed and len(self.incarnations) > 3:
                 self.restarted = self.restarted or now()
         elif event == "read-only":

@@ -26,6 +26,8 @@ def check(run):
             len(load) >= min(case["rate"] * case["seconds"] / 2, case["rate"] * (case["seconds"] - 5)),
             f"{len(load)} requests were sent of {case['rate'] * case['seconds']} offered",
         )
+    if result["load"]["median_ops_per_s"] < 0.89 * case["rate"]:
+        score("D82", "op/s" in result["headline"], f"a light load is only called {result['headline']}")
     good = [r for r in run.requests if r.get("outcome") == "ok"]
     for f in {r["f"] for r in load}:
         score("D25", any(r["f"] == f for r in good), f"no {f} succeeded")

@@ -120,10 +120,14 @@ def check(run):
 
 
 def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict], bool]) -> None:
-    """An answer must be an outcome if it came in time, or was to a read and came during the load."""
+    """An answer must be an outcome if it came in time, or was to a read and came during the load.
+
+    A store that is out has its load paused, and a request then has only a sixteenth of the limit of 4 s.
+    """
 
     def is_owed(r: dict) -> bool:
-        is_in_time = r["answered"] < r["t"] + r["timeout_ms"] * MS * 0.9 - run.slack
+        timeout = 250 if "outage" in run.case["how"] else r["timeout_ms"]
+        is_in_time = r["answered"] < r["t"] + timeout * MS * 0.9 - run.slack
         return is_in_time or r["f"] in ("read", "read-list") and r["answered"] < load_end - S
 
     load_end, outcomes = run.log["phases"].get("healing", 0), collections.defaultdict(list)
