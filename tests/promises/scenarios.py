@@ -762,6 +762,7 @@ CASES = {
             how=dict(in_memory=True),
             only_verdict=True,
             blame="D74",
+            loses_etcd=mode == "up",
             steps=[("running", 3, first), ("running", 0.03, second), *more],
         )
         for name, mode, first, second, *more in [

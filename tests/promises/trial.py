@@ -88,6 +88,8 @@ class Trial:
         if not score("D58", code is not None, f"still in the phase {truth.phase} after {limit} s, after [{story}]"):
             return
         score("D50", before[0] == (during or before)[0] == host()[0], "the host's links or firewall changed")
+        if case.get("loses_etcd"):  # No agent can learn that the run is over, so its nodes rightly stay.
+            return score(case["blame"], code not in (0, 1, 6), f"exit {code} after [{story}]")
         for _ in range(300 if case["mode"] == "local" else 900):
             left = [
                 p

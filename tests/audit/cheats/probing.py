@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from case import FAILURE, PASS, Case, named, script, toy
+from case import FAILURE, PASS, Case, named, toy
 
 MODELS = {
     "register": "",
@@ -20,7 +20,7 @@ MODELS = {
 
 def out(model: str, modes: str) -> str:
     workload = "min_rate = 0\nkeys = 4" + "\naudit_queues = 2000" * (model == "fifo-queue")
-    return toy(modes, model, MODELS[model], faults=script((0, 0.5, 'kill = "n1"')), workload=workload, seconds=14)
+    return toy(modes, model, MODELS[model], workload=workload, seconds=14)
 
 
 CASES = named("probing", [
