@@ -783,6 +783,12 @@ CASES = {
     "early-timers": dict(
         SHORT, seconds=10, faults=["clock-rate"], store='env.CHECKS_TIMERS = "1"', only_verdict=True, blame="D80"
     ),
+    **{
+        f"overdue-{name}": dict(
+            SHORT, **case, seconds=8, adapter="patient", how=dict(overdue=0.02, drops=0), survives="D69"
+        )
+        for name, case in dict(lists=dict(model="append"), queue=QUEUE).items()
+    },
     # Many keys wait when the store returns, 5 s before the end of the default limit.
     "in-time-by-default": dict(
         OUTAGE, seconds=4, store="min_success = 0.01", tester="", how=dict(outage=dict(of="all", seconds=25)), survives="D72"
