@@ -165,7 +165,9 @@ def without_each_event_stream(run: str, folder: str, score: Score) -> None:
         for path in glob.glob(f"{changed}/record/*/{stream}-*.frames"):
             os.unlink(path)
         codes = code_of(FAULTLINE, "check", changed), code_of(VERIFY, changed)
-        score("D70", codes[0] == 4 and codes[1] != 0, f"without the stream {stream}, check and verify exit with {codes}")
+        score(
+            "D70", codes[0] == 4 and codes[1] != 0, f"without the stream {stream}, check and verify exit with {codes}"
+        )
 
 
 def tamper(run, code, folder, score, random):

@@ -675,7 +675,9 @@ CASES = {
         for name, outage in OUTAGES.items()
     },
     **{
-        f"in-time-{name}": dict(OUTAGE, **case, how=dict(outage=dict(of="all", seconds=2.8)), survives="D72", blame="D71")
+        f"in-time-{name}": dict(
+            OUTAGE, **case, how=dict(outage=dict(of="all", seconds=2.8)), survives="D72", blame="D71"
+        )
         for name, case in dict(lists=dict(model="append"), queue=QUEUE).items()
     },
     "in-time-disrupted": dict(
@@ -749,7 +751,12 @@ CASES = {
         survives="P12",
     ),
     "hangup": dict(
-        SHORT, seconds=8, disruptions=["sighup command", "sigquit command"], at=["running"], late=5, never_passes="D38 D77"
+        SHORT,
+        seconds=8,
+        disruptions=["sighup command", "sigquit command"],
+        at=["running"],
+        late=5,
+        never_passes="D38 D77",
     ),
     "files": dict(SHORT, files=True),
     # A store that keeps nothing on disk, and whose plan has no kills. The host kills it, and what would log that.
@@ -791,7 +798,12 @@ CASES = {
     },
     # Many keys wait when the store returns, 5 s before the end of the default limit.
     "in-time-by-default": dict(
-        OUTAGE, seconds=4, store="min_success = 0.01", tester="", how=dict(outage=dict(of="all", seconds=25)), survives="D72"
+        OUTAGE,
+        seconds=4,
+        store="min_success = 0.01",
+        tester="",
+        how=dict(outage=dict(of="all", seconds=25)),
+        survives="D72",
     ),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

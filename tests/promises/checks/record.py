@@ -88,7 +88,10 @@ def check(run):
         len(oks),
     )
 
-    if not any(each["role"] or each["hosts"] or each["owner"] for each in run.disruptions) and run.case["mode"] == "local":
+    if (
+        not any(each["role"] or each["hosts"] or each["owner"] for each in run.disruptions)
+        and run.case["mode"] == "local"
+    ):
         no_reply_is_dropped(run, oks, inside)
 
     writes = [r for r in run.requests if r["f"] in WRITES]
@@ -126,6 +129,8 @@ def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict]
     """
 
     def is_owed(r: dict) -> bool:
+        if r["f"] == "enqueue" and r["t"] > load_end:  # It may be one of the drain's fillers, which are never `ok`.
+            return False
         timeout = 250 if "outage" in run.case["how"] else r["timeout_ms"]
         is_in_time = r["answered"] < r["t"] + timeout * MS * 0.9 - run.slack
         return is_in_time or r["f"] in ("read", "read-list") and r["answered"] < load_end - S
