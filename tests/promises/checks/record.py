@@ -143,4 +143,5 @@ def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict]
     planted = {plant["uid"] for plant in run.log["plants"] if plant["bug"] in ("undecodable", "huge")}  # See D5.
     owed = [r for r in run.requests if r.get("outcome") == "ok" and is_owed(r) and r["uid"] not in planted]
     dropped = unmatched(owed, lambda r: [op for op in outcomes[asked(r), told(r)] if inside(r, op)])
-    run.score("D69", not dropped, lambda: f"{len(dropped)} answers are in no outcome, such as {dropped[0]}", len(owed))
+    is_counted = len(dropped) <= run.result["record"]["in_flight_at_driver_loss"]  # As with full recorders: see D8.
+    run.score("D69", is_counted, lambda: f"{len(dropped)} answers are in no outcome, such as {dropped[0]}", len(owed))
