@@ -148,6 +148,8 @@ class Trial:
 def main(name, seed, folder):
     sys.setrecursionlimit(100_000)
     threading.stack_size(256 << 20)
+    for number in (signal.SIGHUP, signal.SIGQUIT):  # A shell's background job ignores them, and so would the run.
+        signal.signal(number, signal.SIG_DFL)
     if os.fork():  # Process 1 only reaps, and ends the namespace when the trial ends.
         while os.wait()[0] != 2:
             pass
