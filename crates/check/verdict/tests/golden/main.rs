@@ -43,7 +43,10 @@ macro_rules! scripts {
 
 scripts! {
     attribution: [exits, exposure, kills, silence],
-    availability: [readiness, services, probing, stalls, keys, final_reads, windows, old_runs],
+    availability: [
+        readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
+        known_bug_d_800_a_node_that_hangs_is_blamed,
+    ],
 }
 
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/scripts");
