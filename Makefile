@@ -1,4 +1,4 @@
-.PHONY: test test-quick demo book lint deny release setup compiler compiled stores fuzz mutants audit cheats packet-audit promises audit-kit audit-programs
+.PHONY: test test-quick demo book lint lint-go deny release setup compiler compiled stores fuzz mutants audit cheats packet-audit promises audit-kit audit-programs
 
 is_root := $(filter 0,$(shell id -u))
 
@@ -34,6 +34,10 @@ lint:
 	scripts/lint-python
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+# Apart from `lint`, since the benchmarks' modules need a later Go than Debian's.
+lint-go:
+	scripts/lint-go
 
 # The dependencies' licences, sources and security advisories. The last are fetched from GitHub.
 deny:

@@ -21,7 +21,10 @@ jobs:
       - uses: actions/checkout@v4
       - run: rustup toolchain install
       - uses: Swatinem/rust-cache@v2
-      - run: make lint
+      - uses: actions/setup-go@v5
+        with:
+          go-version-file: bench/blind/go.mod
+      - run: make lint lint-go
       - run: make deny DENY_CHECKS="bans licenses sources"
       - run: make test-quick
 
