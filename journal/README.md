@@ -70,6 +70,9 @@ To understand how bugs are found, start with [the fault search](search.md).
 
 | Problem | Decision |
 | --- | --- |
+| [Blame that was judged live, in four kinds of process](events-in-the-record.md) | Typed events in streams of their own, and one migration for old folders |
+| [An exit that was judged three times](attribution.md) | Log what was seen, and join exits to exposure in one function |
+| [Where the sandbox departs from Linux](deviations.md) | Record each deviation, and apply one rule with no timing windows |
 | [Attributing a crash to the store](store-failures.md) | Record every exit, and rule out the tester first |
 | [Telling a failing host from a failing store](host-health.md) | Monitor each host, and withdraw only the later failures |
 | [Adapters that retry silently](adapter-conformance.md) | A relay that drops a reply once the write has landed |

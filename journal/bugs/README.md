@@ -115,7 +115,12 @@ The letter of an id names the review that found the bug.
 | [D-735](D-735-python-damaged-http-is-unknown.md) | Fixed | The Python library called a damaged HTTP chunk size unknown |
 | [D-736](D-736-example-sql-clients-hide-damage.md) | Fixed | The example clients for Patroni and Galera called every damaged reply unknown |
 | [D-737](D-737-stale-pass-around-a-check.md) | Fixed | A refused check left an earlier pass, an index left out a failed check, and a run killed in its check could not be exported |
-| [D-761](D-761-late-incident-excuses-a-wait.md) | Open | An incident late in the final reads can excuse a read that had missed its limit before it |
+| [D-761](D-761-late-incident-excuses-a-wait.md) | Fixed | An incident late in the final reads can excuse a read that had missed its limit before it |
+| [A-5](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
+| [A-6](A-6-key-field-ignored.md) | Fixed | `check` ignored a `:key` field, and merged all keys |
+| [A-7](A-7-data-group-meets-no-fault.md) | Fixed | The group that holds the data met almost no fault, and the run passed |
+| [A-8](A-8-saturated-adapter-passes.md) | Fixed | A saturated adapter sent a fraction of the load, and the run passed |
+| [A-9](A-9-ext4-flush-unseen-on-older-kernels.md) | Fixed | Before Linux 6.5, a flush of an ext4 disk from outside went unseen, so a store that never syncs could pass |
 
 ## Lost data
 
@@ -169,6 +174,9 @@ The letter of an id names the review that found the bug.
 | [D-730](D-730-disk-and-name-part.md) | Fixed | A machine that was away pruned the only copy of a record, if its name and its disk had parted |
 | [D-731](D-731-unanswered-launch-destroys-the-run.md) | Fixed | If the replies to the controllers' launch were lost, the command destroyed the live run |
 | [D-732](D-732-dead-run-of-an-earlier-build.md) | Fixed | A run that died under an earlier build lost its violation and its facts, and could not be archived |
+| [A-18](A-18-disk-room.md) | Fixed | The check for disk room assumed 24 bytes an operation, and nothing watched the record grow |
+| [A-19](A-19-slow-bucket.md) | Fixed | Large files were never archived over a slow link to a healthy bucket |
+| [A-20](A-20-compare-only-transaction.md) | Fixed | A fence was checked against one etcd member's own copy |
 
 ## Security
 
@@ -237,7 +245,7 @@ The letter of an id names the review that found the bug.
 | [D-432](D-432-deadlines-of-queues-and-futex-waitv.md) | Fixed | Under a clock fault, a deadline given to `futex_waitv` or a POSIX message queue was wrong by the clock's whole offset |
 | [D-433](D-433-borrowed-thread-gets-eintr.md) | Fixed | A change of a node's clock ended a timed wait with `EINTR`, in the thread that init borrowed to set a timer |
 | [D-435](D-435-sigterm-that-no-counter-sees.md) | Fixed | A store that takes a SIGTERM from its host without a handler, and exits with a status of its own, is blamed for a crash |
-| [D-436](D-436-deadline-in-a-ring.md) | Open | Under a clock fault, an absolute deadline given to `io_uring` is wrong by the clock's whole offset |
+| [D-436](D-436-deadline-in-a-ring.md) | Fixed | Under a clock fault, an absolute deadline given to `io_uring` is wrong by the clock's whole offset |
 | [D-437](D-437-recreated-node-lacks-shared-memory.md) | Fixed | A node that was recreated after its agent's restart had lost its System V shared memory, and still counted as killed |
 | [D-438](D-438-mapped-pages-die-with-the-daemon.md) | Fixed | A node that was killed together with its FUSE daemon lost unsynced mapped pages, and still counted as killed |
 | [D-415](D-415-overload-with-no-success.md) | Fixed | An overloaded store is blamed if no request at all succeeds for a whole limit, however few were tried |
@@ -256,10 +264,10 @@ The letter of an id names the review that found the bug.
 | [D-540](D-540-violations-kept-without-their-excuses.md) | Fixed | After etcd was lost, a correct store was blamed for violations that the run would have withdrawn |
 | [D-580](D-580-slow-stop-behind-a-wrapper.md) | Fixed | A server that needs over 5 s to stop, behind a wrapper that catches SIGTERM, is blamed for what it did not save |
 | [D-593](D-593-self-traced-thread-stalls.md) | Fixed | A thread that the store itself traces can stall among thousands of signals a second, so a correct store can be blamed |
-| [D-610](D-610-final-read-misses-bursts.md) | Open | A store that serves in bursts can be blamed for a final read that misses them all |
-| [D-611](D-611-excuse-lost-with-etcd.md) | Open | An excuse that is committed just before etcd is lost is lost too, while its violation is kept |
+| [D-610](D-610-final-read-misses-bursts.md) | Fixed | A store that serves in bursts can be blamed for a final read that misses them all |
+| [D-611](D-611-excuse-lost-with-etcd.md) | Fixed | An excuse that is committed just before etcd is lost is lost too, while its violation is kept |
 | [D-612](D-612-earlier-copy-hides-an-excuse.md) | Fixed | An earlier copy of a run's facts could hide an excuse that a later one had |
-| [D-620](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [D-620](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [D-662](D-662-follower-kill-and-a-node-in-no-shard.md) | Fixed | A kill of followers stood for the restart of a node that is in no shard, and a correct store was blamed |
 | [D-613](D-613-planned-kill-after-host-kill.md) | Fixed | A planned kill that closely follows a kill from the host makes a correct store lose data |
 | [D-614](D-614-crash-after-excess-kill.md) | Fixed | A crash that follows a kill which the plan does not cover is a store failure |
@@ -282,9 +290,16 @@ The letter of an id names the review that found the bug.
 | [D-729](D-729-idle-clients-use-up-connections.md) | Fixed | The driver's idle clients used up a store's connections, and the store was blamed |
 | [D-738](D-738-busy-nats-is-never-ready.md) | Fixed | A healthy NATS cluster with many busy streams was never ready |
 | [D-739](D-739-shrink-drops-the-power-limit.md) | Fixed | A shrunk plan cut the power of more nodes than the original allowed |
-| [D-762](D-762-successor-forgets-a-stall.md) | Open | A correct store can be blamed if the tester delayed its recovery and the nemesis is then lost |
-| [D-763](D-763-shrink-drops-the-limit-beside-a-script.md) | Open | `shrink` drops a plan's limit on power losses if one of the plan's own scripts cuts power twice |
+| [D-762](D-762-successor-forgets-a-stall.md) | Fixed | A correct store can be blamed if the tester delayed its recovery and the nemesis is then lost |
+| [D-763](D-763-shrink-drops-the-limit-beside-a-script.md) | Fixed | `shrink` drops a plan's limit on power losses if one of the plan's own scripts cuts power twice |
 | [D-765](D-765-spare-clients-of-many-drivers.md) | Open | A store that limits its connections can be blamed if several drivers each keep spare clients |
+| [A-1](A-1-disk-watermark-is-blamed.md) | Fixed | A store that stopped writing at a watermark of free space was blamed |
+| [A-3](A-3-sockets-survive-a-power-loss.md) | Fixed | A node's TCP sockets survived its power loss |
+| [A-4](A-4-late-eio-is-a-crash.md) | Fixed | An exit at an injected `EIO` was a crash if the error came over 10 s after the heal |
+| [A-10](A-10-rabbitmq-delivery-limit.md) | Fixed | RabbitMQ 4 was said to lose a message that the tester's timeouts had used up |
+| [A-11](A-11-stale-read-called-lost.md) | Fixed | A stale read was called a lost write when values repeat |
+| [A-12](A-12-assumed-model.md) | Fixed | `check` blamed a store for a model that it had only assumed |
+| [A-13](A-13-mapped-pages-at-an-orderly-end.md) | Fixed | A node's orderly end could lose mapped pages, and count as a kill |
 
 ## No verdict, or a wrong count
 
@@ -358,6 +373,15 @@ The letter of an id names the review that found the bug.
 | [D-696](D-696-short-cut-test-missed-by-chance.md) | Fixed | The test of a short partition could miss its stale read by chance |
 | [D-629](D-629-ignored-sigterm-test-raced-a-fork.md) | Fixed | The test of an ignored SIGTERM failed if the signal came while its shell forked |
 | [D-740](D-740-first-rule-loses-a-broadcasting-node.md) | Fixed | The first network fault could cut off, for good, a node that broadcasts or multicasts |
+| [A-14](A-14-new-clock-beats-the-standby.md) | Fixed | A new reference clock beat the standby, and could not carry the time on |
+| [A-15](A-15-crlf-plan.md) | Fixed | A plan that was saved with CRLF kept the carriage returns in its multi-line strings |
+| [A-16](A-16-optional-step-missed-the-load.md) | Fixed | An optional step that missed the load made a correct store's run invalid |
+| [A-17](A-17-node-with-no-replicas.md) | Fixed | A node from which the store had moved all of its data made a correct store's run invalid |
+| [A-21](A-21-restarts-not-counted.md) | Fixed | Restarts by `restart` and `upgrade` were not counted |
+| [A-22](A-22-staleness-note.md) | Fixed | A pass that allowed stale reads said that only 521 µs of staleness could go unseen |
+| [A-23](A-23-ordinary-images-refused.md) | Fixed | An image with `/dev/tty0`, or a link such as `/app -> ../srv`, was refused |
+| [A-24](A-24-hangup-leaves-no-result.md) | Fixed | SIGHUP or SIGQUIT ended a local run with no result |
+| [A-26](A-26-empty-output-and-floods.md) | Fixed | An empty `{{ output }}` dropped its argument, `conform` flooded, and a rate exceeded its offer |
 
 ## Found while fixing the others
 
@@ -390,9 +414,9 @@ The letter of an id names the review that found the bug.
 | [D-120](D-120-minority-of-another-group.md) | Fixed | A `minority` that was aimed at a small group could be all of that group |
 | [D-130](D-130-pause-during-exec.md) | Fixed | A trigger that paused the store while it was starting a program hung the node |
 | [D-131](D-131-ignored-signal-ends-a-timed-wait.md) | Fixed | A signal that a traced store ignores ended its timed wait with `EINTR`, and a store that stops at that was blamed |
-| [D-132](D-132-self-traced-thread.md) | Open | A signal can interrupt `sync` in a thread as the store itself begins or ceases to trace it, so a correct store can be blamed |
+| [D-132](D-132-self-traced-thread.md) | Fixed | A signal can interrupt `sync` in a thread as the store itself begins or ceases to trace it, so a correct store can be blamed |
 | [D-133](D-133-ext4-freed-through-io-uring.md) | Fixed | A store whose buffered `write` outgrows an ext4 disk was blamed for stopping, if a ring that the kernel polls freed the space within 100 ms |
-| [D-134](D-134-unconverted-timeouts.md) | Open | Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store can be blamed if that stops a process other than its server, or hangs it |
+| [D-134](D-134-unconverted-timeouts.md) | Fixed | Under `clock-rate` a timer's interval, `alarm` and the timeouts of sockets and `io_uring` end early by the node's clock, and a store can be blamed if that stops a process other than its server, or hangs it |
 | [D-140](D-140-report-reads-through-link.md) | Fixed | A link in a folder from someone else put a file of this machine into a report |
 | [D-141](D-141-restore-exceeds-its-quota.md) | Fixed | A team's restore of a manifest with a million short names grew an agent by more than its quota of 512 MiB |
 | [D-150](D-150-transaction-witness-not-minimal.md) | Fixed | A witness of the `transaction` model could have transactions to spare |
@@ -444,7 +468,7 @@ The letter of an id names the review that found the bug.
 | [D-300](D-300-restore-between-renewals.md) | Fixed | A run could forget a store's crash, if the fleet's etcd was restored from a backup that it took under 0.6 s before it stopped |
 | [D-320](D-320-retried-upgrade.md) | Fixed | A script counted as an upgrade under a fault, although only a plain restart had met that fault |
 | [D-330](D-330-converted-wait-changes-the-flags.md) | Fixed | A wait that was converted for a node's clock changed the processor's flags, so a correct store could take a wrong branch |
-| [D-331](D-331-ignored-signal-taken-by-another-thread.md) | Open | An ignored signal still ends a traced store's timed wait or long write if another of its threads takes that signal, so a store that stops at `EINTR` can be blamed |
+| [D-331](D-331-ignored-signal-taken-by-another-thread.md) | Fixed | An ignored signal still ends a traced store's timed wait or long write if another of its threads takes that signal, so a store that stops at `EINTR` can be blamed |
 | [D-340](D-340-overload-in-bursts.md) | Fixed | A correct store that fails most requests could still get a store failure, if it failed in bursts or few writes were tried |
 | [D-341](D-341-store-failure-names-no-key.md) | Fixed | A store failure in the final reads named no key, although only one topic was failing |
 | [D-350](D-350-go-malformed-http-is-unknown.md) | Fixed | The Go library called a malformed HTTP reply unknown |
