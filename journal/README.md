@@ -16,6 +16,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Checking during the run, in flat memory](checking-live.md) | The streaming check only certifies, and suspect keys are rechecked from the record |
 | [History files that are larger than memory](reading-histories.md) | Hash operations into buckets that spill to disk |
 | [Adding a model without touching 43 files](group-models.md) | Define each operation once, and check short-lived key groups whole |
+| [A team's own model](own-models.md) | One Lua file, and witnesses that hold whatever the omitted operations did |
 | [Logs](logs.md) | Short-lived topics; committed offsets are not a register |
 | [Transactions](transactions.md) | One dependency graph for four isolation levels |
 | [Watches](watches.md) | Every event identifies its update, so nothing is searched |
@@ -71,6 +72,8 @@ To understand how bugs are found, start with [the fault search](search.md).
 | Problem | Decision |
 | --- | --- |
 | [Blame that was judged live, in four kinds of process](events-in-the-record.md) | Typed events in streams of their own, and one migration for old folders |
+| [Recovery that was judged live](availability.md) | One function of the record, with three answers |
+| [How long to wait for a store](pacing.md) | Pause the load and probe at half of the limit, and conclude nothing |
 | [An exit that was judged three times](attribution.md) | Log what was seen, and join exits to exposure in one function |
 | [Where the sandbox departs from Linux](deviations.md) | Record each deviation, and apply one rule with no timing windows |
 | [Attributing a crash to the store](store-failures.md) | Record every exit, and rule out the tester first |

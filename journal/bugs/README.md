@@ -279,7 +279,7 @@ The letter of an id names the review that found the bug.
 | [D-691](D-691-successor-forgets-a-host-kill.md) | Fixed | A successor nemesis did not wait for the store to recover from a kill from the host |
 | [D-714](D-714-workers-own-listener.md) | Fixed | A store that stops at a disk error is blamed if a worker has opened a listener of its own |
 | [D-715](D-715-host-signal-from-nobody.md) | Fixed | A store can be blamed for a SIGTERM from a process of its host that runs as `nobody` |
-| [D-704](D-704-hidden-canary-keeps-a-queue-full.md) | Open | A correct queue is blamed if hidden messages keep it full during the drain |
+| [D-704](D-704-hidden-canary-keeps-a-queue-full.md) | Fixed | A correct queue is blamed if hidden messages keep it full during the drain |
 | [D-694](D-694-no-probe-within-the-limit.md) | Fixed | With a timeout longer than `ready.heal`, a correct store can be blamed while a lane with a lost request waits for its next probe |
 | [D-628](D-628-server-passes-sigterm-on.md) | Fixed | A process got a second SIGTERM at once if the server had passed the first on |
 | [D-692](D-692-driver-freed-as-the-limit-ends.md) | Fixed | A correct store can be blamed if a blocked driver is freed within the last round trip of `ready.heal` |
@@ -292,7 +292,7 @@ The letter of an id names the review that found the bug.
 | [D-739](D-739-shrink-drops-the-power-limit.md) | Fixed | A shrunk plan cut the power of more nodes than the original allowed |
 | [D-762](D-762-successor-forgets-a-stall.md) | Fixed | A correct store can be blamed if the tester delayed its recovery and the nemesis is then lost |
 | [D-763](D-763-shrink-drops-the-limit-beside-a-script.md) | Fixed | `shrink` drops a plan's limit on power losses if one of the plan's own scripts cuts power twice |
-| [D-765](D-765-spare-clients-of-many-drivers.md) | Open | A store that limits its connections can be blamed if several drivers each keep spare clients |
+| [D-765](D-765-spare-clients-of-many-drivers.md) | Fixed | A store that limits its connections can be blamed if several drivers each keep spare clients |
 | [A-1](A-1-disk-watermark-is-blamed.md) | Fixed | A store that stopped writing at a watermark of free space was blamed |
 | [A-3](A-3-sockets-survive-a-power-loss.md) | Fixed | A node's TCP sockets survived its power loss |
 | [A-4](A-4-late-eio-is-a-crash.md) | Fixed | An exit at an injected `EIO` was a crash if the error came over 10 s after the heal |
@@ -300,6 +300,7 @@ The letter of an id names the review that found the bug.
 | [A-11](A-11-stale-read-called-lost.md) | Fixed | A stale read was called a lost write when values repeat |
 | [A-12](A-12-assumed-model.md) | Fixed | `check` blamed a store for a model that it had only assumed |
 | [A-13](A-13-mapped-pages-at-an-orderly-end.md) | Fixed | A node's orderly end could lose mapped pages, and count as a kill |
+| [A-2](A-2-idle-clients-lock-out-the-probe.md) | Fixed | The tester's own connections locked out its probe, and the store was blamed |
 
 ## No verdict, or a wrong count
 
@@ -382,6 +383,7 @@ The letter of an id names the review that found the bug.
 | [A-23](A-23-ordinary-images-refused.md) | Fixed | An image with `/dev/tty0`, or a link such as `/app -> ../srv`, was refused |
 | [A-24](A-24-hangup-leaves-no-result.md) | Fixed | SIGHUP or SIGQUIT ended a local run with no result |
 | [A-26](A-26-empty-output-and-floods.md) | Fixed | An empty `{{ output }}` dropped its argument, `conform` flooded, and a rate exceeded its offer |
+| [A-25](A-25-fail-fast-goes-on.md) | Fixed | `--fail-fast` went on with a run that could not pass |
 
 ## Found while fixing the others
 
