@@ -30,6 +30,33 @@ A run may also [leave less of its load unsent](bugs/C-10-load-not-sent.md) than 
 Later the host took 36% of that machine's CPU time, and its load was 147. Two tests of `home` failed while 6 of `losses` ran. In the one that was examined, the median wait for the record was 30 ms, so its 20 workers sent under half of the load,
 and the run was rightly invalid. Now at most 3 of `losses` run at once, and `.ci/run` runs 10 tests at once on 32 cores, which takes about 5 minutes longer than `make test`. No test changed.
 
+### As many as the host has room for
+
+At 1,948 tests, ten at once took 18 to 23 minutes. Each test was then timed, with its CPU time:
+
+| Suite | Tests | Seconds | CPU seconds |
+| --- | ---: | ---: | ---: |
+| `runs`, of `e2e` and of the nemesis | 373 | 3,459 | 2,241 |
+| `cheats` | 164 | 3,345 | 1,839 |
+| `losses` | 26 | 2,159 | 1,880 |
+| `fleet` | 104 | 1,448 | 946 |
+| `tools` | 66 | 601 | 341 |
+| `faults` | 237 | 563 | 387 |
+
+A test uses 0.65 of a core, so the floor on 32 cores is about 250 s. The limit of three for `losses` alone made 720 s.
+A profile of two long tests had no hot spot: sends, syncs and wake-ups each took a few percent. So the gain is in how many run at once.
+
+| At once | The host took | Seconds | Failures that starvation caused |
+| --- | --- | ---: | --- |
+| 32, with 6 of `losses` | 1 to 18% | 438 | None |
+| 20, with 5 of `losses` | 25 to 35% | 766 | One skew bound of 148 ms, and two races in tests' own assertions or messages |
+| 20, beside other builds and runs | About 25% | Stopped | Most of 11 failures in the first 170 tests, at a load of 370 |
+
+No fixed number is both fast and safe, since the host's share varies from hour to hour. So ten tests always run, and up to ten more start only while under 8% of the CPU time is stolen
+and 30% is idle (`scripts/await-headroom`). One that has waited for two minutes starts anyway, so that the suite ends on any host.
+
+The wrong guess was that `nice` would keep builds out of the suite's way. With builds in other shells at `nice` 19, the load still reached 370.
+
 ### Tests that measured the host's wake-up latency
 
 Three sandbox tests make 2,000 syncs while a signal comes every 200 µs or sooner. Each signal is a round trip through init, and a sync gets in only between two of them. So their time follows how long the host takes to wake an idle core:
