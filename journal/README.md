@@ -105,6 +105,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | Problem | Decision |
 | --- | --- |
 | [A control that is correct, and bugs that need one fault each](refstore.md) | A Raft store that detects its own disk damage |
+| [Unseen bugs in a sharded store and a queue](blind-stores.md) | Two more blind stores, with half of their bugs unread |
 | [Real stores](real-stores.md) | General plans, and short lists of certain failures |
 | [A client for Kafka and NATS logs](kafka-client.md) | Implement Kafka's protocol directly |
 | [Failures of the tester, and stores that cheat](sabotage.md) | Attack whole runs from outside, with no test hooks |
