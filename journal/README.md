@@ -112,7 +112,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [A record that is wrong in ways the tester can't see](audit.md) | Compare it with a packet capture |
 | [Failover that is tested only against a real clock](control-plane-simulation.md) | Run the real controller and nemesis in a seeded simulation |
 | [Intermittent test failures](test-suite.md) | Treat each as a bug until shown otherwise |
-| [2,000 tests in twelve minutes](test-runner.md) | cargo-nextest, with as many at once as the host has room for, and no retries |
+| [How many tests to run at once](test-runner.md) | cargo-nextest, with as many at once as the host has room for, and no retries |
 
 ## The code
 

@@ -55,6 +55,10 @@ A profile of two long tests had no hot spot: sends, syncs and wake-ups each took
 No fixed number is both fast and safe, since the host's share varies from hour to hour. So ten tests always run, and up to ten more start only while under 8% of the CPU time is stolen
 and 30% is idle (`scripts/await-headroom`). One that has waited for two minutes starts anyway, so that the suite ends on any host.
 
+With that rule, and a third of the CPU time stolen, the tests took 962 s. No cluster was starved, but two sandbox tests failed, and neither cause is known:
+`every_wall_clock_wait_and_timer_ends_under_a_strobe` had one of five waits that never ended, and `the_crash_of_a_server_that_nothing_reaps_is_noted_with_no_kill_and_so_is_the_next_servers` had a
+SIGKILL that the server sent itself reported as an exit. Each then passed 60 times of 60 alone. Their group had been raised to 14 at once, and is back at 10.
+
 The wrong guess was that `nice` would keep builds out of the suite's way. With builds in other shells at `nice` 19, the load still reached 370.
 
 ### Tests that measured the host's wake-up latency
