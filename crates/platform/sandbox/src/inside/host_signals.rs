@@ -37,7 +37,10 @@ impl HostSignals {
         let is_in_namespace = Call(Helper::IsInNamespace { device, inode: namespace.ino() });
 
         // The arguments are the parent and the child. The store may make a PID namespace of its own.
+        // A removal can fail if it interrupts another use of the set, and the task's address is then reused elsewhere.
         let on_fork = [
+            Argument(1),
+            Call(Helper::Remove(&tasks)),
             Argument(0),
             Call(Helper::Find(&tasks)),
             SkipUnless(0, 2),
