@@ -73,6 +73,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | --- | --- |
 | [Blame that was judged live, in four kinds of process](events-in-the-record.md) | Typed events in streams of their own, and one migration for old folders |
 | [Recovery that was judged live](availability.md) | One function of the record, with three answers |
+| [Whether the new judges keep the old verdicts](one-judge.md) | Measured on the false alarms, the blind bugs and the real stores |
 | [How long to wait for a store](pacing.md) | Pause the load and probe at half of the limit, and conclude nothing |
 | [An exit that was judged three times](attribution.md) | Log what was seen, and join exits to exposure in one function |
 | [Where the sandbox departs from Linux](deviations.md) | Record each deviation, and apply one rule with no timing windows |

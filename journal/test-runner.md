@@ -55,9 +55,13 @@ A profile of two long tests had no hot spot: sends, syncs and wake-ups each took
 No fixed number is both fast and safe, since the host's share varies from hour to hour. So ten tests always run, and up to ten more start only while under 8% of the CPU time is stolen
 and 30% is idle (`scripts/await-headroom`). One that has waited for two minutes starts anyway, so that the suite ends on any host.
 
-With that rule, and a third of the CPU time stolen, the tests took 962 s. No cluster was starved, but two sandbox tests failed, and neither cause is known:
+With that rule, and a third of the CPU time stolen, the tests took 962 s. No cluster was starved, but two sandbox tests failed:
 `every_wall_clock_wait_and_timer_ends_under_a_strobe` had one of five waits that never ended, and `the_crash_of_a_server_that_nothing_reaps_is_noted_with_no_kill_and_so_is_the_next_servers` had a
-SIGKILL that the server sent itself reported as an exit. Each then passed 60 times of 60 alone. Their group had been raised to 14 at once, and is back at 10.
+SIGKILL that the server sent itself reported as an exit. Their group had been raised to 14 at once, and is back at 10.
+
+- The first passed 260 more tries. By reading, init gives up moving a deadline if the thread does not stop soon, so a starved thread may keep one that is an hour away. That is not confirmed.
+- The second failed so once in 260 tries. The likely cause is a freed task that stayed in the BPF set of a node's tasks, and whose address another process took. Each fork now clears its address first,
+  and 1,300 tries did not show it again. Two of those failed in another way, whose output was not kept.
 
 The wrong guess was that `nice` would keep builds out of the suite's way. With builds in other shells at `nice` 19, the load still reached 370.
 
