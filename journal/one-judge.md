@@ -113,3 +113,9 @@ Seventeen blind bugs, drawn at random from sets `r` and `s`, were each tried wit
 The gap on seed 101 did not recur, and the later build injects as many faults. It was slower on 7 of the 11 bugs (sign test, p = 0.55). These tries are too few to rule out a small loss.
 A lost message now [takes longer to report](bugs/C-8-queue-blamed.md): `queue-loses` took 84 s, against 14 s.
 `nightly.toml`, cut to 60 s, is too large for 8 cores: the later build left 45% of its load unsent, and the run was invalid.
+
+## The miss of `zookeeper-session`
+
+It came again in one of four more runs on seed 1, and that run's logs put the fault in ZooKeeper. n2 had accepted epoch 14, and the other two had settled on a leader of epoch 13.
+n2 logged "Leaders epoch, 13 is less than accepted epoch, 14" and tried again for as long as the run lasted, and no new election began. So `store-failure` is right for that run.
+The first miss kept no logs, and is only presumed to be the same.
