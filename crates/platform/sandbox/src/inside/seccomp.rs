@@ -36,7 +36,7 @@ pub enum Next<'a> {
 /// A thread, held at the start of a system call. Only SIGKILL ends its wait.
 pub struct Call<'a> {
     listener: &'a Listener,
-    id: u64,
+    pub id: u64,
     pub thread: Pid,
     pub data: libc::seccomp_data,
 }

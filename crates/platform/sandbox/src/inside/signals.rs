@@ -70,6 +70,8 @@ pub struct Signals {
     has_synced: bool,
     /// Whether any thread has been out of init's tracing while a signal could have interrupted it.
     was_exposed: bool,
+    /// The id that the next trapped call will have, if a thread was lent when the last was served.
+    next_call: Option<u64>,
 }
 
 /// Call it as a traced thread is given a signal.
@@ -145,7 +147,19 @@ impl Signals {
         }
     }
 
-    /// Call it for each trapped `sync` or `syncfs`.
+    /// Whether a lent thread may have lost a call since the last was [served](Self::note_served). Linux numbers the
+    /// trapped calls, so one that a signal withdrew leaves a gap. A tracer's own `PTRACE_DETACH` is only made again.
+    pub fn has_missed_call(&self, next: &Call) -> bool {
+        let is_detach =
+            i64::from(next.data.nr) == libc::SYS_ptrace && next.data.args[0] == libc::PTRACE_DETACH as u64;
+        !is_detach && self.next_call.is_some_and(|id| id != next.id)
+    }
+
+    pub fn note_served(&mut self, call: u64) {
+        self.next_call = (!self.lent.is_empty()).then(|| call.wrapping_add(1));
+    }
+
+    /// Call it for each trapped call that is, or may have been, a `sync` or `syncfs`.
     pub fn note_sync(&mut self) {
         self.has_synced = true;
         self.record_deviations();

@@ -136,8 +136,13 @@ impl Traps {
                 self.listener = None;
                 return Ok(());
             }
-            Next::Call(call) => self.signals.serve(call, &mut self.tracer),
+            Next::Call(call) => call,
         };
+        if self.signals.has_missed_call(&call) && (self.daemon.is_some() || self.space.is_some()) {
+            self.signals.note_sync();
+        }
+        let (id, call) = (call.id, self.signals.serve(call, &mut self.tracer));
+        self.signals.note_served(id);
         self.clock.iter_mut().zip(&call).for_each(|(clock, call)| clock.note(call));
         if call.as_ref().is_some_and(|call| SYNCS.contains(&call.data.nr.into())) {
             self.signals.note_sync();

@@ -15,6 +15,7 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/ptrace.h>
+#include <sys/reg.h>
 #include <sys/sem.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -155,6 +156,22 @@ static void meet_own_tracer(int way) {
 static void signals_under_own_tracer(void) {
   meet_own_tracer(STAYS);
   for (int round = 0; round < 200; round++) raise(SIGUSR2);
+}
+
+// The tracer sends a signal as the thread enters its only sync, which is thus withdrawn before init can receive it.
+static void sync_withdrawn_under_own_tracer(void) {
+  int parent = getpid(), status, attached[2], child = pipe(attached) ?: fork();
+  if (child == 0) {
+    assert(ptrace(PTRACE_ATTACH, parent, 0, 0) == 0 && waitpid(parent, NULL, __WALL) == parent);
+    assert(write(attached[1], "", 1) == 1);
+    do assert(ptrace(PTRACE_SYSCALL, parent, 0, 0) == 0 && waitpid(parent, NULL, __WALL) == parent);
+    while (ptrace(PTRACE_PEEKUSER, parent, 8 * ORIG_RAX, 0) != SYS_sync);
+    assert(kill(parent, SIGUSR2) == 0 && ptrace(PTRACE_CONT, parent, 0, 0) == 0);
+    while (waitpid(parent, &status, __WALL) == parent && ptrace(PTRACE_CONT, parent, 0, WSTOPSIG(status)) == 0) {}
+    _exit(0);
+  }
+  assert(read(attached[0], &status, 1) == 1);
+  sync();
 }
 
 static void *dump_stacks(void *pause) {
@@ -411,6 +428,7 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "own-tracer")) meet_own_tracer(atoi(arguments[2])), sync_among(SIGUSR2);
   if (!strcmp(name, "own-tracer-signals")) signals_under_own_tracer();
   for (char *step = arguments[2]; !strcmp(name, "syncs-and-dumps") && *step; step++) *step == 's' ? sync() : meet_own_tracer(DETACHES);
+  if (!strcmp(name, "withdrawn-sync")) sync_withdrawn_under_own_tracer();
   if (!strcmp(name, "dumps")) sync_among_stack_dumps(atoi(arguments[2]));
   if (!strcmp(name, "crash-after-dumps")) crash_after_dumps(atoi(arguments[2]));
   if (!strcmp(name, "dumps-after-abort")) signal(SIGABRT, dump_at_abort), abort();

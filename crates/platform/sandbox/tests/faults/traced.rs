@@ -209,6 +209,13 @@ fn as_root_a_store_that_goes_on_tracing_its_own_thread_is_reported() {
     assert_eq!(rig.deviations(), [DeviationKind::InterruptedCall, DeviationKind::InterruptedSync]);
 }
 
+#[test]
+fn as_root_a_sync_that_a_signal_withdraws_under_the_stores_own_tracer_is_reported() {
+    let (rig, _program) = running("withdrawn-sync");
+    assert_eq!(rig.await_outcome(N1), ["ok"]);
+    assert!(eventually(|| rig.problems() == [Cause::Deviation]));
+}
+
 /// Starts a case of traced.c.
 fn running(case: &str) -> (Rig, tempfile::TempDir) {
     let folder = compile("traced", include_str!("traced.c"), "-pthread");
