@@ -50,7 +50,7 @@ impl Source for LastRetries {
         let job =
             dequeue.or_else(|| waits.probe(now, |due| send(due.key, self.retries.intent(due.observes))))?;
         if !job.intent.observes() {
-            waits.issued(subject(&job), self.retries.of_writes(), now);
+            waits.issued(subject(&job), self.retries.of_writes(), Some(job.permit.lane.node), now);
         }
         Some(job)
     }

@@ -219,7 +219,12 @@ impl Load {
         let retry = if job.intent.observes() { Retry::Directly } else { self.retries.of_writes() };
         // A retry begins with a read even if the plan has none, and then the load owes no read.
         if self.has_reads || !job.intent.observes() {
-            self.worker_context.waits.lock().issued(subject(&job), retry, job.permit.granted);
+            self.worker_context.waits.lock().issued(
+                subject(&job),
+                retry,
+                Some(job.permit.lane.node),
+                job.permit.granted,
+            );
         }
         job
     }

@@ -141,10 +141,12 @@ impl WaitLog {
 
 fn log_reports(context: &WorkerContext) {
     let reports = context.waits.lock().take_reports();
-    for Report { subject, since, until, attempts, probes, sporadic_for, state } in reports {
+    for Report { subject, since, until, attempts, probes, probes_by_node, sporadic_for, state } in reports {
         let (subject, place) = (logged(subject), placing(context.follower.now().middle()));
         let event = match state {
-            State::Unserved => ServiceEvent::Unserved { subject, attempts, probes, sporadic_for },
+            State::Unserved => {
+                ServiceEvent::Unserved { subject, attempts, probes, probes_by_node, sporadic_for }
+            }
             State::Served => ServiceEvent::Served { subject },
             State::Released => ServiceEvent::Released { subject },
         };

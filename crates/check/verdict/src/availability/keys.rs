@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Interval, Time};
+use history::{Interval, NodeId, Time};
 use results::event_log::{LoggedEvent, RunEvent, ServiceEvent, Subject};
+use results::journal::Nodes;
 
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, later, overlap};
@@ -17,12 +18,26 @@ use super::windows::{Owes, Window};
 const CLOCK_MARGIN: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(super) struct KeyWaits<'a>(BTreeMap<&'a Subject, Waits>);
+pub(super) struct KeyWaits<'a>(BTreeMap<&'a Subject, Waits<'a>>);
+
+/// The probes of one wait.
+#[derive(Clone, Copy)]
+pub(super) struct Probes<'a> {
+    total: u32,
+    by_node: &'a [(NodeId, u32)],
+}
+
+impl Probes<'_> {
+    pub fn not_sent_to(self, nodes: &Nodes) -> u32 {
+        let left_out = self.by_node.iter().filter(|(node, _)| nodes.contains(node));
+        left_out.fold(self.total, |rest, (_, count)| rest.saturating_sub(*count))
+    }
+}
 
 #[derive(Default)]
-struct Waits {
+struct Waits<'a> {
     /// Each `Unserved`, with its probes.
-    unserved: Vec<(Interval, u32)>,
+    unserved: Vec<(Interval, Probes<'a>)>,
     /// The parts of those in which no fault had to wait for the subject.
     sporadic: Vec<Interval>,
     served: Vec<Interval>,
@@ -35,9 +50,9 @@ impl<'a> KeyWaits<'a> {
         for LoggedEvent { during, event, .. } in log {
             let RunEvent::Service(event) = event else { continue };
             match event {
-                ServiceEvent::Unserved { subject, probes, sporadic_for, .. } => {
+                ServiceEvent::Unserved { subject, probes, probes_by_node, sporadic_for, .. } => {
                     let waits = all.entry(subject).or_default();
-                    waits.unserved.push((*during, *probes));
+                    waits.unserved.push((*during, Probes { total: *probes, by_node: probes_by_node }));
                     if !sporadic_for.is_zero() {
                         waits.sporadic.push(Interval { until: during.from + *sporadic_for, ..*during });
                     }
@@ -79,13 +94,13 @@ impl<'a> KeyWaits<'a> {
     }
 
     /// When a subject that was being probed was served, and how many probes that took.
-    pub fn served_to_probes(&self) -> Vec<(Time, u32)> {
+    pub fn served_to_probes(&self) -> Vec<(Time, Probes<'a>)> {
         let successes = self.0.values().flat_map(|waits| waits.served.iter().map(move |wait| (waits, wait)));
         let probes = successes.filter_map(|(waits, served)| {
             let reports =
                 &waits.unserved[..waits.unserved.partition_point(|(it, _)| it.until.0 <= served.until.0)];
             let (_, probes) = reports.last().filter(|(last, _)| last.until.0 > served.from.0)?;
-            (*probes > 0).then_some((served.until, *probes))
+            (probes.total > 0).then_some((served.until, *probes))
         });
         probes.collect()
     }
@@ -123,7 +138,7 @@ struct Outage<'a> {
     subject: &'a Subject,
     asked: Spans,
     sporadic: &'a Spans,
-    reports: &'a [(Interval, u32)],
+    reports: &'a [(Interval, Probes<'a>)],
     success: Option<Time>,
 }
 
@@ -144,7 +159,7 @@ impl Outage<'_> {
         let during = counted.hull()?;
         let reports = self.reports.iter().filter(|(wait, _)| overlap(*wait, owed).is_some());
         // Each report of a wait repeats the counts of the earlier ones.
-        let probes = reports.clone().map(|(_, probes)| *probes).max().unwrap_or(0);
+        let probes = reports.clone().map(|(_, probes)| probes.total).max().unwrap_or(0);
         let past_end = window.during.until + CLOCK_MARGIN;
         // The load may not have asked for a sporadic subject in this window at all.
         let is_sporadic = self.sporadic.contains(ready) || self.sporadic.contains(owed.until);

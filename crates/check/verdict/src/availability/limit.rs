@@ -8,6 +8,7 @@ use results::event_log::{HealthEvent, RunEvent};
 use results::journal::Nodes;
 
 use super::MIN_PROBES;
+use super::keys::Probes;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, length};
 use super::windows::{End, Window};
@@ -55,11 +56,15 @@ pub(super) struct Limit<'a> {
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
     probing: Vec<(Interval, u32, &'a Nodes)>,
     /// When any key was served to a probe, and how many probes that took.
-    served_to_probes: Vec<(Time, u32)>,
+    served_to_probes: Vec<(Time, Probes<'a>)>,
 }
 
 impl<'a> Limit<'a> {
-    pub fn new(facts: &'a Facts, sending: &[Interval], served_to_probes: Vec<(Time, u32)>) -> Limit<'a> {
+    pub fn new(
+        facts: &'a Facts,
+        sending: &[Interval],
+        served_to_probes: Vec<(Time, Probes<'a>)>,
+    ) -> Limit<'a> {
         let (plan, mut watched, mut probing) = (&facts.plan, Vec::new(), Vec::new());
         for logged in &facts.log {
             match &logged.event {
@@ -88,7 +93,7 @@ impl<'a> Limit<'a> {
     }
 
     /// Whether the whole store `has_served` before the `silence` decides only whom a miss is blamed on.
-    pub fn judge(&self, silence: &Silence, window: &Window, has_served: bool) -> Answer {
+    pub fn judge(&self, silence: &Silence, window: &Window, has_served: bool, overdue: &Nodes) -> Answer {
         if !self.is_overdue(silence) {
             return match window.end {
                 _ if silence.is_served => Answer::Met,
@@ -101,8 +106,13 @@ impl<'a> Limit<'a> {
             End::Restart { follows_later_fault: false } => Answer::CutShort,
             End::Restart { follows_later_fault: true } => Answer::Inconclusive(Doubt::LateRestart),
             _ if !has_served => Answer::Inconclusive(Doubt::NeverServed),
-            _ => self.proof(silence).map_or_else(Answer::Inconclusive, Answer::Missed),
+            _ => self.proof(silence, overdue).map_or_else(Answer::Inconclusive, Answer::Missed),
         }
+    }
+
+    /// The nodes that served nothing within the limit.
+    pub fn overdue_nodes(&self, silences: &[Silence]) -> Nodes {
+        silences.iter().filter(|it| self.is_overdue(it)).filter_map(|it| it.what.node()).collect()
     }
 
     fn is_overdue(&self, silence: &Silence) -> bool {
@@ -116,7 +126,7 @@ impl<'a> Limit<'a> {
 
     /// The first interval that shows the store to have missed a whole limit by its own fault, or else the first thing
     /// that such an interval lacks.
-    fn proof(&self, silence: &Silence) -> Result<Interval, Doubt> {
+    fn proof(&self, silence: &Silence, overdue: &Nodes) -> Result<Interval, Doubt> {
         let is_whole = |part: &Interval| length(*part) >= self.length + self.idle.length_within(*part);
         let watched = silence.counted.within(silence.during).flat_map(|asked| self.watched.within(asked));
         let unwatched =
@@ -137,20 +147,27 @@ impl<'a> Limit<'a> {
             |it: &Interval| it.until.0 <= last_failure.0 && is_whole(it) && self.was_probed(silence, *it);
         let mut proofs = candidates.filter(is_proof).peekable();
         proofs.peek().ok_or(Doubt::HardlyAsked)?;
-        proofs.find(|it| !self.may_be_chance(silence, *it)).ok_or(Doubt::Erratic)
+        proofs.find(|it| !self.may_be_chance(silence, *it, overdue)).ok_or(Doubt::Erratic)
     }
 
     /// Whether other requests were served to probes in this `wait`, after so many tries that this one may be unlucky. A
     /// write or a read may need several requests in a row to succeed, as a lock's does, so its tries can't be counted.
-    fn may_be_chance(&self, silence: &Silence, wait: Interval) -> bool {
+    fn may_be_chance(&self, silence: &Silence, wait: Interval, overdue: &Nodes) -> bool {
         let others =
             self.served_to_probes.iter().filter(|(at, _)| (wait.from.0..wait.until.0).contains(&at.0));
-        let (served, tries) =
-            others.fold((0, 0), |(served, tries), (_, probes)| (served + 1, tries + u64::from(*probes)));
+        // A key's probe that failed at a node which serves nothing is no sign of chance at that node.
+        let left_out: Nodes = match silence.what.node() {
+            Some(node) => overdue.iter().copied().chain([node]).collect(),
+            None => Nodes::new(),
+        };
+        let tries = others.map(|(_, probes)| u64::from(probes.not_sent_to(&left_out)));
+        let (served, tries) = (tries.clone().count() as u64, tries.sum::<u64>());
         match silence.what {
             What::Readiness { .. } => false,
             What::Service(Service::Writes | Service::Reads) => served > 0,
-            _ => u64::from(silence.probes) * served < u64::from(TRIES_BEYOND_CHANCE) * tries,
+            _ => {
+                tries > served && u64::from(silence.probes) * served < u64::from(TRIES_BEYOND_CHANCE) * tries
+            }
         }
     }
 

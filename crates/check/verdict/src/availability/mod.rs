@@ -129,25 +129,28 @@ impl Judge<'_> {
     fn window(&mut self, window: &Window, keys: Vec<Silence>) {
         // The store was ready when the load began, so the readiness check works.
         let readiness = window.readiness.iter().map(|wait| self.services.readiness(window, wait));
-        let mut judged = Vec::from_iter(readiness.map(|it| (self.limit.judge(&it, window, true), it)));
+        let mut judged =
+            Vec::from_iter(readiness.map(|it| (self.limit.judge(&it, window, true, &Nodes::new()), it)));
 
         let mut waits = window.waits.clone().map(|index| self.services.silences(index));
         let (mut first, mut rest) = (waits.next().unwrap_or_default(), Vec::from_iter(waits.flatten()));
         // The load may end at any time once the store has served in its last window.
         rest.iter_mut().for_each(|silence| silence.holds_window &= window.end != End::Run);
-        let has_load = !first.is_empty();
+        let (has_load, overdue) = (!first.is_empty(), &self.limit.overdue_nodes(&first));
         for key in keys {
             let is_sampled = window.ready.is_some_and(|ready| key.during.from.since(ready) <= SAMPLE_TIME);
             if is_sampled { &mut first } else { &mut rest }.push(key);
         }
 
-        let first = Vec::from_iter(first.into_iter().map(|it| (self.answer(&it, window), it)));
+        let first = Vec::from_iter(first.into_iter().map(|it| (self.answer(&it, window, overdue), it)));
         let is_settled = |(answer, silence): &(Answer, Silence)| {
             *answer == Answer::Met || *answer == Answer::CutShort && !silence.holds_window
         };
         let has_served = has_load && first.iter().all(is_settled);
         self.has_served |= has_served;
-        judged.extend(first.into_iter().chain(rest.into_iter().map(|it| (self.answer(&it, window), it))));
+        judged.extend(
+            first.into_iter().chain(rest.into_iter().map(|it| (self.answer(&it, window, overdue), it))),
+        );
 
         let has_finding = self.report_gravest(&judged);
         if has_finding || has_served && window.owes == Owes::Everything {
@@ -155,11 +158,11 @@ impl Judge<'_> {
         }
     }
 
-    fn answer(&self, silence: &Silence, window: &Window) -> Answer {
+    fn answer(&self, silence: &Silence, window: &Window, overdue: &Nodes) -> Answer {
         // A retry reads its key first, even in a plan whose load has never shown that the adapter can read.
         let is_untried = matches!(&silence.what, What::Key(it) if !it.is_final && it.kind == Subject::READ)
             && !self.facts.plan.workload.observes();
-        let answer = self.limit.judge(silence, window, self.has_served && !is_untried);
+        let answer = self.limit.judge(silence, window, self.has_served && !is_untried, overdue);
         let served = silence.during.until;
         match silence.what {
             What::Service(service)

@@ -34,7 +34,16 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
             let field = |name| rest.split(' ').find_map(|word| word.strip_prefix(name)).unwrap_or("0");
             let probes: u32 = field("probes=").parse().unwrap();
             let sporadic_for = Duration::from_secs_f64(field("sporadic=").parse().unwrap());
-            ServiceEvent::Unserved { subject: subject(rest), attempts: probes + 1, probes, sporadic_for }
+            let sent_to = rest.split(' ').filter_map(|word| word.strip_prefix("to-")?.split_once('='));
+            let probes_by_node =
+                sent_to.map(|(node, count)| (NodeId::named(node).unwrap(), count.parse().unwrap())).collect();
+            ServiceEvent::Unserved {
+                subject: subject(rest),
+                attempts: probes + 1,
+                probes,
+                probes_by_node,
+                sporadic_for,
+            }
         }
         "served" => ServiceEvent::Served { subject: subject(rest) },
         "released" => ServiceEvent::Released { subject: subject(rest) },

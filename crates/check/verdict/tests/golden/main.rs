@@ -45,7 +45,7 @@ scripts! {
     attribution: [exits, exposure, kills, silence],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        known_bug_d_800_a_node_that_hangs_is_blamed,
+        hung_node,
     ],
 }
 

@@ -44,6 +44,9 @@ pub enum ServiceEvent {
         attempts: u32,
         /// Those of them that were sent while the driver was probing.
         probes: u32,
+        /// Where the probes went, as far as the driver knew.
+        #[serde(default)]
+        probes_by_node: Vec<(NodeId, u32)>,
         /// For how much of the interval, from its beginning, the driver did not retry the subject and the load's own
         /// requests had failed too seldom to show anything. No fault waits for a subject in that time.
         #[serde(default)]

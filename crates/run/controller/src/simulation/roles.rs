@@ -416,8 +416,13 @@ impl Driver {
             let from = self.process.now();
             sleep(fleet.plan.store.ready.heal * 17 / 16).await;
             let subject = Subject { kind: "write".into(), key: Some(7), part: 0, node: None, is_final: true };
-            let unserved =
-                ServiceEvent::Unserved { subject, attempts: 100, probes: 0, sporadic_for: Duration::ZERO };
+            let unserved = ServiceEvent::Unserved {
+                subject,
+                attempts: 100,
+                probes: 0,
+                probes_by_node: Vec::new(),
+                sporadic_for: Duration::ZERO,
+            };
             log.append(Interval { from, until: self.process.now() }, RunEvent::Service(unserved));
             self.process.reach(RoleKind::Recorder).await;
             log.flush().await.expect("a log in memory can't fail");

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use adapters::Key;
-use history::{Call, GroupCall};
+use history::{Call, GroupCall, NodeId};
 use tokio::time::Instant;
 
 use super::{Phase, Session, Shared};
@@ -71,10 +71,11 @@ impl Shared {
         &self,
         subjects: &[(Subject, Retry)],
         final_request: Option<FinalRequest>,
+        to: NodeId,
         now: Instant,
     ) {
         let mut waits = self.worker_context.waits.lock();
-        subjects.iter().for_each(|&(subject, retry)| waits.issued(subject, retry, now));
+        subjects.iter().for_each(|&(subject, retry)| waits.issued(subject, retry, Some(to), now));
         final_request.inspect(|&request| waits.issued_finally(request, now));
     }
 

@@ -50,7 +50,10 @@ impl Waits {
     }
 
     pub fn issued_finally(&mut self, request: FinalRequest, now: Instant) {
-        request.subjects().into_iter().for_each(|subject| self.issued(subject, Retry::Never, now));
+        request
+            .subjects()
+            .into_iter()
+            .for_each(|subject| self.issued(subject, Retry::Never, subject.node, now));
     }
 
     pub fn settled_finally(

@@ -187,7 +187,7 @@ impl Waits {
     }
 
     /// Call it for each request. It begins a wait if there is room in the sample.
-    pub fn issued(&mut self, subject: Subject, retry: Retry, now: Instant) {
+    pub fn issued(&mut self, subject: Subject, retry: Retry, to: Option<NodeId>, now: Instant) {
         let index = self.position(subject).or_else(|| {
             let sampled = self.waits.iter().filter(|wait| wait.subject.kind == subject.kind).count();
             (sampled < self.room(subject) || subject.key.is_none()).then(|| self.begin(subject, retry, now))
@@ -197,6 +197,9 @@ impl Waits {
         wait.attempts = wait.attempts.saturating_add(1);
         wait.stretch.attempts = wait.stretch.attempts.saturating_add(1);
         wait.stretch.probes = wait.stretch.probes.saturating_add(self.is_probing.into());
+        if let Some(node) = to.filter(|_| self.is_probing) {
+            *wait.stretch.probes_by_node.entry(node).or_default() += 1;
+        }
         wait.note_persistence(now);
     }
 
@@ -236,7 +239,7 @@ impl Waits {
 
     /// As [`refused`](Self::refused), for a request that was not [issued](Self::issued) for this subject.
     pub fn answered_with_refusal(&mut self, subject: Subject, retry: Retry, now: Instant) {
-        self.issued(subject, retry, now);
+        self.issued(subject, retry, None, now);
         self.settled(subject, now, Outcome::Failed, now);
         self.refused(subject, retry, now);
     }
@@ -252,6 +255,7 @@ impl Waits {
                 until: now,
                 attempts,
                 probes,
+                probes_by_node: Vec::new(),
                 sporadic_for,
                 state,
             });
@@ -329,7 +333,7 @@ impl Waits {
             attempts: 0,
             has_failed: false,
             persistent_since: (retry != Retry::Never).then_some(now),
-            stretch: Stretch { since: now, attempts: 0, probes: 0 },
+            stretch: Stretch::since(now),
             reported: None,
         });
         self.waits.len() - 1

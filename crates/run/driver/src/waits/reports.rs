@@ -1,8 +1,10 @@
 //! The passing of time: long waits are reported, those that nobody asks for are released, and a stall of the driver is
 //! left out of both.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use history::NodeId;
 use tokio::time::Instant;
 
 use super::{Kind, Subject, Wait, Waits};
@@ -13,7 +15,7 @@ pub const MIN_STALL: Duration = Duration::from_secs(1);
 const MAX_REPORTED_EARLY: usize = 4;
 
 /// A stretch of a long wait. A stall of the driver ends one stretch, and the next begins after it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
     pub subject: Subject,
     pub since: Instant,
@@ -21,6 +23,7 @@ pub struct Report {
     pub attempts: u32,
     /// Those of the attempts that were sent while the load was out of the way, by an adapter that is known to work.
     pub probes: u32,
+    pub probes_by_node: Vec<(NodeId, u32)>,
     /// For how long from `since` the subject was not retried, and had been refused too seldom to lag.
     pub sporadic_for: Duration,
     pub state: State,
@@ -38,16 +41,24 @@ pub(super) struct Stretch {
     pub since: Instant,
     pub attempts: u32,
     pub probes: u32,
+    pub probes_by_node: BTreeMap<NodeId, u32>,
+}
+
+impl Stretch {
+    pub fn since(since: Instant) -> Stretch {
+        Stretch { since, attempts: 0, probes: 0, probes_by_node: BTreeMap::new() }
+    }
 }
 
 impl Wait {
     pub(super) fn report(&mut self, state: State, until: Instant) -> Report {
-        let Stretch { since, attempts, probes } = self.stretch;
+        let Stretch { since, attempts, probes, .. } = self.stretch;
+        let probes_by_node = Vec::from_iter(self.stretch.probes_by_node.clone());
         self.reported = Some(until);
         let until = until.max(since);
         let sporadic_for =
             self.persistent_since.map_or(until, |at| at.min(until)).saturating_duration_since(since);
-        Report { subject: self.subject, since, until, attempts, probes, sporadic_for, state }
+        Report { subject: self.subject, since, until, attempts, probes, probes_by_node, sporadic_for, state }
     }
 }
 
@@ -87,7 +98,7 @@ impl Waits {
     pub fn take_reports(&mut self) -> Vec<Report> {
         for report in &mut self.reports {
             if matches!(report.subject.kind, Kind::Final(kind) if !self.served_kinds.contains(&kind)) {
-                report.probes = 0;
+                (report.probes, report.probes_by_node) = (0, Vec::new());
             }
         }
         std::mem::take(&mut self.reports)
@@ -107,7 +118,7 @@ impl Waits {
         self.report_until(self.last_tick - stall);
         (self.stalled, self.last_stall) = (self.stalled + stall, Some(self.last_tick));
         for wait in &mut self.waits {
-            wait.stretch = Stretch { since: self.last_tick, attempts: 0, probes: 0 };
+            wait.stretch = Stretch::since(self.last_tick);
             if !wait.is_retried() {
                 wait.last_asked = self.last_tick.min(wait.last_asked + stall);
             }

@@ -85,7 +85,7 @@ fn outcome(is_ok: bool) -> Outcome {
 fn send(waits: &mut Waits, key: u64, observes: bool, is_ok: bool, now: Instant) {
     let (subject, retry) =
         if observes { (read(key), Retry::Directly) } else { (write(key, 0), Retry::AfterARead) };
-    waits.issued(subject, retry, now);
+    waits.issued(subject, retry, Some(history::NodeId(1)), now);
     waits.settled(subject, now, outcome(is_ok), now);
 }
 
@@ -126,7 +126,7 @@ fn retries_are_few_during_an_outage_reach_every_key_and_clear_all_after_it() {
 fn a_write_that_hangs_is_retried_and_only_a_later_success_of_its_own_part_clears_it() {
     let mut script = Script::new();
     let [start, issued] = [0, 1].map(|millis| script.at(millis));
-    script.waits.issued(write(7, 1), Retry::Directly, issued);
+    script.waits.issued(write(7, 1), Retry::Directly, Some(history::NodeId(1)), issued);
     script.waits.settled(write(7, 1), start, Outcome::Served, issued);
     script.waits.settled(write(7, 0), issued, Outcome::Served, issued);
     let mut retries = Vec::new();
@@ -142,7 +142,7 @@ fn an_answer_that_is_no_service_ends_a_wait_only_if_nothing_has_failed() {
     for has_failed in [false, true] {
         let (mut script, subject) = (Script::new(), write(7, 0));
         for outcome in has_failed.then_some(Outcome::Failed).into_iter().chain([Outcome::Answered]) {
-            script.waits.issued(subject, Retry::Directly, script.start);
+            script.waits.issued(subject, Retry::Directly, Some(history::NodeId(1)), script.start);
             script.waits.settled(subject, script.start, outcome, script.start);
         }
         assert_eq!(script.oldest(Kind::Write).is_some(), has_failed);
@@ -169,12 +169,12 @@ fn a_hang_is_remembered_while_its_call_is_in_flight_or_the_next_waits_for_a_perm
     for (next, last_waiting) in [(read(7), 29_999), (read(8), 12_000), (write(7, 0), 12_000)] {
         let (mut script, mut last) = (Script::new(), 0);
         let start = script.start;
-        script.waits.issued(read(7), Retry::Never, start);
+        script.waits.issued(read(7), Retry::Never, Some(history::NodeId(1)), start);
         script.run(30_000, |waits, tick, now| {
             match tick {
                 10_000 => waits.settled(read(7), start, Outcome::Failed, now),
                 10_001..14_000 => waits.held_back(next, now),
-                14_000 => waits.issued(next, Retry::Never, now),
+                14_000 => waits.issued(next, Retry::Never, Some(history::NodeId(1)), now),
                 _ => {}
             }
             last = if waits.position(read(7)).is_some() { tick } else { last };
@@ -189,11 +189,11 @@ fn a_part_whose_calls_keep_hanging_has_one_long_wait_although_its_sibling_serves
     let (mut script, sibling) = (Script::new(), Subject { part: 1, ..read(7) });
     script.run(23_001, |waits, tick, now| {
         match tick % 8000 {
-            0 => waits.issued(read(7), Retry::Never, now),
+            0 => waits.issued(read(7), Retry::Never, Some(history::NodeId(1)), now),
             7000 => waits.settled(read(7), now - MS * 7000, Outcome::Failed, now),
             _ => {}
         }
-        waits.issued(sibling, Retry::Never, now);
+        waits.issued(sibling, Retry::Never, Some(history::NodeId(1)), now);
         waits.settled(sibling, now, Outcome::Served, now);
     });
     assert_eq!(
@@ -225,14 +225,17 @@ fn the_oldest_key_gets_half_of_the_probes_and_one_that_hangs_gets_enough() {
     assert!((1..32).all(|key| probed.iter().any(|due| due.key == Key(key))));
 
     let mut script = Script::new();
-    script.waits.issued(write(7, 0), Retry::Directly, script.start);
+    script.waits.issued(write(7, 0), Retry::Directly, Some(history::NodeId(1)), script.start);
     script.idle(4500);
     script.waits.set_probing(true);
     script.run(3600, |waits, _, now| {
-        waits.probe(now, Some).inspect(|_| waits.issued(write(7, 0), Retry::Directly, now));
+        waits
+            .probe(now, Some)
+            .inspect(|_| waits.issued(write(7, 0), Retry::Directly, Some(history::NodeId(1)), now));
     });
     let last = script.waits.take_reports().pop().unwrap();
     assert_eq!((last.attempts, last.probes), (9, 8));
+    assert_eq!(last.probes_by_node, [(history::NodeId(1), 8)]);
 }
 
 /// The fixed rate is one probe in 40 ms, and an answer takes 5 ms.
@@ -249,7 +252,7 @@ fn a_store_that_returns_while_the_load_is_paused_is_asked_for_every_key_at_once(
         while std::mem::take(&mut is_due) || waits.take_extra_probe() {
             let Some(Due { key, observes, .. }) = waits.probe(now, Some) else { continue };
             let subject = if observes { read(key.0) } else { write(key.0, 0) };
-            waits.issued(subject, Retry::Directly, now);
+            waits.issued(subject, Retry::Directly, Some(history::NodeId(1)), now);
             in_flight.push((subject, now));
         }
     });

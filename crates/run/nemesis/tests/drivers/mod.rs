@@ -142,6 +142,7 @@ impl Drivers {
                 state.waits.entry(subject.clone()).or_insert((Interval { from, until: now }, 0));
             (wait.until, *probes) = (now, *probes + u32::from(is_probing));
             let unserved = ServiceEvent::Unserved {
+                probes_by_node: Vec::new(),
                 subject,
                 attempts: *probes,
                 probes: *probes,
