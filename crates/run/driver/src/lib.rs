@@ -40,6 +40,7 @@ mod service;
 pub mod session;
 mod settings;
 mod stragglers;
+mod unacknowledged;
 mod wait_log;
 mod wait_time;
 mod waits;

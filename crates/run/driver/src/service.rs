@@ -34,10 +34,11 @@ use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::replies::Replies;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
+use crate::unacknowledged::Unacknowledged;
 use crate::wait_log::WaitLog;
 use crate::wait_time::WaitTime;
 use crate::waits::{self, Kind, Part, Subject, Waits};
-use crate::worker::{Unacknowledged, WorkerContext};
+use crate::worker::WorkerContext;
 use crate::workload::{Resources, Workload};
 use crate::workloads::{self, Compactions};
 use crate::{

@@ -15,7 +15,7 @@ use record::{Answer, Finish, Start};
 use recorder::WorkerHandle;
 use results::Payloads;
 use results::event_log::EventLog;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,6 +29,7 @@ use crate::replies::Replies;
 use crate::saturation::Saturation;
 use crate::send_batcher::SendBatcher;
 use crate::served::Served;
+use crate::unacknowledged::Unacknowledged;
 use crate::wait_time::WaitTime;
 use crate::waits::Waits;
 
@@ -326,53 +327,5 @@ fn kept<'a>(response: &'a Result<Response, Failure>, sent: &'a [u8]) -> &'a [u8]
             &read[..read.len().min(MAX_KEPT_BYTES)]
         }
         _ => sent,
-    }
-}
-
-/// A shared set of values. The drain adds to it, and the worker that receives such a value does not
-/// acknowledge it.
-#[derive(Clone, Default)]
-pub struct Unacknowledged(Arc<Mutex<Values>>);
-
-#[derive(Default)]
-struct Values {
-    requested: FxHashSet<i64>,
-    left: FxHashSet<i64>,
-    /// Those of `left` that have not been delivered again, with their queues.
-    hidden: FxHashMap<i64, Key>,
-    /// The queues in which a dequeue with an unknown outcome, or of another driver, may have hidden a message.
-    lost: FxHashSet<Key>,
-}
-
-impl Unacknowledged {
-    pub fn request(&self, value: i64) {
-        self.0.lock().requested.insert(value);
-    }
-
-    /// Whether this delivery is to be left unacknowledged.
-    pub fn claim(&self, key: Key, value: i64) -> bool {
-        let Values { requested, left, hidden, .. } = &mut *self.0.lock();
-        let is_left = requested.remove(&value) && left.insert(value);
-        if is_left {
-            hidden.insert(value, key);
-        } else {
-            hidden.remove(&value);
-        }
-        is_left
-    }
-
-    pub fn note_lost_delivery(&self, queue: Key) {
-        self.0.lock().lost.insert(queue);
-    }
-
-    /// Whether the `queue` may hold a message that it has delivered, and has yet to deliver again.
-    pub fn may_be_hidden_in(&self, queue: Key) -> bool {
-        let Values { hidden, lost, .. } = &*self.0.lock();
-        lost.contains(&queue) || hidden.values().any(|&other| other == queue)
-    }
-
-    /// Whether a delivery of this value was left unacknowledged.
-    pub fn contains(&self, value: i64) -> bool {
-        self.0.lock().left.contains(&value)
     }
 }

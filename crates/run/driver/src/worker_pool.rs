@@ -21,8 +21,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::job::{Intent, Job, Source};
 use crate::lanes::{LaneId, Lanes};
 use crate::progress::Scoreboard;
+use crate::unacknowledged::Unacknowledged;
 use crate::waits::{FinalRequest, Outcome};
-use crate::worker::{Report, Unacknowledged, Worker, WorkerContext, WriteAnswered};
+use crate::worker::{Report, Worker, WorkerContext, WriteAnswered};
 
 /// New jobs are looked for whenever a report comes in, and otherwise on a tick. A job can't be sent before
 /// the next commit anyway, so a faster tick would only wake the driver for nothing.

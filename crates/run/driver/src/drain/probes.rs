@@ -19,7 +19,7 @@ use super::sweep::Deliveries;
 use super::{Drain, NotDrained, queues};
 use crate::job::{Intent, Job, Source};
 use crate::lanes::Lanes;
-use crate::worker::Unacknowledged;
+use crate::unacknowledged::Unacknowledged;
 
 /// Fillers sent after each sweep that ends without a probe: the minimum for one queue, and the maximum for
 /// all queues.
