@@ -52,10 +52,11 @@ impl<S: Default> ActiveGroups<S> {
         ActiveGroups { slots: Mutex::new(vec![None; count.max(1)]), writes_per_group }
     }
 
-    /// One of the groups, at random.
+    /// One of the groups: at random, unless the load is paused and this step is to probe a group that waits.
     pub fn enter<M: Listed>(&self, session: &mut Session<M>) -> Member<S> {
         let mut slots = self.slots.lock();
-        let index = session.rng().random_range(0..slots.len());
+        let slot_of = |group| slots.iter().position(|slot| slot.as_ref().map(Member::key) == Some(group));
+        let index = session.aim_probe(slot_of).unwrap_or_else(|| session.rng().random_range(0..slots.len()));
         slots[index].take_if(|member| member.is_retiring());
         let new = || {
             Member(Arc::new(Group {

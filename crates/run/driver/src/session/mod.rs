@@ -60,6 +60,8 @@ pub struct Session<M> {
     is_urgent: bool,
     /// Whether the next call's turn has been taken already.
     has_turn: bool,
+    /// Whether the last group that the session entered was [aimed at](Self::aim_probe).
+    has_probed: bool,
     /// When the session's last call that may write ended.
     last_write: Instant,
     model: PhantomData<M>,

@@ -102,6 +102,7 @@ impl<W: SessionWorkload> Sessions<W> {
             values_made: 0,
             is_urgent: false,
             has_turn: false,
+            has_probed: false,
             last_write: Instant::now(),
             model: PhantomData,
         };

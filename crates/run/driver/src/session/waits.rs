@@ -33,6 +33,18 @@ impl<M> Session<M> {
         }
     }
 
+    /// While the load is paused, every second step of a session goes at once to the longest-waiting group that `find`
+    /// knows. Steps that chose at random would ask one group of many too seldom for its wait to be judged.
+    pub(super) fn aim_probe<T>(&mut self, find: impl FnMut(Key) -> Option<T>) -> Option<T> {
+        if !self.shared.is_paused(&self.phase) || std::mem::take(&mut self.has_probed) {
+            return None;
+        }
+        let waiting = self.shared.worker_context.waits.lock().unretried(Instant::now());
+        let found = waiting.into_iter().find_map(find)?;
+        (self.has_probed, self.is_urgent) = (true, true);
+        Some(found)
+    }
+
     pub fn end_wait(&self, group: Key, part: Part) {
         if let (Some(kind), now) = (self.phase.writes, Instant::now()) {
             self.shared.worker_context.waits.lock().served(Subject::of(kind, group, part), now, now);

@@ -52,6 +52,12 @@ impl Waits {
         self.offer(now, rank, send).inspect(|_| self.was_oldest_probed = by_age)
     }
 
+    /// The groups that wait for a request which only their workload's own steps can make, the oldest first.
+    pub fn unretried(&self, now: Instant) -> Vec<Key> {
+        let is_wanted = |wait: &&Wait| !wait.is_retried() && (wait.has_failed || wait.is_hanging(now));
+        self.waits.iter().filter(is_wanted).filter_map(|wait| wait.subject.key).collect()
+    }
+
     /// Whether a probe may be sent ahead of the fixed rate.
     pub fn take_extra_probe(&mut self) -> bool {
         self.extra_probes.checked_sub(1).inspect(|&left| self.extra_probes = left).is_some()

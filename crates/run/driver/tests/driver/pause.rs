@@ -58,6 +58,21 @@ fn a_group_whose_calls_hang_for_longer_than_the_limit_is_probed() {
     in_own_runtime(probes_alone(workload, "write", |store| store.hung_group = Some(Key(0))));
 }
 
+/// Steps that chose among the 100 groups at random would make about 7,000 requests for 20 reads of one.
+#[tokio::test]
+async fn a_paused_load_aims_its_steps_at_the_one_group_whose_reads_hang() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let workload = "model = 'weak-reads'\nworkers = 400\ntimeout = '100s'";
+    let rig = Rig::with_limit("4s", listener.local_addr().unwrap(), workload).await;
+    rig.store.state().unreadable_group = Some(Key(0));
+    rig.load_until(|_| !rig.store.state().hung_reads.is_empty()).await;
+    rig.ask(Pacing { is_paused: true }).await;
+    let before = rig.store.state().hung_reads.len();
+    rig.load_until(|_| rig.store.state().hung_reads.len() > before + 20).await;
+    let reads = rig.store.state().hung_reads[before..].to_vec();
+    assert!(reads[20] - reads[0] < 1000, "{reads:?}");
+}
+
 #[tokio::test]
 async fn a_pause_frees_the_workers_that_lost_requests_hold_and_offers_no_load() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

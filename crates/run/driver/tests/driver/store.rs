@@ -24,6 +24,8 @@ pub struct State {
     pub hung_group: Option<Key>,
     /// Takes the reads of this group and never answers.
     pub unreadable_group: Option<Key>,
+    /// For each of those reads, how many other `requests` came before it.
+    pub hung_reads: Vec<u64>,
     /// Refuses the writes of this key or group, and counts them.
     pub read_only_key: Option<Key>,
     pub refused_writes: u64,
@@ -258,6 +260,8 @@ impl Client for Connection {
             return pending().await;
         }
         if self.store.state().unreadable_group == Some(key) && call.observes() {
+            let requests = self.store.state().requests;
+            self.store.state().hung_reads.push(requests);
             return pending().await;
         }
         if let GroupCall::WeakReads(_) = call {
