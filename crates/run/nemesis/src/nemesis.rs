@@ -58,9 +58,7 @@ impl Nemesis {
     /// Answers [`Begin`].
     pub fn begin(&self, load: Begin) -> Progress {
         self.load.set(load).ok();
-        let running = self.executor.running.borrow();
-        let faults = running.iter().flat_map(|episode| &episode.faults);
-        let planned = faults.filter(|fault| fault.window.is_some() && fault.healed.is_none());
+        let planned = self.executor.running.faults_in_force();
         let outages = self
             .executor
             .machine_monitor
@@ -68,7 +66,7 @@ impl Nemesis {
             .into_iter()
             .map(|node| format!("unplanned outage of {node}"));
         Progress {
-            in_force: planned.map(Injection::to_string).chain(outages).collect(),
+            in_force: planned.into_iter().chain(outages).collect(),
             done: self.load_end.is_allowed(&self.executor, load.start),
             invalid_reason: self.executor.given_up.get().or(self.executor.invalid_reason.get()).cloned(),
             has_given_up: self.executor.given_up.initialized(),
@@ -219,10 +217,8 @@ impl Nemesis {
             let time_left = end
                 .saturating_duration_since(Instant::now())
                 .saturating_sub(past.recovery.unwrap_or_default());
-            let situation = Situation {
-                time_left: if is_retry { Duration::MAX } else { time_left },
-                shards: &self.executor.leaders.last_known(),
-            };
+            let shards = self.executor.leaders.last_known();
+            let situation = Situation::alone(if is_retry { Duration::MAX } else { time_left }, &shards);
             turn = turn.filter(|_| is_retry).or_else(|| past.scheduler.propose(&situation));
             let Some(turn) = &turn else { break };
             let earliest = self.instant(load.start) + turn.script.start.unwrap_or_default();

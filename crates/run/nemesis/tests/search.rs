@@ -71,12 +71,8 @@ fn shards(plan: &Plan) -> [Shard; 1] {
 fn episodes(plan: &Plan, count: usize, time_left: Duration, election: Duration) -> Vec<Episode> {
     let (mut scheduler, shards) = (scheduler(plan), shards(plan));
     let next = |number| {
-        let episode = carried_out(
-            plan,
-            number,
-            &scheduler.propose(&Situation { time_left, shards: &shards })?,
-            election,
-        );
+        let episode =
+            carried_out(plan, number, &scheduler.propose(&Situation::alone(time_left, &shards))?, election);
         scheduler.observe(&episode);
         Some(episode)
     };
@@ -115,7 +111,7 @@ fn a_script_can_be_drawn_for_a_shard_of_any_size() {
             [Shard { nodes: plan.store.node_ids().take(replicas).collect(), leader: Some(NodeId(0)) }];
         let mut scheduler = scheduler(&plan);
         for number in 0..100 {
-            let turn = scheduler.propose(&Situation { time_left: HOUR, shards: &shards }).unwrap();
+            let turn = scheduler.propose(&Situation::alone(HOUR, &shards)).unwrap();
             scheduler.observe(&carried_out(&plan, number, &turn, Duration::from_millis(300)));
         }
     }
@@ -138,7 +134,7 @@ fn in_a_shard_of_some_nodes_a_partition_cuts_from_the_other_replicas_or_from_all
     let shards = [Shard { nodes: (0..3).map(NodeId).collect(), leader: Some(NodeId(0)) }];
     let (mut scheduler, mut leader_cut_from) = (scheduler(&plan), BTreeSet::new());
     for number in 0..500 {
-        let turn = scheduler.propose(&Situation { time_left: HOUR, shards: &shards }).unwrap();
+        let turn = scheduler.propose(&Situation::alone(HOUR, &shards)).unwrap();
         for step in turn.script.steps.iter().filter(|_| turn.script.optional) {
             let plan::Fault::Partition(cuts) = &step.fault else { continue };
             leader_cut_from
@@ -160,7 +156,7 @@ fn a_successor_that_reads_the_journal_proposes_what_its_predecessor_would_have()
             .unwrap()
             .iter()
             .for_each(|episode| successor.observe(episode));
-        let turn = successor.propose(&Situation { time_left: HOUR, shards: &shards }).unwrap();
+        let turn = successor.propose(&Situation::alone(HOUR, &shards)).unwrap();
         assert_eq!(turn.script, episodes[lost_after].script);
     }
 }
@@ -181,7 +177,7 @@ fn however_few_sequences_fit_all_nodes_are_killed_at_once_and_lose_power_at_once
         let (mut scheduler, shards, mut on_all) = (scheduler(&plan), shards(&plan), BTreeSet::new());
         for number in 0.. {
             let time_left = if number < 4 { HOUR } else { Duration::ZERO };
-            let Some(turn) = scheduler.propose(&Situation { time_left, shards: &shards }) else { break };
+            let Some(turn) = scheduler.propose(&Situation::alone(time_left, &shards)) else { break };
             let episode = carried_out(&plan, number, &turn, Duration::from_millis(300));
             on_all.extend(
                 episode.faults.iter().filter(|each| each.nodes().len() == 5).map(|each| each.fault.kind()),

@@ -38,7 +38,7 @@ pub struct Journal {
 }
 
 /// One run of one script, from a healthy store to a healthy store.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Episode {
     /// The episode's index in the schedule. An episode that does not count has the same index as its retry.
     pub turn: usize,

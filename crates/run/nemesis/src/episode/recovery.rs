@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{evidence_at, evidence_of, together};
 use crate::deadlines::outage_timeout;
-use crate::executor::{Executor, StepContext, retry_for};
+use crate::executor::{Executor, RunningEpisode, StepContext, retry_for};
 use crate::fault_budget::FaultBudget;
 use crate::{faults, journal};
 
@@ -144,7 +144,9 @@ impl Executor {
     pub(crate) async fn undo(&self, faults: &[Injection]) -> Result<()> {
         let undo = async |(index, injection): (usize, &Injection)| {
             let mechanism = faults::mechanism(&injection.fault, &self.all(), 0);
-            mechanism.undo(&StepContext { executor: self, index }).await?;
+            mechanism
+                .undo(&StepContext { executor: self, running: &RunningEpisode::default(), index })
+                .await?;
             if let Some(cause) = Hazard::of_disk_fault(injection.fault.kind()) {
                 let nodes = injection.fault.groups().into_iter().flatten().copied().collect();
                 self.failures.note_heal(cause, &nodes).await;

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures::FutureExt;
 use futures::future::{join_all, select_all};
 use history::{NodeId, Time};
@@ -15,11 +15,11 @@ use results::journal::{Episode, Injection, Nodes, Wait};
 use sandbox::{Action, Reaction, State, Status, Trigger, When};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use crate::episode::binding::Binding;
 use crate::episode::step::RunningStep;
-use crate::executor::Executor;
-use crate::executor::retry_for;
+use crate::executor::{Executor, RunningEpisode, StepContext, retry_for};
 use crate::journal;
 use crate::schedule::Turn;
 
@@ -36,6 +36,7 @@ const INJECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 struct ScriptRun<'a> {
     executor: &'a Executor,
+    running: &'a RunningEpisode,
     turn: &'a Turn,
     shard: usize,
     /// Whether the episode counts only with the script's overlaps. The plan asks for none in a script that was drawn.
@@ -74,8 +75,10 @@ impl Executor {
         is_retry: bool,
     ) -> Result<Episode> {
         let reached = watch::Sender::new([(Anchor::Begin, Instant::now())].into());
+        let running = self.running.add(episode);
         let script = ScriptRun {
             executor: self,
+            running: &running,
             turn,
             shard: binding.shard,
             owes_overlaps: !turn.script.optional && self.plan.faults.scripts.contains(&turn.script),
@@ -87,13 +90,12 @@ impl Executor {
             heals: watch::Sender::default(),
             injections: watch::Sender::default(),
         };
-        self.running.send_replace(Some(episode));
-        let mut updates = self.running.subscribe();
+        let (mut updates, over) = (running.episode.subscribe(), CancellationToken::new());
         let journalling = async {
-            while updates.changed().await.is_ok() {
-                let Some(episode) = updates.borrow_and_update().clone() else { break };
+            while over.run_until_cancelled(updates.changed()).await.is_some() {
+                let episode = updates.borrow_and_update().clone();
                 journal::write_episode(&self.store, number, &episode).await?;
-                timeout(JOURNAL_INTERVAL, updates.clone().wait_for(Option::is_none)).await.ok();
+                timeout(JOURNAL_INTERVAL, over.cancelled()).await.ok();
             }
             anyhow::Ok(())
         };
@@ -103,10 +105,10 @@ impl Executor {
                 () = self.machine_monitor.alarm() => {}
                 () = script.run() => {}
             }
-            self.running.send_replace(None).context("the episode has vanished")
+            over.cancel();
         };
-        let (ran, journalled) = tokio::join!(running_steps, journalling);
-        journalled.and(ran)
+        let ((), journalled) = tokio::join!(running_steps, journalling);
+        journalled.map(|()| running.episode.borrow().clone())
     }
 }
 
@@ -231,12 +233,12 @@ impl ScriptRun<'_> {
     /// Notes whenever the step's `fault` must wait for a heal that has not begun, which must then not wait for `fault`.
     /// Another step may take the room that it was about to get.
     async fn watch_for_room(&self, index: usize, fault: &Fault<Nodes>) -> ! {
-        let mut changes = self.executor.in_force.subscribe();
+        let (mut changes, first) = (self.executor.in_force.subscribe(), self.running.first_step);
         loop {
             let mut in_force = changes.borrow_and_update().clone();
-            let has_entered = in_force.contains_key(&index);
-            in_force.retain(|index, _| !self.heals.borrow().contains_key(index));
-            if !has_entered && !self.executor.has_room_for(fault, &in_force) {
+            let has_entered = in_force.contains_key(&(first + index));
+            self.heals.borrow().keys().for_each(|healing| drop(in_force.remove(&(first + healing))));
+            if !has_entered && !self.executor.has_room_for(&self.turn.script, fault, &in_force) {
                 self.note_blocked(index);
             }
             changes.changed().await.expect("the nemesis is the sender");
@@ -287,7 +289,12 @@ impl ScriptRun<'_> {
     /// Waits up to `limit` for the faults in force to leave room for `fault`. They may be waiting for its own end.
     async fn is_clear_for(&self, fault: &Fault<Nodes>, limit: Duration) -> bool {
         let mut in_force = self.executor.in_force.subscribe();
-        timeout(limit, in_force.wait_for(|faults| self.executor.has_room_for(fault, faults))).await.is_ok()
+        timeout(
+            limit,
+            in_force.wait_for(|faults| self.executor.has_room_for(&self.turn.script, fault, faults)),
+        )
+        .await
+        .is_ok()
     }
 
     async fn run_step(&self, index: usize, step: &Step) {
@@ -324,7 +331,8 @@ impl ScriptRun<'_> {
             return self.forgo(index, &why);
         }
 
-        let running = RunningStep::new(executor, index, &fault, self.turn.seed.wrapping_add(index as u64));
+        let context = StepContext { executor, running: self.running, index: self.running.first_step + index };
+        let running = RunningStep::new(context, &fault, self.turn.seed.wrapping_add(index as u64));
         let run = async {
             match step.fixed_length() {
                 Some(length) => running.run(length, std::future::pending()).await,
@@ -339,13 +347,11 @@ impl ScriptRun<'_> {
             self.reach_both(step);
         };
         let start = async {
-            let has_started = |episode: &Option<Episode>| {
-                let Some(injection) = episode.as_ref().map(|episode| &episode.faults[index]) else {
-                    return true;
-                };
+            let has_started = |episode: &Episode| {
+                let injection = &episode.faults[index];
                 injection.window.is_some() && !injection.not_reached || injection.healed.is_some()
             };
-            let mut running = executor.running.subscribe();
+            let mut running = self.running.episode.subscribe();
             tokio::select! {
                 biased;
                 _ = timeout(step.wait_limit(), running.wait_for(has_started).map(drop)) => {}
@@ -359,10 +365,10 @@ impl ScriptRun<'_> {
                 FaultKind::Action => each.begun.is_some(),
                 _ => each.injected.is_some(),
             };
-            let mut running = executor.running.subscribe();
+            let mut running = self.running.episode.subscribe();
             tokio::select! {
                 biased;
-                _ = running.wait_for(|episode| episode.iter().all(|episode| is_injected(&episode.faults[index]))).map(drop) => {}
+                _ = running.wait_for(|episode| is_injected(&episode.faults[index])).map(drop) => {}
                 never = self.watch_for_room(index, &fault) => never,
             }
             self.note_injection(index, Some(Instant::now()));
@@ -423,8 +429,8 @@ impl ScriptRun<'_> {
     fn was_restarted(&self, node: NodeId) -> bool {
         let replaced = self.executor.leaders.replaced_at(self.shard, node).map_or(i64::MAX, |at| at.0);
         let led_until = self.executor.leaders.led_until(self.shard, node).map_or(i64::MAX, |at| at.0);
-        let running = self.executor.running.borrow();
-        let faults = running.iter().flat_map(|episode| &episode.faults);
+        let running = self.running.episode.borrow();
+        let faults = running.faults.iter();
         let own = faults.filter(|each| each.begun.is_some() && each.nodes().contains(&node));
         let may_have_deposed = |restarted: Time| {
             let may_have_led =
@@ -502,9 +508,8 @@ impl ScriptRun<'_> {
         let (Occurrence::Write, Anchor::Event(earlier)) = (&event.on, &event.from.after) else {
             return false;
         };
-        let running = self.executor.running.borrow();
-        let mut waits = running.iter().flat_map(|episode| &episode.waits);
-        self.turn.script.optional && waits.any(|wait| wait.event == *earlier && !wait.occurred)
+        let running = self.running.episode.borrow();
+        self.turn.script.optional && running.waits.iter().any(|wait| wait.event == *earlier && !wait.occurred)
     }
 
     async fn leader(&self, is_wanted: impl Fn(NodeId) -> bool) -> NodeId {
@@ -556,9 +561,7 @@ impl ScriptRun<'_> {
     }
 
     fn note(&self, change: impl FnOnce(&mut Episode)) {
-        self.executor
-            .running
-            .send_modify(|episode| change(episode.as_mut().expect("a play is within an episode")));
+        self.running.episode.send_modify(change);
     }
 }
 

@@ -3,7 +3,7 @@
 //! Each step of a script runs on its own, so a slow probe delays no other step. It delays its own heal only if the
 //! fault is too short to be probed otherwise, because a late heal costs less than a retry.
 //!
-//! A step writes its evidence to its `Injection` in `Executor::running`, which other steps can watch.
+//! A step writes its evidence to its `Injection` in the `RunningEpisode`, which other steps can watch.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -17,7 +17,7 @@ use sandbox::Evidence;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::together;
-use crate::executor::{Executor, StepContext};
+use crate::executor::StepContext;
 use crate::fault_budget::damaged_by;
 use crate::faults::{self, Mechanism, Outcome};
 
@@ -32,9 +32,9 @@ pub(crate) struct RunningStep<'a> {
 }
 
 impl<'a> RunningStep<'a> {
-    pub fn new(executor: &'a Executor, index: usize, fault: &Fault<Nodes>, seed: u64) -> RunningStep<'a> {
-        let mechanism = faults::mechanism(fault, &executor.all(), seed);
-        RunningStep { context: StepContext { executor, index }, fault: fault.clone(), mechanism }
+    pub fn new(context: StepContext<'a>, fault: &Fault<Nodes>, seed: u64) -> RunningStep<'a> {
+        let mechanism = faults::mechanism(fault, &context.executor.all(), seed);
+        RunningStep { context, fault: fault.clone(), mechanism }
     }
 
     /// Injects the fault now, and returns when it is to be healed: `length` from now or when `end` comes, whichever is
@@ -113,7 +113,8 @@ impl<'a> RunningStep<'a> {
         let in_force = &self.context.executor.in_force;
         let mut changes = in_force.subscribe();
         let enter = |faults: &mut BTreeMap<usize, Fault<Nodes>>| {
-            let is_clear = self.context.executor.has_room_for(&self.fault, faults);
+            let script = &self.context.running.episode.borrow().script;
+            let is_clear = self.context.executor.has_room_for(script, &self.fault, faults);
             faults.extend(is_clear.then(|| (self.context.index, self.fault.clone())));
             is_clear
         };

@@ -5,16 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use plan::{Fault, FaultKind, NodeGroup};
+use plan::{Fault, FaultKind, NodeGroup, Script};
 use results::journal::{Nodes, names};
 
 use crate::executor::Executor;
 use crate::fault_budget::damaged_by;
 
 impl Executor {
-    /// Whether `fault` may join those `in_force`. If not, it may once some of them have been healed.
+    /// Whether a `fault` of `script` may join those `in_force`. If not, it may once some of them have been healed.
     pub(crate) fn has_room_for(
         &self,
+        script: &Script,
         fault: &Fault<Nodes>,
         in_force: &BTreeMap<usize, Fault<Nodes>>,
     ) -> bool {
@@ -26,8 +27,7 @@ impl Executor {
             !is_alike(fault) || alike.is_empty() || counted.count() <= limit.into()
         };
         let (plan, kind) = (&self.plan, fault.kind());
-        let limits_power = !plan.faults.named_targets(FaultKind::PowerLoss).is_empty()
-            && self.running.borrow().iter().all(|episode| plan.faults.limits_power_cuts_of(&episode.script));
+        let limits_power = plan.faults.limits_power_cuts_of(script);
         !in_force.values().any(|other| other.clashes_with(fault))
             && (!kind.needs_fuse()
                 || is_within(plan.store.max_victims(kind), None, &|other| other.kind() == kind))

@@ -1,6 +1,7 @@
-//! The state that a nemesis's steps and recoveries share: the cluster, the running episode, and what watches the nodes.
+//! The state that a nemesis's steps and recoveries share: the cluster, the running episodes, and what watches the nodes.
 
 mod operations;
+mod running;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,12 +14,14 @@ use history::{Interval, Time};
 use parking_lot::Mutex;
 use plan::Plan;
 use results::event_log::EventLog;
-use results::journal::{Ending, Episode, Injection, Journal, Nodes};
+use results::journal::{Ending, Injection, Journal, Nodes};
 use sandbox::{Evidence, State};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use self::running::RunningEpisodes;
+pub(crate) use self::running::{RunningEpisode, StepContext};
 use crate::cluster::Cluster;
 use crate::cluster::network::Network;
 use crate::journal::Incidents;
@@ -26,7 +29,6 @@ use crate::observe::leaders::Leaders;
 use crate::observe::traffic::Traffic;
 use crate::supervise::desired::{Change, Desired};
 use crate::supervise::failures::Failures;
-use crate::supervise::holds::Holds;
 use crate::supervise::machine_monitor::MachineMonitor;
 use crate::supervise::watchdog::Watchdog;
 use crate::windows::Windows;
@@ -47,8 +49,8 @@ pub(crate) struct Executor {
     pub machine_monitor: MachineMonitor,
     pub windows: Windows,
     pub leaders: Arc<Leaders>,
-    pub running: watch::Sender<Option<Episode>>,
-    /// The faults of the steps that have begun and not ended, by step.
+    pub running: RunningEpisodes,
+    /// The faults of the steps that have begun and not ended, by [`StepContext::index`].
     pub in_force: watch::Sender<BTreeMap<usize, plan::Fault<Nodes>>>,
     /// The faults of an episode that have not yet been undone. Every later recovery tries again.
     pub unhealed: Mutex<Vec<Injection>>,
@@ -102,7 +104,7 @@ impl Executor {
             given_up: SetOnce::new_with(given_up.clone()),
             cluster,
             network: Network::default(),
-            running: watch::Sender::new(None),
+            running: RunningEpisodes::default(),
             in_force: watch::Sender::default(),
             unhealed: Mutex::new(unhealed),
             has_undone_faults: SetOnce::new(),
@@ -173,54 +175,6 @@ impl Executor {
             tracing::warn!("can't learn who leads: {error:#}");
             self.leaders.last_known().into_iter().map(|shard| Shard { leader: None, ..shard }).collect()
         })
-    }
-}
-
-/// What a fault's mechanism may use.
-pub(crate) struct StepContext<'a> {
-    pub executor: &'a Executor,
-    /// The index of the step in its script, and so of its fault in the episode.
-    pub index: usize,
-}
-
-impl StepContext<'_> {
-    pub fn cluster(&self) -> &dyn Cluster {
-        &*self.executor.cluster
-    }
-
-    pub fn holds(&self) -> &Holds {
-        &self.executor.watchdog.holds
-    }
-
-    /// Notes that the fault is in force from now, unless that has been noted.
-    pub fn open_window(&self) {
-        if self.read(|injection| injection.window.is_none()) {
-            let now = self.cluster().now().latest;
-            self.note(|injection| injection.window = Some(Interval { from: now, until: now }));
-        }
-    }
-
-    pub fn close_window(&self) {
-        let until = self.cluster().now().earliest;
-        self.note(|injection| injection.window = injection.window.map(|window| Interval { until, ..window }));
-    }
-
-    pub fn read<T>(&self, read: impl FnOnce(&Injection) -> T) -> T {
-        read(
-            &self.executor.running.borrow().as_ref().expect("steps run only within an episode").faults
-                [self.index],
-        )
-    }
-
-    /// The journal is rewritten only if something has changed.
-    pub fn note(&self, change: impl FnOnce(&mut Injection)) {
-        self.executor.running.send_if_modified(|episode| {
-            let injection =
-                &mut episode.as_mut().expect("steps run only within an episode").faults[self.index];
-            let before = injection.clone();
-            change(injection);
-            *injection != before
-        });
     }
 }
 

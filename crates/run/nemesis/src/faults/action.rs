@@ -95,9 +95,8 @@ impl Action {
 /// The step's `within`, if the action may be abandoned. In an optional script the other faults may keep the store from
 /// carrying it out until the episode is over, which is not a failure.
 fn optional_limit(step: &StepContext<'_>) -> Option<Duration> {
-    let running = step.executor.running.borrow();
-    let script = &running.as_ref()?.script;
-    (script.optional && script.steps.len() > 1).then(|| script.steps[step.index].wait_limit())
+    let script = &step.running.episode.borrow().script;
+    (script.optional && script.steps.len() > 1).then(|| script.steps[step.place()].wait_limit())
 }
 
 fn limit(step: &StepContext<'_>) -> Duration {
@@ -106,8 +105,8 @@ fn limit(step: &StepContext<'_>) -> Duration {
 
 /// When the episode's other faults were healed, unless one is in force.
 fn undisturbed_since(step: &StepContext<'_>) -> Option<Time> {
-    let running = step.executor.running.borrow();
-    let others = running.as_ref()?.faults.iter().enumerate().filter(|(index, _)| *index != step.index);
+    let running = step.running.episode.borrow();
+    let others = running.faults.iter().enumerate().filter(|(index, _)| *index != step.place());
     let healed = |fault: &Injection| fault.healed_at.filter(|_| fault.is_settled());
     let mut begun = others.map(|(_, fault)| fault).filter(|fault| fault.begun.is_some());
     begun.try_fold(Time(i64::MIN), |last, fault| Some(Time(last.0.max(healed(fault)?.0))))
@@ -130,7 +129,7 @@ fn limit_start(step: &StepContext<'_>, began: Time) -> Option<Time> {
 /// would meet a node that has already done the slow part of its start.
 async fn await_ready(step: &StepContext<'_>) -> Result<()> {
     let (executor, began) = (step.executor, step.cluster().now().latest);
-    let (mut episode, give_up) = (executor.running.subscribe(), Instant::now() + limit(step));
+    let (mut episode, give_up) = (step.running.episode.subscribe(), Instant::now() + limit(step));
     let start = || limit_start(step, began);
     loop {
         // The store has a limit only while no other fault is in force.

@@ -13,10 +13,10 @@ mod owed;
 mod patterns;
 mod rounds;
 mod search;
+mod situation;
 
 use std::time::Duration;
 
-use adapters::Shard;
 use plan::{Plan, Script, Strategy};
 use results::journal::{Covers, Episode, Origin};
 
@@ -25,6 +25,7 @@ use self::rounds::Rounds;
 use self::search::Search;
 
 pub use self::rounds::Schedule;
+pub use self::situation::Situation;
 
 pub trait Scheduler: Send + Sync {
     /// Returns `None` if there is nothing more to do. A turn is proposed again until one of its episodes counts.
@@ -32,14 +33,6 @@ pub trait Scheduler: Send + Sync {
 
     /// Called once for each episode that has ended, in order.
     fn observe(&mut self, episode: &Episode);
-}
-
-/// What a proposal may depend on, besides the episodes so far.
-pub struct Situation<'a> {
-    /// The time left of the load. Only a required turn may outlast it.
-    pub time_left: Duration,
-    /// The store's shards, the busiest first. There is at least one.
-    pub shards: &'a [Shard],
 }
 
 /// One script, and what is needed to run it.

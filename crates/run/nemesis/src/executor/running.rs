@@ -1,0 +1,107 @@
+//! The episodes whose steps are running, and each step's view of its own.
+//!
+//! Steps are numbered across the whole run. So the network's rules, the holds on nodes and the limits on overlapping
+//! faults treat two episodes' steps exactly as they treat two steps of one script.
+
+use std::sync::{Arc, Weak};
+
+use history::Interval;
+use parking_lot::Mutex;
+use results::journal::{Episode, Injection};
+use tokio::sync::watch;
+
+use crate::cluster::Cluster;
+use crate::executor::Executor;
+use crate::supervise::holds::Holds;
+
+#[derive(Default)]
+pub(crate) struct RunningEpisodes(Mutex<Registry>);
+
+#[derive(Default)]
+struct Registry {
+    episodes: Vec<Weak<RunningEpisode>>,
+    /// The steps of every episode so far.
+    steps: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct RunningEpisode {
+    /// Its steps write their evidence here, and watch each other's.
+    pub episode: watch::Sender<Episode>,
+    /// The [`StepContext::index`] of its first step.
+    pub first_step: usize,
+}
+
+impl RunningEpisodes {
+    /// The `episode` is listed until the result is dropped.
+    pub fn add(&self, episode: Episode) -> Arc<RunningEpisode> {
+        let mut registry = self.0.lock();
+        let first_step = registry.steps;
+        registry.steps += episode.faults.len();
+        let running = Arc::new(RunningEpisode { episode: watch::Sender::new(episode), first_step });
+        registry.episodes.retain(|earlier| earlier.strong_count() > 0);
+        registry.episodes.push(Arc::downgrade(&running));
+        running
+    }
+
+    /// Describes each fault that has taken effect and has not been healed.
+    pub fn faults_in_force(&self) -> Vec<String> {
+        let mut faults = Vec::new();
+        for running in self.0.lock().episodes.iter().filter_map(Weak::upgrade) {
+            let is_in_force = |fault: &&Injection| fault.window.is_some() && fault.healed.is_none();
+            faults
+                .extend(running.episode.borrow().faults.iter().filter(is_in_force).map(Injection::to_string));
+        }
+        faults
+    }
+}
+
+/// What a fault's mechanism may use.
+pub(crate) struct StepContext<'a> {
+    pub executor: &'a Executor,
+    pub running: &'a RunningEpisode,
+    /// The index of the step among those of all episodes.
+    pub index: usize,
+}
+
+impl StepContext<'_> {
+    pub fn cluster(&self) -> &dyn Cluster {
+        &*self.executor.cluster
+    }
+
+    pub fn holds(&self) -> &Holds {
+        &self.executor.watchdog.holds
+    }
+
+    /// The index of the step in its script, and so of its fault in the episode.
+    pub fn place(&self) -> usize {
+        self.index - self.running.first_step
+    }
+
+    /// Notes that the fault is in force from now, unless that has been noted.
+    pub fn open_window(&self) {
+        if self.read(|injection| injection.window.is_none()) {
+            let now = self.cluster().now().latest;
+            self.note(|injection| injection.window = Some(Interval { from: now, until: now }));
+        }
+    }
+
+    pub fn close_window(&self) {
+        let until = self.cluster().now().earliest;
+        self.note(|injection| injection.window = injection.window.map(|window| Interval { until, ..window }));
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Injection) -> T) -> T {
+        read(&self.running.episode.borrow().faults[self.place()])
+    }
+
+    /// The journal is rewritten only if something has changed.
+    pub fn note(&self, change: impl FnOnce(&mut Injection)) {
+        self.running.episode.send_if_modified(|episode| {
+            let injection = &mut episode.faults[self.place()];
+            let before = injection.clone();
+            change(injection);
+            *injection != before
+        });
+    }
+}
