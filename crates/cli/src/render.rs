@@ -71,6 +71,12 @@ impl Node {
             commands.insert(format!("actions.{name}.run"), renderer.action(name)?);
             commands.insert(format!("actions.{name}.probe"), renderer.action_probe(name, "OUTPUT")?);
         }
+        if topology.serving(&plan.store).first() == Some(&id) {
+            for name in plan.store.checks.keys() {
+                let command = plan.check_command(name, topology, sandbox::node_address)?;
+                commands.insert(format!("checks.{name}.run"), command);
+            }
+        }
         commands.retain(|_, command| !command.is_empty());
         Ok(Node {
             name: id.to_string(),

@@ -8,6 +8,7 @@
 mod analysis;
 pub mod attribution;
 mod availability;
+mod checks;
 mod circumstances;
 mod clock_jumps;
 mod coverage;
@@ -28,6 +29,7 @@ pub use analysis::{
 };
 pub use availability::{Availability, LiveQuestions, abandoned_writes, availability};
 pub use checker::ToleratedAnomalies;
+pub use checks::failed_check;
 pub use circumstances::Circumstances;
 pub use coverage::exceeds_allowance;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};

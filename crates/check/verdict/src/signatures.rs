@@ -99,6 +99,9 @@ impl RunResult {
         if failure.kind == StoreFailureKind::NoRecovery {
             return failure.kind.to_string();
         }
+        if let Some(name) = &failure.check {
+            return format!("{}/{name}", failure.kind);
+        }
         let status = failure.exit_status.as_deref().unwrap_or_else(|| status_in_evidence(&failure.evidence));
         let mut signature = format!("{}/{}", failure.kind, status.to_lowercase().replace(' ', "-"));
         if let Some(message) = log_excerpt::fatal_message(&failure.log) {

@@ -50,7 +50,7 @@ pub(crate) fn reasons(failures: &[StoreFailure]) -> Vec<String> {
 /// Adds what the run's `folder` holds on each failure: the lines that its nodes logged, and their disks.
 pub(crate) fn attach_files(failures: &mut [StoreFailure], folder: &Path) {
     let mut quoted = BTreeSet::new();
-    for failure in failures {
+    for failure in failures.iter_mut().filter(|failure| failure.kind != StoreFailureKind::Check) {
         let nodes: Vec<NodeId> = failure.nodes.iter().filter_map(|name| NodeId::named(name)).collect();
         let disks = nodes.iter().map(|node| results::saved_disk(*node));
         failure.disks = disks.filter(|disk| folder.join(disk).is_file()).collect();

@@ -78,6 +78,7 @@ fn is_template(path: &str) -> bool {
         field,
         ["command" | "args" | "env" | "files" | "init" | "readiness" | "setup" | "leads"]
             | ["actions", _, "run" | "probe"]
+            | ["checks", _, "run"]
     )
 }
 

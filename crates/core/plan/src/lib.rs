@@ -7,6 +7,7 @@
 
 mod action;
 mod adapter;
+mod check;
 mod concise;
 mod cue;
 mod disk;
@@ -42,6 +43,7 @@ use serde::{Deserialize, Serialize};
 pub use action::{ADD_MEMBER, ActionCommands, ActionKind, REMOVE_MEMBER};
 pub use adapter::{Adapter, EtcdReads, KafkaAcks, NatsReads, PostgresIsolation, ZookeeperReads};
 pub use bytesize::ByteSize;
+pub use check::Check;
 pub use cue::{Anchor, Cue, Event, Occurrence};
 pub use disk::Persistence;
 pub use fault::{Connections, CrashEffect, Cut, DiskOperation, EventSide, Fault, Names};

@@ -155,6 +155,13 @@ impl Renderer<'_> {
         self.command(&format!("actions.{name}.probe"), templates, &self.scope.with(context! { output }))
     }
 
+    /// A check belongs to the store, and to no group.
+    pub(crate) fn check(mut self, name: &str) -> Result<Vec<String>, PlanError> {
+        self.path = "store".into();
+        let templates = self.store.checks.get(name).map_or(&[][..], |check| &check.run);
+        self.command(&format!("checks.{name}.run"), templates, &self.scope)
+    }
+
     /// As in Kubernetes: `command` replaces both the image's entry point and its arguments, and `args` only the latter.
     fn node_command(&self) -> Result<Vec<String>, PlanError> {
         let command = self.command("command", &self.spec.command, &self.scope)?;

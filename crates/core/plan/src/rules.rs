@@ -37,6 +37,7 @@ pub(crate) use require;
 
 pub(crate) fn check(plan: &Plan) -> Checked {
     store(plan)?;
+    crate::check::validate(plan)?;
     adapter(plan)?;
     workload(plan)?;
     mix(plan)?;

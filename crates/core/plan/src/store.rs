@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::ActionCommands;
 use crate::Adapter;
 use crate::Between;
+use crate::Check;
 use crate::FaultKind;
 use crate::Group;
 use crate::Persistence;
@@ -65,6 +66,9 @@ pub struct Store {
     // store's operators run. See journal/operator-actions.md.
     #[serde(default)]
     pub actions: BTreeMap<String, ActionCommands>,
+    /// The plan's own tests of the whole cluster, by name. A check that fails after a fault is a store failure.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub checks: BTreeMap<String, Check>,
     /// The node groups of a store with several kinds of node. Nodes are numbered in this order.
     #[serde(default)]
     pub groups: Vec<Group>,

@@ -1,4 +1,4 @@
-//! A failure of the store that is no violation: it crashed by itself, or did not serve again after a heal.
+//! A failure of the store that is no violation: it crashed by itself, did not serve again after a heal, or failed a check.
 
 use std::fmt;
 
@@ -13,6 +13,8 @@ pub enum StoreFailureKind {
     Crash,
     /// The store, or a part of it, did not serve within the plan's limit while no fault was in force.
     NoRecovery,
+    /// One of the plan's check commands failed, although it had passed before any fault.
+    Check,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -30,9 +32,13 @@ pub struct StoreFailure {
     /// For a crash, how the node ended, as in "SIGABRT" or "exit code 2".
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub exit_status: Option<String>,
+    /// For a failed check, its name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub check: Option<String>,
     /// The last faults that were injected before it, if there were any.
     pub after_fault: Option<String>,
     /// The last lines that the nodes logged before it, each after its node's name. Empty for a repeated `no-recovery`.
+    /// For a check, what the command printed.
     pub log: Vec<String>,
     /// Archives of the nodes' disks as of their first failure, relative to the run's folder.
     pub disks: Vec<String>,
@@ -53,6 +59,7 @@ impl StoreFailure {
             evidence: evidence.into(),
             exit_id: None,
             exit_status: None,
+            check: None,
             after_fault: None,
             log: Vec::new(),
             disks: Vec::new(),
@@ -82,6 +89,7 @@ impl fmt::Display for StoreFailureKind {
         f.pad(match self {
             StoreFailureKind::Crash => "crash",
             StoreFailureKind::NoRecovery => "no-recovery",
+            StoreFailureKind::Check => "check",
         })
     }
 }

@@ -4,6 +4,7 @@
 //! node mistakes them for the store.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -253,6 +254,14 @@ impl Operator {
         Ok(format!("the plan's probe passed {printed}").trim_end().to_owned())
     }
 
+    /// Runs one of the plan's checks, and returns its exit code and the end of what it printed.
+    pub async fn run_check(&self, name: &str) -> Result<(u8, String)> {
+        let command = self.plan.check_command(name, &self.topology(), sandbox::node_address)?;
+        let (status, output, errors) = ending_of(self.launcher.launch(&command)?).await?;
+        let code = status.code().with_context(|| format!("the command's sandbox ended with {status}"))?;
+        Ok((code as u8, [output, errors].join("\n").trim().to_owned()))
+    }
+
     fn definition(&self, action: &str, node: NodeId) -> Definition {
         let store = &self.plan.store;
         let commands = |group: &NodeGroup| store.spec(group).actions.remove(action);
@@ -275,10 +284,15 @@ async fn run_command(launcher: &Launcher, command: &[String]) -> Result<String> 
     outcome_of(launcher.launch(command)?, command).await
 }
 
-async fn outcome_of(launched: Confined, command: &[String]) -> Result<String> {
+/// The command's status, its stdout and its stderr.
+async fn ending_of(launched: Confined) -> Result<(ExitStatus, String, String)> {
     let Child { stdin, stdout, stderr, exit, .. } = launched.try_into()?;
     drop(stdin);
-    let (output, errors, status) = tokio::try_join!(tail(stdout), tail(stderr), exit)?;
+    Ok(tokio::try_join!(exit, tail(stdout), tail(stderr))?)
+}
+
+async fn outcome_of(launched: Confined, command: &[String]) -> Result<String> {
+    let (status, output, errors) = ending_of(launched).await?;
     let program = command.first().map_or("", String::as_str);
     ensure!(status.success(), "{program} ended with {status}: {}", [output, errors].join(" ").trim());
     Ok(output)

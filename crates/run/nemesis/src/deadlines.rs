@@ -24,13 +24,19 @@ pub(crate) fn outage_timeout(plan: &Plan) -> Duration {
 /// from an outage, and the trials of actions with no network must end.
 pub fn finish_timeout(plan: &Plan) -> Duration {
     let recoveries = plan.store.ready.heal.saturating_mul(3).saturating_add(Duration::from_secs(60));
-    recoveries.saturating_add(outage_timeout(plan))
+    recoveries.saturating_add(outage_timeout(plan)).saturating_add(longest_check(plan))
 }
 
 /// How long after the load's planned end the schedule may still be running, with 10 slow recoveries and 2 outages.
 /// Each recovery may also wait for a lost call to time out.
 pub fn schedule_timeout(plan: &Plan) -> Duration {
-    max_overrun(plan) + 10 * (2 * plan.store.ready.heal + plan.workload.timeout) + 2 * outage_timeout(plan)
+    let recovery = 2 * plan.store.ready.heal + plan.workload.timeout + longest_check(plan);
+    max_overrun(plan) + 10 * recovery + 2 * outage_timeout(plan)
+}
+
+/// The plan's checks run side by side. The last run of one may begin after another that began within its `settle`.
+fn longest_check(plan: &Plan) -> Duration {
+    plan.store.checks.values().map(|check| 2 * (check.settle + check.timeout)).max().unwrap_or_default()
 }
 
 /// How long faults may go on after the load's planned end, not counting the waits for the store to recover.

@@ -24,6 +24,7 @@ mod windows;
 mod episode {
     pub mod action_trials;
     pub mod binding;
+    mod checks;
     mod final_reads;
     pub mod load_end;
     mod readiness;
@@ -45,6 +46,7 @@ mod observe {
 /// Keeps the nodes running between faults, and journals their crashes and the outages of their machines.
 mod supervise {
     pub mod desired;
+    pub mod failed_checks;
     pub mod failures;
     pub mod holds;
     pub mod machine_monitor;

@@ -70,7 +70,7 @@ impl Nemesis {
             done: self.load_end.is_allowed(&self.executor, load.start),
             invalid_reason: self.executor.given_up.get().or(self.executor.invalid_reason.get()).cloned(),
             has_given_up: self.executor.given_up.initialized(),
-            failures: self.executor.failures.summary(),
+            failures: self.executor.failed_checks.added_to(self.executor.failures.summary()),
             is_load_paused: self.executor.windows.is_load_paused(),
             stopped_waiting: self.executor.windows.stopped_waiting(),
         }
@@ -81,7 +81,7 @@ impl Nemesis {
         // Until it has taken over, a successor does not know which exits are expected.
         self.taken_over.wait().await;
         self.executor.watchdog.inspect(&self.executor.all()).await;
-        self.executor.failures.summary()
+        self.executor.failed_checks.added_to(self.executor.failures.summary())
     }
 
     /// Answers [`CollectExits`](crate::CollectExits).
@@ -165,6 +165,9 @@ impl Nemesis {
             self.recover_from_outages_until(self.executor.finishing.cancelled(), &mut past).await?;
             self.executor.finish_trials(&past.actions).await?;
             let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
+            if recovered.confirmed {
+                self.executor.run_checks().await;
+            }
             self.executor.windows.flush().await;
             self.finished.set(recovered).ok();
             // The final reads need every node too.
@@ -260,7 +263,11 @@ impl Nemesis {
         if past.stuck {
             return self.executor.sleep_unless_finishing(until).await;
         }
-        self.executor.finishing.run_until_cancelled(self.executor.hold_window(until)).await.is_some()
+        let hold = async {
+            self.executor.hold_window(until).await;
+            self.executor.run_checks().await;
+        };
+        self.executor.finishing.run_until_cancelled(hold).await.is_some()
     }
 
     /// Waits out any outage, and returns whether more faults are worth injecting. A store that missed its recovery

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use history::{Interval, Time};
 use parking_lot::Mutex;
-use results::event_log::{EventLog, HealthEvent, RunEvent, ServiceEvent};
+use results::event_log::{CheckEvent, EventLog, HealthEvent, RunEvent, ServiceEvent};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -159,6 +159,11 @@ impl Windows {
 
     pub fn log_watched(&self, watched: Interval) {
         self.log.append(watched, RunEvent::Health(HealthEvent::ClusterWatched));
+    }
+
+    pub fn log_check(&self, during: Interval, event: CheckEvent) {
+        self.log.append(during, RunEvent::Check(event));
+        self.appended.notify_one();
     }
 
     pub fn pause_load(&self) -> Paused {

@@ -6,6 +6,7 @@
 //! Tests named `as_root` need root. Without it they fail and say so; `make test` leaves them out, and
 //! says that.
 
+mod checks;
 mod clocks;
 mod disk_faults;
 mod disks;

@@ -18,6 +18,7 @@ use record::{FrameNo, Gap, Manifest};
 
 pub use self::clients::{lost_reply, unrecorded_values};
 pub use self::hidden_messages::clock_faults_outlasted_at;
+use crate::checks::Checks;
 use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;
 use crate::{
@@ -57,8 +58,13 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let Restored { doubts, note: of_restored } = Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
     let Availability { missed, inconclusive } = availability(facts, &analysis.service);
     let timeline = facts.timeline();
-    let Attribution { tally, failures, withdrawn, note } =
+    let Attribution { tally, mut failures, mut withdrawn, note } =
         Attribution::of(facts, &timeline, &clock, tally, missed);
+    let checks = Checks::of(facts, &timeline);
+    failures.extend(checks.failures);
+    failures.sort_by_key(|failure| failure.during.until.0);
+    withdrawn.extend(checks.inconclusive);
+    let inconclusive = [inconclusive, checks.unfinished].concat();
 
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
     let unknown = unknown.into_iter().chain(listed(doubts));

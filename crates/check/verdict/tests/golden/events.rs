@@ -6,6 +6,7 @@
 //! | `watched` | `ClusterWatched` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
 //! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [sporadic=SECONDS]` | That event, for that subject |
+//! | `check NAME ENDING [final]` | One run of a check. The ending is an exit code, or a name such as `timed-out` |
 //! | `exit NODE STATUS [FIELDS]` | `Exited`. The status is a code or a signal, and lengths of time are in seconds |
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,6 +24,7 @@ const CATEGORIES: [&str; 4] = ["process", "service", "health", "reply"];
 pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
     let service = match name {
         "exit" => return vec![exit(rest)],
+        "check" => return vec![check(rest)],
         "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
         "probing" if rest.is_empty() => {
             let probing = |slot| RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() });
@@ -65,6 +67,14 @@ fn exit(text: &str) -> RunEvent {
         }
     }
     serde_json::from_value(json!({ "process": { "exited": { "node": node, "exit": exit } } })).unwrap()
+}
+
+fn check(text: &str) -> RunEvent {
+    let words = Vec::from_iter(text.split(' '));
+    let ending = words[1].parse::<u8>().map_or(json!(words[1]), |code| json!({ "exited": code }));
+    let event =
+        json!({ "name": words[0], "ending": ending, "is_final": words.len() > 2, "output": "n2 differs" });
+    RunEvent::Check(serde_json::from_value(event).unwrap())
 }
 
 fn subject(text: &str) -> Subject {

@@ -43,6 +43,7 @@ macro_rules! scripts {
 
 scripts! {
     attribution: [exits, exposure, kills, silence],
+    checks: [commands],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
         hung_node,

@@ -5,6 +5,7 @@
 //! functions judge them. Health is logged as the intervals in which it was seen, so that a stall or a failover needs no
 //! event: it is a missing interval. Text in an event is for people, and no rule reads it.
 
+mod check;
 mod health;
 mod memory;
 mod process;
@@ -17,6 +18,7 @@ use std::pin::Pin;
 use history::Interval;
 use serde::{Deserialize, Serialize};
 
+pub use self::check::{CheckEnding, CheckEvent};
 pub use self::health::HealthEvent;
 pub use self::memory::MemoryLog;
 pub use self::process::{Conclusion, Hazard, ProcessEvent, Roles};
@@ -52,6 +54,7 @@ pub enum RunEvent {
     Service(ServiceEvent),
     Health(HealthEvent),
     Reply(ReplyEvent),
+    Check(CheckEvent),
 }
 
 /// The future of an [`EventLog`]'s method.

@@ -234,6 +234,10 @@ impl Cluster for Agents {
         self.world.probe_action(action, node, output).await
     }
 
+    async fn run_check(&self, name: &str) -> Result<(u8, String)> {
+        self.world.run_check(name).await
+    }
+
     async fn finish_trial(&self, action: &str, node: NodeId) -> Result<()> {
         self.world.finish_trial(action, node).await
     }

@@ -28,6 +28,7 @@ use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
 use crate::observe::traffic::Traffic;
 use crate::supervise::desired::{Change, Desired};
+use crate::supervise::failed_checks::FailedChecks;
 use crate::supervise::failures::Failures;
 use crate::supervise::machine_monitor::MachineMonitor;
 use crate::supervise::watchdog::Watchdog;
@@ -45,6 +46,7 @@ pub(crate) struct Executor {
     pub network: Network,
     pub watchdog: Watchdog,
     pub failures: Arc<Failures>,
+    pub failed_checks: FailedChecks,
     pub desired: Arc<Desired>,
     pub machine_monitor: MachineMonitor,
     pub windows: Windows,
@@ -100,6 +102,7 @@ impl Executor {
             plan,
             store,
             invalid_reason: SetOnce::new(),
+            failed_checks: FailedChecks::default(),
             traffic: Traffic::default(),
             given_up: SetOnce::new_with(given_up.clone()),
             cluster,

@@ -69,6 +69,10 @@ impl Failures {
         FailureSummary { count: timeline.unaccounted().count() as u64, first }
     }
 
+    pub fn has_had_an_episode(&self) -> bool {
+        self.timeline.lock().last_episode().is_some()
+    }
+
     /// An episode is about to begin, which it must not if this fails.
     pub async fn note_episode(&self) -> Result<(), LogError> {
         let since = self.timeline.lock().kills().unrecovered_since();

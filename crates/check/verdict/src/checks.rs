@@ -1,0 +1,156 @@
+//! Judges the plan's check commands from the log of their runs.
+//!
+//! A command has no sub-history that a verifier could confirm, so its failure is a store failure and never a violation.
+//! The store is blamed only by a command that has shown, before any fault, that it can pass, and only if nothing but the
+//! store can have made it fail. A pass needs that first success, and another once the load has ended.
+
+use history::{Interval, Time};
+use plan::{Check, Plan};
+use results::event_log::{CheckEnding, CheckEvent, RunEvent, ServiceEvent};
+use results::{StoreFailure, StoreFailureKind};
+
+use crate::Facts;
+use crate::attribution::{Effect, Excuse, Timeline};
+
+/// What a run's checks give against a pass.
+#[derive(Default)]
+pub(crate) struct Checks {
+    pub failures: Vec<StoreFailure>,
+    /// Each makes the run invalid.
+    pub inconclusive: Vec<String>,
+    /// Each makes the run invalid too, but follows from anything that cuts it short.
+    pub unfinished: Vec<String>,
+}
+
+type Attempt<'a> = (Interval, &'a CheckEvent);
+
+impl Checks {
+    pub fn of(facts: &Facts, timeline: &Timeline) -> Checks {
+        let mut checks = Checks::default();
+        for (name, check) in &facts.plan.store.checks {
+            let attempts = facts.log.iter().filter_map(|logged| match &logged.event {
+                RunEvent::Check(event) if event.name == *name => Some((logged.during, event)),
+                _ => None,
+            });
+            let mut attempts: Vec<Attempt> = attempts.collect();
+            attempts.sort_by_key(|(during, _)| during.until.0);
+            match first_trouble(facts, &timeline.excuses(), check, &attempts) {
+                Some(Ok(failure)) => checks.failures.push(failure),
+                Some(Err(why)) => checks.inconclusive.push(why),
+                None => checks.unfinished.extend(missing_pass(facts, name, &attempts)),
+            }
+        }
+        checks
+    }
+}
+
+/// Describes a run of a check that did not pass. Whether the store is to blame is for the verdict to say.
+pub fn failed_check(
+    plan: &Plan,
+    during: Interval,
+    CheckEvent { name, ending, output, .. }: &CheckEvent,
+) -> StoreFailure {
+    let what = match ending {
+        CheckEnding::Exited(code) if ending.is_failure() => format!("failed with exit code {code}"),
+        CheckEnding::Exited(code @ 129..) => format!("was ended by signal {}", code - 128),
+        CheckEnding::Exited(_) | CheckEnding::NotLaunched => "could not be started".to_owned(),
+        CheckEnding::TimedOut => format!("did not end in time (store.checks.{name}.timeout)"),
+        CheckEnding::Stalled => "ran while the tester stood still".to_owned(),
+    };
+    let evidence = format!("the check {name} {what}");
+    StoreFailure {
+        check: Some(name.clone()),
+        log: output.lines().map(|line| format!("{name}: {line}")).collect(),
+        ..StoreFailure::new(StoreFailureKind::Check, plan.store.node_ids(), during, evidence)
+    }
+}
+
+/// The first failure that is the store's, or else the first reason that the check shows nothing.
+fn first_trouble(
+    facts: &Facts,
+    excuses: &[Excuse],
+    check: &Check,
+    attempts: &[Attempt],
+) -> Option<Result<StoreFailure, String>> {
+    let (mut has_passed, mut failing_since) = (false, None);
+    // A run that something else may have spoiled counts for nothing if the check then passes before the next fault.
+    let mut doubt: Option<(Time, String)> = None;
+    for &(during, event) in attempts {
+        if let Some((_, why)) = doubt.take_if(|(at, _)| has_episode(facts, *at, during.from)) {
+            return Some(Err(why));
+        }
+        failing_since.take_if(|since| has_episode(facts, *since, during.from));
+        if matches!(event.ending, CheckEnding::PASSED | CheckEnding::Stalled) {
+            has_passed |= event.ending == CheckEnding::PASSED;
+            doubt.take_if(|_| event.ending == CheckEnding::PASSED);
+            failing_since = None;
+            continue;
+        }
+        let from = *failing_since.get_or_insert(during.from);
+        if event.ending.is_failure() && during.from.since(from) < check.settle {
+            continue;
+        }
+        failing_since = None;
+        let failure = failed_check(&facts.plan, Interval { from, ..during }, event);
+        let printed =
+            event.output.lines().next_back().map(|line| format!(": {line:.300}")).unwrap_or_default();
+        let evidence = &failure.evidence;
+        if let Some(why) = excuse(facts, excuses, failure.during) {
+            let why = format!("{why}, so this is not attributed to the store: {evidence}{printed}");
+            doubt.get_or_insert((during.until, why));
+        } else if !event.ending.is_failure() {
+            return Some(Err(format!("{evidence}{printed}")));
+        } else if !has_passed {
+            return Some(Err(format!("a check must pass before any fault, and {evidence}{printed}")));
+        } else {
+            return Some(Ok(StoreFailure { after_fault: facts.journal.faults_before(from), ..failure }));
+        }
+    }
+    doubt.map(|(_, why)| Err(why))
+}
+
+fn missing_pass(facts: &Facts, name: &str, attempts: &[Attempt]) -> Option<String> {
+    let mut passes = attempts.iter().filter(|(_, event)| event.ending == CheckEnding::PASSED);
+    let when = if passes.clone().all(|(during, _)| has_episode(facts, Time(i64::MIN), during.from)) {
+        "before the first fault"
+    } else if passes.all(|(during, event)| !event.is_final || has_episode(facts, during.from, Time(i64::MAX)))
+    {
+        "after the load"
+    } else {
+        return None;
+    };
+    Some(format!("the check {name} is not known to have passed {when}"))
+}
+
+fn has_episode(facts: &Facts, after: Time, before: Time) -> bool {
+    facts.journal.episodes.iter().any(|episode| (after.0..before.0).contains(&episode.began.0))
+}
+
+/// Why a correct store may have failed a check `during` that time. A command may ask any node, so every excuse is in
+/// scope, and the store has a whole `ready.heal` to get over one.
+fn excuse(facts: &Facts, excuses: &[Excuse], during: Interval) -> Option<String> {
+    let heal = facts.plan.store.ready.heal;
+    let services = || {
+        facts.log.iter().filter_map(|logged| match &logged.event {
+            RunEvent::Service(event) if logged.during.from.0 <= during.until.0 => {
+                Some((logged.during, event))
+            }
+            _ => None,
+        })
+    };
+    let heals =
+        services().filter(|(at, event)| **event == ServiceEvent::Healed && at.from.0 <= during.from.0);
+    let healed = heals.map(|(at, _)| at.until.0).max().unwrap_or(i64::MIN);
+    let applies = |excuse: &&Excuse| {
+        let may_last = |effect: &Effect| match effect {
+            Effect::DataLoss => true,
+            Effect::Silence | Effect::Crash => (excuse.during.until + heal).0 >= during.from.0,
+            Effect::LateSilence => excuse.during.until.0 > healed,
+        };
+        excuse.during.from.0 <= during.until.0 && excuse.effects.iter().any(may_last)
+    };
+    let is_interrupted =
+        services().any(|(at, event)| *event == ServiceEvent::Interrupted && at.until.0 >= during.from.0);
+    let interruption = || is_interrupted.then(|| "a node or its machine was out".to_owned());
+    excuses.iter().find(applies).map(|excuse| excuse.why.clone()).or_else(interruption)
+}
