@@ -118,6 +118,7 @@ mod tests {
                 leader_changes: Vec::new(),
                 rare_events: Vec::new(),
                 routine_events: Vec::new(),
+                trace: None,
                 began: Time(0),
                 faults: Vec::new(),
                 ending,

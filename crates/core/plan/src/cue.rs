@@ -46,6 +46,9 @@ pub struct Event {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub within: Duration,
+    /// When to stop waiting, if that comes before `within` has passed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deadline: Option<Cue>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -66,7 +69,44 @@ pub enum Occurrence {
         matches: Vec<String>,
         #[serde(default = "first")]
         nth: u32,
+        /// Freeze that node until the steps that begin at this event are in force, for 500 ms at most.
+        // On, the fault meets the node within microseconds of the event, and not a round trip later. Off because a
+        // freeze is a short pause, which a plan may not allow. Turn it on to aim between two steps of a protocol. See
+        // journal/transitions.md.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        hold: bool,
     },
+    /// The adapter names a new leader for any shard. The event's node is that leader, and its peer the old one.
+    LeaderChange,
+    /// The adapter names other replicas for any shard. The event's node is one that has joined or else left, and its peer
+    /// the shard's leader.
+    PlacementChange,
+}
+
+/// What a step can call the nodes of an event once that has occurred, as in `EVENT.node`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    /// The node where it occurred.
+    Node,
+    /// The other node that it names, or else the leader or a follower of the node's shard.
+    Peer,
+    /// The other replicas of the node's shard.
+    Replicas,
+}
+
+impl Party {
+    const SUFFIXES: [(Party, &str); 3] =
+        [(Party::Node, "node"), (Party::Peer, "peer"), (Party::Replicas, "replicas")];
+
+    /// The event and the party that `name` stands for.
+    pub fn parse(name: &str) -> Option<(&str, Party)> {
+        let (event, suffix) = name.rsplit_once('.')?;
+        Party::SUFFIXES.into_iter().find(|(_, known)| *known == suffix).map(|(party, _)| (event, party))
+    }
+
+    pub fn of(self, event: &str) -> String {
+        format!("{event}.{}", Party::SUFFIXES[self as usize].1)
+    }
 }
 
 fn first() -> u32 {
@@ -77,8 +117,13 @@ impl Occurrence {
     pub fn nodes(&self) -> Option<&Names> {
         match self {
             Self::LeaderAmong(nodes) | Self::LeaderOutside(nodes) | Self::Node { nodes, .. } => Some(nodes),
-            Self::Write | Self::Ready => None,
+            Self::Write | Self::Ready | Self::LeaderChange | Self::PlacementChange => None,
         }
+    }
+
+    /// Whether it occurs at a node, which steps can then name.
+    pub fn has_parties(&self) -> bool {
+        matches!(self, Self::Node { .. } | Self::LeaderChange | Self::PlacementChange)
     }
 }
 

@@ -44,7 +44,7 @@ pub use action::{ADD_MEMBER, ActionCommands, ActionKind, REMOVE_MEMBER};
 pub use adapter::{Adapter, EtcdReads, KafkaAcks, NatsReads, PostgresIsolation, ZookeeperReads};
 pub use bytesize::ByteSize;
 pub use check::Check;
-pub use cue::{Anchor, Cue, Event, Occurrence};
+pub use cue::{Anchor, Cue, Event, Occurrence, Party};
 pub use disk::Persistence;
 pub use fault::{Connections, CrashEffect, Cut, DiskOperation, EventSide, Fault, Names};
 pub use faults::{Faults, Prior, Shape, Strategy, Target, Tuning};

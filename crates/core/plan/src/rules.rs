@@ -11,7 +11,7 @@ use crate::fault_rules::{DELAYS_MS, MAX_CLOCK_RATE_PERCENT};
 use crate::group_rules;
 use crate::template::NODE_NAMES;
 use crate::{
-    Adapter, Cue, Distribution, Event, ExpectedExit, Fault, FaultKind, Mix, Names, Occurrence, Plan,
+    Adapter, Anchor, Cue, Distribution, Event, ExpectedExit, Fault, FaultKind, Mix, Names, Occurrence, Plan,
     PlanError, Role, Script, Step, Tester, Waits,
 };
 
@@ -310,6 +310,7 @@ fn event(
     field: &str,
 ) -> Checked {
     cue(script, &event.from, format!("{field}.from"))?;
+    event.deadline.iter().try_for_each(|deadline| cue(script, deadline, format!("{field}.deadline")))?;
     require!(event.within <= LONGEST, format!("{field}.within"), "give at most 30 days");
     if let Occurrence::Node { matches, nth, .. } = &event.on {
         require!(
@@ -318,12 +319,41 @@ fn event(
             "give a pattern, and an `nth` from 1"
         );
     }
-    event
-        .on
-        .nodes()
-        .iter()
-        .flat_map(|names| &names.0)
-        .try_for_each(|name| victim(name, binding, plan.store.nodes, field))
+    let Some(names) = event.on.nodes() else { return Ok(()) };
+    example_victims(plan, script, &Fault::Kill(names.clone()), &event.from, binding, field).map(drop)
+}
+
+/// One way to bind a `fault` that begins `at` this cue. Each party to an event is a node that the fault does not
+/// otherwise name, while there are any.
+fn example_victims(
+    plan: &Plan,
+    script: &Script,
+    fault: &Fault<Names>,
+    at: &Cue,
+    binding: &BTreeMap<String, NodeId>,
+    field: &str,
+) -> Result<Fault<BTreeSet<NodeId>>, PlanError> {
+    let nodes = plan.store.nodes;
+    let names: BTreeSet<&String> = fault.groups().into_iter().flat_map(|names| &names.0).collect();
+    let is_named = |node| {
+        names.iter().any(|name| binding.get(*name).copied().or(Names::node(name, nodes)) == Some(node))
+    };
+    let mut free = plan.store.node_ids().filter(|node| !is_named(*node));
+    let mut with_parties = binding.clone();
+    for &name in &names {
+        let Some((event, _)) = script.party(name) else {
+            victim(name, binding, nodes, field)?;
+            continue;
+        };
+        require!(
+            script.time_since(&Anchor::Event(event.to_owned()), at, Waits::Shortest).is_some(),
+            field,
+            "`{name}` is not yet known at `{at}`; count that time from `{event}`"
+        );
+        require!(fault.kind() != FaultKind::Action, field, "an action can't fall on `{name}`; use a role");
+        with_parties.insert(name.clone(), free.next().unwrap_or(NodeId(0)));
+    }
+    Ok(fault.bind(&with_parties, nodes))
 }
 
 fn cue(script: &Script, cue: &Cue, field: String) -> Checked {
@@ -407,12 +437,7 @@ fn step(
         "`{}` comes no later than `at`; give a later time, or count it from the step's own start",
         step.until
     );
-    step.fault
-        .groups()
-        .into_iter()
-        .flat_map(|names| &names.0)
-        .try_for_each(|name| victim(name, binding, nodes, field))?;
-    let fault = step.fault.bind(binding, nodes);
+    let fault = example_victims(plan, script, &step.fault, &step.at, binding, field)?;
     require!(
         !fault.groups().iter().any(|group| group.is_empty()),
         field,

@@ -10,7 +10,7 @@ use history::NodeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Anchor, Cue, Event, Fault, Names};
+use crate::{Anchor, Cue, Event, Fault, Names, Party};
 
 /// A sequence of faults that begins and ends with a healthy store.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -189,7 +189,11 @@ impl Script {
             .steps
             .iter_mut()
             .flat_map(|step| [&mut step.at, &mut step.until].into_iter().chain(&mut step.deadline));
-        of_steps.chain(self.events.values_mut().map(|event| &mut event.from))
+        of_steps.chain(
+            self.events
+                .values_mut()
+                .flat_map(|event| [&mut event.from].into_iter().chain(&mut event.deadline)),
+        )
     }
 
     /// The script without one step. Cues that referred to that step's start or end refer to its `at` or its
@@ -209,10 +213,13 @@ impl Script {
         script
     }
 
-    /// Drops the events and the names of steps that no cue refers to.
+    /// Drops the events and the names of steps that nothing refers to.
     pub fn prune(&mut self) {
         loop {
-            let used: BTreeSet<Anchor> = self.cues_mut().map(|cue| cue.after.clone()).collect();
+            let mut used: BTreeSet<Anchor> = self.cues_mut().map(|cue| cue.after.clone()).collect();
+            let of_events = self.events.values().filter_map(|event| event.on.nodes());
+            let names = self.steps.iter().flat_map(|step| step.fault.groups()).chain(of_events);
+            used.extend(self.parties(names).map(|(event, _)| Anchor::Event(event.to_owned())));
             let is_used = |name: &String| {
                 used.contains(&Anchor::Start(name.clone())) || used.contains(&Anchor::End(name.clone()))
             };
@@ -225,10 +232,37 @@ impl Script {
         }
     }
 
-    /// Whether the step of this index names a current leader.
-    pub fn follows_the_leader(&self, index: usize) -> bool {
+    /// The event of this script, and the party to it, that `name` stands for. A role of that name comes first.
+    pub fn party<'a>(&self, name: &'a str) -> Option<(&'a str, Party)> {
+        let has_parties = |event| self.events.get(event).is_some_and(|event: &Event| event.on.has_parties());
+        Party::parse(name).filter(|(event, _)| has_parties(*event) && !self.roles.contains_key(name))
+    }
+
+    pub fn parties<'a>(
+        &self,
+        groups: impl IntoIterator<Item = &'a Names>,
+    ) -> impl Iterator<Item = (&'a str, Party)> {
+        groups.into_iter().flat_map(|names| &names.0).filter_map(|name| self.party(name))
+    }
+
+    /// Whether the victims of the step of this index are known only when it begins: a current leader, or an event's node.
+    pub fn is_bound_late(&self, index: usize) -> bool {
         let groups = self.steps.get(index).into_iter().flat_map(|step| step.fault.groups());
-        groups.flat_map(|names| &names.0).any(|name| self.roles.get(name) == Some(&Role::CurrentLeader))
+        (groups.flat_map(|names| &names.0))
+            .any(|name| self.roles.get(name) == Some(&Role::CurrentLeader) || self.party(name).is_some())
+    }
+
+    /// Whether any step falls on the nodes of an event, which may be any.
+    pub fn has_late_victims(&self) -> bool {
+        self.parties(self.steps.iter().flat_map(|step| step.fault.groups())).next().is_some()
+    }
+
+    /// `names`, with each party to an event replaced by the names that `resolve` gives for it.
+    pub fn resolve(&self, names: &Names, resolve: impl Fn(&str, Party) -> Vec<String>) -> Names {
+        let one = |name: &String| {
+            self.party(name).map_or(vec![name.clone()], |(event, party)| resolve(event, party))
+        };
+        Names(names.0.iter().flat_map(one).collect())
     }
 
     /// The least time that the script puts between the heal of `earlier` and the injection of `later`. `None` if they

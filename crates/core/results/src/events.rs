@@ -1,6 +1,9 @@
 //! Store events: file operations, log lines and starts. An event's *kind* is the event with its variable parts
 //! masked.
 
+use std::time::Duration;
+
+use history::{Interval, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Evidence;
@@ -40,7 +43,52 @@ const ROUTINE_LEVELS: [&str; 4] = ["debug", "info", "warn", "warning"];
 /// What the kind of every log line begins with.
 pub const LOG_LINES: &str = "log: ";
 pub const START: &str = "start";
+/// The kinds of the events that the adapter shows.
+pub const LEADER_CHANGE: &str = "leader change";
+pub const PLACEMENT_CHANGE: &str = "placement change";
 pub const DURING_START: &str = " (during a start)";
+
+/// A node's repeats of one kind of event within this time are one entry of a [`Trace`].
+pub const REPEAT_WINDOW: Duration = Duration::from_millis(100);
+
+/// What all the nodes did in an interval, less the routine kinds of event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    pub during: Interval,
+    pub kinds: Vec<String>,
+    /// In order of time: milliseconds into the interval, the node, an index into `kinds`, and the number of repeats from 1.
+    pub entries: Vec<(u32, NodeId, u16, u32)>,
+}
+
+/// One entry of a [`Trace`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sighting<'a> {
+    pub at: Time,
+    pub node: NodeId,
+    pub kind: &'a str,
+    pub count: u32,
+}
+
+impl Trace {
+    /// `sightings` are in order of time.
+    pub fn new<'a>(during: Interval, sightings: impl IntoIterator<Item = Sighting<'a>>) -> Trace {
+        let mut kinds: Vec<String> = Vec::new();
+        let entry = |Sighting { at, node, kind, count }| {
+            let index = kinds.iter().position(|known| known == kind).unwrap_or(kinds.len());
+            kinds.extend((index == kinds.len()).then(|| kind.to_owned()));
+            (at.since(during.from).as_millis() as u32, node, index as u16, count)
+        };
+        let entries = sightings.into_iter().map(entry).collect();
+        Trace { during, kinds, entries }
+    }
+
+    pub fn sightings(&self) -> impl Iterator<Item = Sighting<'_>> {
+        self.entries.iter().filter_map(|&(millis, node, kind, count)| {
+            let at = Time(self.during.from.0.saturating_add(i64::from(millis) * 1_000_000));
+            Some(Sighting { at, node, kind: self.kinds.get(usize::from(kind))?, count })
+        })
+    }
+}
 
 /// A trigger that has fired, and whose reaction is complete.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +112,7 @@ pub fn crash_point(firing: &Firing) -> String {
 }
 
 pub fn is_file_operation(kind: &str) -> bool {
-    !kind.starts_with(LOG_LINES) && kind != START
+    !kind.starts_with(LOG_LINES) && ![START, LEADER_CHANGE, PLACEMENT_CHANGE].contains(&kind)
 }
 
 /// Replaces numbers, hexadecimal ids and random names with `#`.

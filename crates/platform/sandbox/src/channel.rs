@@ -32,7 +32,7 @@ pub enum Request {
     /// Answered with a byte stream, a tar archive of at most about this size, and then a reply.
     Snapshot(u64),
     Health,
-    EventCounts,
+    TakeTrace,
     /// Whether the trigger with this id has fired.
     Firing(u64),
 }

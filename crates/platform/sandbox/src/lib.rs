@@ -44,7 +44,7 @@ use std::sync::{Mutex, MutexGuard};
 pub use address::{ClientId, MAX_NODES, node_address};
 pub use beneath::{Beneath, remove_tree};
 pub use capabilities::{Ability, Capabilities, capabilities, check_socket_removal, check_traps};
-pub use events::{EventCounts, Firing, Reaction, Trigger, When};
+pub use events::{Firing, Reaction, Traced, Trigger, When};
 pub use exit::{STOP_TIMEOUT, WRAPPER_DELAY};
 pub use fault::{
     Action, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind, DiskOperation, Effect,

@@ -17,8 +17,8 @@ use crate::health::{Cause, Monitor, Problem, Report};
 use crate::network::Network;
 use crate::node::{Interrupter, Node};
 use crate::{
-    Action, ClientId, Clock, Condition, EventCounts, Evidence, Firing, MAX_NODES, NodeSpec, Peer, Rule,
-    SandboxSpec, Status, lock, wait,
+    Action, ClientId, Clock, Condition, Evidence, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
+    Status, Traced, lock, wait,
 };
 
 const MAX_CLIENTS: u16 = 65_000;
@@ -100,8 +100,9 @@ impl Sandbox {
         self.ask(node, &Request::Status)
     }
 
-    pub fn event_counts(&self, node: NodeId) -> Result<EventCounts> {
-        self.ask(node, &Request::EventCounts)
+    /// The node's events since the last call, oldest first, over all of its store's restarts.
+    pub fn take_trace(&self, node: NodeId) -> Result<Vec<Traced>> {
+        self.ask(node, &Request::TakeTrace)
     }
 
     /// Waits for a trigger to fire, up to `limit` or a second. Other calls about the node are not held up

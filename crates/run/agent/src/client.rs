@@ -111,8 +111,8 @@ impl Agent {
         self.ask(StatusOf(node)).await
     }
 
-    pub async fn event_counts(&self, node: NodeId) -> anyhow::Result<sandbox::EventCounts> {
-        self.ask(EventCountsOf(node)).await
+    pub async fn take_trace(&self, node: NodeId) -> anyhow::Result<Vec<sandbox::Traced>> {
+        self.ask(TakeTrace(node)).await
     }
 
     /// Waits for a trigger to fire, up to `limit` or a second. A nemesis failover does not wait for this

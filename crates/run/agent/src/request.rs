@@ -15,8 +15,8 @@ pub use results::Usage;
 use rpc::{Credentials, Request};
 use sandbox::health::{Problem, Report};
 use sandbox::{
-    Action, Capabilities, ClientId, Condition, Configuration, Disk, EventCounts, Evidence, Firing, Limits,
-    Peer, Rule, Status,
+    Action, Capabilities, ClientId, Condition, Configuration, Disk, Evidence, Firing, Limits, Peer, Rule,
+    Status, Traced,
 };
 use serde::{Deserialize, Serialize};
 
@@ -240,7 +240,7 @@ arguments! {
     Install(Bundle, Vec<MachineName>);
     Statuses;
     StatusOf(NodeId);
-    EventCountsOf(NodeId);
+    TakeTrace(NodeId);
     AwaitFiring(NodeId, u64, Duration);
     CheckHealth;
     SurvivingStateOf(NodeId);
@@ -284,7 +284,7 @@ rpc::requests! {
     NewNode => (), within SLOW;
     Statuses => Vec<(NodeId, Status)>, within SLOW;
     StatusOf => Status, within SLOW;
-    EventCountsOf => EventCounts, within SLOW;
+    TakeTrace => Vec<Traced>, within SLOW;
     AwaitFiring => Option<Firing>, within SLOW;
     CheckHealth => Vec<Report>, within SLOW;
     SurvivingStateOf => SurvivingState;

@@ -48,7 +48,7 @@ impl FaultBudget {
         let cutting =
             faults().filter(|fault| matches!(fault.kind(), FaultKind::PowerLoss | FaultKind::CrashPoint));
         let is_bound = |(index, injection): &(usize, &Injection)| {
-            injection.begun.is_some() || !episode.script.follows_the_leader(*index)
+            injection.begun.is_some() || !episode.script.is_bound_late(*index)
         };
         let bound = episode.faults.iter().enumerate().filter(is_bound).map(|(_, injection)| &injection.fault);
         FaultBudget {

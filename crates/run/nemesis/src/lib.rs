@@ -27,6 +27,7 @@ mod episode {
     mod checks;
     mod final_reads;
     pub mod load_end;
+    mod node_event;
     mod readiness;
     mod recovery;
     mod recovery_window;

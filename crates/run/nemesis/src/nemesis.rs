@@ -213,7 +213,7 @@ impl Nemesis {
         if !self.executor.plan.faults.kinds.is_empty() {
             self.executor.finishing.run_until_cancelled(self.executor.shards()).await;
         }
-        past.events.take_rare(&*self.executor.cluster, self.executor.plan.store.node_ids()).await;
+        past.events.begin(&*self.executor.cluster, &self.executor.all()).await;
         while self.can_inject_more(end, past).await? {
             // A retry runs the same script, whatever time is left.
             let is_retry = past.retries > 0;
@@ -323,6 +323,7 @@ impl Nemesis {
             leader_changes: Vec::new(),
             rare_events: Vec::new(),
             routine_events: Vec::new(),
+            trace: None,
             began: self.executor.cluster.now().earliest,
             faults: binding
                 .faults
@@ -360,9 +361,7 @@ impl Nemesis {
                 forgo_missed(&mut episode);
             }
             episode.leader_changes = self.executor.leaders.take_changes();
-            episode.rare_events =
-                past.events.take_rare(&*self.executor.cluster, self.executor.plan.store.node_ids()).await;
-            episode.routine_events = past.events.routine();
+            past.events.describe(&*self.executor.cluster, &self.executor.all(), &mut episode).await;
             journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
         }
         for injection in &episode.faults {

@@ -48,6 +48,7 @@ fn carried_out(plan: &Plan, number: usize, turn: &Turn, election: Duration) -> E
         lasted: election,
         occurred: true,
         what: String::new(),
+        found: None,
     };
     Episode {
         turn: number,
@@ -60,6 +61,7 @@ fn carried_out(plan: &Plan, number: usize, turn: &Turn, election: Duration) -> E
         leader_changes: Vec::new(),
         rare_events: vec!["write wal/#".into(), "fsync wal/#".into()],
         routine_events: vec!["write wal/#".into()],
+        trace: None,
         ending: Some(Ending::Recovered(Time(0))),
     }
 }

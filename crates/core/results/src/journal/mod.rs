@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::coverage::Coverage;
 pub use self::summary::{Attempt, FaultReport, RecoveryWindow, last_quarter};
 use crate::Evidence;
-use crate::events::Firing;
+use crate::events::{Firing, Trace};
 
 /// A wait for a leader that is over this soon found one that was there already.
 const SHORTEST_ELECTION: Duration = Duration::from_millis(30);
@@ -60,9 +60,12 @@ pub struct Episode {
     /// The kinds of event that occurred in the same time, and had done so in few earlier episodes.
     #[serde(default)]
     pub rare_events: Vec<String>,
-    /// The most frequent kinds of file operation, in the run so far.
+    /// The kinds of event that some node has had nearly all the time, in the run so far.
     #[serde(default)]
     pub routine_events: Vec<String>,
+    /// The other events since the end of the previous episode. A long run keeps only a sample of these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trace: Option<Trace>,
     /// `None` while the episode runs.
     pub ending: Option<Ending>,
 }
@@ -77,6 +80,9 @@ pub struct Wait {
     pub occurred: bool,
     /// What ended the wait, for people.
     pub what: String,
+    /// For an event in a node, that node and the event's kind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub found: Option<(NodeId, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -103,7 +103,7 @@ fn obey(
         Command::Expedite(on) => disk.expedite(on),
         Command::Arm(id, trigger) => disk.watch.arm(id, trigger),
         Command::Disarm(id) => disk.watch.disarm(id),
-        Command::EventCounts => return init.send(disk.watch.counts()),
+        Command::TakeTrace => return init.send(&disk.watch.take_trace()),
         Command::Inject(fault) => disk.inject(fault)?,
         Command::Heal(kind) => {
             disk.heal(kind);

@@ -41,8 +41,8 @@ pub enum Command {
     Expedite(bool),
     Arm(u64, Trigger),
     Disarm(Option<u64>),
-    /// Answered with [`EventCounts`](crate::EventCounts).
-    EventCounts,
+    /// Answered with a list of [`Traced`](crate::Traced) events.
+    TakeTrace,
     Inject(DiskFault),
     /// Answered once every request that the fault held has been answered.
     Heal(DiskFaultKind),

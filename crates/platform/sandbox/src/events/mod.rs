@@ -6,18 +6,18 @@
 
 #[cfg(test)]
 mod tests;
+mod trace;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
 
 pub use results::events::{Firing, START, kind_of_line, mask, matches};
 use serde::{Deserialize, Serialize};
 
-/// The limit for one source of events on one node. Further kinds can fire triggers, but are not counted.
-const MAX_KINDS: usize = 512;
-const MAX_PRECEDING: usize = 6;
+use self::trace::Trace;
+pub use self::trace::Traced;
 
-/// How many times each kind of event has occurred on a node, over all of its store's restarts.
-pub type EventCounts = BTreeMap<String, u64>;
+const MAX_PRECEDING: usize = 6;
 
 /// Fires once, at the `nth` event (from 1) that matches one of `any_of` and none of `except`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub enum Reaction {
     },
     /// The operation itself is carried out, since a thread that waits for the disk can't be frozen.
     Pause,
+    /// A pause that ends when the trigger is disarmed, so that a fault can be put in force before the store goes on.
+    Hold,
     Report,
 }
 
@@ -60,10 +62,10 @@ pub struct Hit {
     pub preceding: Vec<String>,
 }
 
-/// Counts the events of one source, and matches them against the armed triggers.
+/// Traces the events of one source, and matches them against the armed triggers.
 #[derive(Default)]
 pub struct Watch {
-    counts: EventCounts,
+    trace: Trace,
     recent: VecDeque<String>,
     /// The armed triggers by id. Each `nth` counts down.
     armed: BTreeMap<u64, Trigger>,
@@ -79,11 +81,12 @@ impl Watch {
         self.armed.retain(|&armed, _| id.is_some_and(|id| id != armed));
     }
 
-    pub fn counts(&self) -> &EventCounts {
-        &self.counts
+    /// The events since the last call, oldest first.
+    pub fn take_trace(&mut self) -> Vec<Traced> {
+        self.trace.take(Instant::now())
     }
 
-    /// Counts an event, and returns the triggers that it fires. Call it before each event, and again after
+    /// Traces an event, and returns the triggers that it fires. Call it before each event, and again after
     /// each that took effect.
     pub fn observe(&mut self, when: When, kind: &str, event: &str) -> Vec<Hit> {
         self.observe_if(when, kind, event, |_| true)
@@ -98,7 +101,7 @@ impl Watch {
         may_fire: impl Fn(&Trigger) -> bool,
     ) -> Vec<Hit> {
         if when == When::Before {
-            self.count(kind);
+            self.note(kind);
         }
         let is_due = |_: &u64, trigger: &mut Trigger| {
             let is_in = |patterns: &[String]| patterns.iter().any(|pattern| matches(pattern, kind));
@@ -114,12 +117,8 @@ impl Watch {
         self.armed.extract_if(.., is_due).map(hit).collect()
     }
 
-    fn count(&mut self, kind: &str) {
-        if let Some(count) = self.counts.get_mut(kind) {
-            *count += 1;
-        } else if self.counts.len() < MAX_KINDS {
-            self.counts.insert(kind.to_owned(), 1);
-        }
+    fn note(&mut self, kind: &str) {
+        self.trace.add(kind, Instant::now());
         if self.recent.back().is_none_or(|last| last != kind) {
             if self.recent.len() > MAX_PRECEDING {
                 self.recent.pop_front();

@@ -42,7 +42,8 @@ fn a_trigger_fires_once_at_its_nth_match_and_names_what_came_before() {
     let [hit] = &hits[..] else { panic!("{hits:?}") };
     assert_eq!((hit.id, hit.kind.as_str()), (7, "write c"));
     assert_eq!(hit.preceding, ["write a", "write b", "fsync a"]);
-    assert_eq!(watch.counts()["write b"], 2);
+    let repeats = watch.take_trace().into_iter().filter(|entry| entry.kind == "write b");
+    assert_eq!(repeats.map(|entry| entry.count).sum::<u32>(), 2);
 }
 
 #[test]

@@ -32,6 +32,8 @@ pub struct Alerts(Receiver<Option<Hit>>);
 pub struct DiskKill {
     /// Set just before the kill, so that the store's death is not reported as a crash.
     pub has_begun: AtomicBool,
+    /// Set from just before a freeze for [`Reaction::Hold`] until init's first thread knows of it.
+    pub is_holding: AtomicBool,
     /// The dumps that the kill has cut short.
     pub dumps: CoreDumps,
     /// The store's first process, or 0.
@@ -139,6 +141,10 @@ impl Responder {
                             self.kill()?
                         }
                         Reaction::Pause => self.freezer.begin()?,
+                        Reaction::Hold => {
+                            self.disk_kill.is_holding.store(true, SeqCst);
+                            self.freezer.begin()?
+                        }
                         Reaction::Report => {}
                     }
                     self.hits.send(Some(hit))?;

@@ -35,10 +35,10 @@ use super::triggers::Triggers;
 use super::{damage, deviations, launch, log};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
-use crate::events::{EventCounts, Hit};
+use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Report};
 use crate::network::{self, HalfOpen, Outage, Resetter};
-use crate::{Action, Condition, Configuration, Evidence, Reaction, State};
+use crate::{Action, Condition, Configuration, Evidence, Reaction, State, Status};
 
 /// The store comes first, so that it is stopped before its disk is dropped.
 struct Init {
@@ -135,11 +135,9 @@ impl Init {
             if asked {
                 match channel.receive()? {
                     None => return self.note_volatile_state(),
-                    Some(Request::Status) => {
-                        reply(&mut channel, self.note_volatile_state().and_then(|()| self.store.status()))?
-                    }
+                    Some(Request::Status) => reply(&mut channel, self.status())?,
                     Some(Request::Health) => reply(&mut channel, Ok(self.check_health()))?,
-                    Some(Request::EventCounts) => reply(&mut channel, self.event_counts())?,
+                    Some(Request::TakeTrace) => reply(&mut channel, self.take_trace())?,
                     Some(Request::Firing(id)) => reply(&mut channel, Ok(self.triggers.firing(id)))?,
                     Some(Request::Act(action)) => {
                         reply(&mut channel, self.act(action).map(Observation::from))?
@@ -174,6 +172,7 @@ impl Init {
             self.resetter.next_reset(),
             self.half_open.next_probe(),
             self.store.next_check(),
+            self.triggers.hold.limit(),
         ];
         let timeout =
             alarms.into_iter().flatten().min().map(|at| at.saturating_duration_since(Instant::now()).into());
@@ -208,6 +207,9 @@ impl Init {
         self.preparation.advance(&mut self.store, &mut self.disk, &mut self.traps)?;
         self.triggers.observe_lines(self.store.new_lines(), Instant::now());
         self.triggers.take_hits().into_iter().for_each(|hit| self.react(hit));
+        if self.triggers.hold.limit().is_some_and(|limit| limit <= Instant::now()) {
+            self.end_hold()?;
+        }
         if let Err(error) = self.resetter.reset_if_due() {
             log::note(format_args!("stopped resetting connections: {error:#}"));
         }
@@ -222,6 +224,7 @@ impl Init {
             Reaction::Kill => self.act(Action::Kill),
             Reaction::PowerLoss { seed } => self.act(Action::PowerLoss { seed }),
             Reaction::Pause => self.act(Action::Pause),
+            Reaction::Hold => self.begin_hold(hit.id),
             Reaction::Report => Ok(Evidence::confirmed("seen")),
         };
         // The trigger is armed for both sources of events, and must fire only once.
@@ -230,10 +233,34 @@ impl Init {
             .record(hit, outcome.unwrap_or_else(|error| Evidence::unconfirmed(format!("{error:#}"))));
     }
 
-    fn event_counts(&self) -> Result<EventCounts> {
-        let mut counts: EventCounts = self.disk.ask_daemon(Command::EventCounts)?;
-        counts.extend(self.triggers.watch.counts().clone());
-        Ok(counts)
+    /// Pauses a running store for the trigger of this `id`.
+    fn begin_hold(&mut self, id: u64) -> Result<Evidence> {
+        let is_ours = self.store.state() == State::Running || self.triggers.hold.is_in_force();
+        let paused = self.store.pause();
+        self.store.settle_hold()?;
+        if is_ours && self.store.state() == State::Paused {
+            self.triggers.hold.add(id, Instant::now());
+        }
+        paused
+    }
+
+    fn end_hold(&mut self) -> Result<()> {
+        if self.triggers.hold.clear() { self.act(Action::Resume).map(drop) } else { Ok(()) }
+    }
+
+    /// A held store counts as running, since it goes on by itself.
+    fn status(&mut self) -> Result<Status> {
+        self.note_volatile_state()?;
+        let status = self.store.status()?;
+        let is_held = self.triggers.hold.is_in_force() && status.state == State::Paused;
+        Ok(if is_held { Status { state: State::Running, ..status } } else { status })
+    }
+
+    fn take_trace(&mut self) -> Result<Vec<Traced>> {
+        let mut trace: Vec<Traced> = self.disk.ask_daemon(Command::TakeTrace)?;
+        trace.extend(self.triggers.watch.take_trace());
+        trace.sort_by_key(|entry| std::cmp::Reverse(entry.age));
+        Ok(trace)
     }
 
     fn check_health(&mut self) -> Vec<Report> {
@@ -245,6 +272,9 @@ impl Init {
     }
 
     fn act(&mut self, action: Action) -> Result<Evidence> {
+        if self.triggers.hold.must_end_before(&action) {
+            self.end_hold()?;
+        }
         match action {
             Action::Start => {
                 self.outage.take().map_or(Ok(()), |outage| outage.end(&mut self.half_open))?;
@@ -343,6 +373,9 @@ impl Init {
     }
 
     fn probe(&mut self, condition: Condition) -> Result<Observation> {
+        if !matches!(condition, Condition::DiskFaultMet(_) | Condition::ConnectionsReset) {
+            self.end_hold()?;
+        }
         match condition {
             Condition::Running => self.store.probe_running().map(Observation::from),
             Condition::Dead => self.store.probe_dead().map(Observation::from),

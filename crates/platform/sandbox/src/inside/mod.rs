@@ -17,6 +17,7 @@ mod exceptions;
 mod exits;
 mod ext4;
 mod fuse;
+mod hold;
 mod host_signals;
 mod image;
 mod init;

@@ -340,11 +340,21 @@ impl Store {
         if let RunState::Paused(pid, _) = self.run_state {
             self.freezer.release()?;
             self.run_state = RunState::Running(pid);
-            wait::within(Duration::from_secs(2), || {
-                Ok(!self.freezer.holds_any(&processes::list_processes()?)?)
-            })?;
+            wait::within(Duration::from_secs(2), || Ok(!self.is_stopped(&processes::list_processes()?)?))?;
         }
         self.probe_running()
+    }
+
+    /// Takes over a freeze that init's second thread began for a hold. If the store has died since, the next must not start frozen.
+    pub fn settle_hold(&mut self) -> Result<()> {
+        self.daemon.iter().for_each(|daemon| daemon.kill.is_holding.store(false, SeqCst));
+        if self.is_alive() { Ok(()) } else { self.freezer.release() }
+    }
+
+    /// Whether any of the `processes` is stopped, other than for a hold that has only just begun.
+    fn is_stopped(&self, processes: &[processes::Process]) -> Result<bool> {
+        let is_holding = || self.daemon.as_ref().is_some_and(|daemon| daemon.kill.is_holding.load(SeqCst));
+        Ok(self.freezer.holds_any(processes)? && !is_holding())
     }
 
     /// Does `work` while no process of the store can run, and leaves the store in the state that it was in.
@@ -544,7 +554,7 @@ impl Store {
                     Stage::Store => Evidence::unconfirmed("the store has just ended by itself"),
                 }
             }
-            RunState::Running(_) if self.freezer.holds_any(&processes)? => {
+            RunState::Running(_) if self.is_stopped(&processes)? => {
                 Evidence::unconfirmed("something else has stopped the store")
             }
             RunState::Running(_) => {

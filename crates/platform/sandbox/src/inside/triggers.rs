@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use results::events::{LOG_LINES, is_routine_line, may_announce_a_crash};
 
+use super::hold::Hold;
 use crate::Evidence;
 use crate::events::{Firing, Hit, Reaction, START, Trigger, Watch, When, kind_of_line, matches};
 
@@ -20,6 +21,7 @@ const DUMP_TIME: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Triggers {
     pub watch: Watch,
+    pub hold: Hold,
     hits: Vec<Hit>,
     last_fatal_line: Option<Instant>,
     was_last_line_routine: bool,
@@ -32,7 +34,8 @@ impl Triggers {
     /// Matches an event that has already happened against the triggers.
     fn observe(&mut self, kind: &str, event: &str, may_kill: impl Fn(&Trigger) -> bool) {
         let may_fire = |it: &Trigger| {
-            !matches!(it.reaction, Reaction::Kill | Reaction::PowerLoss { .. }) || may_kill(it)
+            !matches!(it.reaction, Reaction::Kill | Reaction::PowerLoss { .. } | Reaction::Hold)
+                || may_kill(it)
         };
         for when in [When::Before, When::After] {
             self.hits.extend(self.watch.observe_if(when, kind, event, may_fire));

@@ -140,7 +140,7 @@ fn as_root_a_crash_point_stops_the_store_exactly_before_or_after_its_operation()
         assert_eq!((status.state, status.unplanned_exits), (State::Stopped, 0));
         shell.start();
         assert_eq!(shell.run("grep -H . *"), expected, "{when:?} {pattern}");
-        assert_eq!(shell.0.sandbox.event_counts(N1).unwrap()["create #.tmp"], 2);
+        assert_eq!(shell.0.take_count("create #.tmp"), 2);
     }
 }
 
@@ -163,6 +163,23 @@ fn as_root_a_trigger_that_is_armed_while_the_store_is_down_fires_during_its_star
     shell.firing();
     assert_confirmed(shell.0.probe(Condition::Paused));
     assert_eq!(shell.0.output(N1).len(), lines);
+}
+
+#[test]
+fn as_root_a_node_that_is_held_at_an_event_seems_to_run_and_goes_on_unless_it_is_paused() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    for (pattern, command) in [("create held", "touch held"), ("log: *held", "echo held")] {
+        shell.arm(pattern, 1, When::After, Reaction::Hold);
+        let lines = shell.send(command);
+        let evidence = shell.firing().evidence;
+        assert!(evidence.confirmed && evidence.detail.contains("none has run"), "{evidence:?}");
+        assert_eq!(shell.0.sandbox.status(N1).unwrap().state, State::Running);
+        // Nothing disarms the trigger, as if the nemesis had been lost.
+        shell.0.await_lines(N1, lines + 1);
+    }
+    shell.0.act(&[N1], Action::Pause);
+    shell.0.act(&[N1], Action::DisarmAll);
+    assert_confirmed(shell.0.probe(Condition::Paused));
 }
 
 #[test]

@@ -14,7 +14,11 @@ fn a_trigger_that_is_armed_while_the_store_is_down_fires_at_a_line_of_its_next_s
             "echo replaying 17 entries; echo leader in term 1 >&2; echo leader in term 2; exec sleep 1000",
         ),
     );
-    assert!(eventually(|| rig.sandbox.event_counts(N1).unwrap().get("log: leader in term #") == Some(&2)));
+    let mut count = 0;
+    assert!(eventually(|| {
+        count += rig.take_count("log: leader in term #");
+        count == 2
+    }));
     rig.act(&[N1], Action::Kill);
 
     let (any_of, except) = (vec!["log: leader *".into()], Vec::new());

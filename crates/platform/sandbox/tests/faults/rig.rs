@@ -31,6 +31,12 @@ pub struct Rig {
 pub struct Intruder(pub Child);
 
 impl Rig {
+    /// How often the first node has had this kind of event since the last call.
+    pub fn take_count(&self, kind: &str) -> u32 {
+        let trace = self.sandbox.take_trace(N1).unwrap();
+        trace.iter().filter(|entry| entry.kind == kind).map(|entry| entry.count).sum()
+    }
+
     pub fn empty(nodes: u16, overlay: Option<Overlay>) -> Rig {
         Rig::in_folder(tempfile::tempdir().unwrap(), nodes, overlay)
     }

@@ -15,8 +15,8 @@ use history::NodeId;
 use parking_lot::Mutex as SyncMutex;
 use sandbox::health::{Cause, Monitor, Problem, Report};
 use sandbox::{
-    AdapterSpec, ClientId, EventCounts, Evidence, Firing, Interrupter, Isolation, NodeSpec, Overlay, Peer,
-    Program, Sandbox, SandboxSpec, Status,
+    AdapterSpec, ClientId, Evidence, Firing, Interrupter, Isolation, NodeSpec, Overlay, Peer, Program,
+    Sandbox, SandboxSpec, Status, Traced,
 };
 use tokio::sync::{Mutex, OnceCell, RwLock};
 use tokio::time::timeout;
@@ -375,8 +375,8 @@ impl HostedRun {
         blocking(move || Ok(of_host.check())).await
     }
 
-    pub async fn event_counts(&self, EventCountsOf(node): EventCountsOf) -> anyhow::Result<EventCounts> {
-        self.at_sandbox(move |sandbox| sandbox.event_counts(node)).await
+    pub async fn take_trace(&self, TakeTrace(node): TakeTrace) -> anyhow::Result<Vec<Traced>> {
+        self.at_sandbox(move |sandbox| sandbox.take_trace(node)).await
     }
 
     pub async fn await_firing(

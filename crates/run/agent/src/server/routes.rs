@@ -78,7 +78,7 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_hosted_run(|hosted_run, request| async move { hosted_run.add_node(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.statuses(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.status(request).await })
-        .for_hosted_run(|hosted_run, request| async move { hosted_run.event_counts(request).await })
+        .for_hosted_run(|hosted_run, request| async move { hosted_run.take_trace(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.await_firing(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.check_health(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.surviving_state(request).await })

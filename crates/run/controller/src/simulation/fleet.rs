@@ -296,7 +296,7 @@ impl Fleet {
                 Value::Null
             }
             "CheckHealth" | "Cost" | "ListFiles" => json!([]),
-            "EventCountsOf" => json!({ "fsync log-#": now.0 / 100_000_000 }),
+            "TakeTrace" => json!([{ "kind": "fsync log-#", "age": Duration::ZERO, "count": 1 }]),
             "Start" => {
                 self.launch(index, from_value::<(Launch, Value)>(request)?.0);
                 Value::Null

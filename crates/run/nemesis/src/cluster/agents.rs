@@ -14,7 +14,7 @@ use history::NodeId;
 use parking_lot::Mutex;
 use plan::{Plan, Topology};
 use results::journal::Nodes;
-use sandbox::{Action, Condition, EventCounts, Evidence, Firing, Rule, State, Status};
+use sandbox::{Action, Condition, Evidence, Firing, Rule, State, Status, Traced};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
@@ -167,8 +167,8 @@ impl Cluster for Agents {
         query(self.host_of(node)?.status(node)).await
     }
 
-    async fn event_counts(&self, node: NodeId) -> Result<EventCounts> {
-        query(self.host_of(node)?.event_counts(node)).await
+    async fn take_trace(&self, node: NodeId) -> Result<Vec<Traced>> {
+        query(self.host_of(node)?.take_trace(node)).await
     }
 
     async fn await_firing(&self, node: NodeId, id: u64, limit: Duration) -> Result<Option<Firing>> {

@@ -13,7 +13,7 @@ use clock::Bounds;
 use history::NodeId;
 use plan::Topology;
 use results::journal::{Nodes, names};
-use sandbox::{Action, Condition, EventCounts, Evidence, Firing, Rule, Status};
+use sandbox::{Action, Condition, Evidence, Firing, Rule, Status, Traced};
 
 /// Maximum bytes that one piece of evidence adds to the journal.
 const DETAIL_LIMIT: usize = 400;
@@ -25,8 +25,8 @@ pub trait Cluster: Send + Sync + 'static {
     async fn act(&self, nodes: &Nodes, action: &Action) -> Result<Vec<Evidence>>;
     async fn probe(&self, nodes: &Nodes, condition: Condition) -> Result<Vec<Evidence>>;
     async fn status(&self, node: NodeId) -> Result<Status>;
-    /// How often each kind of event has occurred on the node, over all of its store's restarts.
-    async fn event_counts(&self, node: NodeId) -> Result<EventCounts>;
+    /// The node's events since the last call, oldest first.
+    async fn take_trace(&self, node: NodeId) -> Result<Vec<Traced>>;
     /// Waits for the trigger that [`Action::Arm`] gave this `id` to fire, for up to `limit` or a second. It answers even
     /// after the trigger has been disarmed.
     async fn await_firing(&self, node: NodeId, id: u64, limit: Duration) -> Result<Option<Firing>>;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use adapters::Shard;
 use history::NodeId;
-use plan::{Fault, Plan, Role, Store};
+use plan::{Fault, Names, Plan, Role, Store};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,7 +18,8 @@ pub(crate) struct Binding {
     pub shard: usize,
     /// Every role except a current leader, which is bound when its step begins.
     pub roles: BTreeMap<String, NodeId>,
-    /// One fault for each step. Until a step begins, its current leader is the leader at the start of the episode.
+    /// One fault for each step. Until a step begins, its current leader is the leader at the start of the episode,
+    /// and an event's nodes are all nodes, so that a successor undoes the fault wherever it fell.
     pub faults: Vec<Fault<Nodes>>,
     /// Why the faults must not be injected, if they must not.
     pub refusal: Option<String>,
@@ -78,9 +79,11 @@ impl Turn {
         for name in self.script.roles.keys() {
             all_roles.entry(name.clone()).or_insert(leader.unwrap_or(shards[shard].nodes[0]));
         }
-        let steps = self.script.steps.iter();
-        let faults: Vec<_> = steps.map(|step| step.fault.bind(&all_roles, plan.store.nodes)).collect();
-        let damaged_after: Nodes = damaged.iter().copied().chain(damaged_by(&plan.store, &faults)).collect();
+        let bind = |fault: &Fault<Names>| fault.bind(&all_roles, plan.store.nodes);
+        let certain: Vec<_> = self.script.steps.iter().map(|step| bind(&step.fault)).collect();
+        let damaged_after: Nodes = damaged.iter().copied().chain(damaged_by(&plan.store, &certain)).collect();
+        let widened = |names: &Names| self.script.resolve(names, |_, _| vec![Names::ALL.to_owned()]);
+        let faults = self.script.steps.iter().map(|step| bind(&step.fault.map(widened))).collect();
         let refusal = if self.needs_named_roles && self.needs_leader() && leader.is_none() {
             Some(
                 "the script targets a leader or a follower, and the adapter named no leader; target any node"

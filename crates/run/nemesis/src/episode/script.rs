@@ -7,17 +7,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::FutureExt;
-use futures::future::{join_all, select_all};
+use futures::future::join_all;
 use history::{NodeId, Time};
 use parking_lot::Mutex;
-use plan::{ActionKind, Anchor, Cue, Event, Fault, FaultKind, Occurrence, Role, Step, Waits};
+use plan::{ActionKind, Anchor, Cue, Event, Fault, FaultKind, Names, Occurrence, Role, Step, Waits};
 use results::journal::{Episode, Injection, Nodes, Wait};
-use sandbox::{Action, Reaction, State, Status, Trigger, When};
+use sandbox::{State, Status};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::episode::binding::Binding;
+use crate::episode::node_event::{Armed, Found, shard_change};
 use crate::episode::step::RunningStep;
 use crate::executor::{Executor, RunningEpisode, StepContext, retry_for};
 use crate::journal;
@@ -33,6 +34,8 @@ const JOURNAL_INTERVAL: Duration = Duration::from_millis(200);
 const LONG_GAP: Duration = Duration::from_millis(100);
 /// How long a step waits for another's injection. An agent that is silent for this long has had an outage.
 const INJECTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a node is held at an event for steps that can't be injected yet.
+const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct ScriptRun<'a> {
     executor: &'a Executor,
@@ -46,6 +49,8 @@ struct ScriptRun<'a> {
     roles: Mutex<BTreeMap<String, NodeId>>,
     /// The leader that each event has found, and when.
     elected: Mutex<BTreeMap<Anchor, (NodeId, Instant)>>,
+    /// By name, the events that have occurred at a node.
+    found: Mutex<BTreeMap<String, Found>>,
     reached: watch::Sender<BTreeMap<Anchor, Instant>>,
     /// By step, how far its heal has got, once that has begun.
     heals: watch::Sender<BTreeMap<usize, Heal>>,
@@ -86,6 +91,7 @@ impl Executor {
             began: self.cluster.now().latest,
             roles: Mutex::new(binding.roles),
             elected: Mutex::default(),
+            found: Mutex::default(),
             reached,
             heals: watch::Sender::default(),
             injections: watch::Sender::default(),
@@ -117,7 +123,7 @@ impl ScriptRun<'_> {
         let script = &self.turn.script;
         let steps = join_all(script.steps.iter().enumerate().map(|(index, step)| self.run_step(index, step)));
         let events = join_all(script.events.iter().map(|(name, event)| self.await_event(name, event)));
-        tokio::join!(steps, self.executor.finishing.run_until_cancelled(events));
+        tokio::join!(steps, events);
     }
 
     async fn wait_for(&self, cue: &Cue) {
@@ -130,8 +136,8 @@ impl ScriptRun<'_> {
         }
     }
 
-    async fn deadline_of(&self, step: &Step) {
-        match &step.deadline {
+    async fn deadline_of(&self, deadline: &Option<Cue>) {
+        match deadline {
             Some(deadline) => self.wait_for(deadline).await,
             None => std::future::pending().await,
         }
@@ -306,7 +312,7 @@ impl ScriptRun<'_> {
             tokio::select! {
                 biased;
                 is_bound = self.await_current_leader(step.fault.groups(), &step.at, step.wait_limit()) => is_bound,
-                () = self.deadline_of(step) => false,
+                () = self.deadline_of(&step.deadline) => false,
             }
         };
         match executor.finishing.run_until_cancelled(leader).await {
@@ -318,10 +324,12 @@ impl ScriptRun<'_> {
             }
             None => return,
         }
-        let fault = step.fault.bind(&self.roles_for(step.fault.groups()), executor.plan.store.nodes);
+        let Some(fault) = self.bind(step) else {
+            return self.forgo(index, "the event that was to name the step's nodes did not");
+        };
         self.note(|episode| episode.faults[index].fault = fault.clone());
 
-        if self.deadline_of(step).now_or_never().is_some() {
+        if self.deadline_of(&step.deadline).now_or_never().is_some() {
             return self.forgo(index, "the step's deadline had passed");
         }
         if self.turn.script.optional && !self.is_clear_for(&fault, step.wait_limit()).await {
@@ -355,7 +363,7 @@ impl ScriptRun<'_> {
             tokio::select! {
                 biased;
                 _ = timeout(step.wait_limit(), running.wait_for(has_started).map(drop)) => {}
-                () = self.deadline_of(step) => {}
+                () = self.deadline_of(&step.deadline) => {}
             }
             self.reach(step.name.clone().map(Anchor::Start));
         };
@@ -455,51 +463,95 @@ impl ScriptRun<'_> {
     }
 
     async fn await_event(&self, name: &str, event: &Event) {
-        self.wait_for(&event.from).await;
+        let finishing = &self.executor.finishing;
+        if finishing.run_until_cancelled(self.wait_for(&event.from)).await.is_none() {
+            return;
+        }
         let (began, names) = (Instant::now(), event.on.nodes());
-        let has_nodes = self.await_current_leader(Vec::from_iter(names), &event.from, event.within).await;
-        let nodes = names
-            .filter(|_| has_nodes)
-            .map(|names| names.bind(&self.roles_for([names]), self.executor.plan.store.nodes))
+        let limit = if self.follows_missed_election(event) { Duration::ZERO } else { event.within };
+        let leader = self.await_current_leader(Vec::from_iter(names), &event.from, event.within);
+        let Some(has_leader) = finishing.run_until_cancelled(leader).await else { return };
+        let nodes = (names.filter(|_| has_leader).and_then(|names| self.resolve(names)))
+            .map(|names| names.bind(&self.roles_for([&names]), self.executor.plan.store.nodes))
             .unwrap_or_default();
-        let deadline =
-            began + if self.follows_missed_election(event) { Duration::ZERO } else { event.within };
+        let can_occur = (names.is_none() || !nodes.is_empty())
+            && self.deadline_of(&event.deadline).now_or_never().is_none();
+        let armed = match &event.on {
+            Occurrence::Node { matches, nth, hold, .. } if can_occur => {
+                Some(Armed::new(self.executor, &nodes, matches, *nth, *hold).await)
+            }
+            _ => None,
+        };
+        let what = tokio::select! {
+            biased;
+            () = finishing.cancelled() => None,
+            () = std::future::ready(()), if !can_occur => None,
+            what = timeout_at(began + limit, self.occurrence(name, &event.on, &nodes, armed.as_ref())) => what.ok().flatten(),
+            () = self.deadline_of(&event.deadline) => None,
+        };
+        let found = self.found.lock().get(name).map(|found| (found.node, found.kind.clone()));
+        let held: Nodes = found.iter().map(|(node, _)| *node).collect();
+        if !finishing.is_cancelled() {
+            let wait = Wait {
+                event: name.to_owned(),
+                is_for_a_leader: matches!(
+                    event.on,
+                    Occurrence::LeaderAmong(_) | Occurrence::LeaderOutside(_)
+                ),
+                ended: self.executor.cluster.now().latest,
+                lasted: began.elapsed(),
+                occurred: what.is_some(),
+                what: what.unwrap_or_else(|| format!("the event did not occur within {:?}", event.within)),
+                found,
+            };
+            self.note(|episode| episode.waits.push(wait));
+            self.reach(Some(Anchor::Event(name.to_owned())));
+        }
+        if let Some(armed) = armed {
+            let release = async {
+                finishing.run_until_cancelled(self.await_steps_at(name)).await;
+                armed.disarm(&held).await;
+            };
+            let others = &nodes - &held;
+            tokio::join!(armed.disarm(&others), release);
+        }
+    }
+
+    /// Waits for the event of this `name`, and describes it.
+    async fn occurrence(
+        &self,
+        name: &str,
+        on: &Occurrence,
+        nodes: &Nodes,
+        armed: Option<&Armed<'_>>,
+    ) -> Option<String> {
         let leads = |leader| {
             self.elected.lock().insert(Anchor::Event(name.to_owned()), (leader, Instant::now()));
             format!("{leader} leads")
         };
-        let what = match &event.on {
-            _ if !has_nodes => None,
-            Occurrence::LeaderAmong(_) => {
-                timeout_at(deadline, self.leader(|node| nodes.contains(&node))).await.ok().map(leads)
-            }
-            Occurrence::LeaderOutside(_) => {
-                timeout_at(deadline, self.leader(|node| !nodes.contains(&node))).await.ok().map(leads)
-            }
+        let occurred = |found: Found| {
+            let what = format!("{}: {}", found.node, found.text);
+            self.found.lock().insert(name.to_owned(), found);
+            what
+        };
+        Some(match on {
+            Occurrence::LeaderAmong(_) => leads(self.leader(|node| nodes.contains(&node)).await),
+            Occurrence::LeaderOutside(_) => leads(self.leader(|node| !nodes.contains(&node)).await),
             Occurrence::Write => {
-                let write = self.executor.traffic.await_write(self.executor.cluster.now().latest);
-                timeout_at(deadline, write).await.ok().map(|()| "a write succeeded".to_owned())
+                self.executor.traffic.await_write(self.executor.cluster.now().latest).await;
+                "a write succeeded".to_owned()
             }
             Occurrence::Ready => {
-                let ready = retry_for(event.within, || self.executor.cluster.ready());
-                timeout_at(deadline, ready)
+                retry_for(self.turn.script.events[name].within, || self.executor.cluster.ready())
                     .await
-                    .ok()
-                    .and_then(Result::ok)
-                    .map(|()| "the store was ready".to_owned())
+                    .ok()?;
+                "the store was ready".to_owned()
             }
-            Occurrence::Node { matches, nth, .. } => self.node_event(&nodes, matches, *nth, deadline).await,
-        };
-        let wait = Wait {
-            event: name.to_owned(),
-            is_for_a_leader: matches!(event.on, Occurrence::LeaderAmong(_) | Occurrence::LeaderOutside(_)),
-            ended: self.executor.cluster.now().latest,
-            lasted: began.elapsed(),
-            occurred: what.is_some(),
-            what: what.unwrap_or_else(|| format!("the event did not occur within {:?}", event.within)),
-        };
-        self.note(|episode| episode.waits.push(wait));
-        self.reach(Some(Anchor::Event(name.to_owned())));
+            Occurrence::Node { .. } => occurred(armed?.first_firing(nodes).await),
+            Occurrence::LeaderChange | Occurrence::PlacementChange => {
+                occurred(shard_change(self.executor, on).await)
+            }
+        })
     }
 
     /// Whether `event` is a write that was to follow an election, in a drawn script, and no election came. By now the
@@ -523,41 +575,40 @@ impl ScriptRun<'_> {
         }
     }
 
-    /// Arms a trigger in each node, so that no event is missed between two polls.
-    async fn node_event(
-        &self,
-        nodes: &Nodes,
-        matches: &[String],
-        nth: u32,
-        deadline: Instant,
-    ) -> Option<String> {
-        let (cluster, id) = (&self.executor.cluster, rand::random());
-        let trigger = Trigger {
-            any_of: matches.to_vec(),
-            except: Vec::new(),
-            nth,
-            when: When::After,
-            reaction: Reaction::Report,
+    /// `names`, with each party to an event replaced by its nodes. `None` if such an event has not occurred, or had no such party.
+    fn resolve(&self, names: &Names) -> Option<Names> {
+        let (script, found) = (&self.turn.script, self.found.lock());
+        let nodes = |event: &str, party| found.get(event).map(|found| found.nodes(party)).unwrap_or_default();
+        let is_known = script.parties([names]).all(|(event, party)| !nodes(event, party).is_empty());
+        is_known.then(|| script.resolve(names, |event, party| results::journal::names(&nodes(event, party))))
+    }
+
+    /// The step's fault on its nodes. `None` if it names an event's nodes, and those leave it nothing to fall on.
+    fn bind(&self, step: &Step) -> Option<Fault<Nodes>> {
+        let groups = step.fault.groups();
+        groups.iter().try_for_each(|names| self.resolve(names).map(drop))?;
+        let named = step.fault.map(|names| self.resolve(names).unwrap_or_default());
+        let mut fault = named.bind(&self.roles_for(groups), self.executor.plan.store.nodes);
+        if named == step.fault {
+            return Some(fault);
+        }
+        // Two events may have occurred at one node.
+        if let Fault::Partition(cuts) = &mut fault {
+            cuts.iter_mut().for_each(|cut| cut.to = &cut.to - &cut.from);
+        }
+        Some(fault).filter(|fault| fault.groups().iter().all(|nodes| !nodes.is_empty()))
+    }
+
+    /// Waits until each step that begins at the event of this `name` is in force, or has been given up.
+    async fn await_steps_at(&self, name: &str) {
+        let cue = Cue::from(Anchor::Event(name.to_owned()));
+        let is_in_force = |(step, each): (&Step, &Injection)| {
+            step.at != cue || each.window.is_some() || each.injected.is_some()
         };
-        let fire = |&node: &NodeId| {
-            Box::pin(async move {
-                loop {
-                    match cluster
-                        .await_firing(node, id, deadline.saturating_duration_since(Instant::now()))
-                        .await
-                    {
-                        Ok(Some(firing)) => return format!("{node}: {}", firing.event),
-                        _ => sleep(SHORTEST_POLL).await,
-                    }
-                }
-            })
-        };
-        cluster.act(nodes, &Action::Arm { id, trigger }).await.ok().filter(|_| !nodes.is_empty())?;
-        let fired =
-            timeout_at(deadline, select_all(nodes.iter().map(fire))).await.ok().map(|(what, ..)| what);
-        // A trigger that stays armed only reports.
-        cluster.act(nodes, &Action::Disarm { id }).await.ok();
-        fired
+        let mut running = self.running.episode.subscribe();
+        let all_are =
+            running.wait_for(|episode| self.turn.script.steps.iter().zip(&episode.faults).all(is_in_force));
+        timeout(HOLD_TIMEOUT, all_are.map(drop)).await.ok();
     }
 
     fn note(&self, change: impl FnOnce(&mut Episode)) {

@@ -1,69 +1,131 @@
-//! The store's file operations, log lines and starts, as its nodes count them by kind.
+//! Collects the store's file operations, log lines and starts from its nodes, for the journal.
+//!
+//! The search learns only from the journal, which must stay small over a night of episodes. So the kinds that occur all the
+//! time are only named, and once the store's habits are known only a sample of the traces is kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use history::NodeId;
-use results::events::is_file_operation;
-use sandbox::EventCounts;
+use history::{Interval, NodeId, Time};
+use results::events::{REPEAT_WINDOW, Sighting, Trace};
+use results::journal::{Episode, Nodes};
+use sandbox::Traced;
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
 
 /// A kind is rare until it has occurred in this many episodes. The journal lists only the rare ones, which bounds it.
 const RARE_EPISODES: u32 = 8;
-/// A file operation is routine if it makes up at least one in this many.
-const ROUTINE_SHARE: u64 = 25;
-const COUNT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A kind is routine if some node has it in one [`REPEAT_WINDOW`] of this many, and at least this many times a second.
+const ROUTINE_SHARE: u32 = 5;
+const ROUTINE_RATE: f64 = 8.0;
+/// Further kinds are ignored. A store may print data, and so have no end of them.
+const MAX_KINDS: usize = 1024;
+/// The first so many episodes keep their traces, and after that one in [`TRACED_SHARE`] and those with a new kind.
+const TRACED_EPISODES: u32 = 128;
+const TRACED_SHARE: u32 = 32;
+/// Of a longer trace only the end is kept.
+const MAX_ENTRIES: usize = 1500;
+const MAX_TRACED_KINDS: usize = 192;
+const TRACE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct EventTally {
-    counts: BTreeMap<NodeId, EventCounts>,
-    episodes: BTreeMap<String, u32>,
+    /// From the first collection to the last.
+    watched: Option<Interval>,
+    episodes: u32,
+    kinds: BTreeMap<String, Tally>,
+}
+
+#[derive(Default)]
+struct Tally {
+    episodes: u32,
+    /// By node, the entries of its traces and the events in them.
+    seen: BTreeMap<NodeId, (u32, u64)>,
 }
 
 impl EventTally {
-    /// The rare kinds that have occurred on any of `nodes` since the last call. The first call only sets the baseline.
-    pub async fn take_rare(
-        &mut self,
-        cluster: &dyn Cluster,
-        nodes: impl Iterator<Item = NodeId>,
-    ) -> Vec<String> {
-        let ask =
-            async |node| Some((node, timeout(COUNT_TIMEOUT, cluster.event_counts(node)).await.ok()?.ok()?));
-        let mut kinds = Vec::new();
-        for (node, now) in join_all(nodes.map(ask)).await.into_iter().flatten() {
-            if let Some(before) = self.counts.get(&node) {
-                kinds.extend(
-                    now.iter()
-                        .filter(|(kind, count)| before.get(*kind) != Some(count))
-                        .map(|(kind, _)| kind.clone()),
-                );
-            }
-            self.counts.insert(node, now);
-        }
-        kinds.sort();
-        kinds.dedup();
-        kinds.retain(|kind| {
-            let episodes = self.episodes.entry(kind.clone()).or_default();
-            *episodes += 1;
-            *episodes <= RARE_EPISODES
-        });
-        kinds
+    /// Discards what the nodes did before the load.
+    pub async fn begin(&mut self, cluster: &dyn Cluster, nodes: &Nodes) {
+        collect(cluster, nodes).await;
+        let now = cluster.now().latest;
+        self.watched = Some(Interval { from: now, until: now });
     }
 
-    /// The kinds of file operation that serving requests takes, such as the write and the sync of a log.
-    pub fn routine(&self) -> Vec<String> {
-        let mut totals = BTreeMap::<&String, u64>::new();
-        for (kind, count) in self.counts.values().flatten().filter(|(kind, _)| is_file_operation(kind)) {
-            *totals.entry(kind).or_default() += count;
+    /// Gives `episode` the events since the last call.
+    pub async fn describe(&mut self, cluster: &dyn Cluster, nodes: &Nodes, episode: &mut Episode) {
+        let events = collect(cluster, nodes).await;
+        let until = cluster.now().latest;
+        let earlier = self.watched.unwrap_or(Interval { from: episode.began, until: episode.began });
+        self.watched = Some(Interval { until, ..earlier });
+        self.episodes += 1;
+
+        let (known, mut kinds) = (self.kinds.len(), BTreeSet::new());
+        for (_, node, Traced { kind, count, .. }) in &events {
+            if self.kinds.len() < MAX_KINDS || self.kinds.contains_key(kind) {
+                let tally = self.kinds.entry(kind.clone()).or_default();
+                tally.episodes += u32::from(kinds.insert(kind));
+                let (entries, events) = tally.seen.entry(*node).or_default();
+                (*entries, *events) = (*entries + 1, *events + u64::from(*count));
+            }
         }
-        let all: u64 = totals.values().sum();
-        totals
-            .into_iter()
-            .filter(|(_, total)| total * ROUTINE_SHARE >= all)
-            .map(|(kind, _)| kind.clone())
-            .collect()
+        let rare = kinds.iter().filter(|kind| self.kinds[**kind].episodes <= RARE_EPISODES);
+        episode.rare_events = rare.copied().cloned().collect();
+        let routine = self.kinds.iter().filter(|(_, tally)| tally.is_routine(until.since(earlier.from)));
+        episode.routine_events = routine.map(|(kind, _)| kind.clone()).collect();
+
+        if self.episodes <= TRACED_EPISODES
+            || self.episodes.is_multiple_of(TRACED_SHARE)
+            || self.kinds.len() > known
+        {
+            let sightings = (events.iter())
+                .filter(|(.., event)| {
+                    kinds.contains(&event.kind) && !episode.routine_events.contains(&event.kind)
+                })
+                .map(|(at, node, event)| Sighting {
+                    at: *at,
+                    node: *node,
+                    kind: &event.kind,
+                    count: event.count,
+                });
+            episode.trace = Some(bounded(Interval { from: earlier.until, until }, sightings.collect()));
+        }
     }
+}
+
+impl Tally {
+    fn is_routine(&self, watched: Duration) -> bool {
+        self.seen.values().any(|&(entries, events)| {
+            REPEAT_WINDOW * entries * ROUTINE_SHARE >= watched
+                && events as f64 >= ROUTINE_RATE * watched.as_secs_f64()
+        })
+    }
+}
+
+/// In order of time. Times on different nodes are comparable only to within a round trip.
+async fn collect(cluster: &dyn Cluster, nodes: &Nodes) -> Vec<(Time, NodeId, Traced)> {
+    let ask = async |&node: &NodeId| {
+        let trace = timeout(TRACE_TIMEOUT, cluster.take_trace(node)).await.ok().and_then(Result::ok);
+        let now = cluster.now().latest;
+        let dated = move |event: Traced| (Time(now.0 - event.age.as_nanos() as i64), node, event);
+        trace.unwrap_or_default().into_iter().map(dated).collect::<Vec<_>>()
+    };
+    let mut events = join_all(nodes.iter().map(ask)).await.concat();
+    events.sort_by_key(|(at, ..)| at.0);
+    events
+}
+
+fn bounded(during: Interval, sightings: Vec<Sighting>) -> Trace {
+    let mut kinds = BTreeSet::new();
+    let fits = |sighting: &&Sighting<'_>| {
+        kinds.insert(sighting.kind.to_owned());
+        kinds.len() <= MAX_TRACED_KINDS
+    };
+    let kept = sightings.iter().rev().take(MAX_ENTRIES).take_while(fits).count();
+    let (dropped, kept) = sightings.split_at(sightings.len() - kept);
+    Trace::new(
+        Interval { from: dropped.last().map_or(during.from, |last| last.at), ..during },
+        kept.iter().copied(),
+    )
 }

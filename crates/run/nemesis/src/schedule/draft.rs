@@ -334,7 +334,7 @@ impl<'a> Draft<'a> {
 
     fn event(&mut self, name: &str, on: Occurrence, from: &Cue, within: Duration) -> Cue {
         let name = format!("{name}-{}", self.script.events.len() + 1);
-        self.script.events.insert(name.clone(), Event { on, from: from.clone(), within });
+        self.script.events.insert(name.clone(), Event { on, from: from.clone(), within, deadline: None });
         Anchor::Event(name).into()
     }
 

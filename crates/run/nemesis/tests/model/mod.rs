@@ -13,8 +13,8 @@ use nemesis::Cluster;
 use plan::Topology;
 use results::journal::Nodes;
 use sandbox::{
-    Action, Clock, Condition, DiskFaultKind, EventCounts, Evidence, Exit, ExitStatus, Firing, Reaction, Rule,
-    State, Status,
+    Action, Clock, Condition, DiskFaultKind, Evidence, Exit, ExitStatus, Firing, Reaction, Rule, State,
+    Status, Traced,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -332,8 +332,8 @@ impl Cluster for Model {
         })
     }
 
-    async fn event_counts(&self, _: NodeId) -> Result<EventCounts> {
-        Ok(EventCounts::new())
+    async fn take_trace(&self, _: NodeId) -> Result<Vec<Traced>> {
+        Ok(Vec::new())
     }
 
     async fn await_firing(&self, node: NodeId, id: u64, limit: Duration) -> Result<Option<Firing>> {
