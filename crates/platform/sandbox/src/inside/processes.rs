@@ -21,6 +21,7 @@ use nix::time::{clock_getcpuclockid, clock_gettime};
 use nix::unistd::Pid;
 
 use crate::ExitStatus;
+use crate::network::{SocketTable, States};
 
 /// The unit of the times in `/proc/PID/stat`, on every architecture that matters.
 const TICK: Duration = Duration::from_millis(10);
@@ -170,6 +171,16 @@ impl Listener {
 }
 
 fn listeners() -> Result<Vec<Listener>> {
+    match SocketTable::open().and_then(|mut table| table.list(States::Listening)) {
+        Ok(sockets) => {
+            Ok(sockets.iter().map(|it| Listener { port: it.ports().0, inode: it.inode.into() }).collect())
+        }
+        Err(_) => listeners_in_proc(),
+    }
+}
+
+/// For a kernel without `CONFIG_INET_DIAG`, which a kill must not need. It takes tens of milliseconds.
+fn listeners_in_proc() -> Result<Vec<Listener>> {
     const LISTEN: &str = "0A";
     let mut listeners = Vec::new();
     for table in ["/proc/self/net/tcp", "/proc/self/net/tcp6"] {

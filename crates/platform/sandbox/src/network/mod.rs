@@ -15,6 +15,7 @@ mod nftables;
 mod outage;
 mod relay;
 mod reset;
+mod sockets;
 mod survey;
 mod tunnel_probe;
 mod worker;
@@ -37,6 +38,7 @@ use crate::{Evidence, Overlay, Peer, Rule};
 
 pub use self::outage::{HalfOpen, Outage, can_destroy_closed_sockets, silence};
 pub use self::reset::Resetter;
+pub use self::sockets::{SocketTable, States};
 pub use self::tunnel_probe::{PathQuality, TunnelProbe};
 
 const BRIDGE: &str = "hub";

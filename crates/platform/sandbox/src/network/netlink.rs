@@ -51,10 +51,14 @@ impl Netlink {
 fn add_bodies(mut bodies: Vec<Vec<u8>>, mut replies: &[u8]) -> nix::Result<Vec<Vec<u8>>> {
     while !replies.is_empty() {
         let length = u32::from_ne_bytes(field(replies, 0)?) as usize;
-        if i32::from(u16::from_ne_bytes(field(replies, 4)?)) == libc::NLMSG_ERROR {
-            return Err(Errno::from_raw(-i32::from_ne_bytes(field(replies, HEADER)?)));
+        match i32::from(u16::from_ne_bytes(field(replies, 4)?)) {
+            // The reply that ends a list says whether the list is whole.
+            libc::NLMSG_ERROR | libc::NLMSG_DONE => match i32::from_ne_bytes(field(replies, HEADER)?) {
+                0.. => {}
+                error => return Err(Errno::from_raw(-error)),
+            },
+            _ => bodies.push(replies.get(HEADER..length).ok_or(Errno::EBADMSG)?.to_vec()),
         }
-        bodies.push(replies.get(HEADER..length).ok_or(Errno::EBADMSG)?.to_vec());
         replies = replies.get(length.next_multiple_of(4)..).unwrap_or_default();
     }
     Ok(bodies)
@@ -107,5 +111,18 @@ impl Attributes {
 
     pub fn nested(self, kind: u16, inner: Attributes) -> Attributes {
         self.bytes(kind | libc::NLA_F_NESTED as u16, &inner.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_that_the_kernel_could_not_make_is_an_error_and_not_empty() {
+        let end =
+            |code: i32| Message::new(libc::NLMSG_DONE as u16, 0, Attributes::after(&[&code.to_ne_bytes()])).0;
+        assert_eq!(add_bodies(Vec::new(), &end(0)), Ok(Vec::new()));
+        assert_eq!(add_bodies(Vec::new(), &end(-libc::ENOENT)), Err(Errno::ENOENT));
     }
 }
