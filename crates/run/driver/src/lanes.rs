@@ -108,12 +108,14 @@ struct Lane {
     refuses: bool,
     /// Whether the lane's last change was a disruption.
     is_disrupted: bool,
+    /// Whether its next probe need not wait for its turn.
+    is_hurried: bool,
 }
 
 impl Lane {
     fn new(now: Instant) -> Lane {
-        let (in_flight, failing, refuses, is_disrupted) = Default::default();
-        Lane { in_flight, last_granted: now, last_healthy: now, failing, refuses, is_disrupted }
+        let (in_flight, failing, refuses, is_disrupted, is_hurried) = Default::default();
+        Lane { in_flight, last_granted: now, last_healthy: now, failing, refuses, is_disrupted, is_hurried }
     }
 
     fn is_suspect(&self, now: Instant, timeout: Duration) -> bool {
@@ -157,6 +159,7 @@ impl Lanes {
         if !shards.is_empty() && shards.iter().all(|shard| !shard.nodes.is_empty()) {
             for (shard, (old, new)) in self.shards.iter().zip(&shards).enumerate() {
                 if let Some(node) = new.leader.filter(|_| new.leader != old.leader) {
+                    hurry(&mut self.lanes, shard);
                     push_within(
                         &mut self.changes,
                         Change::Recovered(Replica { node, shard, leads: true }),
@@ -288,7 +291,8 @@ impl Lanes {
         self.in_flight_by_node.values().sum::<u32>() as usize
     }
 
-    pub fn release(&mut self, permit: Permit, answered: bool, now: Instant) {
+    /// Returns whether this request and the one before it both failed at once.
+    pub fn release(&mut self, permit: Permit, answered: bool, now: Instant) -> bool {
         self.probes -= u32::from(permit.is_probe);
         let lane = self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept");
         let index = lane.in_flight.iter().position(|&granted| granted == permit.granted);
@@ -296,6 +300,7 @@ impl Lanes {
         *self.in_flight_by_node.entry(permit.lane.node).or_default() -= 1;
         if answered {
             self.last_to_answer = Some(permit.lane.node);
+            let has_hung = lane.is_disrupted && !lane.refuses;
             (lane.failing, lane.refuses, lane.last_healthy) = (false, false, now);
             if std::mem::take(&mut lane.is_disrupted) {
                 let LaneId { node, shard, .. } = permit.lane;
@@ -306,10 +311,16 @@ impl Lanes {
                     MAX_CHANGES,
                 );
             }
+            if has_hung {
+                hurry(&mut self.lanes, permit.lane.shard);
+            }
         } else if permit.granted >= lane.last_healthy {
             // Otherwise the lane has answered since, and this failure is out of date.
+            let had_refused = lane.refuses;
             (lane.failing, lane.refuses) = (true, now - permit.granted < self.timeout / SUSPECT_DIVISOR);
+            return had_refused && lane.refuses;
         }
+        false
     }
 
     pub fn shard_of(&self, key: Key) -> usize {
@@ -328,6 +339,7 @@ impl Lanes {
         let is_probe = lane.is_suspect(now, self.timeout);
         if is_probe {
             let gap = match lane.in_flight.len() as u32 {
+                _ if lane.is_hurried => Duration::ZERO,
                 reads if id.observes && lane.refuses && reads < self.quick_reads => READ_RETRY,
                 0 => RETRY,
                 _ => self.probe_gap,
@@ -345,9 +357,18 @@ impl Lanes {
                 lane.last_healthy = now;
             }
         }
+        lane.is_hurried = false;
         lane.in_flight.push_back(now);
         *at_node += 1;
         Some(Permit { lane: id, granted: now, is_probe })
+    }
+}
+
+/// During an election all of a shard's lanes may hang, and each gets only a few probes a second. At a sign that the
+/// election is over, each gets one at once.
+fn hurry(lanes: &mut FxHashMap<LaneId, Lane>, shard: usize) {
+    for (_, lane) in lanes.iter_mut().filter(|(id, _)| id.shard == shard) {
+        lane.is_hurried = lane.is_disrupted;
     }
 }
 

@@ -171,7 +171,10 @@ impl WorkerPool {
         if job.chases || !job.intent.observes() {
             self.chased_writes.remove(&job.key);
         }
-        self.lanes.release(job.permit, matches!(report.answer, Answer::Ok(_)), now);
+        let keeps_refusing = self.lanes.release(job.permit, matches!(report.answer, Answer::Ok(_)), now);
+        if keeps_refusing && report.client.is_none() {
+            self.pool.close_idle_of(job.permit.lane);
+        }
         if let Answer::Ok(_) = report.answer {
             self.worker_context.waits.lock().note_served_kind(job.intent.call(report.id).kind());
         }
@@ -272,6 +275,12 @@ impl Pool {
         } else if let Some(fullest) = self.buckets.values_mut().max_by_key(|bucket| bucket.len()) {
             fullest.pop_front();
         }
+    }
+
+    /// After a restart every idle client of the node is broken. A failing lane gets one request at a time, so it would
+    /// take a second to use them up.
+    pub fn close_idle_of(&mut self, lane: LaneId) {
+        self.room += self.buckets.remove(&(lane.node, lane.observes)).map_or(0, |bucket| bucket.len());
     }
 
     pub fn close_all(&mut self) {

@@ -170,3 +170,17 @@ fn while_the_load_is_paused_the_nodes_take_turns_and_one_that_hangs_is_passed_ov
     assert!(!asked.contains(&hanging.lane.node));
     assert_eq!(lanes.in_flight(), 1);
 }
+
+#[test]
+fn once_one_lane_of_a_shard_that_hung_answers_each_other_gets_one_probe_at_once() {
+    let (mut lanes, began) = (lanes(&Workload::default()), Instant::now());
+    let send = |lanes: &mut Lanes, node, millis| {
+        lanes.only(NodeId(node), Key(0), Intent::Write, began + Duration::from_millis(millis))
+    };
+    let [first, _] = [1, 2].map(|node| send(&mut lanes, node, 0).unwrap());
+    let elected = began + Duration::from_millis(500);
+    lanes.review(elected);
+    while send(&mut lanes, 2, 500).is_some() {}
+    lanes.release(first, true, elected);
+    assert!(send(&mut lanes, 2, 501).is_some() && send(&mut lanes, 2, 502).is_none());
+}

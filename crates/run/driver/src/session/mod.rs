@@ -279,7 +279,7 @@ impl<M: Listed> Session<M> {
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
-        shared.settle(permit, &start, &answer);
+        shared.settle(permit, &start, &answer, client.is_none());
         shared.note_answer(&subjects, final_request, permit.granted, &start.call, &answer);
         if !observes {
             self.last_write = Instant::now();
@@ -450,9 +450,12 @@ impl Shared {
         phase.load.is_some() && self.worker_context.pause.since().is_some()
     }
 
-    fn settle(&self, permit: Permit, start: &Start, answer: &record::Answer) {
+    fn settle(&self, permit: Permit, start: &Start, answer: &record::Answer, has_lost_client: bool) {
         let is_ok = matches!(answer, record::Answer::Ok(_));
-        self.lanes.lock().release(permit, is_ok, Instant::now());
+        let keeps_refusing = self.lanes.lock().release(permit, is_ok, Instant::now());
+        if keeps_refusing && has_lost_client {
+            self.pool.lock().close_idle_of(permit.lane);
+        }
         self.worker_context.served.lock().settled(permit, &start.call, start.is_final, answer);
         let mut failing = self.failing.lock();
         if is_ok {
