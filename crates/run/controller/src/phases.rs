@@ -289,6 +289,9 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.outstanding.extend(outstanding);
         report.reads.extend(served.read);
         report.writes.extend(served.write);
+        let shard_writes = served.shard_writes.iter().enumerate();
+        report.shard_writes.extend(shard_writes.filter_map(|(shard, sent)| Some((shard, (*sent)?))));
+        report.shards = report.shards.max(served.shard_writes.len());
         report.nodes.extend(served.nodes.clone());
         report.unserved_keys.extend(served.unserved_key);
         report.unreadable_keys.extend(served.unreadable_key);

@@ -306,7 +306,7 @@ impl Source for Load {
             self.advance_pace(now);
         }
         self.paused = self.worker_context.pause.since();
-        self.worker_context.served.lock().expect(lanes.members());
+        self.worker_context.served.lock().expect(lanes);
     }
 
     fn is_final(&self) -> bool {

@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use adapters::Key;
 use history::{Call, NodeId, Service, Time};
 use record::Answer;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::lanes::Permit;
+use crate::lanes::{Lanes, Permit};
 use crate::waits::{Kind, Waits};
 
 /// When the latest operations that succeeded were issued.
@@ -20,6 +21,11 @@ pub struct Served<T = Time> {
     pub read: Option<T>,
     /// A new value that the store acknowledged.
     pub write: Option<T>,
+    /// The same for each shard, the busiest first, as the nemesis numbers them.
+    pub shard_writes: Vec<Option<T>>,
+    /// The adapter's number for the busiest shard.
+    #[serde(skip)]
+    busiest_shard: usize,
     /// Any operation that a client can't answer alone, for each node that the adapter says is part of a shard.
     pub nodes: BTreeMap<NodeId, Option<T>>,
     /// The key that has waited longest for a write to succeed, and since when.
@@ -42,6 +48,8 @@ impl<T> Default for Served<T> {
         Served {
             read: None,
             write: None,
+            shard_writes: Vec::new(),
+            busiest_shard: 0,
             nodes: BTreeMap::new(),
             unserved_key: None,
             unreadable_key: None,
@@ -66,10 +74,20 @@ impl Served<Instant> {
         let Service { read, write } = call.service(reply);
         self.read = self.read.max(issued.filter(|_| read));
         self.write = self.write.max(issued.filter(|_| write));
+        let shards = self.shard_writes.len();
+        if write && permit.lane.shard < shards {
+            let latest = &mut self.shard_writes[(permit.lane.shard + shards - self.busiest_shard) % shards];
+            *latest = issued.max(*latest);
+        }
     }
 
-    /// These `nodes` should serve now.
-    pub(crate) fn expect(&mut self, nodes: &[NodeId]) {
+    /// The nodes and the shards of these `lanes` should serve now.
+    pub(crate) fn expect(&mut self, lanes: &Lanes) {
+        if self.shard_writes.len() != lanes.shard_count() {
+            (self.shard_writes, self.busiest_shard) =
+                (vec![None; lanes.shard_count()], lanes.shard_of(Key(0)));
+        }
+        let nodes = lanes.members();
         if !self.nodes.keys().eq(nodes) {
             self.nodes = nodes.iter().map(|&node| (node, self.nodes.get(&node).copied().flatten())).collect();
         }
@@ -100,6 +118,8 @@ impl Served<Instant> {
         Served {
             read: self.read.map(place),
             write: self.write.map(place),
+            shard_writes: self.shard_writes.iter().map(|latest| latest.map(place)).collect(),
+            busiest_shard: self.busiest_shard,
             nodes: self.nodes.iter().map(|(&node, latest)| (node, latest.map(place))).collect(),
             unserved_key: waiting(self.unserved_key),
             unreadable_key: waiting(self.unreadable_key),

@@ -47,6 +47,10 @@ pub struct DriverReport {
     /// When some successful reads were sent. A recovery window lasts until it has had one, and a successful write.
     pub reads: Vec<Time>,
     pub writes: Vec<Time>,
+    /// Some of those, each with its shard.
+    pub shard_writes: Vec<(usize, Time)>,
+    /// How many shards the drivers know of. A group of voters that serves no client is not among them.
+    pub shards: usize,
     /// Each node that should serve, with when it was sent a request that succeeded. A node may appear often.
     pub nodes: Vec<(NodeId, Option<Time>)>,
     /// Keys on which a driver has been trying to write without success, and since when.

@@ -284,7 +284,7 @@ impl Shared {
             self.pool.lock().keep_idle_clients(!is_paused);
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
-            self.worker_context.served.lock().expect(lanes.members());
+            self.worker_context.served.lock().expect(&lanes);
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 let waited = self.awaiting_record.take_share(workers);
                 let is_able = self.worker_context.follower.is_fresh() && !self.worker_context.is_saturated();

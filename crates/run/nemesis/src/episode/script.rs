@@ -538,7 +538,9 @@ impl ScriptRun<'_> {
             Occurrence::LeaderAmong(_) => leads(self.leader(|node| nodes.contains(&node)).await),
             Occurrence::LeaderOutside(_) => leads(self.leader(|node| !nodes.contains(&node)).await),
             Occurrence::Write => {
-                self.executor.traffic.await_write(self.executor.cluster.now().latest).await;
+                // Another shard's write shows nothing of this one. But a cold shard may get none for long.
+                let shard = self.turn.script.optional.then_some(self.shard);
+                self.executor.traffic.await_write(shard, self.executor.cluster.now().latest).await;
                 "a write succeeded".to_owned()
             }
             Occurrence::Ready => {

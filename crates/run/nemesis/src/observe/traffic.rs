@@ -74,6 +74,8 @@ pub(crate) struct Reports {
     outstanding: Vec<Interval>,
     last_read: Option<Time>,
     last_write: Option<Time>,
+    /// The last write of each shard that has clients.
+    shard_writes: Vec<Option<Time>>,
     /// Each node that should serve now, and its last success.
     nodes: BTreeMap<NodeId, Option<Time>>,
     /// The keys that have waited longest, of the drivers that last answered, and since when.
@@ -142,12 +144,9 @@ impl Traffic {
         self.reports.borrow().overlaps(window)
     }
 
-    /// Returns once a write that was sent after `since` is known to have succeeded.
-    pub async fn await_write(&self, since: Time) {
-        self.subscribe()
-            .wait_for(|reports| reports.last_write.is_some_and(|sent| sent.0 > since.0))
-            .await
-            .ok();
+    /// Returns once a write that was sent after `since` is known to have succeeded, in `shard` or else in any.
+    pub async fn await_write(&self, shard: Option<usize>, since: Time) {
+        self.subscribe().wait_for(|reports| reports.has_written(shard, since)).await.ok();
     }
 
     /// Whether the store has served a write, and a read if `plan` has any, that were sent after `since`.
@@ -221,8 +220,19 @@ impl Reports {
         }
         self.last_read = reads.into_iter().chain(self.last_read).max_by_key(|time| time.0);
         self.last_write = writes.into_iter().chain(self.last_write).max_by_key(|time| time.0);
+        self.shard_writes.resize(report.shards, None);
+        for (shard, sent) in report.shard_writes {
+            if let Some(last) = self.shard_writes.get_mut(shard) {
+                *last = once(sent).chain(*last).max_by_key(|time| time.0);
+            }
+        }
         merge(&mut self.stretches, stretches, MARGIN, MAX_STRETCHES);
         merge(&mut self.outstanding, outstanding, RESOLUTION, MAX_OUTSTANDING_SPANS);
+    }
+
+    fn has_written(&self, shard: Option<usize>, since: Time) -> bool {
+        let last = shard.and_then(|shard| self.shard_writes.get(shard)).unwrap_or(&self.last_write);
+        last.is_some_and(|sent| sent.0 > since.0)
     }
 
     fn resampled_at(&self) -> Option<Time> {
