@@ -25,7 +25,7 @@ pub struct Faults {
     pub scheduler: Strategy,
     /// How long a single fault lasts. The search also takes its upper end for the longest pause in a sequence.
     pub hold: Between,
-    /// How long the store is left alone once it serves again.
+    /// How long the store is left alone once it is ready again. By default, only until all of it has served.
     pub quiet: Between,
     /// The chance that a single fault is joined by one of another kind, from 0 to 1.
     // Above 0, single faults are also tried together, a gain that was not measured alone. Off because the search draws
@@ -135,7 +135,7 @@ impl Default for Faults {
             kinds: Kinds::default(),
             require_every_kind: true,
             hold: Between::millis(1000, 4000),
-            quiet: Between::millis(100, 400),
+            quiet: Between::millis(0, 0),
             overlap: 0.0,
             shapes: None,
             tune: BTreeMap::new(),

@@ -14,6 +14,16 @@ use crate::schedule::Schedule;
 /// or the drivers stall. A night has thousands of faults, so the load is extended for a retry if necessary.
 pub(crate) const MAX_RETRIES: u32 = 3;
 const MAX_MACHINE_OUTAGE: Duration = Duration::from_secs(15 * 60);
+/// Enough operations that even a kind with 2% of the mix is among them, or this long if that is shorter.
+const FAULT_FREE_SAMPLE: (u32, Duration) = (1000, Duration::from_secs(1));
+
+/// The least time without faults in a whole load, from which the verdict takes `store.min_success`. A plan that sets
+/// `quiet` has seen to that itself.
+pub(crate) fn min_fault_free(plan: &Plan) -> Duration {
+    let (operations, longest) = FAULT_FREE_SAMPLE;
+    let time = Duration::from_secs(operations.into()).checked_div(plan.workload.rate).unwrap_or_default();
+    if plan.faults.quiet.most.is_zero() { time.clamp(longest / 2, longest) } else { Duration::ZERO }
+}
 
 /// How long the nemesis waits for every node to be back and the store to be ready. A longer run is worth a longer wait.
 pub(crate) fn outage_timeout(plan: &Plan) -> Duration {

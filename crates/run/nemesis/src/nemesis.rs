@@ -15,7 +15,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use crate::cluster::Cluster;
-use crate::deadlines::MAX_RETRIES;
+use crate::deadlines::{MAX_RETRIES, min_fault_free};
 use crate::episode::action_trials::FirstActions;
 use crate::episode::binding::PastRoles;
 use crate::episode::load_end::LoadEnd;
@@ -234,7 +234,8 @@ impl Nemesis {
         }
         // A recovery window that an outage interrupted may show no service, so it is repeated.
         while self.executor.given_up.get().is_none() {
-            let until = end.max(Instant::now() + quiet.least);
+            let lacking = min_fault_free(&self.executor.plan).saturating_sub(past.fault_free);
+            let until = end.max(Instant::now() + quiet.least.max(lacking));
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(until, past)).await {
                 Some(_) => break,
                 None => self.await_recovery(past).await?,
@@ -422,6 +423,9 @@ struct ScheduleState<'a> {
     events: EventTally,
     /// The shortest recovery so far, which is the best estimate of the next.
     recovery: Option<Duration>,
+    /// The time between the episodes so far, and when the last of them ended.
+    fault_free: Duration,
+    recovered: Option<Time>,
     episodes: usize,
     turns: usize,
     /// How many times the current turn has been retried.
@@ -440,6 +444,8 @@ impl<'a> ScheduleState<'a> {
             actions: FirstActions::default(),
             events,
             recovery,
+            fault_free: Duration::ZERO,
+            recovered: None,
             episodes,
             turns,
             retries,
@@ -459,6 +465,10 @@ impl<'a> ScheduleState<'a> {
         self.roles.observe(episode);
         self.actions.observe(plan, self.episodes, episode);
         self.recovery = self.recovery.into_iter().chain(episode.recovery_time()).min();
+        self.fault_free += self.recovered.take().map_or(Duration::ZERO, |at| episode.began.since(at));
+        if let Some(Ending::Recovered(at)) = episode.ending {
+            self.recovered = Some(at);
+        }
         self.episodes += 1;
         self.turns = episode.turn + usize::from(episode.stands());
         let is_retried = matches!(episode.ending, Some(Ending::Retried(_)));

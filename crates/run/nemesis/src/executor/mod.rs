@@ -34,7 +34,7 @@ use crate::supervise::machine_monitor::MachineMonitor;
 use crate::supervise::watchdog::Watchdog;
 use crate::windows::Windows;
 
-const RETRIES: Retries = Retries { pause: Duration::from_millis(25), first_wait: Duration::from_secs(1) };
+const RETRIES: Retries = Retries { pause: Duration::from_millis(10), first_wait: Duration::from_secs(1) };
 
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
