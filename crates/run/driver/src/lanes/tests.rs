@@ -78,7 +78,7 @@ fn a_node_that_freezes_as_a_backlog_is_sent_leaves_workers_for_the_others() {
             for _ in 0..if millisecond == 0 { backlog } else { 2 } {
                 match lanes.any(Key(0), Intent::Write, now).expect("the other nodes are well") {
                     permit if permit.lane.node == SICK => held += 1,
-                    permit => lanes.release(permit, true, now),
+                    permit => _ = lanes.release(permit, true, now),
                 }
             }
         }

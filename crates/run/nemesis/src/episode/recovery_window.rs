@@ -42,7 +42,7 @@ impl Executor {
             self.log_if_unready(since, &ready).await;
         }
         let from = self.cluster.now().latest;
-        let early = from + self.sample_time();
+        let early = later(from, self.windows.ready_at().unwrap_or(from) + self.sample_time());
         let late = from + until.saturating_duration_since(Instant::now()).saturating_sub(REPORT_LAG);
         self.await_service(early).await;
         while Instant::now() < until {
