@@ -37,6 +37,13 @@ fn as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation() {
     one_node("stale-late", Some("patient"), REGISTERS).finish().assert_verdict(Violation);
 }
 
+/// The same, for what a `cas` found.
+#[test]
+fn as_root_known_bug_d_703_a_stale_value_that_a_late_cas_found_is_no_pass() {
+    let plan = REGISTERS.replace("write = 50", "write = 20, cas = 30");
+    assert_one_of(&one_node("stale-late-cas", Some("patient"), &plan).finish(), &[Invalid, Violation]);
+}
+
 #[test]
 fn as_root_an_intact_value_may_come_after_the_timeout() {
     one_node("honest", Some("dawdles"), REGISTERS).finish().assert_pass();

@@ -1,8 +1,8 @@
 """Registers and queues on one node, in the reference store's protocol: one_node.py MODE
 
 Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses", "garbles",
-"exits-and-forgets", "forgets-at-third-exit", "forgets-and-is-unready", "mixes-up-late", "stale-late" and
-"waits-for-new-keys" break a rule.
+"exits-and-forgets", "forgets-at-third-exit", "forgets-and-is-unready", "mixes-up-late", "stale-late",
+"stale-late-cas" and "waits-for-new-keys" break a rule.
 """
 
 import asyncio
@@ -151,6 +151,13 @@ def answer(verb, key="", value=None):
     return OK
 
 
+def compare_and_swap(key, *values):
+    expect, value = (None, *values)[-2:]
+    if (found := registers.get(key)) == expect:
+        change("SET", key, value)
+    return f"*2\r\n:{int(found == expect)}\r\n" + bulk(found)
+
+
 async def serve(reader, writer):
     if MODE == "few-connections" and len(clients) >= 40:
         return writer.close()
@@ -164,14 +171,18 @@ async def serve(reader, writer):
             elif MODE == "mixes-up-late" and words[0] == "GET" and next(counts["late"]) == 100:
                 await asyncio.sleep(1.5)
                 words[1] = next(key for key in registers if key != words[1])
-            elif MODE == "stale-late" and words[0] == "SET":
+            elif MODE.startswith("stale-late") and words[0] == "SET":
                 registers.setdefault("first of " + words[1], words[2])
             elif MODE == "stale-late" and words[:2] == ["GET", "k0"] and next(counts["late"]) == 50:
                 await asyncio.sleep(1.5)
                 words[1] = "first of k0"
+            elif MODE == "stale-late-cas" and words[:2] == ["CAS", "k0"] and next(counts["late"]) == 30:
+                await asyncio.sleep(1.5)
+                words[1] = "first of k0"
             elif MODE.startswith("takes-"):
                 await asyncio.sleep(int(MODE.removeprefix("takes-").removesuffix("ms")) / 1000)
-            writer.write(answer(*words).encode("latin-1"))
+            reply = compare_and_swap(*words[1:]) if words[0].startswith("CAS") else answer(*words)
+            writer.write(reply.encode("latin-1"))
     except OSError:
         pass
     finally:

@@ -443,6 +443,15 @@ fn as_root_without_bpf_an_exit_does_not_rule_out_a_sigterm_from_the_host_that_th
     }
 }
 
+/// Only an exit that tells of the signal excuses a status that the plan does not declare.
+#[test]
+fn as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host() {
+    let (rig, _programs) = serving_on_an_old_kernel(&listening(WAITS_FOR_SIGTERM), "exec server", "-DNO_BPF");
+    rig.await_lines(N1, 2);
+    signal(rig.store(N1), "TERM");
+    assert!(had_outside_sigterm(&rig));
+}
+
 /// Makes a program listen on the store's port, and print its id, before its `main`.
 fn listening(source: &str) -> String {
     let listen = r#"#include <netinet/in.h>
@@ -496,6 +505,14 @@ fn a_hardware_exception_is_reported_in_any_process_that_does_not_handle_it() {
 #[test]
 fn as_root_a_kill_does_not_hide_the_exception_of_a_short_lived_helper() {
     let rig = Rig::running(1, serving("sh -c 'kill -SEGV $$' 2>/dev/null; echo over; sleep 1000"));
+    assert!(eventually(|| rig.output(N1).contains(&"over".to_owned())));
+    assert_eq!(all_exits(&rig), [ExitStatus::Signal("SIGSEGV".into())]);
+}
+
+/// A node with no port has no tracepoints, like one without root.
+#[test]
+fn known_bug_a_5_the_exception_of_a_short_lived_helper_is_reported_without_tracepoints() {
+    let rig = Rig::running(1, script("sleep 0.5; sh -c 'kill -SEGV $$' 2>/dev/null; echo over; sleep 1000"));
     assert!(eventually(|| rig.output(N1).contains(&"over".to_owned())));
     assert_eq!(all_exits(&rig), [ExitStatus::Signal("SIGSEGV".into())]);
 }

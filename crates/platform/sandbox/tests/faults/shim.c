@@ -323,6 +323,8 @@ static void set_timer(const char *way) {
   if (!strcmp(way, "profiler")) timer_create(CLOCK_PROCESS_CPUTIME_ID, NULL, &timer), timer_settime(timer, 0, &often, NULL);
   if (!strcmp(way, "disarm")) alarm(2), alarm(0), setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL), sleep(1);
   if (!strcmp(way, "child")) fork() ? wait(NULL) : (alarm(60), _exit(0));
+  if (!strcmp(way, "ended-child")) fork() ? wait(NULL) : (set_timer("setitimer"), _exit(0));
+  if (!strcmp(way, "living-child")) fork() ? waitpid(-1, NULL, WUNTRACED) : (set_timer("setitimer"), raise(SIGSTOP), pause());
   if (!strcmp(way, "pending")) alarm(60);
   usleep(50000);
 }

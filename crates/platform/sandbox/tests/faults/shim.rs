@@ -217,8 +217,13 @@ fn a_crash_on_an_offset_clock_is_in_doubt_only_if_the_store_has_a_ring_that_may_
 
 #[test]
 fn no_other_crash_is_in_doubt_for_a_timer() {
-    for timer in ["once", "profiler", "disarm", "child", "pending"] {
+    for timer in ["once", "profiler", "disarm", "child", "living-child", "pending"] {
         assert!(!is_crash_in_doubt(timer, &[SLOW]), "{timer}");
     }
     assert!(!is_crash_in_doubt("setitimer", &[]) && !is_crash_in_doubt("setitimer", &[FAST]));
+}
+
+#[test]
+fn known_bug_d_810_the_early_timer_of_a_child_that_ended_well_excuses_no_crash() {
+    assert!(!is_crash_in_doubt("ended-child", &[SLOW]));
 }

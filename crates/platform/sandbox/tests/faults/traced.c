@@ -153,8 +153,18 @@ static void meet_own_tracer(int way) {
   while (way == EXITS && !is_traced_by_init()) usleep(1000);
 }
 
-static void signals_under_own_tracer(void) {
-  meet_own_tracer(STAYS);
+// The signals come from a timer, far sooner than a tracer can pass them on, or else one after another.
+static void signals_under_own_tracer(int from_timer) {
+  meet_own_tracer(STAYS), handle(SIGALRM);
+  timer_t timers[2];
+  for (int index = 0; from_timer && index < 2; index++) {
+    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = index ? SIGALRM : SIGUSR2};
+    assert(timer_create(CLOCK_MONOTONIC, &event, timers + index) == 0);
+  }
+  for (int index = 0; from_timer && index < 2; index++) {
+    assert(timer_settime(timers[index], 0, &(struct itimerspec){{0, 1000}, {0, 100000000}}, NULL) == 0);
+  }
+  if (from_timer) idle(NULL);
   for (int round = 0; round < 200; round++) raise(SIGUSR2);
 }
 
@@ -426,7 +436,7 @@ int main(int count, char **arguments) {
   if (!strcmp(name, "exec")) exec_among_new_handlers();
   if (!strcmp(name, "spawns")) spawns();
   if (!strcmp(name, "own-tracer")) meet_own_tracer(atoi(arguments[2])), sync_among(SIGUSR2);
-  if (!strcmp(name, "own-tracer-signals")) signals_under_own_tracer();
+  if (!strcmp(name, "own-tracer-signals")) signals_under_own_tracer(atoi(arguments[2]));
   for (char *step = arguments[2]; !strcmp(name, "syncs-and-dumps") && *step; step++) *step == 's' ? sync() : meet_own_tracer(DETACHES);
   if (!strcmp(name, "withdrawn-sync")) sync_withdrawn_under_own_tracer();
   if (!strcmp(name, "dumps")) sync_among_stack_dumps(atoi(arguments[2]));

@@ -223,9 +223,16 @@ fn running(case: &str) -> (Rig, tempfile::TempDir) {
     (Rig::running(1, shipping(&folder, "traced", NodeSpec { program, ..trapping() })), folder)
 }
 
+/// The store then hangs, which must not be held against it.
+#[test]
+fn as_root_a_thread_that_signals_starve_under_the_stores_own_tracer_is_reported() {
+    let (rig, _program) = running("own-tracer-signals 1");
+    assert!(eventually(|| rig.deviations().contains(&DeviationKind::InterruptedCall)));
+}
+
 #[test]
 fn as_root_a_thread_under_the_stores_own_tracer_takes_its_signals_and_is_reported() {
-    let (rig, _program) = running("own-tracer-signals");
+    let (rig, _program) = running("own-tracer-signals 0");
     assert_eq!((rig.await_outcome(N1), rig.problems()), (vec!["ok".into()], vec![]));
     assert_eq!(rig.deviations(), [DeviationKind::InterruptedCall]);
 }

@@ -156,6 +156,12 @@ mod tests {
     }
 
     #[test]
+    fn known_bug_d_711_an_overlay_of_the_archive_is_found() {
+        let overlay = "2 1 0:50 / /data/disks rw - overlay overlay lowerdir=/a,upperdir=/archive,workdir=/b";
+        assert!(reaches("/archive", overlay));
+    }
+
+    #[test]
     fn a_mount_that_shares_no_file_with_the_archive_stops_nothing() {
         for (archive, mounts) in [
             ("/archive", ""),
