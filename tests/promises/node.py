@@ -1,4 +1,4 @@
-"""One node of the audit's store: node.py NAME ADDRESS PORT PEER...
+"""One node of the audit's store: node.py NAME ADDRESS PORT PEER,PEER
 
 It passes each request to the one copy of the data in `truth.py`, so the store is correct by construction.
 It also reports what happens to it: its starts, its disk, its wall clock, and which peers it hears.
@@ -18,7 +18,7 @@ def now():
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
 
 
-name, address, port, peers = sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4:]
+name, address, port, peers = sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4].split(",")
 truth = socket.socket(socket.AF_UNIX)
 truth.connect("/etc/opt/truth")
 

@@ -4,11 +4,11 @@ import json
 
 PLAN = """
 [store]
-nodes = 3
+nodes = {nodes}
 port = 7000
-ship = ["node.py", "adapter.py", "faultline_adapter.py"]
+ship = ["node.py", "adapter.py", "faultline_adapter.py", "check_command.py"]
 command = ["/usr/bin/python3", "-SE", "/files/node.py", "{{{{ node.name }}}}", "{{{{ node.address }}}}", "7000",
-           "{{{{ peers[0].address }}}}", "{{{{ peers[1].address }}}}"]
+           "{{{{ peers | each('{{address}}') | join(',') }}}}"]
 adapter = {{ kind = "program", command = ["/usr/bin/python3", "-SE", "/files/adapter.py", "{adapter}"] }}
 disk = "32 MiB"
 env.FOUNDING = "is {{{{ node.founding }}}}"
@@ -31,7 +31,7 @@ hold = "300ms..700ms"
 # The group models run on the reference store, which keeps no true log, so only their verdicts are judged.
 REFSTORE = """
 [store]
-nodes = 3
+nodes = {nodes}
 port = 6379
 ship = ["faultline-refstore"]
 command = ["faultline-refstore", "--node={{{{ node.number }}}}", "--peers={{{{ nodes | each('{{address}}') | join(',') }}}}", "--data=/data"]
@@ -44,6 +44,6 @@ def text(case):
         model=case.get("refstore") or json.dumps(case["model"]),
         faults=json.dumps(case["faults"]),
         workload=case["workload"] + "\nrevisions = true" * bool(case["how"].get("revisions")),
-        tester=case["tester"] + f"\nmachines = {case['machines'] - 3}" * (case["mode"] != "local"),
+        tester=case["tester"] + f"\nmachines = {case['machines'] - case['nodes']}" * (case["mode"] != "local"),
     )
     return (REFSTORE if case.get("refstore") else PLAN).format(**case | fields)

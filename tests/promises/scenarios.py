@@ -37,6 +37,7 @@ BASE = dict(
     rate=300,
     workers=20,
     keys=20,
+    nodes=3,
     machines=9,
     adapter="honest",
     how={},
@@ -81,6 +82,8 @@ OUTAGES = {
     "shard": dict(of="shard"),
 }
 WATCHERS = each("kill freeze pause_3s", ["nemesis", "driver", "leading-controller", "recorder", "checker"])
+CHECK = 'checks.hashes.run = ["/usr/bin/python3", "-SE", "/files/check_command.py"]'
+SETTLING_CHECK = CHECK + '\nchecks.hashes.settle = "2s"'
 
 KILL_THEN_WIPE = """
 [[faults.scripts]]
@@ -805,5 +808,27 @@ CASES = {
         how=dict(outage=dict(of="all", seconds=25)),
         survives="D72",
     ),
+    # Check commands.
+    "check-roles": dict(seconds=20, store=CHECK, disruptions=WATCHERS, survives="D53 D86"),
+    "check-settles": dict(
+        SHORT,
+        seconds=10,
+        store=SETTLING_CHECK,
+        how=dict(settles=1.5),
+        disruptions=each("kill pause", ["nemesis"]),
+        at=["running"],
+        late=8,
+        survives="D86",
+    ),
+    **{
+        f"check-fails{name}": dict(
+            SHORT, style="plant", seconds=12, store=store, how=dict(bug="diverges"), disruptions=them, survives="D87"
+        )
+        for name, store, them in [
+            ("", CHECK, []),
+            ("-unseen", CHECK, each("kill pause freeze", ["nemesis"])),
+            ("-unsettled", SETTLING_CHECK, each("kill pause", ["nemesis"])),
+        ]
+    },
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

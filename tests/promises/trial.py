@@ -46,6 +46,7 @@ class Trial:
         case, folder, score = self.case, self.folder, self.score
         shipped = {
             "node.py": "node.py",
+            "check_command.py": "check_command.py",
             "adapter.py": "client.py" if case["adapter"] == "library" else "adapter.py",
             "faultline_adapter.py": "../../libraries/python/faultline_adapter.py",
         }
@@ -54,7 +55,7 @@ class Trial:
             os.chmod(f"{folder}/{name}", 0o644)
         open(f"{folder}/plan.toml", "w").write(plans.text(case))
         sh("mount -t tmpfs audit /etc/opt")
-        truth = self.truth = Truth(case["how"], self.seed)
+        truth = self.truth = Truth(case["how"], self.seed, case["nodes"])
         truth.start()
         rig = self.rig = Rig(case["mode"], folder, case["machines"])
         if case.get("own_disk"):
@@ -129,6 +130,7 @@ class Trial:
             requests=list(truth.requests.values()),
             incarnations=truth.incarnations,
             plants=truth.plants,
+            checks=truth.checks,
             disruptions=self.disruptions,
             phases=rig.phases,
             queues={key: [each["value"] for each in queue] for key, queue in truth.queues.items()},

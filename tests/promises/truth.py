@@ -22,9 +22,9 @@ OPS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequ
 class Truth(threading.Thread):
     """`how` holds the store's legal behaviour, and its one planted bug: see `scenarios.py`."""
 
-    def __init__(self, how, seed):
+    def __init__(self, how, seed, nodes):
         super().__init__(daemon=True)
-        self.how, self.random = how, random.Random(seed)
+        self.how, self.random, self.nodes = how, random.Random(seed), nodes
         self.requests, self.incarnations, self.plants = {}, [], []
         self.registers, self.lists, self.queues = {}, collections.defaultdict(list), collections.defaultdict(list)
         self.writes, self.seen_at = collections.defaultdict(list), collections.defaultdict(set)
@@ -33,6 +33,7 @@ class Truth(threading.Thread):
         self.removed, self.links, self.before_crash = set(), {}, lambda node: None
         self.restarted, self.has_wedged, self.unreadable = None, False, None
         self.arrivals: list[int] = []
+        self.checks: list[dict] = []
         self.server = socket.socket(socket.AF_UNIX)
         self.server.bind("/etc/opt/truth")
         os.chmod("/etc/opt/truth", 0o777)
@@ -75,9 +76,9 @@ class Truth(threading.Thread):
             peer["incarnation"] = dict(m, beats=[], served=[], ended=None, crashed=None)
             self.incarnations.append(peer["incarnation"])
             self.links[m["node"]] = sock
-            if self.how.get("in_memory") and len(self.incarnations) > 3:
+            if self.how.get("in_memory") and len(self.incarnations) > self.nodes:
                 self.registers.clear()
-            if self.armed and len(self.incarnations) > 3:
+            if self.armed and len(self.incarnations) > self.nodes:
                 self.restarted = self.restarted or now()
         elif event == "read-only":
             peer["incarnation"]["read-only"] = True
@@ -87,9 +88,11 @@ class Truth(threading.Thread):
                 time.time_ns() - now()
             )  # How far the node's clock is from the host's.
             peer["incarnation"]["beats"].append(m)
-            if self.how.get("bug") == "restart-crash" and len(self.incarnations) > 3 and not self.plants:
+            if self.how.get("bug") == "restart-crash" and len(self.incarnations) > self.nodes and not self.plants:
                 self.plant({"uid": None}, node=peer["incarnation"]["node"])
                 self.send(sock, {"uid": None, "crash": True})
+        elif event == "check":
+            self.answer_check(sock)
         elif event == "hangup":
             peer["incarnation"].setdefault("hangups", []).append(m)
         elif event == "crash":
@@ -144,6 +147,17 @@ class Truth(threading.Thread):
             self.send(sock, reply)
             if planted and self.on_plant:
                 self.on_plant()
+
+    def answer_check(self, sock: socket.socket) -> None:
+        """A store that `diverges` fails its check until the next restart. A correct one `settles` after each restart."""
+        if is_new := self.wants("diverges"):
+            self.plant({"uid": None})
+        started = self.incarnations[-1]["t"]
+        has_diverged = any(plant["bug"] == "diverges" and plant["t"] > started for plant in self.plants)
+        self.checks.append(dict(t=now(), code=int(has_diverged or now() < started + self.how.get("settles", 0) * S)))
+        self.send(sock, self.checks[-1])
+        if is_new and self.on_plant:
+            self.on_plant()
 
     def outage_left(self, m: dict, node: str) -> int:
         """For how many more nanoseconds this request can't be served. An `outage` follows every restart of a node."""

@@ -6,7 +6,7 @@ import collections
 from operations import WRITES, hi, lo, number
 from truth import MS, OPS, S
 
-from . import coverage, faults, record, timing, verdict, witnesses
+from . import check_commands, coverage, faults, record, timing, verdict, witnesses
 
 
 class Score:
@@ -29,6 +29,7 @@ class Run:
     def __init__(self, case, log, ops, result, code, score):
         self.case, self.log, self.ops, self.result, self.code, self.score = case, log, ops, result, code, score
         self.requests = [r for r in log["requests"] if r.get("f") in OPS]
+        self.nodes = [f"n{index + 1}" for index in range(case["nodes"])]
         self.gaps = result["record"]["gaps"]
         self.whole = ops is not None and not self.gaps
         self.disruptions = log["disruptions"]
@@ -91,5 +92,7 @@ class Run:
             return
         for part in (record, timing, witnesses, faults):
             part.check(self)
+        if "checks." in self.case["store"]:
+            check_commands.check(self)
         if self.passed:
             coverage.check(self)

@@ -49,7 +49,7 @@ def check(run):
         any(r["f"] in WRITES for r in late) and any(r["f"] not in WRITES for r in late),
         "no service at the load's end",
     )
-    for node in ("n1", "n2", "n3"):
+    for node in run.nodes:
         score(
             "D30",
             any(node_of(r) == node and healed <= r["t"] <= end + run.slack for r in good),
@@ -63,7 +63,7 @@ def check(run):
         for r in good:
             if r["f"] in ("read", "read-list"):
                 read[r["key"], node_of(r)] = max(read[r["key"], node_of(r)], r["t"])
-        for key, node in itertools.product({op["key"] for op in run.ops}, ("n1", "n2", "n3")):
+        for key, node in itertools.product({op["key"] for op in run.ops}, run.nodes):
             score("D32", read[key, node] > max(healed, written[key]), f"{key} had no final read at {node}")
     else:
         acknowledged = {op["value"] for op in run.ops if op["f"] == "enqueue" and op["outcome"] == "ok"}

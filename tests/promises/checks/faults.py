@@ -21,7 +21,7 @@ class Nodes:
                 for incarnation in self.of(node)
                 for t in incarnation["served"] + [b["t"] for b in incarnation["beats"]]
             )
-            for node in ("n1", "n2", "n3")
+            for node in sorted({incarnation["node"] for incarnation in incarnations})
         }
         self.heard = collections.defaultdict(list)
         for incarnation in incarnations:

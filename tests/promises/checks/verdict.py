@@ -35,6 +35,9 @@ def check(run):
         if plant["bug"].endswith("crash"):
             score("D31 " + case.get("catch", ""), not run.passed, f"the run passed after a {plant['bug']}")
             expected = "store-failure"
+        elif plant["bug"] == "diverges":
+            score("D87", not run.passed, "the run passed, although its check failed until the next restart")
+            expected = "store-failure"
         elif plant["bug"].endswith("stops"):
             promise = {"stops": "D29", "final-read-stops": "D32"}.get(plant["bug"], "D30")
             score(f"{promise} {case.get('catch', '')}", not run.passed, f"a store that {plant['bug']} passed")
