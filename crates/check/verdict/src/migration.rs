@@ -7,6 +7,7 @@
 
 use anyhow::{Result, ensure};
 use history::{Interval, Time};
+use plan::FaultKind;
 use results::event_log::{LoggedEvent, ReplyEvent, RunEvent, ServiceEvent};
 use results::{StoreFailure, StoreFailureKind};
 use serde::de::DeserializeOwned;
@@ -29,6 +30,7 @@ impl Default for Version {
 pub(crate) fn read_facts(json: &[u8]) -> Result<Facts> {
     read(json, |facts| {
         rename(facts, "judged", "checked");
+        leave_out_later_kinds(facts);
         facts["exits_collected"] = json!(facts["exits_collected"] == true);
         facts["unrecorded"] = json!(take_conclusions(facts)?);
         Ok(())
@@ -68,6 +70,15 @@ fn read<T: DeserializeOwned>(json: &[u8], migrate: impl FnOnce(&mut Value) -> Re
     migrate(&mut old)?;
     old["version"] = json!(Version::default());
     Ok(serde_json::from_value(old)?)
+}
+
+/// A plan's `"all"` meant the kinds that there were then.
+fn leave_out_later_kinds(facts: &mut Value) {
+    if let Some(Value::Object(left_out)) = facts.pointer_mut("/plan/faults/kinds/all_except") {
+        for kind in FaultKind::ALL.iter().filter(|kind| **kind > FaultKind::ClockRate) {
+            left_out.insert(kind.to_string(), json!("the run is older than this kind"));
+        }
+    }
 }
 
 fn rename(object: &mut Value, old: &str, new: &str) {

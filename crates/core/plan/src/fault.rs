@@ -104,6 +104,17 @@ pub enum Fault<Nodes> {
     },
     /// The monotonic clock runs this much fast, or slow if it is negative.
     ClockRate { nodes: Nodes, percent: i32 },
+    /// What `from` sends to `to`, and the reverse unless it is `one_way`, is kept back and delivered at the heal.
+    LinkHold {
+        from: Nodes,
+        to: Nodes,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        one_way: bool,
+        #[serde(default)]
+        of: HoldScope,
+    },
+    /// These nodes lose their TCP connections with the other nodes, which learn of that only at the heal.
+    HalfOpen(Nodes),
 }
 
 fn first() -> u32 {
@@ -143,6 +154,20 @@ pub enum Connections {
     Clients,
     #[default]
     All,
+}
+
+/// Which of the packets from one node to another are held.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum HoldScope {
+    #[default]
+    Link,
+    /// Those of the TCP connections that are open at the injection. New connections overtake them.
+    OpenConnections,
+    /// Those of the first TCP connection to carry data.
+    OneConnection,
 }
 
 fn default_reset_interval() -> Duration {
@@ -195,14 +220,18 @@ impl<Nodes> Fault<Nodes> {
             Fault::Action { .. } => FaultKind::Action,
             Fault::ConnectionReset { .. } => FaultKind::ConnectionReset,
             Fault::ClockRate { .. } => FaultKind::ClockRate,
+            Fault::LinkHold { .. } => FaultKind::LinkHold,
+            Fault::HalfOpen(_) => FaultKind::HalfOpen,
         }
     }
 
-    /// The fault's victims, or for a partition both sides of each cut.
+    /// The fault's victims, or both sides of each link that it cuts or holds.
     pub fn groups(&self) -> Vec<&Nodes> {
         match self {
             Fault::Partition(cuts) => cuts.iter().flat_map(|cut| [&cut.from, &cut.to]).collect(),
+            Fault::LinkHold { from, to, .. } => vec![from, to],
             Fault::Kill(nodes)
+            | Fault::HalfOpen(nodes)
             | Fault::Pause(nodes)
             | Fault::PowerLoss(nodes)
             | Fault::ClientCut(nodes)
@@ -243,6 +272,10 @@ impl<Nodes> Fault<Nodes> {
                 Fault::ConnectionReset { nodes: rename(nodes), of, every }
             }
             Fault::ClockRate { ref nodes, percent } => Fault::ClockRate { nodes: rename(nodes), percent },
+            Fault::LinkHold { ref from, ref to, one_way, of } => {
+                Fault::LinkHold { from: rename(from), to: rename(to), one_way, of }
+            }
+            Fault::HalfOpen(ref nodes) => Fault::HalfOpen(rename(nodes)),
             Fault::Wipe(ref nodes) => Fault::Wipe(rename(nodes)),
             Fault::BitFlip { ref nodes, bits } => Fault::BitFlip { nodes: rename(nodes), bits },
             Fault::Truncate { ref nodes, bytes } => Fault::Truncate { nodes: rename(nodes), bytes },

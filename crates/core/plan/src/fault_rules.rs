@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use history::NodeId;
 
-use crate::{ActionKind, CrashEffect, Fault, FaultKind, Store};
+use crate::{ActionKind, CrashEffect, Cut, Fault, FaultKind, HoldScope, Store};
 
 pub(crate) const DELAYS_MS: RangeInclusive<u128> = 1..=2000;
 pub(crate) const MAX_CLOCK_RATE_PERCENT: u8 = 90;
@@ -40,7 +40,9 @@ impl Store {
             _ if kind.needs_fuse() && self.persistence.is_some_and(|disk| !disk.needs_fuse()) => {
                 Some((0, "needs the FUSE disk, and store.persistence is \"ext4\"; give \"journal\""))
             }
-            FaultKind::Partition => Some((self.nodes.saturating_sub(1), "needs two nodes; add one")),
+            FaultKind::Partition | FaultKind::LinkHold | FaultKind::HalfOpen => {
+                Some((self.nodes.saturating_sub(1), "needs two nodes; add one"))
+            }
             FaultKind::PacketLoss | FaultKind::Delay if self.nodes < 2 => {
                 Some((0, "needs two nodes; add one"))
             }
@@ -76,6 +78,9 @@ impl Fault<BTreeSet<NodeId>> {
             Fault::Partition(cuts) if cuts.is_empty() => Some("give at least one cut"),
             Fault::Partition(cuts) if cuts.iter().any(|cut| !cut.from.is_disjoint(&cut.to)) => {
                 Some("put no node on both sides of a cut")
+            }
+            Fault::LinkHold { from, to, .. } if !from.is_disjoint(to) => {
+                Some("put no node in both `from` and `to`")
             }
             Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } if by.nanos.abs() < 1_000_000 => {
                 Some("move the clock by 1ms or more")
@@ -130,9 +135,13 @@ impl Fault<BTreeSet<NodeId>> {
                 && other.groups().iter().any(|theirs| !theirs.is_disjoint(nodes))
     }
 
-    /// Whether this is a partition that may leave `other` no link to delay or to lose packets on. The peers that it does not
+    /// Whether this is a partition or a hold that may leave `other` no link to delay or to lose packets on. The peers that it does not
     /// mention are not known here.
     fn cuts_every_link_of(&self, other: &Self) -> bool {
+        if let Fault::LinkHold { from, to, one_way, of: HoldScope::Link } = self {
+            let cut = Cut { from: from.clone(), to: to.clone(), one_way: *one_way };
+            return Fault::Partition(vec![cut]).cuts_every_link_of(other);
+        }
         let (Fault::Partition(cuts), Fault::Delay { nodes, .. } | Fault::PacketLoss { nodes, .. }) =
             (self, other)
         else {

@@ -93,6 +93,7 @@ impl Plan {
             plan.name = file.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         }
         plan.faults.kinds.leave_out(|kind| plan.store.objection_to(kind));
+        plan.faults.kinds.leave_out_implied();
         rules::check(&plan).map_err(locate)?;
         Ok(plan)
     }

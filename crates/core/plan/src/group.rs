@@ -112,7 +112,8 @@ impl Plan {
         }
         let tolerates = |group: &NodeGroup| !store.is_damaged_by(kind) || group.tolerates.damaged_disks > 0;
         let applies = |group: &NodeGroup| group.serves || kind != FaultKind::ClientCut;
-        let is_owed = |group: &NodeGroup| applies(group) && !store.spec(group).exempt.contains(&kind);
+        let exempts = |exempt: &FaultKind| *exempt == kind || kind.implies().contains(exempt);
+        let is_owed = |group: &NodeGroup| applies(group) && !store.spec(group).exempt.iter().any(exempts);
         store.groups().into_iter().filter(is_owed).filter(tolerates).collect()
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 /// What a fault takes control of. Two faults can't control the same resource of one node at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resource {
-    /// Which packets are dropped outright. Any number of cuts can be in force together.
+    /// Which packets are dropped outright or held. Any number of cuts and holds can be in force together.
     Links,
     /// Loss and delay.
     LinkQuality,
@@ -88,9 +88,21 @@ kinds! {
     Action = "action", Operator, Nothing;
     ConnectionReset = "connection-reset", Connections, SocketAbort;
     ClockRate = "clock-rate", MonotonicClock, ClockShim;
+    LinkHold = "link-hold", Links, Relay;
+    HalfOpen = "half-open", Connections, SocketAbort;
 }
 
 impl FaultKind {
+    /// The kinds whose effects this one combines. A plan that rules out one of them rules this one out too.
+    pub fn implies(self) -> &'static [FaultKind] {
+        use FaultKind::*;
+        match self {
+            LinkHold => &[Partition, Delay],
+            HalfOpen => &[Partition, Delay, ConnectionReset],
+            _ => &[],
+        }
+    }
+
     /// Whether this kind destroys what was synced, and so must stay within the store's tolerance.
     pub fn damages_disk(self) -> bool {
         self.resource() == Resource::SyncedData
@@ -118,8 +130,8 @@ impl FaultKind {
     /// Whether this kind's victim may be chosen while the script runs. The journal would name that node late,
     /// so a successor must be able to heal the fault without knowing it.
     pub fn can_follow_the_leader(self) -> bool {
-        use FaultKind::{ClientCut, CrashPoint, Kill, Partition, Pause, PowerLoss};
-        matches!(self, Partition | ClientCut | Kill | Pause | PowerLoss | CrashPoint)
+        use FaultKind::{ClientCut, CrashPoint, Kill, LinkHold, Partition, Pause, PowerLoss};
+        matches!(self, Partition | LinkHold | ClientCut | Kill | Pause | PowerLoss | CrashPoint)
     }
 
     pub fn needs_fuse(self) -> bool {

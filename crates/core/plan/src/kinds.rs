@@ -46,6 +46,15 @@ impl Kinds {
             *self = all.into();
         }
     }
+
+    /// Removes from `"all"` each kind that [implies](FaultKind::implies) one which is left out.
+    pub(crate) fn leave_out_implied(&mut self) {
+        let drawn = self.drawn.clone();
+        self.leave_out(|kind| {
+            let missing = kind.implies().iter().find(|implied| !drawn.contains(implied))?;
+            Some(format!("{missing} is left out"))
+        });
+    }
 }
 
 impl From<AllExcept> for Kinds {

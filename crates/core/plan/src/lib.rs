@@ -46,7 +46,7 @@ pub use bytesize::ByteSize;
 pub use check::Check;
 pub use cue::{Anchor, Cue, Event, Occurrence, Party};
 pub use disk::Persistence;
-pub use fault::{Connections, CrashEffect, Cut, DiskOperation, EventSide, Fault, Names};
+pub use fault::{Connections, CrashEffect, Cut, DiskOperation, EventSide, Fault, HoldScope, Names};
 pub use faults::{Faults, Prior, Shape, Strategy, Target, Tuning};
 pub use file::Overrides;
 pub use group::{Group, NodeGroup};

@@ -25,9 +25,10 @@ fn default_targets(kind: FaultKind) -> &'static [Target] {
     use FaultKind::*;
     use Target::*;
     match kind {
-        Partition | ClientCut | Pause => &[Leader, Minority, One],
+        Partition | ClientCut | Pause | LinkHold => &[Leader, Minority, One],
         PacketLoss | Delay => &[Leader, Minority, All],
         ConnectionReset => &[Leader, All, Follower],
+        HalfOpen => &[Leader, Follower, Minority],
         ClockJump | ClockStrobe | ClockRate => &[Leader, Majority, Minority],
         Kill | SlowDisk => &[All, Leader, Majority, Minority],
         PowerLoss => &[All, Majority, Leader],

@@ -7,6 +7,7 @@ use history::NodeId;
 pub use results::Evidence;
 use serde::{Deserialize, Serialize};
 
+use crate::address::Endpoint;
 use crate::{Exit, Trigger};
 
 /// The evidence of a bit flip or a truncation that found no file to damage, as after a wipe.
@@ -82,6 +83,7 @@ pub const MAX_CLOCK_RATE_PERCENT: u32 = 90;
 pub struct Resets {
     pub of_nodes: bool,
     pub of_clients: bool,
+    /// `Duration::MAX` for only once.
     pub every: Duration,
 }
 
@@ -140,6 +142,18 @@ pub enum Condition {
     /// The store can't know of the last full disk: no request of its own met that, or asked how much room was left. A node
     /// that was created again since then does not confirm this.
     FullDiskUnnoticed,
+    /// What the [hold](Effect::Hold) with this id has done to the packets that the node's store sent.
+    Hold { id: u64, state: HoldState },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldState {
+    /// The hold has taken a packet, even if that has been released since.
+    HasPackets,
+    /// As `HasPackets`, for a TCP reset.
+    HasResets,
+    /// Whatever the hold took has been delivered, unless another rule applies to it.
+    Released,
 }
 
 /// A node's wall clock.
@@ -158,7 +172,7 @@ pub enum Clock {
 
 /// What happens to packets from any of `from` to any of `to`, in that direction only.
 ///
-/// Where rules overlap, a cut wins, losses multiply, and the longest delay applies.
+/// Where rules overlap, a cut wins over a hold, losses multiply, and the longest delay applies.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rule {
     pub from: Vec<Party>,
@@ -180,6 +194,21 @@ pub enum Effect {
     /// Drops this share, from 0.001 to 1, at random.
     Loss(f64),
     Delay(Duration),
+    /// Keeps packets until no rule has this id, and then delivers them in order, whatever has become of their sender.
+    Hold {
+        id: u64,
+        scope: HoldScope,
+    },
+}
+
+/// Which of the packets from one node to another are held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HoldScope {
+    Link,
+    /// Those of the TCP connections that were open when the hold began.
+    OpenConnections,
+    /// Those of the first TCP connection to carry data.
+    OneConnection,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -251,6 +280,18 @@ impl DiskFault {
 }
 
 impl Rule {
+    pub(crate) fn covers(&self, from: Endpoint, to: Endpoint) -> bool {
+        self.from.contains(&from.party()) && self.to.contains(&to.party())
+    }
+
+    pub(crate) fn hold(&self) -> Option<(u64, HoldScope)> {
+        if let Effect::Hold { id, scope } = self.effect { Some((id, scope)) } else { None }
+    }
+
+    pub(crate) fn needs_relay(&self) -> bool {
+        self.is_delay() || self.hold().is_some()
+    }
+
     pub(crate) fn is_delay(&self) -> bool {
         matches!(self.effect, Effect::Delay(_))
     }

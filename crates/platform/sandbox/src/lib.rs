@@ -48,7 +48,8 @@ pub use events::{Firing, Reaction, Traced, Trigger, When};
 pub use exit::{STOP_TIMEOUT, WRAPPER_DELAY};
 pub use fault::{
     Action, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind, DiskOperation, Effect,
-    Evidence, MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party, Resets, Rule, State, Status,
+    Evidence, HoldScope, HoldState, MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party,
+    Resets, Rule, State, Status,
 };
 pub use inside::{
     Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,

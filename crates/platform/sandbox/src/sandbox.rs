@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use crate::address::Endpoint;
 use crate::channel::{Observation, Request};
 use crate::health::{Cause, Monitor, Problem, Report};
-use crate::network::Network;
+use crate::network::{Network, probe_hold};
 use crate::node::{Interrupter, Node};
 use crate::{
     Action, ClientId, Clock, Condition, Evidence, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
@@ -155,8 +155,11 @@ impl Sandbox {
         }
     }
 
-    /// Probes the nodes. It waits only for a running store to read its clock, and for 5 s at most.
+    /// Probes the nodes. It waits only for a running store to read its clock, for 5 s at most, and for released packets.
     pub fn probe(&self, nodes: &[NodeId], condition: Condition) -> Result<Vec<Evidence>> {
+        if let Condition::Hold { id, state } = condition {
+            return nodes.iter().map(|&node| probe_hold(&self.network, id, node, state)).collect();
+        }
         let limit = match condition {
             Condition::Clock(Clock::Strobe { period, .. }) => CLOCK_READ_TIMEOUT.saturating_add(period),
             _ => CLOCK_READ_TIMEOUT,

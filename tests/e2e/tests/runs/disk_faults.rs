@@ -148,7 +148,5 @@ fn all_is_refused_until_the_plan_leaves_out_what_the_machine_cannot_inject() {
     outcome.assert_pass();
     let left_out = &outcome.result.kinds_left_out;
     assert_eq!(left_out[&plan::FaultKind::ClockJump], "too slow");
-    let may_open_the_tap = std::fs::metadata("/dev/net/tun")
-        .is_ok_and(|tun| std::os::unix::fs::MetadataExt::mode(&tun) & 0o006 == 0o006);
-    assert_eq!(left_out.contains_key(&plan::FaultKind::Delay), !may_open_the_tap, "{left_out:#?}");
+    assert!(left_out.keys().all(|kind| !kind.is_network()), "{left_out:#?}");
 }

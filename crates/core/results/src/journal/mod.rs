@@ -296,6 +296,7 @@ impl Injection {
                     cuts.iter().map(|cut| if cut.to.len() < cut.from.len() { &cut.to } else { &cut.from });
                 sides.flatten().copied().collect()
             }
+            Fault::LinkHold { from, to, .. } => if to.len() < from.len() { to } else { from }.clone(),
             _ if !self.fired.is_empty() => self.fired.keys().copied().collect(),
             fault => fault.groups().into_iter().flatten().copied().collect(),
         }
@@ -318,6 +319,14 @@ impl fmt::Display for Injection {
                 let cuts: Vec<String> =
                     cuts.iter().map(|cut| format!("{} {} {}", cut.from, sign(cut.one_way), cut.to)).collect();
                 write!(f, "{kind} {}", cuts.join(", "))
+            }
+            Fault::LinkHold { from, to, one_way, of } => {
+                let scope = match of {
+                    plan::HoldScope::Link => "",
+                    plan::HoldScope::OpenConnections => ", open connections",
+                    plan::HoldScope::OneConnection => ", one connection",
+                };
+                write!(f, "{kind} {from} {} {to}{scope}", if *one_way { ">" } else { "|" })
             }
             Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } => {
                 write!(f, "{kind} of {nodes} by {by}")

@@ -35,7 +35,10 @@ impl Injection {
     }
 
     fn armed(&self) -> Nodes {
-        self.fault.groups().into_iter().flatten().copied().collect()
+        match self.fault.kind() {
+            FaultKind::LinkHold => self.nodes(),
+            _ => self.fault.groups().into_iter().flatten().copied().collect(),
+        }
     }
 }
 
@@ -86,5 +89,6 @@ impl Journal {
 
 /// Whether a node meets the fault only by a request or a connection of its own.
 fn waits_for_the_store(kind: FaultKind) -> bool {
-    kind.needs_fuse() || kind == FaultKind::ConnectionReset
+    kind.needs_fuse()
+        || matches!(kind, FaultKind::ConnectionReset | FaultKind::HalfOpen | FaultKind::LinkHold)
 }

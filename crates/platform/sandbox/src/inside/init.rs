@@ -9,7 +9,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use history::count;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -388,6 +388,7 @@ impl Init {
                 let fuse = self.disk.fuse().context("only a FUSE disk can be filled")?;
                 Ok(fuse.daemon.ask::<Evidence>(Command::WasFullUnnoticed)?.into())
             }
+            Condition::Hold { .. } => bail!("a node can't see the network's rules"),
             Condition::ConnectionsReset => Ok(self.resetter.probe().into()),
             Condition::ClockRate { percent } => {
                 let clock = self.traps.clock.as_ref().context("the node's clock was not made settable")?;

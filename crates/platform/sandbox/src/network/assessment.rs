@@ -12,7 +12,7 @@ const TOLERANCE: f64 = 7.0;
 pub fn assess(pairs: &[Pair]) -> Evidence {
     let mismatches: Vec<String> = [
         name(pairs, "no answer at all", |pair| pair.sent > 0 && pair.round_trip.is_none()),
-        name(pairs, "packets crossed the cut", |pair| pair.effect.cut && pair.arrived > 0),
+        name(pairs, "packets crossed the cut", |pair| pair.effect.is_silent() && pair.arrived > 0),
         name(pairs, "packets were dropped with no rule for it", |pair| {
             pair.round_trip.is_some() && pair.dropped_for_no_reason()
         }),
@@ -41,7 +41,7 @@ fn name(pairs: &[Pair], mismatch: &str, has_it: impl Fn(&Pair) -> bool) -> Optio
 }
 
 fn summarise(pairs: &[Pair]) -> String {
-    let cut = pairs.iter().filter(|pair| pair.effect.cut).count();
+    let cut = pairs.iter().filter(|pair| pair.effect.is_silent()).count();
     let mut parts = vec![format!("{} pairs answered and {cut} were silent", pairs.len() - cut)];
     parts.extend(Losses::of(pairs).map(|losses| losses.describe()));
     for (which, delayed) in [("", false), (" where delayed", true)] {

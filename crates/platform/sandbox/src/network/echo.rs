@@ -4,7 +4,7 @@
 //! each exchange leaves just one leg unmarked: the one under test. With both legs marked, it shows that
 //! the other end is there, and that all that was sent before it has arrived or never will.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -17,6 +17,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use nix::sys::eventfd::EventFd;
 use nix::sys::socket::{setsockopt, sockopt};
 
+use super::effect::MAX_RULES;
 use super::worker::Worker;
 use crate::address::Endpoint;
 use crate::lock;
@@ -40,6 +41,8 @@ pub enum Leg {
     Neither,
     Outward,
     Homeward,
+    /// Neither leg, but the hold whose id is the token keeps the question.
+    Canary,
 }
 
 pub struct Answer {
@@ -76,10 +79,12 @@ struct Sockets {
     by_address: Mutex<HashMap<u64, Arc<UdpSocket>>>,
     /// The addresses of the sender and the receiver of each answered heartbeat.
     heartbeats: Mutex<HashSet<(u64, u64)>>,
+    /// The latest holds, each with the addresses of the senders whose canary has been answered.
+    canaries: Mutex<VecDeque<(u64, HashSet<u64>)>>,
 }
 
 #[derive(Clone, Copy)]
-struct Datagram {
+pub struct Datagram {
     is_answer: bool,
     leg: Leg,
     token: u64,
@@ -88,7 +93,12 @@ struct Datagram {
 impl Echo {
     pub fn start() -> Result<Echo> {
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        let sockets = Arc::new(Sockets { epoll, by_address: Mutex::default(), heartbeats: Mutex::default() });
+        let sockets = Arc::new(Sockets {
+            epoll,
+            by_address: Mutex::default(),
+            heartbeats: Mutex::default(),
+            canaries: Mutex::default(),
+        });
         let (sender, answers) = sync_channel(MAX_ANSWERS_WAITING);
         let served = sockets.clone();
         let worker = Worker::spawn("echo", move |stop| served.serve(&sender, stop))?;
@@ -129,9 +139,31 @@ impl Echo {
 
     /// Does not wait for a survey, nor disturb one.
     pub fn send_heartbeat(&self, local: Endpoint, remote: Endpoint) {
+        self.ask(local, remote, Leg::Neither, HEARTBEAT);
+    }
+
+    /// Begins to note the answers to the canaries of a new hold.
+    pub fn expect_canaries(&self, hold: u64) {
+        let mut canaries = lock(&self.sockets.canaries);
+        let earlier = canaries.iter().position(|(id, _)| *id == hold);
+        let oldest_answered = || canaries.iter().position(|(_, senders)| !senders.is_empty()).unwrap_or(0);
+        if let Some(index) = earlier.or_else(|| (canaries.len() > 2 * MAX_RULES).then(oldest_answered)) {
+            canaries.remove(index);
+        }
+        canaries.push_back((hold, HashSet::new()));
+    }
+
+    pub fn send_canary(&self, hold: u64, local: Endpoint, remote: Endpoint) {
+        self.ask(local, remote, Leg::Canary, hold);
+    }
+
+    pub fn is_canary_answered(&self, hold: u64, local: Endpoint) -> bool {
+        lock(&self.sockets.canaries).iter().any(|(id, senders)| *id == hold && senders.contains(&key(local)))
+    }
+
+    fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64) {
         if let Some(socket) = self.sockets.get(key(local)) {
-            let heartbeat = Datagram { is_answer: false, leg: Leg::Neither, token: HEARTBEAT };
-            heartbeat.send(&socket, (remote.address(), PORT).into());
+            Datagram { is_answer: false, leg, token }.send(&socket, (remote.address(), PORT).into());
         }
     }
 
@@ -159,9 +191,7 @@ impl ProbeGuard<'_> {
     }
 
     pub fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64) {
-        if let Some(socket) = self.echo.sockets.get(key(local)) {
-            Datagram { is_answer: false, leg, token }.send(&socket, (remote.address(), PORT).into());
-        }
+        self.echo.ask(local, remote, leg, token);
     }
 
     /// The timeout is counted in short waits, so that time spent descheduled does not use it up.
@@ -207,6 +237,11 @@ impl Sockets {
         };
         if !datagram.is_answer {
             Datagram { is_answer: true, ..datagram }.send(&socket, sender);
+        } else if datagram.leg == Leg::Canary {
+            if let Some((_, senders)) = lock(&self.canaries).iter_mut().find(|(id, _)| *id == datagram.token)
+            {
+                senders.insert(local);
+            }
         } else if let (HEARTBEAT, SocketAddr::V4(remote)) = (datagram.token, sender) {
             lock(&self.heartbeats).insert((local, remote.ip().to_bits().into()));
         } else if answers
@@ -219,18 +254,26 @@ impl Sockets {
 }
 
 impl Datagram {
+    pub fn is_exempt(self) -> bool {
+        self.leg != if self.is_answer { Leg::Homeward } else { Leg::Outward }
+    }
+
+    /// The hold that is to keep this datagram.
+    pub fn canary_of(self) -> Option<u64> {
+        (self.leg == Leg::Canary && !self.is_answer).then_some(self.token)
+    }
+
     /// A datagram that can't be sent is simply never answered, and the probe counts it as lost.
     fn send(self, socket: &UdpSocket, to: SocketAddr) {
-        let under_test = self.leg == if self.is_answer { Leg::Homeward } else { Leg::Outward };
-        let head = [if under_test { 0 } else { EXEMPT }, u8::from(self.is_answer), self.leg as u8];
+        let head = [if self.is_exempt() { EXEMPT } else { 0 }, u8::from(self.is_answer), self.leg as u8];
         if let Err(error) = socket.send_to(&[&head[..], &self.token.to_be_bytes()].concat(), to) {
             tracing::debug!("cannot send a probe to {to}: {error}");
         }
     }
 
-    fn parse(bytes: &[u8]) -> Option<Datagram> {
+    pub fn parse(bytes: &[u8]) -> Option<Datagram> {
         let (&[_, is_answer, leg], token) = bytes.split_first_chunk()?;
-        let leg = *[Leg::Neither, Leg::Outward, Leg::Homeward].get(usize::from(leg))?;
+        let leg = *[Leg::Neither, Leg::Outward, Leg::Homeward, Leg::Canary].get(usize::from(leg))?;
         Some(Datagram { is_answer: is_answer != 0, leg, token: u64::from_be_bytes(token.try_into().ok()?) })
     }
 }

@@ -5,15 +5,17 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use crate::address::Endpoint;
-use crate::{Effect, MAX_NODES, Party, Rule};
+use crate::{Effect, HoldScope, MAX_NODES, Party, Rule};
 
-const MAX_RULES: usize = 256;
+pub const MAX_RULES: usize = 256;
 const MIN_LOSS: f64 = 0.001;
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct LinkEffect {
     pub cut: bool,
+    /// Whether the whole link is held.
+    pub held: bool,
     pub loss: f64,
     pub delay: Duration,
 }
@@ -21,16 +23,19 @@ pub struct LinkEffect {
 impl LinkEffect {
     pub fn of(from: Endpoint, to: Endpoint, rules: &[Rule]) -> LinkEffect {
         let mut effect = LinkEffect::default();
-        for rule in
-            rules.iter().filter(|rule| rule.from.contains(&from.party()) && rule.to.contains(&to.party()))
-        {
+        for rule in rules.iter().filter(|rule| rule.covers(from, to)) {
             match rule.effect {
                 Effect::Cut => effect.cut = true,
+                Effect::Hold { scope, .. } => effect.held |= scope == HoldScope::Link,
                 Effect::Loss(share) => effect.loss += (1.0 - effect.loss) * share,
                 Effect::Delay(delay) => effect.delay = effect.delay.max(delay),
             }
         }
         effect
+    }
+
+    pub fn is_silent(self) -> bool {
+        self.cut || self.held
     }
 
     /// The longest that `rules` delay anything that `from` sends.
@@ -59,6 +64,12 @@ pub fn validate(rules: &[Rule], nodes: u16) -> Result<()> {
         }
         match rule.effect {
             Effect::Cut => {}
+            Effect::Hold { .. } => {
+                ensure!(
+                    !rule.from.iter().chain(&rule.to).any(|party| *party == Party::Clients),
+                    "only links between nodes can be held"
+                )
+            }
             Effect::Loss(share) => {
                 ensure!((MIN_LOSS..=1.0).contains(&share), "a loss must be from {MIN_LOSS} to 1, not {share}")
             }

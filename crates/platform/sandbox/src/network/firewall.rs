@@ -4,7 +4,7 @@
 //! Ethernet address, which a store has no privilege to change, and the receiver by the port that the frame
 //! leaves by. So it applies to every protocol, and to each copy of a broadcast or multicast.
 //!
-//! Across machines a frame crosses two bridges. It is delayed at its sender's, and dropped at its receiver's. A
+//! Across machines a frame crosses two bridges. It is delayed or held at its sender's, and dropped at its receiver's. A
 //! cut is also enforced at the sender's wherever the frame's destination says who the receiver is.
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use super::echo;
 use super::links::Link;
 use super::nftables::{Chain, Family, Field, Steps, Transaction};
 use crate::address::{CLIENTS, Endpoint};
-use crate::{Effect, Party, Rule, node_address};
+use crate::{Effect, HoldScope, Party, Rule, node_address};
 
 // An endpoint's Ethernet address ends in its IPv4 address.
 const DESTINATION: Field = Field::Ethernet(2);
@@ -44,13 +44,13 @@ pub fn replace_all(rules: &[Rule], hub: &Hub) -> Transaction {
 }
 
 fn add_drops(transaction: &mut Transaction, rules: &[Rule], hub: &Hub) {
-    if rules.iter().all(Rule::is_delay) {
+    if rules.iter().all(|rule| dropped_by(rule).is_none()) {
         return;
     }
     let chain = transaction.forward_chain();
     transaction.rule(&chain, exempt_probes().accept());
-    for rule in rules.iter().filter(|rule| !rule.is_delay()) {
-        let senders = narrow(transaction, &chain, &[frames_of(rule)], SOURCE, &rule.from);
+    for (rule, frames) in rules.iter().filter_map(|rule| Some((rule, dropped_by(rule)?))) {
+        let senders = narrow(transaction, &chain, &[frames], SOURCE, &rule.from);
         let mut matching = leaving_for(transaction, &chain, &senders, &rule.to, hub);
         if rule.effect == Effect::Cut {
             matching.extend(narrow(transaction, &chain, &senders, DESTINATION, &rule.to));
@@ -62,20 +62,28 @@ fn add_drops(transaction: &mut Transaction, rules: &[Rule], hub: &Hub) {
     }
 }
 
-/// Nodes find clients by ARP. Without it the probes could not reach a client, and a heal would take seconds.
-fn frames_of(rule: &Rule) -> Steps {
+/// The frames that `rule` may drop, of those between its parties.
+fn dropped_by(rule: &Rule) -> Option<Steps> {
     let involves_clients = rule.from.iter().chain(&rule.to).any(|party| *party == Party::Clients);
-    if involves_clients { Steps::all_but_arp() } else { Steps::all() }
+    match rule.effect {
+        // Nodes find clients by ARP. Without it the probes could not reach a client, and a heal would take seconds.
+        Effect::Cut | Effect::Loss(_) if involves_clients => Some(Steps::all_but_arp()),
+        Effect::Cut | Effect::Loss(_) => Some(Steps::all()),
+        // A broadcast can't be held for only some of its receivers.
+        Effect::Hold { scope: HoldScope::Link, .. } => Some(Steps::all().sent_to_a_group()),
+        Effect::Hold { .. } | Effect::Delay(_) => None,
+    }
 }
 
-/// Sends to the relay what `sender`'s rules delay, and the TCP segments that they cut.
+/// Sends to the relay what `sender`'s rules delay or hold, and the TCP segments that they cut.
 fn add_diversions(transaction: &mut Transaction, rules: &[Rule], sender: Endpoint, relay: Link) {
     let receivers = |is_wanted: fn(&Rule) -> bool| {
         let rules = rules.iter().filter(|rule| is_wanted(rule) && rule.from.contains(&sender.party()));
         Vec::from_iter(rules.flat_map(|rule| rule.to.iter().copied()).collect::<BTreeSet<Party>>())
     };
     let (delayed, cut) = (receivers(Rule::is_delay), receivers(|rule| rule.effect == Effect::Cut));
-    if delayed.is_empty() && cut.is_empty() {
+    let relayed = receivers(Rule::needs_relay);
+    if relayed.is_empty() && cut.is_empty() {
         return;
     }
     let chain = transaction.ingress_chain(&sender.to_string());
@@ -84,7 +92,7 @@ fn add_diversions(transaction: &mut Transaction, rules: &[Rule], sender: Endpoin
         transaction.rule(&chain, Steps::all_but_arp().sent_to_a_group().divert_to(relay));
     }
     let tcp = Steps::ipv4().bytes_are(PROTOCOL, &[libc::IPPROTO_TCP as u8]);
-    for (frames, receivers) in [(Steps::all_but_arp(), delayed), (tcp, cut)] {
+    for (frames, receivers) in [(Steps::all_but_arp(), relayed), (tcp, cut)] {
         for steps in narrow(transaction, &chain, &[frames], DESTINATION, &receivers) {
             transaction.rule(&chain, steps.divert_to(relay));
         }

@@ -1,7 +1,7 @@
 //! A run's private network on one machine.
 //!
 //! A hub namespace holds a bridge, with a veth to each node and client, a VXLAN tunnel to the run's
-//! other sandboxes, and a tap for delays. All rules live in the hub, out of the store's sight, and the host's
+//! other sandboxes, and a relay for delays and holds. All rules live in the hub, out of the store's sight, and the host's
 //! own namespace gains nothing but the tunnel's UDP socket.
 
 mod assessment;
@@ -9,6 +9,7 @@ mod echo;
 mod effect;
 mod firewall;
 mod heartbeat;
+mod holds;
 mod links;
 mod netlink;
 mod nftables;
@@ -36,6 +37,7 @@ use crate::health::ProblemLog;
 use crate::namespace::NetworkNamespace;
 use crate::{Evidence, Overlay, Peer, Rule};
 
+pub use self::holds::probe_hold;
 pub use self::outage::{HalfOpen, Outage, can_destroy_closed_sockets, silence};
 pub use self::reset::Resetter;
 pub use self::sockets::{SocketTable, States};
@@ -43,6 +45,9 @@ pub use self::tunnel_probe::{PathQuality, TunnelProbe};
 
 const BRIDGE: &str = "hub";
 const TUNNEL: &str = "tunnel";
+/// The two ends of the relay's veth pair. No endpoint has the far end's Ethernet address.
+const RELAY_PORT: &str = "relay";
+const RELAY_END: (&str, [u8; 6]) = ("relay-end", [0x02, 0xfa, 0, 0, 0, 1]);
 const INTERFACE: &str = "eth0";
 
 pub struct Network {
@@ -190,14 +195,21 @@ impl Network {
         if rules != self.rules {
             self.echo.cancel_surveys();
         }
-        match self.ensure_relay(rules).and_then(|relay| self.commit(rules, relay)) {
-            // Only a delay requires the relay.
-            Err(_) if !rules.iter().any(Rule::is_delay) => self.commit(rules, None)?,
-            outcome => outcome?,
+        let committed = match self.ensure_relay(rules).and_then(|relay| self.commit(rules, relay)) {
+            Err(_) if !rules.iter().any(Rule::needs_relay) => self.commit(rules, None),
+            outcome => outcome,
+        };
+        if committed.is_ok() {
+            let new_holds = rules.iter().filter(|rule| !self.rules.contains(rule)).filter_map(Rule::hold);
+            new_holds.for_each(|(id, _)| self.echo.expect_canaries(id));
+            self.rules = rules.to_vec();
+            self.generation = if rules.is_empty() { None } else { Some(self.nftables.generation()?) };
         }
-        self.generation = if rules.is_empty() { None } else { Some(self.nftables.generation()?) };
-        self.rules = rules.to_vec();
-        Ok(())
+        if let Some((_, relay)) = &self.relay {
+            relay.follow(&self.rules, !self.routes.is_empty())?;
+        }
+        self.send_canaries();
+        committed
     }
 
     /// Sends one round of heartbeats, and logs the outages that earlier rounds have shown.
@@ -206,6 +218,7 @@ impl Network {
     }
 
     pub fn prober(&self) -> Prober {
+        self.send_canaries();
         Prober { echo: self.echo.clone(), local: self.endpoints(), nodes: self.nodes }
     }
 
@@ -219,7 +232,7 @@ impl Network {
                 return Ok(Some(format!("{endpoint} has a second path, by the link {link}")));
             }
         }
-        Ok(None)
+        Ok(self.find_escaped_canary())
     }
 
     fn endpoints(&self) -> Vec<Endpoint> {
@@ -242,13 +255,22 @@ impl Network {
     /// Gives the relay `rules`, and returns its link. The relay is not started for a healthy network.
     fn ensure_relay(&mut self, rules: &[Rule]) -> Result<Option<Link>> {
         if self.relay.is_none() && !rules.is_empty() {
-            let relay = self.hub.within(Relay::start)?;
-            let tap = self.plug_in(relay::TAP)?;
-            self.links.stop_flooding(tap)?;
-            self.relay = Some((tap, relay));
+            self.links.add_veth(RELAY_PORT, &self.hub, RELAY_END.0, RELAY_END.1)?;
+            match self.start_relay() {
+                Ok(relay) => self.relay = Some(relay),
+                Err(error) => return self.links.remove(RELAY_PORT).and(Err(error)),
+            }
         }
-        self.relay.iter().for_each(|(_, relay)| relay.follow(rules));
+        self.relay.iter().for_each(|(_, relay)| relay.expect(rules));
         Ok(self.relay.as_ref().map(|(link, _)| *link))
+    }
+
+    fn start_relay(&mut self) -> Result<(Link, Relay)> {
+        let end = self.links.bring_up(RELAY_END.0)?;
+        let port = self.plug_in(RELAY_PORT)?;
+        self.links.await_carrier(RELAY_END.0)?;
+        self.links.stop_flooding(port)?;
+        Ok((port, self.hub.within(|| Relay::start(end))?))
     }
 
     fn commit(&mut self, rules: &[Rule], relay: Option<Link>) -> Result<()> {

@@ -84,11 +84,11 @@ impl Pair {
     }
 
     pub fn is_lossy(&self) -> bool {
-        !self.effect.cut && self.effect.loss > 0.0
+        !self.effect.is_silent() && self.effect.loss > 0.0
     }
 
     pub fn dropped_for_no_reason(&self) -> bool {
-        !self.effect.cut && !self.is_lossy() && self.arrived < self.sent
+        !self.effect.is_silent() && !self.is_lossy() && self.arrived < self.sent
     }
 
     fn local_and_remote(&self) -> (Endpoint, Endpoint) {

@@ -10,6 +10,7 @@ mod deadlines;
 mod disk;
 mod exits;
 mod fuse;
+mod holds;
 mod host_files;
 mod host_sync;
 mod isolation;
@@ -77,7 +78,7 @@ fn as_root_a_machine_that_lacks_nothing_is_surveyed_with_one_sandbox() {
 fn the_survey_knows_what_takes_root() {
     let can = sandbox::capabilities(&rig::host());
     assert_eq!([&can.nodes, &can.partition, &can.clock], [&Ok(()); 3]);
-    assert_eq!(can.delay.is_ok(), rig::can_delay(), "{can:?}");
+    assert!(can.delay.is_ok(), "{can:?}");
     let is_root = fs::read_to_string("/proc/self/uid_map").unwrap().contains("4294967295");
     for outcome in [can.power_loss, can.overlay] {
         assert_eq!(outcome.is_ok(), is_root, "{outcome:?}");

@@ -14,17 +14,17 @@ use sandbox::{ClientId, Effect, NodeSpec, Overlay, Party, Peer, Rule, node_addre
 
 use crate::rig::*;
 
-fn rule(from: &[NodeId], to: &[NodeId], effect: Effect) -> Rule {
+pub fn rule(from: &[NodeId], to: &[NodeId], effect: Effect) -> Rule {
     let parties = |nodes: &[NodeId]| nodes.iter().copied().map(Party::Node).collect();
     Rule { from: parties(from), to: parties(to), effect }
 }
 
-fn split(one: &[NodeId], other: &[NodeId]) -> Vec<Rule> {
+pub fn split(one: &[NodeId], other: &[NodeId]) -> Vec<Rule> {
     vec![rule(one, other, Effect::Cut), rule(other, one, Effect::Cut)]
 }
 
 #[track_caller]
-fn enforce(rigs: &[&Rig], rules: &[Rule]) {
+pub fn enforce(rigs: &[&Rig], rules: &[Rule]) {
     rigs.iter().for_each(|rig| rig.sandbox.set_network(rules).unwrap());
     for rig in rigs {
         assert_confirmed(rig.sandbox.probe_network(rules).unwrap());
@@ -32,12 +32,12 @@ fn enforce(rigs: &[&Rig], rules: &[Rule]) {
 }
 
 /// A socket of the test's own, which knows nothing of probes.
-fn socket_in(network: &Path) -> UdpSocket {
+pub fn socket_in(network: &Path) -> UdpSocket {
     within(network, || UdpSocket::bind("0.0.0.0:0").unwrap())
 }
 
 /// How many of `count` datagrams arrive.
-fn deliveries(from: &UdpSocket, to: &UdpSocket, address: Ipv4Addr, count: usize) -> usize {
+pub fn deliveries(from: &UdpSocket, to: &UdpSocket, address: Ipv4Addr, count: usize) -> usize {
     to.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
     for _ in 0..count {
         from.send_to(b"hello", (address, to.local_addr().unwrap().port())).unwrap();
@@ -61,7 +61,7 @@ fn assert_stream_arrives(from: &Path, to: &Path, address: Ipv4Addr) {
 }
 
 /// Found as a saboteur would: among this process's namespaces, the one whose rules name the marker.
-fn hub_cutting(marker: NodeId) -> PathBuf {
+pub fn hub_cutting(marker: NodeId) -> PathBuf {
     let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|entry| entry.path());
     let is_hub = |path: &PathBuf| {
         let path = path.to_str().unwrap().replace("self", &std::process::id().to_string());
@@ -104,11 +104,9 @@ fn the_last_segment_that_a_cut_stopped_arrives_at_the_heal_and_no_sooner() {
     assert_eq!(receiver.read(&mut received).unwrap_err().kind(), ErrorKind::WouldBlock);
 
     enforce(&[&rig], &[]);
-    if can_delay() {
-        receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-        receiver.read_exact(&mut received).unwrap();
-        assert_eq!(&received, b"hello");
-    }
+    receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    receiver.read_exact(&mut received).unwrap();
+    assert_eq!(&received, b"hello");
 }
 
 #[test]
@@ -122,13 +120,11 @@ fn a_broadcast_is_cut_lost_or_delayed_for_each_receiver() {
         assert_eq!(deliveries(&one, &two, everyone, 5), 0);
         assert_eq!(deliveries(&one, &three, everyone, 5), 5);
     }
-    if can_delay() {
-        let delay = Duration::from_millis(50);
-        enforce(&[&rig], &[rule(&[N1], &[N2], Effect::Delay(delay))]);
-        let sent = Instant::now();
-        assert_eq!(deliveries(&one, &two, everyone, 1), 1);
-        assert!(sent.elapsed() >= delay);
-    }
+    let delay = Duration::from_millis(50);
+    enforce(&[&rig], &[rule(&[N1], &[N2], Effect::Delay(delay))]);
+    let sent = Instant::now();
+    assert_eq!(deliveries(&one, &two, everyone, 1), 1);
+    assert!(sent.elapsed() >= delay);
 }
 
 #[test]
@@ -163,16 +159,12 @@ fn loss_is_measured() {
 }
 
 #[test]
-fn delay_is_felt_or_else_refused() {
+fn delay_is_felt() {
     let rig = Rig::running(3, script(IDLE));
     let delay = Duration::from_millis(50);
     let mut slow = rule(&[N1], &[N2], Effect::Delay(delay));
     slow.from.push(Party::Clients);
     let rules = [slow, rule(&[N1], &[N2, N3], Effect::Loss(0.2)), rule(&[N3], &[N1], Effect::Cut)];
-    if !can_delay() {
-        assert!(rig.sandbox.set_network(&rules).unwrap_err().to_string().contains("/dev/net/tun"));
-        return;
-    }
     enforce(&[&rig], &rules);
     let client_network = rig.sandbox.add_client(ClientId(0)).unwrap();
     let client = socket_in(&client_network);
@@ -248,6 +240,7 @@ fn as_root_faults_and_probes_work_across_sandboxes() {
     let all = [&a, &b, &c];
     enforce(&all, &[]);
     assert_stream_arrives(&a.network_of(N1), &b.network_of(N3), node_address(N3));
+    crate::holds::assert_old_message_arrives_after_new(&all, (&a, N1), (&b, N3));
     enforce(&all, &[rule(&[N3], &[N1], Effect::Cut)]);
     assert_refuted(b.sandbox.probe_network(&[]).unwrap(), "n3→n1");
     enforce(

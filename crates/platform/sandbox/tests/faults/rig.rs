@@ -1,7 +1,7 @@
 //! A sandbox whose stores are shell scripts, and ways to tamper with it from outside.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
@@ -194,10 +194,6 @@ pub fn fixture() -> PathBuf {
 
 pub fn host() -> Host {
     Host { init: fixture(), hidden: Vec::new() }
-}
-
-pub fn can_delay() -> bool {
-    File::options().read(true).write(true).open("/dev/net/tun").is_ok()
 }
 
 pub fn open_folder() -> TempDir {

@@ -31,7 +31,7 @@ impl Effect {
             Pause => Effect::Paused,
             ClockJump | ClockStrobe => Effect::WrongClock,
             ClockRate => Effect::WrongClockRate,
-            Partition | ClientCut | PacketLoss | Delay => Effect::NetworkRules,
+            Partition | ClientCut | PacketLoss | Delay | LinkHold | HalfOpen => Effect::NetworkRules,
             ConnectionReset => Effect::Resets,
             SlowDisk | DiskError | DiskFull => Effect::FaultyDisk,
             Action => unreachable!("the simulated plans declare no actions"),
@@ -54,6 +54,7 @@ impl Effect {
     pub fn probed_by(condition: Condition) -> Option<Effect> {
         Some(match condition {
             Condition::Running | Condition::FullDiskUnnoticed => return None,
+            Condition::Hold { .. } => Effect::NetworkRules,
             Condition::Dead => Effect::Stopped,
             Condition::Paused => Effect::Paused,
             Condition::Clock(_) => Effect::WrongClock,
@@ -190,7 +191,9 @@ impl Node {
             Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } => return evidence(!is_alive),
             Action::SetClock(clock) => self.clock = *clock,
             Action::SetClockRate { percent } => self.clock_rate = *percent,
-            Action::ResetConnections(_) => (self.is_resetting, self.was_reset) = (true, false),
+            Action::ResetConnections(resets) => {
+                (self.is_resetting, self.was_reset) = (resets.every < std::time::Duration::MAX, false)
+            }
             Action::StopResets => self.is_resetting = false,
             Action::Arm { id, trigger } => self.armed.push((*id, trigger.reaction != Reaction::Report)),
             Action::Disarm { id } => self.armed.retain(|(armed, _)| armed != id),
@@ -217,6 +220,7 @@ impl Node {
             Condition::Paused => self.state == State::Paused,
             Condition::Clock(clock) => self.is_running() && self.clock == clock,
             Condition::ClockRate { percent } => self.is_running() && self.clock_rate == percent,
+            Condition::Hold { state, .. } => self.is_running() || state == sandbox::HoldState::Released,
             Condition::ConnectionsReset => self.was_reset,
             Condition::DiskFaultMet(kind) => self.disk_faults_met.contains(&kind),
             Condition::FullDiskUnnoticed => !self.disk_faults_met.contains(&DiskFaultKind::Full),

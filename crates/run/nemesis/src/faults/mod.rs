@@ -8,6 +8,7 @@ mod clock;
 mod connection_reset;
 mod crash_point;
 mod disk;
+mod link_hold;
 mod network;
 mod pause;
 mod stop;
@@ -52,6 +53,8 @@ pub(crate) fn kind(kind: FaultKind) -> Kind {
         FaultKind::Action => action::KIND,
         FaultKind::ConnectionReset => connection_reset::KIND,
         FaultKind::ClockRate => clock::CLOCK_RATE,
+        FaultKind::LinkHold => link_hold::LINK_HOLD,
+        FaultKind::HalfOpen => link_hold::HALF_OPEN,
     }
 }
 
@@ -84,6 +87,10 @@ pub(crate) fn mechanism(fault: &Fault<Nodes>, all: &Nodes, seed: u64) -> Box<dyn
             Box::new(connection_reset::mechanism(nodes, of, every))
         }
         Fault::ClockRate { nodes, percent } => Box::new(clock::clock_rate(nodes, percent)),
+        Fault::LinkHold { from, to, one_way, of } => {
+            Box::new(link_hold::link_hold(&from, &to, one_way, of, seed))
+        }
+        Fault::HalfOpen(nodes) => Box::new(link_hold::half_open(&nodes, all, seed)),
     }
 }
 

@@ -110,6 +110,6 @@ async fn probe_after(step: &StepContext<'_>, change: anyhow::Result<()>) -> Evid
     }
 }
 
-fn parties<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> Vec<Party> {
+pub(super) fn parties<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> Vec<Party> {
     nodes.into_iter().copied().map(Party::Node).collect()
 }

@@ -212,8 +212,8 @@ impl Facts {
                 self.clock_rates.insert(node, *percent);
                 (State::Running, State::Running)
             }
-            Action::ResetConnections(_) => {
-                self.resetting.insert(node);
+            Action::ResetConnections(resets) => {
+                self.resetting.extend((resets.every < Duration::MAX).then_some(node));
                 return true;
             }
             Action::StopResets => {
@@ -289,6 +289,9 @@ impl Cluster for Model {
                 facts.states[node] == State::Running && facts.clock_rates[node] == percent
             }
             Condition::ConnectionsReset => facts.states[node] == State::Running,
+            Condition::Hold { state, .. } => {
+                facts.states[node] == State::Running || state == sandbox::HoldState::Released
+            }
             Condition::Running => facts.states[node] == State::Running,
             Condition::Dead => matches!(facts.states[node], State::Stopped | State::Exited(_)),
             Condition::Paused => facts.states[node] == State::Paused,

@@ -1,0 +1,136 @@
+//! What the relay does with each frame, and when. There is no I/O here.
+//!
+//! A frame waits for one thing at a time: a cut's heal, then a hold's release, then its delay. Whatever ends one wait
+//! routes the frame again under the rules of that moment, so overlapping faults need no code of their own.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use super::frame::{Frame, Segment};
+use super::hold::{Direction, Hold};
+use crate::Rule;
+use crate::network::effect::{LinkEffect, MAX_RULES};
+
+/// Beyond this the relay drops what arrives, as a full link would.
+const MAX_BYTES: usize = 128 << 20;
+
+#[derive(Default)]
+pub struct Queues {
+    rules: Vec<Rule>,
+    /// By due time, and then by arrival.
+    outgoing: BTreeMap<(Instant, u64), Frame>,
+    arrivals: u64,
+    /// The last segment of each kind that met a cut, so that an acknowledgement does not replace data.
+    cut: BTreeMap<Segment, Frame>,
+    holds: BTreeMap<u64, Hold>,
+    /// The last holds to end, which a probe may still ask about.
+    released: VecDeque<(u64, Hold)>,
+    bytes: usize,
+}
+
+impl Queues {
+    /// Puts `rules` in force beside the present ones.
+    pub fn add_rules(&mut self, rules: &[Rule]) {
+        self.rules.extend_from_slice(rules);
+    }
+
+    /// Replaces the rules, and frees what only the old ones kept. Other machines may still enforce a cut for `heal_lag`,
+    /// so its segments are sent again after that time.
+    pub fn set_rules(&mut self, rules: &[Rule], now: Instant, heal_lag: Option<Duration>) {
+        self.rules = rules.to_vec();
+        let has_ended =
+            |id: &u64, _: &mut Hold| rules.iter().filter_map(Rule::hold).all(|(other, _)| other != *id);
+        for (id, mut hold) in Vec::from_iter(self.holds.extract_if(.., has_ended)) {
+            for frame in std::mem::take(&mut hold.frames) {
+                self.bytes -= frame.0.len();
+                self.route(frame, now);
+            }
+            self.released.retain(|(earlier, _)| *earlier != id);
+            self.released.push_front((id, hold));
+            self.released.truncate(MAX_RULES);
+            self.send_canaries(id, now);
+        }
+        let is_healed = |_: &Segment, frame: &mut Frame| {
+            frame
+                .sender()
+                .zip(frame.receiver())
+                .is_some_and(|(from, to)| !LinkEffect::of(from, to, rules).cut)
+        };
+        for (_, frame) in Vec::from_iter(self.cut.extract_if(.., is_healed)) {
+            self.bytes -= frame.0.len();
+            heal_lag.into_iter().for_each(|lag| self.route(frame.clone(), now + lag));
+            self.route(frame, now);
+        }
+    }
+
+    /// Sends the canaries of a hold that has been released.
+    pub fn send_canaries(&mut self, id: u64, now: Instant) {
+        let holds = self.released.iter().filter(|(other, _)| *other == id);
+        for frame in Vec::from_iter(holds.flat_map(|(_, hold)| hold.canaries.values().cloned())) {
+            self.send_at(frame, now);
+        }
+    }
+
+    pub fn hold(&self, id: u64) -> Option<&Hold> {
+        if self.rules.iter().filter_map(Rule::hold).any(|(other, _)| other == id) {
+            return self.holds.get(&id);
+        }
+        self.released.iter().find(|(other, _)| *other == id).map(|(_, hold)| hold)
+    }
+
+    pub fn route(&mut self, frame: Frame, now: Instant) {
+        let probe = frame.probe();
+        let has_room = self.bytes < MAX_BYTES + probe.map_or(0, |_| 1 << 20);
+        let Some(sender) = frame.sender().filter(|_| has_room) else { return };
+        let Some(receiver) = frame.receiver() else {
+            return self.send_at(frame, now + LinkEffect::longest_delay(sender, &self.rules));
+        };
+        let effect = LinkEffect::of(sender, receiver, &self.rules);
+        if effect.cut
+            && let Some(segment) = frame.segment()
+        {
+            self.bytes += frame.0.len();
+            self.bytes -= self.cut.insert(segment, frame).map_or(0, |replaced| replaced.0.len());
+        } else if let Some(id) = self.hold_for(&frame, (sender, receiver)) {
+            let hold = self.holds.entry(id).or_default();
+            match probe {
+                Some(probe) if probe.canary_of().is_some() => {
+                    drop(hold.canaries.insert((sender, receiver), frame))
+                }
+                None if !effect.cut => {
+                    self.bytes += frame.0.len();
+                    hold.push(frame, sender);
+                }
+                _ => {}
+            }
+        } else {
+            self.send_at(frame, now + effect.delay);
+        }
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.outgoing.first_key_value().map(|((due, _), _)| *due)
+    }
+
+    pub fn pop_due(&mut self, now: Instant) -> Option<Frame> {
+        let frame = self.outgoing.first_entry().filter(|first| first.key().0 <= now)?.remove();
+        self.bytes -= frame.0.len();
+        Some(frame)
+    }
+
+    fn hold_for(&mut self, frame: &Frame, (sender, receiver): Direction) -> Option<u64> {
+        let holds = self.rules.iter().filter(|rule| rule.covers(sender, receiver)).filter_map(Rule::hold);
+        let wanting = holds.filter(|&(id, scope)| match frame.probe() {
+            Some(probe) if probe.is_exempt() => probe.canary_of() == Some(id),
+            _ => self.holds.entry(id).or_default().wants(frame, (sender, receiver), scope),
+        });
+        // Every hold must see the frame, to learn of new connections.
+        wanting.map(|(id, _)| id).min()
+    }
+
+    fn send_at(&mut self, frame: Frame, due: Instant) {
+        self.arrivals += 1;
+        self.bytes += frame.0.len();
+        self.outgoing.insert((due, self.arrivals), frame);
+    }
+}
