@@ -44,13 +44,17 @@ pub fn run(output: Output) -> anyhow::Result<ExitCode> {
 fn tried(host: &sandbox::Host) -> Vec<Ability> {
     let can = sandbox::capabilities(host);
     vec![
-        Ability::new("nodes", "every run; kill, pause, wipe, bit-flip, truncate", can.nodes),
+        Ability::new("nodes", "every run; kill, pause, cpu-starvation, wipe, bit-flip, truncate", can.nodes),
         Ability::new("firewall", "partition, client-cut, packet-loss", can.partition),
         Ability::new("relay", "delay, link-hold, half-open", can.delay),
         Ability::new("clocks", "clock-jump, clock-strobe, clock-rate", can.clock),
         Ability::new("resets", "connection-reset, half-open", can.reset),
         Ability::new("disks", "power-loss on ext4", can.power_loss),
-        Ability::new("FUSE", "power-loss, crash-point, slow-disk, disk-error, disk-full", can.fuse),
+        Ability::new(
+            "FUSE",
+            "power-loss, crash-point, slow-disk, disk-error, disk-full, lost-write",
+            can.fuse,
+        ),
         Ability::new("traps", "keeping one node's sync from another's ext4 disk", sandbox::check_traps()),
         Ability::new("sockets", "leaving no socket after a power-loss", sandbox::check_socket_removal()),
         Ability::new("tunnels", "serving in a fleet", can.overlay),

@@ -150,3 +150,16 @@ fn take_conclusions(old: &mut Value) -> Result<Vec<LoggedEvent>> {
     }
     Ok(events)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_run_of_all_kinds_does_not_owe_those_that_were_added_since() {
+        let stored = include_str!("../../../../tests/e2e/tests/check/record-version-4/facts.json");
+        let mut facts: Value = serde_json::from_str(stored).unwrap();
+        facts["plan"]["faults"]["kinds"] = json!({"all_except": {}});
+        assert_eq!(read_facts(facts.to_string().as_bytes()).unwrap().plan.faults.kinds.len(), 19);
+    }
+}

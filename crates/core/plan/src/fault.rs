@@ -115,6 +115,14 @@ pub enum Fault<Nodes> {
     },
     /// These nodes lose their TCP connections with the other nodes, which learn of that only at the heal.
     HalfOpen(Nodes),
+    /// The store runs for only this `percent` of the time, and is stopped for up to 200 ms at once.
+    CpuStarvation { nodes: Nodes, percent: u8 },
+    /// A kill, after which one of the node's last synced writes is undone. A `misdirected` one lands elsewhere in its file.
+    LostWrite {
+        nodes: Nodes,
+        #[serde(default)]
+        misdirected: bool,
+    },
 }
 
 fn first() -> u32 {
@@ -222,6 +230,8 @@ impl<Nodes> Fault<Nodes> {
             Fault::ClockRate { .. } => FaultKind::ClockRate,
             Fault::LinkHold { .. } => FaultKind::LinkHold,
             Fault::HalfOpen(_) => FaultKind::HalfOpen,
+            Fault::CpuStarvation { .. } => FaultKind::CpuStarvation,
+            Fault::LostWrite { .. } => FaultKind::LostWrite,
         }
     }
 
@@ -247,6 +257,8 @@ impl<Nodes> Fault<Nodes> {
             | Fault::Action { nodes, .. }
             | Fault::ConnectionReset { nodes, .. }
             | Fault::ClockRate { nodes, .. }
+            | Fault::CpuStarvation { nodes, .. }
+            | Fault::LostWrite { nodes, .. }
             | Fault::BitFlip { nodes, .. }
             | Fault::Truncate { nodes, .. } => vec![nodes],
         }
@@ -276,6 +288,12 @@ impl<Nodes> Fault<Nodes> {
                 Fault::LinkHold { from: rename(from), to: rename(to), one_way, of }
             }
             Fault::HalfOpen(ref nodes) => Fault::HalfOpen(rename(nodes)),
+            Fault::CpuStarvation { ref nodes, percent } => {
+                Fault::CpuStarvation { nodes: rename(nodes), percent }
+            }
+            Fault::LostWrite { ref nodes, misdirected } => {
+                Fault::LostWrite { nodes: rename(nodes), misdirected }
+            }
             Fault::Wipe(ref nodes) => Fault::Wipe(rename(nodes)),
             Fault::BitFlip { ref nodes, bits } => Fault::BitFlip { nodes: rename(nodes), bits },
             Fault::Truncate { ref nodes, bytes } => Fault::Truncate { nodes: rename(nodes), bytes },

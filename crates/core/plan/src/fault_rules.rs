@@ -62,6 +62,10 @@ impl Store {
             FaultKind::ClockRate if self.tolerates.clock_rate_percent() == 0 => {
                 Some((0, "is ruled out by store.tolerates.clock_rate_percent; raise that"))
             }
+            FaultKind::LostWrite if !self.tolerates.lost_writes => Some((
+                0,
+                "undoes a synced write and leaves no sign of it; if the store survives that, set store.tolerates.lost_writes",
+            )),
             _ if self.is_damaged_by(kind) => Some((
                 self.groups().iter().map(|group| group.tolerates.damaged_disks).max()?,
                 "destroys synced data; say how many nodes may lose theirs with `damaged_disks` under [store.tolerates]",
@@ -93,6 +97,9 @@ impl Fault<BTreeSet<NodeId>> {
             Fault::BitFlip { bits, .. } if !(1..=4096).contains(bits) => Some("give 1 to 4096 bits"),
             Fault::ConnectionReset { every, .. } if every.as_millis() < 20 => {
                 Some("reset connections at most every 20ms")
+            }
+            Fault::CpuStarvation { percent, .. } if !(1..=50).contains(percent) => {
+                Some("give 1 to 50 percent")
             }
             Fault::ClockRate { percent: 0, .. } => Some("give a percent other than 0"),
             Fault::Truncate { bytes: 0, .. } => Some("give at least 1 byte"),

@@ -21,6 +21,7 @@ pub enum Resource {
     WallClock,
     MonotonicClock,
     Connections,
+    Cpu,
     /// A trigger in the node, of which any number can be armed at once.
     Trigger,
     DiskLatency,
@@ -90,6 +91,8 @@ kinds! {
     ClockRate = "clock-rate", MonotonicClock, ClockShim;
     LinkHold = "link-hold", Links, Relay;
     HalfOpen = "half-open", Connections, SocketAbort;
+    CpuStarvation = "cpu-starvation", Cpu, Nothing;
+    LostWrite = "lost-write", SyncedData, FuseDisk;
 }
 
 impl FaultKind {
@@ -99,6 +102,7 @@ impl FaultKind {
         match self {
             LinkHold => &[Partition, Delay],
             HalfOpen => &[Partition, Delay, ConnectionReset],
+            CpuStarvation => &[Pause],
             _ => &[],
         }
     }

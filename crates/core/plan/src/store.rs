@@ -180,6 +180,11 @@ pub struct Tolerance {
     // still lack data, and more damage would then blame a correct store. Turn it on if a node is ready only once it is
     // repaired. No journal entry covers the choice; journal/refstore.md describes such a store.
     pub repairs: bool,
+    /// Whether the damage of those disks may also be a synced write that is lost or misdirected.
+    // On, `"all"` includes `lost-write`; no gain was measured. Off because such a write leaves no bad checksum, and can
+    // undo a vote, so most correct stores would be blamed. Turn it on for a store that checks its data against its peers'
+    // or chains its checksums. See journal/new-faults.md.
+    pub lost_writes: bool,
     /// How many nodes may have a `slow-disk` at once. By default all, since it destroys nothing that was synced.
     pub slow_disks: Option<u16>,
     /// How many nodes may have a `disk-error` at once. By default all.

@@ -26,14 +26,14 @@ fn default_targets(kind: FaultKind) -> &'static [Target] {
     use Target::*;
     match kind {
         Partition | ClientCut | Pause | LinkHold => &[Leader, Minority, One],
-        PacketLoss | Delay => &[Leader, Minority, All],
+        PacketLoss | Delay | CpuStarvation => &[Leader, Minority, All],
         ConnectionReset => &[Leader, All, Follower],
         HalfOpen => &[Leader, Follower, Minority],
         ClockJump | ClockStrobe | ClockRate => &[Leader, Majority, Minority],
         Kill | SlowDisk => &[All, Leader, Majority, Minority],
         PowerLoss => &[All, Majority, Leader],
         CrashPoint => &[All, Leader, One],
-        Wipe | BitFlip | Truncate => &[Minority, One],
+        Wipe | BitFlip | Truncate | LostWrite => &[Minority, One],
         DiskError | DiskFull => &[All, Leader, Majority, One],
         Action => &[Leader, One, All],
     }

@@ -415,3 +415,26 @@ fn an_empty_output_stays_an_argument_unless_a_condition_leaves_it_out() {
     let renderer = plan.renderer(NodeId(0), &Topology::founding(&plan.store), |_| Ipv4Addr::LOCALHOST);
     assert_eq!(renderer.action_probe("flush", "").unwrap(), ["test", "", ""]);
 }
+
+#[test]
+fn all_has_no_kind_that_asks_more_of_the_store_than_the_plan_does() {
+    let kinds = |tolerates: &str, except: &str| {
+        let store = format!(
+            "nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore', tolerates = {{ {tolerates} }}"
+        );
+        let text = format!("store = {{ {store} }}\nfaults.kinds.all_except = {{ {except} }}");
+        let plan = Plan::parse(&text, Path::new("all.toml"), &Overrides::default()).unwrap();
+        assert_survives_json_and_toml(&plan);
+        Vec::from_iter(
+            plan.faults.kinds.iter().filter(|kind| **kind >= FaultKind::LinkHold).map(|kind| kind.name()),
+        )
+    };
+    let usual = ["link-hold", "half-open", "cpu-starvation"];
+    assert_eq!(kinds("damaged_disks = 1", ""), usual);
+    assert_eq!(kinds("lost_writes = true", ""), usual);
+    assert_eq!(
+        kinds("damaged_disks = 1, lost_writes = true", "delay = 'no'"),
+        ["cpu-starvation", "lost-write"]
+    );
+    assert_eq!(kinds("", "pause = 'no', connection-reset = 'no'"), ["link-hold"]);
+}

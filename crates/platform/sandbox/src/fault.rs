@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::address::Endpoint;
 use crate::{Exit, Trigger};
 
-/// The evidence of a bit flip or a truncation that found no file to damage, as after a wipe.
+/// The evidence of a bit flip, a truncation or a lost write that found no file to damage, as after a wipe.
 pub const NOTHING_TO_DAMAGE: &str = "the store has written nothing to damage";
 
 /// Part of the evidence of a kill that found the store dead.
@@ -45,6 +45,16 @@ pub enum Action {
     Truncate {
         bytes: u64,
         seed: u64,
+    },
+    /// Undoes one of the last writes that a stopped node's store synced to its FUSE disk, drawn from the seed. A misdirected
+    /// write also replaces other bytes of the same file.
+    LoseWrite {
+        is_misdirected: bool,
+        seed: u64,
+    },
+    /// Lets the store run for only this share of the time, across restarts too. 100 heals.
+    SetCpuShare {
+        percent: u8,
     },
     /// Sets the wall clock, which stays set across restarts. Only a running store can confirm it.
     SetClock(Clock),
@@ -130,6 +140,8 @@ pub enum Condition {
     Dead,
     /// Nothing in the node has run since it was paused.
     Paused,
+    /// The store was seen stopped at the end of the last of the stops that limit its [share](Action::SetCpuShare).
+    CpuStarved,
     /// The store has been observed reading this clock, and none of its processes has escaped the shim.
     Clock(Clock),
     /// As `Clock`, for the rate of the monotonic clock.

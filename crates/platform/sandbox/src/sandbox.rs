@@ -150,12 +150,13 @@ impl Sandbox {
         let observations = self.ask_all(nodes, &Request::Act(action.clone()))?;
         match action {
             &Action::SetClockRate { percent } => self.probe(nodes, Condition::ClockRate { percent }),
+            Action::SetCpuShare { percent: ..100 } => self.probe(nodes, Condition::CpuStarved),
             Action::SetClock(clock) => self.probe(nodes, Condition::Clock(*clock)),
             _ => Ok(observations.into_iter().map(|observation| observation.evidence).collect()),
         }
     }
 
-    /// Probes the nodes. It waits only for a running store to read its clock, for 5 s at most, and for released packets.
+    /// Probes the nodes. It waits only for a running store to read its clock or to be throttled, for 5 s at most, and for released packets.
     pub fn probe(&self, nodes: &[NodeId], condition: Condition) -> Result<Vec<Evidence>> {
         if let Condition::Hold { id, state } = condition {
             return nodes.iter().map(|&node| probe_hold(&self.network, id, node, state)).collect();

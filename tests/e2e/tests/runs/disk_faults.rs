@@ -119,6 +119,26 @@ fn as_root_the_nemesis_is_killed_during_a_wrong_clock_rate() {
     the_nemesis_is_killed_during("clock-rate = { nodes = 'all', percent = 10 }");
 }
 
+/// The hold alone keeps n1 from its peers, so a pass shows that the successor released it.
+#[test]
+fn the_nemesis_is_killed_during_a_held_link_half_open_connections_and_a_starved_cpu() {
+    let steps = script(&[
+        (0, 1500, "half-open = 'n2'"),
+        (100, 1500, "link-hold = { from = 'n1', to = 'rest' }"),
+        (0, 1500, "cpu-starvation = { nodes = 'n2', percent = 20 }"),
+        (700, 1500, "kill = 'n3'"),
+    ]);
+    let run = Setup::new(&format!("workload.duration = '3s'\n{steps}")).without_root().start();
+    let (nemesis, signal) = (run.process("nemesis-0"), run.store("n3"));
+    signal.await_end();
+    nemesis.signal(Signal::SIGKILL);
+    let outcome = run.finish();
+    outcome.assert_pass();
+    let faults = &outcome.result.faults;
+    assert!(faults.len() == 4 && faults.iter().all(|fault| fault.confirmed), "{faults:#?}");
+    assert!(faults[0].earlier_attempts[0].why.contains("the nemesis was lost"), "{faults:#?}");
+}
+
 #[test]
 fn as_root_all_is_every_kind_that_the_store_tolerates_and_the_rest_are_named() {
     let plan =

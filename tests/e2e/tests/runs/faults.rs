@@ -38,6 +38,23 @@ fn as_root_firewall_rules_that_are_removed_as_they_appear() {
     assert_unconfirmed(&outcome, "partition", "");
 }
 
+#[test]
+fn a_hold_and_half_open_connections_with_a_second_path_round_them() {
+    let step = |fault| format!("{{ at = '0s', until = '200ms', fault.{fault} }}");
+    let steps = ["link-hold = { from = 'n1', to = 'rest' }", "half-open = 'n2'"].map(step).join(", ");
+    let command = r#"store.command = ["sh", "-c", """
+        until [ {{ node.number }} != 1 ] || grep -q secret /proc/net/dev; do sleep 0.05; done
+        exec faultline-refstore --node={{ node.number }} --peers={{ nodes | each('{address}') | join(',') }} --data=/data"""]"#;
+    let script = format!("faults.scripts = [{{ name = 'it', steps = [{steps}] }}]");
+    let run = Setup::new(&format!("{command}\nworkload.duration = '2s'\n{script}")).start();
+    run.wait_for("the node's shell", || run.process("n1").children().pop());
+    run.process("n1").in_network("ip link add secret type veth");
+    let outcome = run.finish();
+    for kind in ["link-hold", "half-open"] {
+        outcome.assert_because(Verdict::Invalid, &[kind, "not confirmed", "second path"]);
+    }
+}
+
 /// n1 and n2 start only once the path is whole. A probe that found it half made would give other evidence.
 #[test]
 fn a_second_path_round_a_partition() {

@@ -333,6 +333,8 @@ impl fmt::Display for Injection {
             }
             Fault::ClockRate { percent, .. } => write!(f, "{kind} of {percent:+}% at {nodes}"),
             Fault::PacketLoss { percent, .. } => write!(f, "{kind} of {percent}% at {nodes}"),
+            Fault::CpuStarvation { percent, .. } => write!(f, "{kind} of {nodes} to {percent}%"),
+            Fault::LostWrite { misdirected: true, .. } => write!(f, "{kind} of {nodes}, misdirected"),
             Fault::Delay { by, .. } => write!(f, "{kind} of {by:?} at {nodes}"),
             Fault::CrashPoint { at, when, effect, .. } => {
                 let effect = if *effect == CrashEffect::Kill { "kill" } else { "power loss" };

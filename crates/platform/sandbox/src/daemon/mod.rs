@@ -104,6 +104,9 @@ fn obey(
         Command::Arm(id, trigger) => disk.watch.arm(id, trigger),
         Command::Disarm(id) => disk.watch.disarm(id),
         Command::TakeTrace => return init.send(&disk.watch.take_trace()),
+        Command::DrawLostWrite { is_misdirected, seed } => {
+            return init.send(&disk.fs.draw_lost_write(is_misdirected, seed)?);
+        }
         Command::Inject(fault) => disk.inject(fault)?,
         Command::Heal(kind) => {
             disk.heal(kind);

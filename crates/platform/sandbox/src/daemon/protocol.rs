@@ -43,6 +43,11 @@ pub enum Command {
     Disarm(Option<u64>),
     /// Answered with a list of [`Traced`](crate::Traced) events.
     TakeTrace,
+    /// Answered with a [`LostWrite`](crate::filesystem::LostWrite), if there can be one. The disk is not changed.
+    DrawLostWrite {
+        is_misdirected: bool,
+        seed: u64,
+    },
     Inject(DiskFault),
     /// Answered once every request that the fault held has been answered.
     Heal(DiskFaultKind),

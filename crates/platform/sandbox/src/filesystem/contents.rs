@@ -133,20 +133,21 @@ impl Contents {
         self.pending.iter()
     }
 
-    /// Makes the changes up to `until` durable, except those whose sync failed.
-    pub fn save(&mut self, image: &mut Image, until: Seq) -> io::Result<()> {
+    /// Makes the changes up to `until` durable, except those whose sync failed. Returns what has left the undo log.
+    pub fn save(&mut self, image: &mut Image, until: Seq) -> io::Result<Vec<Change>> {
         if self.pending.front().is_none_or(|oldest| oldest.seq > until) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let failed_until = self.failed_until.take().unwrap_or(0);
         self.leave_unsaved(image, failed_until)?;
         let count = self.pending.partition_point(|change| change.seq <= until.max(failed_until));
-        for change in self.pending.drain(..count) {
-            if let Undo::Discard { blocks, .. } = change.undo {
-                image.free(blocks.into_values());
+        let saved = Vec::from_iter(self.pending.drain(..count));
+        for change in &saved {
+            if let Undo::Discard { blocks, .. } = &change.undo {
+                image.free(blocks.values().copied());
             }
         }
-        Ok(())
+        Ok(saved)
     }
 
     /// Returns whether the sync had anything to save.
@@ -329,7 +330,7 @@ impl Change {
 }
 
 impl OldBytes {
-    fn get(&self, part: Range<u64>) -> Vec<u8> {
+    pub fn get(&self, part: Range<u64>) -> Vec<u8> {
         let part = within(&part, self.range.start);
         let mut bytes =
             self.bytes.get(part.start..part.end.min(self.bytes.len())).unwrap_or_default().to_vec();

@@ -31,7 +31,8 @@ impl FileSystem {
 
     /// Saves what a sync of the file or directory has promised, if it began at `until`.
     pub fn sync(&mut self, ino: Ino, until: Seq) -> io::Result<()> {
-        self.sync_data(ino, until)?;
+        let saved = self.save_data(ino, until)?;
+        self.synced_writes.note(ino, saved);
         self.commit(until)?;
         let is_journal = self.model == Persistence::Journal;
         let named = if self.model == Persistence::OwnName { self.lineage(ino).collect() } else { Vec::new() };
@@ -43,7 +44,14 @@ impl FileSystem {
 
     /// Saves no name, whatever the model.
     pub fn sync_data(&mut self, ino: Ino, until: Seq) -> io::Result<()> {
-        self.inodes.get_mut(&ino).map_or(Ok(()), |inode| inode.contents.save(&mut self.image, until))
+        if !self.save_data(ino, until)?.is_empty() {
+            self.synced_writes.forget(ino);
+        }
+        Ok(())
+    }
+
+    fn save_data(&mut self, ino: Ino, until: Seq) -> io::Result<Vec<Change>> {
+        self.inodes.get_mut(&ino).map_or(Ok(Vec::new()), |inode| inode.contents.save(&mut self.image, until))
     }
 
     pub fn sync_all(&mut self, until: Seq) -> io::Result<()> {
@@ -117,6 +125,9 @@ impl FileSystem {
         for ino in self.inodes.keys().copied().collect::<Vec<_>>() {
             let is_canary = is_canary(self, ino);
             let contents = &mut self.inodes.get_mut(&ino).expect("it was just listed").contents;
+            if !contents.is_clean() || contents.has_failed_sync() {
+                self.synced_writes.forget(ino);
+            }
             if is_canary {
                 contents.lose(&self.image, &mut Loss::of_all_writes())?;
             } else if let bytes @ 1.. = contents.lose(&self.image, &mut loss)? {
@@ -136,7 +147,8 @@ impl FileSystem {
     /// held.
     pub fn evict_failed_syncs(&mut self) -> io::Result<()> {
         self.index.as_mut().map_or(Ok(()), |index| index.invalidate())?;
-        for inode in self.inodes.values_mut().filter(|inode| inode.contents.has_failed_sync()) {
+        for (ino, inode) in self.inodes.iter_mut().filter(|(_, inode)| inode.contents.has_failed_sync()) {
+            self.synced_writes.forget(*ino);
             inode.contents.evict(&mut self.image)?;
         }
         // The kernel does not say what it forgets when it unmounts.

@@ -13,6 +13,7 @@ mod image;
 mod index;
 mod inode;
 mod loss;
+mod lost_write;
 mod names;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,8 @@ pub use self::image::BLOCK;
 use self::image::Image;
 use self::index::{Index, Record};
 pub use self::inode::{Attributes, Inode, Kind};
+pub use self::lost_write::LostWrite;
+use self::lost_write::SyncedWrites;
 use self::names::{Edit, NameChange};
 use crate::{Persistence, Survival};
 
@@ -71,6 +74,7 @@ pub struct FileSystem {
     committed: Seq,
     /// What the last change was at recent times, oldest first.
     ages: VecDeque<(Instant, Seq)>,
+    synced_writes: SyncedWrites,
 }
 
 impl FileSystem {
@@ -100,6 +104,7 @@ impl FileSystem {
             ordered_data: VecDeque::new(),
             committed: 0,
             ages: VecDeque::new(),
+            synced_writes: SyncedWrites::default(),
         };
         fs.keep_reachable();
         fs.index = index.map(|path| Index::create(path, &fs.inodes)).transpose()?;

@@ -266,3 +266,71 @@ fn overwrites_that_are_never_synced_take_bounded_memory() {
     }
     assert!((60..=64).contains(&fs.inode(ino).contents.pending().count()));
 }
+
+/// The twin replays every write but one.
+#[test]
+fn a_lost_write_leaves_the_file_as_if_one_synced_write_had_never_been_made() {
+    for seed in 0..300 {
+        let (mut random, (mut fs, top)) = (ChaCha8Rng::seed_from_u64(seed), new(Persistence::Journal));
+        let ino = make(&mut fs, top, "file", Kind::File);
+        let (mut writes, mut synced) = (Vec::new(), 0);
+        for byte in 1..random.random_range(2..20u8) {
+            let (offset, length) = (random.random_range(0..LONGEST as usize), random.random_range(1..3000));
+            fs.write(ino, offset as u64, &vec![byte; length]).unwrap();
+            writes.push((offset..offset + length, byte));
+            if random.random_bool(0.7) {
+                sync(&mut fs, ino);
+                synced = writes.len();
+            }
+        }
+        let intact = contents(&fs, ino);
+        let without = |lost: usize| {
+            let mut twin = vec![0; intact.len()];
+            let kept = writes.iter().enumerate().filter(|(index, _)| *index != lost);
+            kept.for_each(|(_, (range, byte))| twin[range.clone()].fill(*byte));
+            twin
+        };
+        let visible =
+            Vec::from_iter((synced.saturating_sub(8)..synced).map(without).filter(|twin| *twin != intact));
+        let Some(lost) = fs.draw_lost_write(false, seed).unwrap() else {
+            assert!(visible.is_empty(), "seed {seed}");
+            continue;
+        };
+        let mut damaged = intact.clone();
+        damaged[lost.range.start as usize..lost.range.end as usize].copy_from_slice(&lost.stale);
+        assert!(
+            visible.contains(&damaged) && lost.path == "data/file" && lost.stray.is_none(),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_lost_write_stays_within_its_file_whatever_has_happened_to_that() {
+    let mut drawn = 0;
+    for seed in 0..200 {
+        let (mut random, (mut fs, top)) = (ChaCha8Rng::seed_from_u64(seed), new(Persistence::Journal));
+        let ino = make(&mut fs, top, "file", Kind::File);
+        sync(&mut fs, ino);
+        for _ in 0..30 {
+            let mut twin = contents(&fs, ino);
+            change_at_random(&mut fs, ino, &mut twin, &mut random);
+            match random.random_range(0..12) {
+                0 => drop(fs.lose_power(seed).unwrap()),
+                1 => drop(fs.fail_sync(ino, fs.last_seq())),
+                2 => fs.evict_failed_syncs().unwrap(),
+                3 => fs.sync_all(fs.last_seq()).unwrap(),
+                4 => {}
+                _ => sync(&mut fs, ino),
+            }
+            if let Some(LostWrite { range, stray: Some((offset, bytes)), .. }) =
+                fs.draw_lost_write(true, seed).unwrap()
+            {
+                assert!(range.end.max(offset + bytes.len() as u64) <= fs.inode(ino).contents.size);
+                assert_eq!(fs.read(ino, range.start, bytes.len() as u64).unwrap(), bytes);
+                drawn += 1;
+            }
+        }
+    }
+    assert!(drawn > 500, "{drawn}");
+}

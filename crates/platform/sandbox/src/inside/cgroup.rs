@@ -45,6 +45,11 @@ impl Cgroup {
         self.write("cgroup.freeze", if frozen { "1" } else { "0" })
     }
 
+    /// Whether its threads have been told to stop. One that waits for the disk does so only once it is answered.
+    pub fn is_freezing(&self) -> Result<bool> {
+        Ok(self.read("cgroup.freeze")?.starts_with('1'))
+    }
+
     /// Whether every thread in it has stopped.
     pub fn is_frozen(&self) -> Result<bool> {
         Ok(self.read("cgroup.events")?.contains("frozen 1"))

@@ -1,4 +1,4 @@
-//! Bit flips and truncation in a stopped store's files.
+//! Bit flips, truncation and lost writes in a stopped store's files.
 //!
 //! Each fault damages one file, so that a checksum in one does not hide the lack of a checksum in another. Half of the
 //! time a small file, such as the one with the node's vote, is nearly as likely as a large one. Stores allocate ahead, so
@@ -17,6 +17,8 @@ use rand::seq::{IndexedRandom, index};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::root::DISK;
+use crate::filesystem::LostWrite;
 use crate::{Beneath, Evidence, NOTHING_TO_DAMAGE};
 
 const MAX_PLACES_NAMED: usize = 4;
@@ -68,6 +70,32 @@ pub fn truncate(files: &[PathBuf], bytes: u64, seed: u64) -> Result<Evidence> {
     let length = Beneath::open("/")?.read(path)?.metadata()?.len();
     let detail = format!("{} held {used} bytes, and now holds {length}", path.display());
     Ok(Evidence { confirmed: length == kept, detail })
+}
+
+pub fn lose_write(drawn: Option<LostWrite>) -> Result<Evidence> {
+    let Some(LostWrite { path, range, stale, stray }) = drawn else {
+        return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
+    };
+    let elsewhere =
+        stray.as_ref().map(|(offset, _)| format!(", and its bytes are at {offset}")).unwrap_or_default();
+    let patches = Vec::from_iter([(range.start, stale)].into_iter().chain(stray));
+    let is_damaged = || -> Result<bool> {
+        let file = Beneath::open(DISK)?.read(&path)?;
+        patches.iter().try_fold(true, |all, (offset, bytes)| {
+            let mut found = vec![0; bytes.len()];
+            file.read_exact_at(&mut found, *offset)?;
+            Ok(all && found == *bytes)
+        })
+    };
+    let (was_intact, file) = (!is_damaged()?, Beneath::open(DISK)?.update(&path)?);
+    patches.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))?;
+    file.sync_data()?;
+    Ok(match was_intact && is_damaged()? {
+        true => Evidence::confirmed(format!(
+            "the synced write of bytes {range:?} of /{path} reads back undone{elsewhere}"
+        )),
+        false => Evidence::unconfirmed(format!("/{path} did not change")),
+    })
 }
 
 /// Draws a file, and returns it with the length of its used part. `None` if every file is empty.

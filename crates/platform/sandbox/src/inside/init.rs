@@ -29,6 +29,7 @@ use super::mappings::Mappings;
 use super::pause::Freezer;
 use super::root::Root;
 use super::store::{Stage, Store};
+use super::throttle::Throttle;
 use super::tracer::Tracer;
 use super::traps::Traps;
 use super::triggers::Triggers;
@@ -50,6 +51,7 @@ struct Init {
     traps: Traps,
     triggers: Triggers,
     resetter: Resetter,
+    throttle: Throttle,
     /// From a power loss until the next start.
     outage: Option<Outage>,
     half_open: HalfOpen,
@@ -108,6 +110,7 @@ impl Init {
         let traps = Traps::new(clock, daemon.clone(), disk.space_watch().cloned(), tracer);
         Ok(Init {
             preparation,
+            throttle: Throttle::new(freezer.clone()),
             store: Store::new(node, exits, freezer, daemon)?,
             disk,
             mappings,
@@ -130,6 +133,7 @@ impl Init {
 
     fn serve(mut self, mut channel: Channel) -> Result<()> {
         loop {
+            self.throttle.enforce(&self.store.state())?;
             let asked = self.sleep(&channel)?;
             self.run_due_tasks()?;
             if asked {
@@ -144,6 +148,7 @@ impl Init {
                     }
                     Some(Request::Probe(condition)) => reply(&mut channel, self.probe(condition))?,
                     Some(Request::Snapshot(limit)) => {
+                        self.throttle.lift()?;
                         let outcome = channel.send_stream(|to| {
                             self.store.while_frozen(|| disk::write(self.disk.written()?, limit, to))
                         })?;
@@ -167,7 +172,8 @@ impl Init {
         sources.extend(self.outage.iter().map(|outage| PollFd::new(outage.as_fd(), PollFlags::POLLIN)));
         let alarms = [
             self.traps.clock.as_ref().and_then(NodeClock::next_jump),
-            self.traps.next_look().filter(|_| self.store.state() != State::Paused),
+            self.traps.next_look().filter(|_| !self.is_store_stopped()),
+            self.throttle.next_switch(&self.store.state()),
             self.disk.next_check_at(),
             self.resetter.next_reset(),
             self.half_open.next_probe(),
@@ -183,13 +189,20 @@ impl Init {
         }
     }
 
+    fn is_store_stopped(&self) -> bool {
+        self.store.state() == State::Paused || self.throttle.is_imposed()
+    }
+
     fn run_due_tasks(&mut self) -> Result<()> {
         if let Some(clock) = &mut self.traps.clock {
             clock.look();
-            clock.jump_if_due(self.store.state(), &mut self.traps.tracer);
+            if clock.next_jump().is_some_and(|at| at <= Instant::now()) {
+                self.throttle.lift()?;
+                clock.jump_if_due(self.store.state(), &mut self.traps.tracer);
+            }
         }
         self.traps.serve_one()?;
-        if self.store.state() != State::Paused {
+        if !self.is_store_stopped() {
             self.traps.look()?;
         }
         self.child_ended.read_signal()?;
@@ -235,6 +248,7 @@ impl Init {
 
     /// Pauses a running store for the trigger of this `id`.
     fn begin_hold(&mut self, id: u64) -> Result<Evidence> {
+        self.throttle.lift()?;
         let is_ours = self.store.state() == State::Running || self.triggers.hold.is_in_force();
         let paused = self.store.pause();
         self.store.settle_hold()?;
@@ -275,6 +289,7 @@ impl Init {
         if self.triggers.hold.must_end_before(&action) {
             self.end_hold()?;
         }
+        self.throttle.lift()?;
         match action {
             Action::Start => {
                 self.outage.take().map_or(Ok(()), |outage| outage.end(&mut self.half_open))?;
@@ -310,6 +325,14 @@ impl Init {
             }
             Action::Truncate { bytes, seed } => {
                 self.while_dead(|disk| damage::truncate(&disk.written()?, bytes, seed))
+            }
+            Action::LoseWrite { is_misdirected, seed } => self.while_dead(|disk| {
+                let fuse = disk.fuse().context("only a FUSE disk can lose a write")?;
+                damage::lose_write(fuse.daemon.ask(Command::DrawLostWrite { is_misdirected, seed })?)
+            }),
+            Action::SetCpuShare { percent } => {
+                self.throttle.set(percent)?;
+                self.store.probe_not_stopped()
             }
             Action::SetClock(setting) => {
                 let clock = self.traps.clock.as_mut().context("the node's clock was not made settable")?;
@@ -377,7 +400,10 @@ impl Init {
             self.end_hold()?;
         }
         match condition {
-            Condition::Running => self.store.probe_running().map(Observation::from),
+            Condition::Running => {
+                self.throttle.lift().and_then(|()| self.store.probe_running()).map(Observation::from)
+            }
+            Condition::CpuStarved => unless_served_from_outside(self.throttle.probe(&self.store.state())),
             Condition::Dead => self.store.probe_dead().map(Observation::from),
             Condition::Paused => unless_served_from_outside(self.store.probe_paused()?.into()),
             Condition::DiskFaultMet(kind) => {

@@ -42,6 +42,7 @@ mod sigterms;
 mod space;
 mod store;
 mod supervised;
+mod throttle;
 mod tracee;
 mod tracer;
 mod traps;

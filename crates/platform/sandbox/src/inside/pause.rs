@@ -82,7 +82,7 @@ impl Freezer {
 
     /// Releases a frozen store, and returns whether it was frozen. SIGSTOP does not hold a thread that its tracer runs.
     pub fn thaw(&self) -> bool {
-        matches!(self, Freezer::Freezer(cgroup) if cgroup.is_frozen().unwrap_or(false))
+        matches!(self, Freezer::Freezer(cgroup) if cgroup.is_freezing().unwrap_or(false))
             && self.release().is_ok()
     }
 
@@ -90,6 +90,21 @@ impl Freezer {
     pub fn holds_any(&self, processes: &[Process]) -> Result<bool> {
         let frozen = matches!(self, Freezer::Freezer(cgroup) if cgroup.is_frozen()?);
         Ok(frozen || threads(processes).any(Thread::is_stopped))
+    }
+
+    /// Whether no process can run, without waiting for the store to [settle](Self::settle). A thread that waits for the
+    /// disk stops as soon as it is answered.
+    pub fn holds_all(&self) -> Result<bool> {
+        let processes = runners()?;
+        let waits = |process: &Process| process.threads.iter().any(|thread| thread.state == 'D');
+        Ok(match self {
+            Freezer::Freezer(cgroup) if cgroup.is_freezing()? && processes.iter().any(waits) => {
+                let members = cgroup.members()?;
+                processes.iter().all(|process| members.contains(&process.pid))
+            }
+            Freezer::Freezer(_) => self.unrestrained(&processes)?.is_empty(),
+            Freezer::Signals => self.unrestrained(&processes)?.into_iter().all(waits),
+        })
     }
 
     pub fn probe(&self, baseline: &PauseBaseline) -> Result<Evidence> {

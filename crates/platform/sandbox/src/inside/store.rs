@@ -565,6 +565,19 @@ impl Store {
         })
     }
 
+    /// Whether nothing but a pause keeps any process from running.
+    pub fn probe_not_stopped(&self) -> Result<Evidence> {
+        let is_free = || Ok(!self.is_stopped(&processes::list_processes()?)?);
+        Ok(
+            match !matches!(self.run_state, RunState::Running(_))
+                || wait::within(Duration::from_secs(2), is_free)?
+            {
+                true => Evidence::confirmed("no process is kept from the CPU"),
+                false => Evidence::unconfirmed("something else has stopped the store"),
+            },
+        )
+    }
+
     pub fn probe_paused(&self) -> Result<Evidence> {
         match &self.run_state {
             RunState::Paused(_, baseline) => self.freezer.probe(baseline),

@@ -366,3 +366,26 @@ fn as_root_a_trigger_may_pause_a_program_while_it_is_given_the_clock_shim() {
         shell.0.act(&[N1], Action::Resume);
     }
 }
+
+#[test]
+fn as_root_a_synced_write_is_lost_or_misdirected_for_good() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    let lose = |is_misdirected| {
+        shell.0.act(&[N1], Action::Kill);
+        let evidence = shell.0.attempt(Action::LoseWrite { is_misdirected, seed: 1 });
+        shell.restart_after(Action::PowerLoss { seed: DROP_ALL });
+        evidence
+    };
+    let overwrite =
+        |text: &str| shell.run(&format!("printf {text} | dd of=vote conv=notrunc,fsync status=none"));
+    shell.run("for block in $(seq 64); do printf %-4096s old; done > vote; sync");
+    overwrite("old");
+    assert_refuted(lose(false), sandbox::NOTHING_TO_DAMAGE);
+
+    overwrite("new");
+    assert_confirmed(lose(false));
+    assert_eq!(shell.run("head -c 4 vote; grep -o new vote | wc -l"), "0 old 0");
+    overwrite("new");
+    assert_confirmed(lose(true));
+    assert_eq!(shell.run("head -c 4 vote; grep -o new vote | wc -l"), "0 old 1");
+}

@@ -25,6 +25,7 @@ mod recreation;
 mod resets;
 mod rig;
 mod shim;
+mod throttle;
 mod traced;
 
 use std::os::unix::process::CommandExt;

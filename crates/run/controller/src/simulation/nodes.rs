@@ -15,6 +15,7 @@ use sandbox::{
 pub enum Effect {
     Stopped,
     Paused,
+    Starved,
     WrongClock,
     WrongClockRate,
     NetworkRules,
@@ -27,7 +28,8 @@ impl Effect {
     pub fn of_fault(kind: FaultKind) -> Effect {
         use FaultKind::*;
         match kind {
-            Kill | PowerLoss | Wipe | BitFlip | Truncate | CrashPoint => Effect::Stopped,
+            Kill | PowerLoss | Wipe | BitFlip | Truncate | LostWrite | CrashPoint => Effect::Stopped,
+            CpuStarvation => Effect::Starved,
             Pause => Effect::Paused,
             ClockJump | ClockStrobe => Effect::WrongClock,
             ClockRate => Effect::WrongClockRate,
@@ -42,6 +44,7 @@ impl Effect {
         Some(match action {
             Action::Kill | Action::PowerLoss { .. } | Action::Wipe => Effect::Stopped,
             Action::Pause => Effect::Paused,
+            Action::SetCpuShare { percent: ..100 } => Effect::Starved,
             Action::SetClock(clock) if *clock != Clock::True => Effect::WrongClock,
             Action::SetClockRate { percent } if *percent != 0 => Effect::WrongClockRate,
             Action::ResetConnections(_) => Effect::Resets,
@@ -56,6 +59,7 @@ impl Effect {
             Condition::Running | Condition::FullDiskUnnoticed => return None,
             Condition::Hold { .. } => Effect::NetworkRules,
             Condition::Dead => Effect::Stopped,
+            Condition::CpuStarved => Effect::Starved,
             Condition::Paused => Effect::Paused,
             Condition::Clock(_) => Effect::WrongClock,
             Condition::ClockRate { .. } => Effect::WrongClockRate,
@@ -74,6 +78,7 @@ pub struct Node {
     clock_rate: i32,
     is_resetting: bool,
     was_reset: bool,
+    is_starved: bool,
     /// The id of each trigger, and whether it stops the store.
     armed: Vec<(u64, bool)>,
     fired: BTreeSet<u64>,
@@ -94,6 +99,7 @@ impl Node {
             clock_rate,
             is_resetting,
             was_reset,
+            is_starved: false,
             armed,
             fired,
             disk_faults,
@@ -121,6 +127,7 @@ impl Node {
             (Effect::WrongClock, self.clock != Clock::True),
             (Effect::WrongClockRate, self.clock_rate != 0),
             (Effect::NetworkRules, !rules.is_empty()),
+            (Effect::Starved, self.is_starved),
             (Effect::Resets, self.is_resetting),
             (Effect::FaultyDisk, !self.disk_faults.is_empty()),
             (Effect::ArmedTrigger, self.armed.iter().any(|(_, stops)| *stops)),
@@ -149,7 +156,9 @@ impl Node {
             Action::ResetConnections(_) => self.was_reset = false,
             Action::InjectDiskFault(fault) => drop(self.disk_faults_met.remove(&fault.kind())),
             // The real agent answers these with a probe.
-            Action::SetClock(_) | Action::SetClockRate { .. } => return evidence(false),
+            Action::SetClock(_) | Action::SetClockRate { .. } | Action::SetCpuShare { .. } => {
+                return evidence(false);
+            }
             _ => {}
         }
         evidence(true)
@@ -188,7 +197,10 @@ impl Node {
             Action::Pause if is_alive => self.state = State::Paused,
             Action::Resume if is_alive => self.state = State::Running,
             Action::Start | Action::Pause | Action::Resume | Action::Configure(_) | Action::Flush => {}
-            Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } => return evidence(!is_alive),
+            Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } | Action::LoseWrite { .. } => {
+                return evidence(!is_alive);
+            }
+            Action::SetCpuShare { percent } => self.is_starved = *percent < 100,
             Action::SetClock(clock) => self.clock = *clock,
             Action::SetClockRate { percent } => self.clock_rate = *percent,
             Action::ResetConnections(resets) => {
@@ -206,6 +218,7 @@ impl Node {
         }
         match action {
             Action::Start | Action::Resume => self.probe(Condition::Running),
+            Action::SetCpuShare { percent: ..100 } => self.probe(Condition::CpuStarved),
             Action::Pause => self.probe(Condition::Paused),
             Action::SetClock(clock) if *clock != Clock::True => self.probe(Condition::Running),
             Action::SetClockRate { percent } if *percent != 0 => self.probe(Condition::Running),
@@ -217,6 +230,7 @@ impl Node {
         let holds = match condition {
             Condition::Running => self.is_running(),
             Condition::Dead => matches!(self.state, State::Stopped | State::Exited(_)),
+            Condition::CpuStarved => self.is_running() && self.is_starved,
             Condition::Paused => self.state == State::Paused,
             Condition::Clock(clock) => self.is_running() && self.clock == clock,
             Condition::ClockRate { percent } => self.is_running() && self.clock_rate == percent,

@@ -23,15 +23,15 @@ pub(super) const CLOCK_JUMP: Kind = Kind {
     },
 };
 
-pub(super) fn clock_jump(nodes: Nodes, by: Offset) -> ClockSetting {
-    ClockSetting::wall(nodes, Clock::Offset { millis: by.nanos / 1_000_000 })
+pub(super) fn clock_jump(nodes: Nodes, by: Offset) -> NodeSetting {
+    NodeSetting::wall(nodes, Clock::Offset { millis: by.nanos / 1_000_000 })
 }
 
 /// `clock-strobe`: a node's wall clock flips between right and wrong.
 pub(super) const CLOCK_STROBE: Kind = Kind { draw: draw_clock_strobe };
 
-pub(super) fn clock_strobe(nodes: Nodes, by: Offset, period: Duration) -> ClockSetting {
-    ClockSetting::wall(nodes, Clock::Strobe { millis: by.nanos / 1_000_000, period })
+pub(super) fn clock_strobe(nodes: Nodes, by: Offset, period: Duration) -> NodeSetting {
+    NodeSetting::wall(nodes, Clock::Strobe { millis: by.nanos / 1_000_000, period })
 }
 
 fn draw_clock_strobe(mut drawing: Drawing<'_>) -> Fault<Nodes> {
@@ -46,9 +46,9 @@ fn draw_clock_strobe(mut drawing: Drawing<'_>) -> Fault<Nodes> {
 /// `clock-rate`: a node's monotonic clock runs fast or slow, and is slewed back by the heal.
 pub(super) const CLOCK_RATE: Kind = Kind { draw: draw_clock_rate };
 
-pub(super) fn clock_rate(nodes: Nodes, percent: i32) -> ClockSetting {
+pub(super) fn clock_rate(nodes: Nodes, percent: i32) -> NodeSetting {
     let (set, reset) = (Action::SetClockRate { percent }, Action::SetClockRate { percent: 0 });
-    ClockSetting { nodes, set, witnessed: Condition::ClockRate { percent }, reset }
+    NodeSetting { nodes, set, witnessed: Condition::ClockRate { percent }, reset }
 }
 
 /// Always draws the largest error that the store tolerates, since it shows sooner whatever a smaller one would.
@@ -57,17 +57,18 @@ fn draw_clock_rate(drawing: Drawing<'_>) -> Fault<Nodes> {
     Fault::ClockRate { percent: if drawing.rng.random() { limit } else { -limit }, nodes: drawing.victims }
 }
 
-pub(super) struct ClockSetting {
+/// A setting of some nodes, which outlasts restarts and which only a running store can confirm.
+pub(super) struct NodeSetting {
     pub nodes: Nodes,
     pub set: Action,
     pub witnessed: Condition,
     pub reset: Action,
 }
 
-impl ClockSetting {
-    pub fn wall(nodes: Nodes, clock: Clock) -> ClockSetting {
+impl NodeSetting {
+    pub fn wall(nodes: Nodes, clock: Clock) -> NodeSetting {
         let (set, reset) = (Action::SetClock(clock), Action::SetClock(Clock::True));
-        ClockSetting { nodes, set, witnessed: Condition::Clock(clock), reset }
+        NodeSetting { nodes, set, witnessed: Condition::Clock(clock), reset }
     }
 
     async fn outcome(
@@ -86,7 +87,7 @@ impl ClockSetting {
 }
 
 #[async_trait]
-impl Mechanism for ClockSetting {
+impl Mechanism for NodeSetting {
     async fn inject(&self, step: &StepContext<'_>) -> Outcome {
         step.executor.watchdog.inspect(&self.nodes).await;
         self.outcome(step, step.cluster().act(&self.nodes, &self.set)).await

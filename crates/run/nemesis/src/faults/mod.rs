@@ -6,6 +6,7 @@
 mod action;
 mod clock;
 mod connection_reset;
+mod cpu;
 mod crash_point;
 mod disk;
 mod link_hold;
@@ -55,6 +56,8 @@ pub(crate) fn kind(kind: FaultKind) -> Kind {
         FaultKind::ClockRate => clock::CLOCK_RATE,
         FaultKind::LinkHold => link_hold::LINK_HOLD,
         FaultKind::HalfOpen => link_hold::HALF_OPEN,
+        FaultKind::CpuStarvation => cpu::STARVATION,
+        FaultKind::LostWrite => stop::LOST_WRITE,
     }
 }
 
@@ -91,6 +94,8 @@ pub(crate) fn mechanism(fault: &Fault<Nodes>, all: &Nodes, seed: u64) -> Box<dyn
             Box::new(link_hold::link_hold(&from, &to, one_way, of, seed))
         }
         Fault::HalfOpen(nodes) => Box::new(link_hold::half_open(&nodes, all, seed)),
+        Fault::CpuStarvation { nodes, percent } => Box::new(cpu::starvation(nodes, percent)),
+        Fault::LostWrite { nodes, misdirected } => Box::new(stop::lost_write(nodes, misdirected, seed)),
     }
 }
 

@@ -58,6 +58,14 @@ pub(super) fn truncate(nodes: Nodes, bytes: u64, seed: u64) -> Stop {
     Stop { nodes, kills: true, then: Some(Action::Truncate { bytes, seed }) }
 }
 
+/// `lost-write`: a node is killed, and one of its last synced writes is undone or moved.
+pub(super) const LOST_WRITE: Kind =
+    Kind { draw: |drawing| Fault::LostWrite { misdirected: drawing.rng.random(), nodes: drawing.victims } };
+
+pub(super) fn lost_write(nodes: Nodes, is_misdirected: bool, seed: u64) -> Stop {
+    Stop { nodes, kills: true, then: Some(Action::LoseWrite { is_misdirected, seed }) }
+}
+
 pub(super) struct Stop {
     pub nodes: Nodes,
     /// Whether the fault begins with a kill.

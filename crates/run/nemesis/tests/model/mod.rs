@@ -242,12 +242,14 @@ impl Facts {
                 self.disk_faults.remove(&(node, *kind));
                 unchanged
             }
+            Action::SetCpuShare { percent: 100.. } => unchanged,
+            Action::SetCpuShare { .. } => (State::Running, State::Running),
             Action::Start => (State::Stopped, State::Running),
             Action::Kill | Action::Terminate => (State::Running, State::Stopped),
             Action::PowerLoss { .. } => (self.states[&node].clone(), State::Stopped),
             Action::Pause => (State::Running, State::Paused),
             Action::Resume => (State::Paused, State::Running),
-            Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } => {
+            Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } | Action::LoseWrite { .. } => {
                 (State::Stopped, State::Stopped)
             }
             Action::SetClock(clock) => {
@@ -292,7 +294,7 @@ impl Cluster for Model {
             Condition::Hold { state, .. } => {
                 facts.states[node] == State::Running || state == sandbox::HoldState::Released
             }
-            Condition::Running => facts.states[node] == State::Running,
+            Condition::Running | Condition::CpuStarved => facts.states[node] == State::Running,
             Condition::Dead => matches!(facts.states[node], State::Stopped | State::Exited(_)),
             Condition::Paused => facts.states[node] == State::Paused,
             Condition::Clock(clock) => facts.states[node] == State::Running && facts.clocks[node] == clock,
