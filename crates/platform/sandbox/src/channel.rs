@@ -33,7 +33,7 @@ pub enum Request {
     Snapshot(u64),
     Health,
     TakeTrace,
-    /// Whether the trigger with this id has fired.
+    /// Whether the trigger with this id has fired. Comes with a pipe, which init closes when any trigger next fires.
     Firing(u64),
 }
 

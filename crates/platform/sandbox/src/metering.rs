@@ -43,6 +43,17 @@ pub fn share_one_heap() {
     }
 }
 
+/// Keeps large allocations in mappings of their own, whose pages cost nothing until they are touched. After the first such is
+/// freed, glibc otherwise takes the next from its heap, and has to zero all of it.
+pub(crate) fn map_large_allocations() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: as above.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 8 << 20);
+    }
+}
+
 #[inline]
 extern "C" fn observe<F: Fn(isize)>(observer: &F, bytes: isize) {
     observer(bytes)

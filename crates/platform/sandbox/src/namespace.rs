@@ -58,6 +58,7 @@ pub(crate) fn become_user(id: u32) -> Result<()> {
 }
 
 pub(crate) const VSOCK_CHILD_MODE: &str = "vsock/child_ns_mode";
+const TCP_CHILD_TABLE: &str = "ipv4/tcp_child_ehash_entries";
 
 /// Sets one of this thread's network namespace's settings, if the kernel has it.
 fn tune(setting: &str, value: &str) -> std::io::Result<()> {
@@ -73,10 +74,16 @@ impl NetworkNamespace {
             unshare(CloneFlags::CLONE_NEWNET).context(
                 "cannot make a network namespace: in a container, add the SYS_ADMIN and NET_ADMIN capabilities",
             )?;
-            // No filter of system calls sees a vsock socket that io_uring or `socketcall` makes. Linux 7.0 can confine such
-            // sockets to a namespace, if its parent says so. The parent is a spare one, so that the host is left alone.
-            if Path::new("/proc/sys/net").join(VSOCK_CHILD_MODE).exists() {
+            // These are settings of a namespace's parent. The parent is a spare one, so that the host is left alone.
+            if [VSOCK_CHILD_MODE, TCP_CHILD_TABLE]
+                .iter()
+                .any(|it| Path::new("/proc/sys/net").join(it).exists())
+            {
+                // No filter of system calls sees a vsock socket that io_uring or `socketcall` makes. Linux 7.0 can confine such
+                // sockets to a namespace.
                 tune(VSOCK_CHILD_MODE, "local").context("cannot confine vsock to a new namespace")?;
+                // A reset or a power loss lists connections, which would otherwise walk the whole host's table.
+                tune(TCP_CHILD_TABLE, "16384").ok();
                 unshare(CloneFlags::CLONE_NEWNET).context("cannot make a network namespace")?;
             }
             // Link-local addresses would be a way round every partition. Loopback keeps its own.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::env;
 use std::fs::OpenOptions;
-use std::io::Write;
+use std::io::{self, PipeReader, Write};
 use std::net::Shutdown;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 
 use crate::channel::{Channel, InitConfig, Reply, Request};
 use crate::namespace::NetworkNamespace;
-use crate::{Disk, NodeSpec, SandboxSpec, lock, wait};
+use crate::{Disk, Firing, NodeSpec, SandboxSpec, lock, wait};
 
 /// Ends a sandbox's nodes without waiting for the calls about them, which then fail. A store can make each such call
 /// take a minute, and they wait for each other.
@@ -94,6 +94,15 @@ impl Node {
         let reply =
             self.channel.receive::<Reply<T>>().and_then(|reply| reply.context("the node's init has exited"));
         reply.map_err(|error| self.give_up(error))?.map_err(|why| anyhow!("{}: {why}", self.id))
+    }
+
+    /// Whether the trigger has fired. If not, the pipe becomes readable once it may have.
+    pub fn firing(&mut self, id: u64) -> Result<(Option<Firing>, PipeReader)> {
+        let (reader, writer) = io::pipe()?;
+        self.channel
+            .send_with(&Request::Firing(id), &[writer.as_fd()])
+            .map_err(|error| self.give_up(error))?;
+        Ok((self.receive()?, reader))
     }
 
     /// Writes a tar archive of the store's files, of at most about `limit` bytes.

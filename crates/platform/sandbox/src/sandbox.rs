@@ -1,14 +1,16 @@
 //! The part of one run that is on one machine.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::io::Write;
+use std::os::fd::AsFd;
 use std::path::{self, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use history::NodeId;
+use nix::poll::{PollFd, PollFlags, ppoll};
 use serde::de::DeserializeOwned;
 
 use crate::address::Endpoint;
@@ -24,7 +26,6 @@ use crate::{
 const MAX_CLIENTS: u16 = 65_000;
 /// How long a running store is given to read its clock.
 const CLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
-const FIRING_POLL: Duration = Duration::from_millis(2);
 /// A wait that its caller has abandoned holds a thread, and keeps the sandbox from being dropped.
 const MAX_FIRING_WAIT: Duration = Duration::from_secs(1);
 
@@ -108,13 +109,15 @@ impl Sandbox {
     /// Waits for a trigger to fire, up to `limit` or a second. Other calls about the node are not held up
     /// meanwhile.
     pub fn await_firing(&self, node: NodeId, id: u64, limit: Duration) -> Result<Option<Firing>> {
-        let began = Instant::now();
+        let deadline = Instant::now() + limit.min(MAX_FIRING_WAIT);
         loop {
-            let firing: Option<Firing> = self.ask(node, &Request::Firing(id))?;
-            if firing.is_some() || began.elapsed() >= limit.min(MAX_FIRING_WAIT) {
+            let (firing, fired) = lock(&*self.node(node)?).firing(id)?;
+            let left = deadline.saturating_duration_since(Instant::now());
+            if firing.is_some() || left.is_zero() {
                 return Ok(firing);
             }
-            thread::sleep(FIRING_POLL);
+            // However the wait ends, the node is asked again.
+            let _ = ppoll(&mut [PollFd::new(fired.as_fd(), PollFlags::POLLIN)], Some(left.into()), None);
         }
     }
 

@@ -129,17 +129,17 @@ impl Disk {
         written.inspect(|_| _ = self.observe(When::After, operation))
     }
 
-    /// Returns whether the sync is held, for [`finish_due_syncs`](Self::finish_due_syncs) to answer.
+    /// Returns when the sync is due, if it is held for [`finish_due_syncs`](Self::finish_due_syncs) to answer.
     pub fn sync(
         &mut self,
         operation: Operation,
         ino: Ino,
         handle: Handle,
         reply: impl FnOnce(nix::Result<()>) + Send + 'static,
-    ) -> bool {
+    ) -> Option<Instant> {
         if let Err(errno) = self.begin(&operation) {
             reply(Err(errno));
-            return false;
+            return None;
         }
         let waits = !self.expedites && matches!(operation, Operation::Store(_));
         let [least, most] = self.sync_latency;
@@ -157,7 +157,7 @@ impl Disk {
         } else {
             self.held.push(sync)
         }
-        !latency.is_zero()
+        (!latency.is_zero()).then_some(due)
     }
 
     /// Answers the held syncs that are due, and returns when the next is.

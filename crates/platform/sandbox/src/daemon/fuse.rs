@@ -85,9 +85,8 @@ impl Server {
         reply: impl FnOnce(nix::Result<()>) + Send + 'static,
     ) {
         let (mut disk, operation) = self.begin(request, verb, &[Subject::Inode(ino)]);
-        if disk.sync(operation, ino.0, handle.0, reply) {
-            drop(disk);
-            self.0.held.notify_one();
+        if let Some(due) = disk.sync(operation, ino.0, handle.0, reply) {
+            self.0.alarm.bring_forward(due);
         }
     }
 }

@@ -4,6 +4,7 @@
 //! the store does not affect it. It exits when init does. On a host error it exits at once, and never passes
 //! the error to the store: init then ends the node, which makes the run invalid.
 
+mod alarm;
 mod disk;
 mod faults;
 mod fuse;
@@ -14,7 +15,7 @@ mod refusal;
 
 use std::io;
 use std::os::fd::AsFd;
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,7 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::time::{ClockId, clock_gettime};
 use nix::unistd::setsid;
 
+use self::alarm::Alarm;
 use self::disk::Disk;
 pub use self::operation::PROBE;
 use self::protocol::{Alert, Command, Setup};
@@ -37,8 +39,7 @@ const WRITE_BACK_EVERY: Duration = Duration::from_millis(250);
 
 struct Shared {
     disk: Mutex<Disk>,
-    /// Signalled when a sync is held.
-    held: Condvar,
+    alarm: Alarm,
     refusals: Refusals,
 }
 
@@ -50,6 +51,8 @@ pub fn run() -> Result<()> {
     // The library warns of each request that is left to the kernel, and the warnings would land in the
     // store's log.
     log::set_max_level(log::LevelFilter::Off);
+    // It also allocates 16 MiB for each mount.
+    crate::metering::map_large_allocations();
     std::panic::set_hook(Box::new(|panic| fail(panic)));
 
     let mut init = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into());
@@ -59,7 +62,7 @@ pub fn run() -> Result<()> {
         .context("cannot open the disk")?;
     let disk = Disk::new(fs, spec.sync_latency, Channel::new(alerts.into()));
     let shared =
-        Arc::new(Shared { disk: Mutex::new(disk), held: Condvar::new(), refusals: Refusals::default() });
+        Arc::new(Shared { disk: Mutex::new(disk), alarm: Alarm::new()?, refusals: Refusals::default() });
     let timer = shared.clone();
     thread::spawn(move || keep_time(&timer));
     init.send(&())?;
@@ -123,16 +126,17 @@ fn obey(
 
 /// Answers each held sync when it is due, and writes back old changes.
 fn keep_time(shared: &Shared) {
-    let (mut disk, mut next_write_back) = (lock(&shared.disk), Instant::now());
+    let mut next_write_back = Instant::now();
     loop {
-        let now = Instant::now();
+        let (mut disk, now) = (lock(&shared.disk), Instant::now());
         if now >= next_write_back {
             disk.write_back(now);
             next_write_back = now + WRITE_BACK_EVERY;
         }
         let next = disk.finish_due_syncs(now).map_or(next_write_back, |due| due.min(next_write_back));
-        let wait = next.saturating_duration_since(Instant::now());
-        disk = shared.held.wait_timeout(disk, wait).expect("a panic ends the process").0;
+        shared.alarm.set(next);
+        drop(disk);
+        shared.alarm.wait();
     }
 }
 

@@ -1,6 +1,7 @@
 //! Converts a FUSE request into an event: its sender and its name.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
 
 use crate::events::mask;
 
@@ -12,9 +13,10 @@ pub const PROBE: &str = "probe";
 const MAX_NAMES: usize = 24;
 const MAX_EXTENSION: usize = 4;
 const MAX_DIRECTORIES: usize = 512;
+const MAX_RECENT: usize = 8;
 
 pub enum Operation {
-    Store(Event),
+    Store(Arc<Event>),
     /// Init's own work, which no fault or trigger touches.
     Init,
     /// Init's request on the [`PROBE`]. Injected errors and a full disk affect it, but it does not count as
@@ -28,9 +30,13 @@ pub struct Event {
     pub text: String,
 }
 
-/// The masked names that have been seen in each masked directory.
 #[derive(Default)]
-pub struct Namer(HashMap<String, HashSet<String>>);
+pub struct Namer {
+    /// The masked names that have been seen in each masked directory.
+    names: HashMap<String, HashSet<String>>,
+    /// The last distinct requests, by verb and paths. Most requests repeat one of them.
+    recent: VecDeque<(String, Vec<String>, Arc<Event>)>,
+}
 
 impl Namer {
     /// `thread` is numbered as in the node. Paths are from the disk's root.
@@ -38,12 +44,18 @@ impl Namer {
         if thread == 1 {
             return if paths == [PROBE] { Operation::Probe } else { Operation::Init };
         }
+        if let Some((.., event)) = self.recent.iter().find(|(known, of, _)| known == verb && of == paths) {
+            return Operation::Store(event.clone());
+        }
         let (mut kind, mut text) = (verb.to_owned(), verb.to_owned());
         for path in paths.iter().map(|path| as_the_store_sees(path)) {
             kind.extend([" ", &self.mask(&path)]);
             text.extend([" ", &path]);
         }
-        Operation::Store(Event { kind, text })
+        let event = Arc::new(Event { kind, text });
+        self.recent.push_front((verb.to_owned(), paths.to_vec(), event.clone()));
+        self.recent.truncate(MAX_RECENT);
+        Operation::Store(event)
     }
 
     fn mask(&mut self, path: &str) -> String {
@@ -57,10 +69,10 @@ impl Namer {
     }
 
     fn admit(&mut self, directory: &str, name: String) -> String {
-        if !self.0.contains_key(directory) && self.0.len() < MAX_DIRECTORIES {
-            self.0.insert(directory.to_owned(), HashSet::new());
+        if !self.names.contains_key(directory) && self.names.len() < MAX_DIRECTORIES {
+            self.names.insert(directory.to_owned(), HashSet::new());
         }
-        match self.0.get_mut(directory) {
+        match self.names.get_mut(directory) {
             Some(names) if names.contains(&name) => name,
             Some(names) if names.len() < MAX_NAMES => {
                 names.insert(name.clone());

@@ -3,9 +3,10 @@
 //! Init does one thing at a time, so a fault never interrupts a half-handled `exec`. When init exits, the
 //! kernel kills every other process in the node, and then frees the mounts and the loop device.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -41,6 +42,9 @@ use crate::health::{Cause, Problem, Report};
 use crate::network::{self, HalfOpen, Outage, Resetter};
 use crate::{Action, Condition, Configuration, Evidence, Reaction, State, Status};
 
+/// A waiter that is dropped early asks again.
+const MAX_FIRING_WAITERS: usize = 64;
+
 /// The store comes first, so that it is stopped before its disk is dropped.
 struct Init {
     store: Store,
@@ -55,8 +59,19 @@ struct Init {
     /// From a power loss until the next start.
     outage: Option<Outage>,
     half_open: HalfOpen,
+    /// The pipes that are closed when a trigger next fires.
+    firing_waiters: VecDeque<OwnedFd>,
     child_ended: SignalFd,
     health_checked: Instant,
+}
+
+#[derive(PartialEq)]
+enum WakeCause {
+    /// A request, and perhaps more.
+    Request,
+    /// A trapped call, of which a store may make thousands a second, and nothing else.
+    OnlyTrap,
+    Other,
 }
 
 pub fn run() -> Result<()> {
@@ -120,6 +135,7 @@ impl Init {
             resetter: Resetter::default(),
             outage: None,
             half_open: HalfOpen::default(),
+            firing_waiters: VecDeque::new(),
             child_ended,
             health_checked: Instant::now(),
         })
@@ -134,15 +150,25 @@ impl Init {
     fn serve(mut self, mut channel: Channel) -> Result<()> {
         loop {
             self.throttle.enforce(&self.store.state())?;
-            let asked = self.sleep(&channel)?;
+            let cause = self.sleep(&channel)?;
+            if cause == WakeCause::OnlyTrap {
+                self.traps.serve_one()?;
+                if self.traps.tracer.exits.is_empty() {
+                    continue;
+                }
+            }
             self.run_due_tasks()?;
-            if asked {
+            if cause == WakeCause::Request {
                 match channel.receive()? {
                     None => return self.note_volatile_state(),
                     Some(Request::Status) => reply(&mut channel, self.status())?,
                     Some(Request::Health) => reply(&mut channel, Ok(self.check_health()))?,
                     Some(Request::TakeTrace) => reply(&mut channel, self.take_trace())?,
-                    Some(Request::Firing(id)) => reply(&mut channel, Ok(self.triggers.firing(id)))?,
+                    Some(Request::Firing(id)) => {
+                        self.firing_waiters.push_front(channel.take_descriptor()?);
+                        self.firing_waiters.truncate(MAX_FIRING_WAITERS);
+                        reply(&mut channel, Ok(self.triggers.firing(id)))?
+                    }
                     Some(Request::Act(action)) => {
                         reply(&mut channel, self.act(action).map(Observation::from))?
                     }
@@ -161,8 +187,8 @@ impl Init {
         }
     }
 
-    /// Sleeps until there is something to do. Returns whether that includes a request.
-    fn sleep(&self, channel: &Channel) -> Result<bool> {
+    /// Sleeps until there is something to do.
+    fn sleep(&self, channel: &Channel) -> Result<WakeCause> {
         let traps =
             self.traps.listener().into_iter().chain(self.disk.space_watch().and_then(|space| space.closes()));
         let sources =
@@ -180,11 +206,18 @@ impl Init {
             self.store.next_check(),
             self.triggers.hold.limit(),
         ];
-        let timeout =
-            alarms.into_iter().flatten().min().map(|at| at.saturating_duration_since(Instant::now()).into());
+        let alarm = alarms.into_iter().flatten().min();
+        let timeout = alarm.map(|at| at.saturating_duration_since(Instant::now()).into());
+        let is_trap = |source: &PollFd| {
+            source.revents() == Some(PollFlags::POLLIN)
+                && self.traps.listener().map(|it| it.as_raw_fd()) == Some(source.as_fd().as_raw_fd())
+        };
         match ppoll(&mut sources, timeout, None) {
-            Ok(_) => Ok(sources[0].any() != Some(false)),
-            Err(Errno::EINTR) => Ok(false),
+            Ok(_) if sources[0].any() != Some(false) => Ok(WakeCause::Request),
+            Ok(1) if sources.iter().any(is_trap) && alarm.is_none_or(|at| at > Instant::now()) => {
+                Ok(WakeCause::OnlyTrap)
+            }
+            Ok(_) | Err(Errno::EINTR) => Ok(WakeCause::Other),
             Err(error) => Err(error.into()),
         }
     }
@@ -233,6 +266,8 @@ impl Init {
     }
 
     fn react(&mut self, hit: Hit) {
+        // Their next requests are served once the reaction is over.
+        self.firing_waiters.clear();
         let outcome = match hit.reaction {
             Reaction::Kill => self.act(Action::Kill),
             Reaction::PowerLoss { seed } => self.act(Action::PowerLoss { seed }),

@@ -6,7 +6,6 @@
 //! The few fields that are needed are picked out here, and not by a library that parses whole files as
 //! UTF-8: a process that was left out for its odd name would make a probe of a kill or a pause wrong.
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -103,9 +102,19 @@ pub fn foreign_port() -> Result<Option<u16>> {
         if suspects.is_empty() {
             break;
         }
-        let Some(own) = open_files()? else { return Ok(None) };
+        // A server opens its listeners before its thousands of connections, so the search usually ends soon.
+        for file in list_processes()?.iter().flat_map(Process::open_files) {
+            match file {
+                Ok(file) => suspects.retain(|suspect| suspect.file() != file),
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(None),
+                Err(_) => {}
+            }
+            if suspects.is_empty() {
+                return Ok(None);
+            }
+        }
         let still = listeners()?;
-        suspects.retain(|suspect| !own.contains(&suspect.file()) && still.contains(suspect));
+        suspects.retain(|suspect| still.contains(suspect));
     }
     Ok(suspects.first().map(|listener| listener.port))
 }
@@ -119,7 +128,7 @@ pub fn listening_on(port: u16) -> Result<Option<(Pid, Vec<u64>)>> {
     }
     let inodes: Vec<u64> = sockets.iter().map(|socket| socket.inode).collect();
     let listens = |process: &Process| {
-        process.open_files().into_iter().any(|file| match file {
+        process.open_files().any(|file| match file {
             Ok(file) => sockets.iter().any(|socket| socket.file() == file),
             Err(error) => {
                 error.kind() == ErrorKind::PermissionDenied && process.has_socket(&inodes) == Some(true)
@@ -200,20 +209,6 @@ fn listeners_in_proc() -> Result<Vec<Listener>> {
     Ok(listeners)
 }
 
-/// The open files of all the node's processes. `None` if init may not list those of one.
-fn open_files() -> Result<Option<HashSet<PathBuf>>> {
-    let mut files = HashSet::new();
-    for process in list_processes()? {
-        for target in process.open_files() {
-            match target {
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(None),
-                target => files.extend(target),
-            }
-        }
-    }
-    Ok(Some(files))
-}
-
 /// The process that a thread belongs to.
 pub fn process_of(thread: Pid) -> Option<Pid> {
     status_field(&read(thread, "status")?, "Tgid")?.parse().ok().map(Pid::from_raw)
@@ -237,11 +232,11 @@ impl Process {
         (!threads.is_empty()).then_some(Process { pid, name, threads })
     }
 
-    fn open_files(&self) -> Vec<std::io::Result<PathBuf>> {
+    fn open_files(&self) -> impl Iterator<Item = std::io::Result<PathBuf>> {
         // Read through a running thread, since a process whose first thread has exited shows no descriptors.
         let descriptors = fs::read_dir(format!("/proc/{}/task/{}/fd", self.pid, self.threads[0].id));
-        let targets = descriptors.map(|all| all.flatten().map(|descriptor| fs::read_link(descriptor.path())));
-        targets.map_or_else(|error| vec![Err(error)], Iterator::collect)
+        let (all, error) = descriptors.map_or_else(|error| (None, Some(Err(error))), |all| (Some(all), None));
+        all.into_iter().flatten().flatten().map(|descriptor| fs::read_link(descriptor.path())).chain(error)
     }
 
     /// Whether the process holds a socket with one of these inodes. Without root, init may not list the `fd` of a process
