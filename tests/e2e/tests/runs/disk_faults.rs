@@ -150,11 +150,15 @@ fn as_root_all_is_every_kind_that_the_store_tolerates_and_the_rest_are_named() {
         let is_injected = result.faults.iter().any(|fault| fault.kind == *kind && fault.confirmed);
         assert_ne!(is_injected, result.kinds_left_out.contains_key(kind), "{kind}");
         assert!(
-            is_injected || !kind.needs_fuse() || result.kinds_left_out[kind].contains("never reached"),
+            is_injected
+                || !kind.needs_fuse()
+                || kind.damages_disk()
+                || result.kinds_left_out[kind].contains("never reached"),
             "{kind}"
         );
     }
     assert!(result.kinds_left_out[&plan::FaultKind::Wipe].contains("damaged_disks"));
+    assert!(result.kinds_left_out[&plan::FaultKind::LostWrite].contains("lost_writes"));
 }
 
 #[test]
