@@ -110,3 +110,15 @@ fn every_wall_clock_wait_and_timer_ends_under_a_strobe() {
     );
     rig.await_lines(N1, 1 + WALL_WAYS);
 }
+
+/// Its threads get so little of a core that one may not run between two jumps, or may be ending as init turns to it.
+#[test]
+fn every_wall_clock_wait_of_a_starved_store_ends_under_a_strobe() {
+    let folder = compile("asleep", include_str!("asleep.c"), "-pthread");
+    let store = script("touch go; (while :; do :; done) & exec nice -n 10 asleep wall 2000");
+    let rig = Rig::running(1, shipping(&folder, "asleep", NodeSpec { settable_clock: true, ..store }));
+    rig.await_lines(N1, 1);
+    let strobe = Clock::Strobe { millis: -HOUR_MILLIS, period: Duration::from_millis(1) };
+    rig.act(&[N1], Action::SetClock(strobe));
+    rig.await_lines(N1, 1 + WALL_WAYS);
+}

@@ -140,6 +140,12 @@ impl Armed {
             return Ok(false);
         }
         let mut registers = tracee.registers()?;
+        // A thread that has not run since its last rearming has yet to be stepped back to its call.
+        if registers.rax.cast_signed() == ERESTARTNOINTR
+            && registers.rip == trampoline + vdso::SYSCALL.len() as u64
+        {
+            (registers.rip, registers.rax) = (trampoline, registers.orig_rax);
+        }
         let libc::user_regs_struct { rip, rax, orig_rax, rdi, rsi, rdx, r10, r8, .. } = registers;
         let is_interrupted = is_ours(tracer::call_number(orig_rax))
             && [ERESTARTNOHAND, ERESTART_RESTARTBLOCK, -i64::from(libc::EINTR)].contains(&rax.cast_signed());
@@ -230,12 +236,25 @@ impl Armed {
         stub: Option<u64>,
         tracer: &mut Tracer,
     ) -> nix::Result<bool> {
-        let threads = processes::Process::read(process).ok_or(Errno::ESRCH)?.threads;
+        let mut threads = processes::Process::read(process).ok_or(Errno::ESRCH)?.threads;
         // A thread in an `epoll_wait` with a timeout would have to stay traced.
         let polls = [libc::SYS_epoll_wait, libc::SYS_epoll_pwait, libc::SYS_epoll_pwait2];
         let is_polling = |thread| blocked_in(thread).is_some_and(|call| polls.contains(&call));
-        let best = threads.iter().min_by_key(|it| (it.state == 'D', is_polling(it.id), it.state != 'S'));
-        let thread = best.ok_or(Errno::ESRCH)?.id;
+        threads.sort_by_cached_key(|it| (it.state == 'D', is_polling(it.id), it.state != 'S'));
+        // A thread may end meanwhile, and the timer outlives it.
+        let mut tries =
+            threads.iter().map(|thread| self.set_posix_timer(thread.id, id, clocks, stub, tracer));
+        tries.find(|outcome| *outcome != Err(Errno::ESRCH)).unwrap_or(Ok(false))
+    }
+
+    fn set_posix_timer(
+        &self,
+        thread: Pid,
+        id: i32,
+        clocks: Clocks,
+        stub: Option<u64>,
+        tracer: &mut Tracer,
+    ) -> nix::Result<bool> {
         let instruction = waits::trampoline(thread, stub).ok_or(Errno::ESRCH)?;
         let mut tracee = Tracee::seize(thread, tracer)?;
         if !tracee.stops_soon()? {
