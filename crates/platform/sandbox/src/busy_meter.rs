@@ -27,12 +27,16 @@ impl BusyMeter {
         BusyMeter { root, sampled: Instant::now(), cpu: HashMap::new() }
     }
 
-    /// Whether any one of the processes has kept a core busy since the last call.
-    pub fn sample(&mut self) -> bool {
+    /// The processes' CPU time since the last call, and whether any one of them has kept a core busy.
+    pub fn sample(&mut self) -> (Duration, bool) {
         let (now, cpu) = (Instant::now(), cpu_of_tree(self.root));
         let least = (now - std::mem::replace(&mut self.sampled, now)).mul_f64(BUSY_SHARE);
         let earlier = std::mem::replace(&mut self.cpu, cpu);
-        self.cpu.iter().any(|(pid, cpu)| earlier.get(pid).is_some_and(|earlier| *cpu >= *earlier + least))
+        let used =
+            |(pid, cpu): (&Pid, &Duration)| cpu.saturating_sub(earlier.get(pid).copied().unwrap_or_default());
+        let is_busy =
+            self.cpu.iter().any(|process| earlier.contains_key(process.0) && used(process) >= least);
+        (self.cpu.iter().map(used).sum(), is_busy)
     }
 }
 

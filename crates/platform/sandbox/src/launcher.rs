@@ -11,8 +11,9 @@ use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use nix::errno::Errno;
@@ -61,6 +62,8 @@ pub struct AdapterSpec {
     pub shipped: BTreeMap<String, PathBuf>,
     /// A client's network namespace.
     pub network: PathBuf,
+    /// Sums the CPU time of the programs that are running or were killed, which the kernel adds to no parent's.
+    pub cpu: Arc<Mutex<Duration>>,
 }
 
 impl AdapterSpec {
@@ -87,10 +90,18 @@ impl AdapterSpec {
         }
         let mut wrapper =
             confine(&self.host, &program)?.stdin(stdin).stdout(stdout).stderr(stderr).spawn()?;
-        let waited = report_load_until_end(Pid::from_raw(wrapper.id().cast_signed()), &control);
+        let mut own_cpu = Duration::ZERO;
+        let waited = report_load_until_end(Pid::from_raw(wrapper.id().cast_signed()), &control, |used| {
+            own_cpu += used;
+            *lock(&self.cpu) += used;
+        });
         wrapper.kill()?;
+        let status = wrapper.wait()?;
+        if status.code().is_some() {
+            *lock(&self.cpu) -= own_cpu;
+        }
         // The requester may have exited.
-        control.write_all(&wrapper.wait()?.into_raw().to_le_bytes()).ok();
+        control.write_all(&status.into_raw().to_le_bytes()).ok();
         waited
     }
 }
@@ -139,12 +150,13 @@ impl Launcher {
 }
 
 /// Returns once the `wrapper` has ended, or the requester has closed the `control` socket.
-fn report_load_until_end(wrapper: Pid, control: &UnixStream) -> Result<()> {
+fn report_load_until_end(wrapper: Pid, control: &UnixStream, mut spend: impl FnMut(Duration)) -> Result<()> {
     let ended = watch(wrapper)?;
     let mut ends = [ended.as_fd(), control.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
     let (mut meter, mut was_busy) = (BusyMeter::new(wrapper), false);
     while matches!(poll(&mut ends, BUSY_SAMPLE_MS), Ok(0) | Err(Errno::EINTR)) {
-        let is_busy = meter.sample();
+        let (used, is_busy) = meter.sample();
+        spend(used);
         let report = if is_busy { Confined::BUSY } else { Confined::NOT_BUSY };
         // A requester that has stopped reading must not keep this thread from seeing the end.
         let flags = MsgFlags::MSG_DONTWAIT | MsgFlags::MSG_NOSIGNAL;

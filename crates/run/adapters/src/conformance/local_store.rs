@@ -87,8 +87,12 @@ impl<'a> LocalStore<'a> {
         let network = self.sandbox.add_client(ClientId(0))?;
         sandbox::enter_network(&network)?;
         let host = Host { init: std::env::current_exe()?, hidden: vec![self.folder.path().to_owned()] };
-        let launcher =
-            Arc::new(Launcher::new(AdapterSpec { host, shipped: self.plan.store.shipped(), network })?);
+        let launcher = Arc::new(Launcher::new(AdapterSpec {
+            cpu: Arc::default(),
+            host,
+            shipped: self.plan.store.shipped(),
+            network,
+        })?);
         let open = |target| crate::open(&self.plan.store.adapter, target, Some(launcher.clone()));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let start = async |nodes: Vec<NodeId>| {

@@ -67,6 +67,7 @@ pub struct HostedRun {
     log_indexer: Arc<SyncMutex<LogIndexer>>,
     health: Arc<Monitor>,
     agent_cpu_before: Duration,
+    adapters_cpu: Arc<std::sync::Mutex<Duration>>,
 }
 
 #[derive(Default)]
@@ -142,6 +143,7 @@ impl HostedRun {
             log_indexer,
             health,
             agent_cpu_before,
+            adapters_cpu: Arc::default(),
         })
     }
 
@@ -443,8 +445,12 @@ impl HostedRun {
         let network =
             self.at_sandbox(move |sandbox| client.map(|id| sandbox.add_client(id)).transpose()).await?;
         let shipped = self.installed.lock().await.shipped.clone();
-        let adapter =
-            network.clone().map(|network| AdapterSpec { host: self.config.confinement(), shipped, network });
+        let adapter = network.clone().map(|network| AdapterSpec {
+            cpu: self.adapters_cpu.clone(),
+            host: self.config.confinement(),
+            shipped,
+            network,
+        });
         let assignment = Assignment {
             run: self.claim.value.run.clone(),
             kind: role.kind,
@@ -524,6 +530,8 @@ impl HostedRun {
         let mut agent = super::process::usage_of_agent()?;
         agent.cpu = agent.cpu.saturating_sub(self.agent_cpu_before + reaped);
         let mut cost = vec![agent];
+        let adapters = self.adapters_cpu.lock().ok().map(|cpu| *cpu).filter(|cpu| !cpu.is_zero());
+        cost.extend(adapters.map(|cpu| Usage { process: "adapters".into(), cpu, peak_memory_bytes: 0 }));
         for role in roles {
             cost.push(role.usage().await?);
         }
