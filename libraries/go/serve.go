@@ -1,6 +1,7 @@
 package adapter
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -28,27 +30,64 @@ type fields = map[string]any
 
 // Serve answers requests until standard input ends. Whatever else is printed goes to standard error.
 func (a Adapter) Serve() {
-	in, out := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	in, answers := bufio.NewScanner(os.Stdin), make(chan fields, 1024)
+	in.Buffer(make([]byte, 1<<16), 1<<30)
+	go write(os.Stdout, answers)
 	os.Stdout = os.Stderr
-	clients, open := newPool(a), sessions{}
-	var outLock sync.Mutex
-	for {
+	clients, open, idle := newPool(a), sessions{}, make(chan request)
+	for in.Scan() {
 		var r request
-		if err := in.Decode(&r); err == io.EOF {
-			return
-		} else if err != nil {
+		if err := json.Unmarshal(in.Bytes(), &r); err != nil {
 			log.Fatalf("reading a request: %v", err)
 		}
 		r.session = open.find(r)
-		go func() {
-			answer := clients.answer(r)
-			outLock.Lock()
-			defer outLock.Unlock()
-			if err := out.Encode(answer); err != nil {
+		// Goroutines are kept, since a new one would have to grow its stack for each request.
+		select {
+		case idle <- r:
+		default:
+			go func(next request) {
+				for ; ; next = <-idle {
+					answers <- clients.answer(next)
+				}
+			}(r)
+		}
+	}
+	if in.Err() != nil {
+		log.Fatalf("reading a request: %v", in.Err())
+	}
+}
+
+// write sends the answers that are ready in one call.
+func write(out io.Writer, answers chan fields) {
+	var lines []byte
+	for answer := range answers {
+		if lines = appendLine(lines, answer); len(answers) == 0 {
+			runtime.Gosched()
+		}
+		if len(answers) == 0 || len(lines) > 1<<16 {
+			if _, err := out.Write(lines); err != nil {
 				log.Fatalf("writing an answer: %v", err)
 			}
-		}()
+			lines = lines[:0]
+		}
 	}
+}
+
+// appendLine spares the fields that detach has encoded a second pass. No field's name needs escaping.
+func appendLine(line []byte, answer fields) []byte {
+	before := `{"`
+	for name, value := range answer {
+		encoded, isEncoded := value.(json.RawMessage)
+		if !isEncoded {
+			var err error
+			if encoded, err = json.Marshal(value); err != nil {
+				log.Fatalf("writing an answer: %v", err)
+			}
+		}
+		line = append(append(append(append(line, before...), name...), `":`...), encoded...)
+		before = `,"`
+	}
+	return append(line, "}\n"...)
 }
 
 func (p *pool) answer(r request) fields {

@@ -1,16 +1,21 @@
 """Speaks Faultline's adapter protocol on behalf of a client class. It needs no change.
 
 docs/reference/adapters.md lists the methods that the class may have. Call `serve(Client)`, or run this file beside a
-client.py. Each line of standard input is a request, and gets a thread, a client to itself and one line of output.
+client.py. Each line of standard input is a request, and gets a client to itself and one line of output.
+
+A class whose `ready` is `async` is served on one event loop, and any other in threads. `Adapter` is written once for
+both, as coroutines. In a thread they never suspend, since whatever they await blocks instead.
 """
 
 import asyncio
 import collections
 import concurrent.futures
 import contextlib
+import contextvars
 import gzip
 import http.client
 import importlib
+import inspect
 import json
 import os
 import queue
@@ -23,7 +28,9 @@ import threading
 import time
 import uuid
 import zlib
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
 from pathlib import Path
+from typing import Any
 
 OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequeue")
 # A client whose delivery is not acknowledged within this many seconds is closed, so that the store redelivers.
@@ -31,12 +38,12 @@ ACK_LIMIT = 30
 # The first two are an OSError only since Python 3.11.
 TIMEOUTS = (asyncio.TimeoutError, concurrent.futures.TimeoutError, subprocess.TimeoutExpired)
 IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError, *TIMEOUTS)
-# What the current request's thread has read: `has_received` any bytes, `has_ended` if its last read found the end, and
-# `is_lost` if that read found the end or failed. A store that dies or is cut off may leave any prefix of its reply, but
-# what ends early with no such read may be a torn value.
-connection = threading.local()
-# The values that the current request's thread has `received`.
-call = threading.local()
+IMMUTABLE = frozenset((str, bytes, int, bool, type(None)))
+ENCODER = json.JSONEncoder(default=lambda data: data.decode("latin-1"))
+# Above this many requests a second, the threads share one core.
+BUSY_RATE = 500
+LONGEST_REQUEST = 1 << 30
+current = contextvars.ContextVar("exchange", default=None)
 
 
 class Failed(Exception):
@@ -54,32 +61,177 @@ class Unreadable(Exception):
 def received(value, key=None):
     """Notes a value that the store returned to a group model's call, so that it is judged even if the call then fails.
 
-    Call it in the request's thread. `key` is the key of a transaction that held the value.
+    Call it in the request's thread or task. `key` is the key of a transaction that held the value.
     """
-    call.received.append(detach({"key": key, "value": value}))
+    current.get().received.append(detach({"key": key, "value": value}))
 
 
 def serve(client_class):
     """Answers requests until standard input ends. Whatever else is printed goes to standard error."""
-    answers, lock = os.fdopen(os.dup(1), "w"), threading.Lock()
+    answers = os.fdopen(os.dup(1), "w")
     os.dup2(2, 1)
     adapter = Adapter(client_class)
-    watch_sockets()
+    adapter.runtime.serve(adapter, answers)
 
-    def answer(request):
-        line = adapter.answer(request)
+
+class Exchange:
+    """What one request has read. A store that dies or is cut off may leave any prefix of its reply, but what ends early
+    with no read that found the end may be a torn value."""
+
+    has_received = False  # any bytes
+    has_ended = False  # if its last read found the end
+    is_lost = False  # if that read found the end or failed
+
+    def __init__(self) -> None:
+        self.thread = threading.get_ident()
+        self.received: list[dict] = []
+
+    def note_read(self, has_bytes: bool, has_ended: bool) -> None:
+        self.has_received |= has_bytes
+        self.has_ended = self.is_lost = has_ended
+
+
+class Threads:
+    """Gives each request a thread to itself, and keeps the threads, since starting one costs more than most requests."""
+
+    Lock = staticmethod(threading.Lock)
+
+    def __init__(self) -> None:
+        self.idle: list[queue.SimpleQueue] = []
+        self.expiries: queue.SimpleQueue = queue.SimpleQueue()
+        self.cores: set[int] = set()
+        self.start(self.expire)
+
+    def serve(self, adapter: "Adapter", answers: Any) -> None:
+        lock = threading.Lock()
+
+        def answer(request: dict) -> None:
+            line = adapter.answer(request) + "\n"
+            with lock:
+                answers.write(line)
+                answers.flush()
+
+        watch_sockets()
+        since = time.monotonic()
+        for count, line in enumerate(sys.stdin, 1):
+            self.start(answer, adapter.admit(json.loads(line)))
+            if count % BUSY_RATE == 0:
+                self.choose_cores(is_busy=time.monotonic() - since < 1)
+                since = time.monotonic()
+
+    def choose_cores(self, is_busy: bool) -> None:
+        """Passing the interpreter's lock between cores costs as much as the request. The calling thread stays free to
+        move, so the others follow it to a core that the kernel found idle."""
+        core = int(Path("/proc/thread-self/stat").read_text().rsplit(")", 1)[1].split()[36])
+        self.cores = {core} if is_busy else os.sched_getaffinity(0)
+
+    def start(self, function: Callable, *arguments: Any) -> None:
+        try:
+            inbox = self.idle.pop()
+        except IndexError:
+            inbox = queue.SimpleQueue()
+            threading.Thread(target=self.work, args=[inbox], daemon=True).start()
+        inbox.put((function, arguments))
+
+    def work(self, inbox: queue.SimpleQueue) -> None:
+        cores: set[int] = set()
+        for function, arguments in iter(inbox.get, None):
+            if cores != self.cores:
+                with contextlib.suppress(OSError):
+                    os.sched_setaffinity(0, cores := self.cores)
+            function(*arguments)
+            self.idle.append(inbox)
+
+    def spawn(self, coroutine: Coroutine) -> concurrent.futures.Future:
+        future: concurrent.futures.Future = concurrent.futures.Future()
+        self.start(lambda: future.set_result(finish(coroutine)))
+        return future
+
+    async def wait(self, futures: Iterable, **options: Any) -> tuple:
+        return concurrent.futures.wait(futures, **options)
+
+    async def result(self, returned: Any, timeout: "float | None") -> Any:
+        return returned
+
+    @contextlib.asynccontextmanager
+    async def holding(self, lock: Any) -> AsyncIterator[None]:
         with lock:
-            print(line, file=answers, flush=True)
+            yield
 
-    for line in sys.stdin:
-        spawn(answer, adapter.admit(json.loads(line)))
+    def after_ack_limit(self, function: Callable, receipt: str) -> None:
+        self.expiries.put((time.monotonic() + ACK_LIMIT, function, receipt))
+
+    def expire(self) -> None:
+        for due, function, receipt in iter(self.expiries.get, None):
+            time.sleep(max(0, due - time.monotonic()))
+            function(receipt)
+
+
+class Tasks:
+    """Gives each request a task on one event loop."""
+
+    Lock = asyncio.Lock
+
+    def __init__(self) -> None:
+        # The loop's own references to its tasks are weak.
+        self.running: set[asyncio.Task] = set()
+
+    def serve(self, adapter: "Adapter", answers: Any) -> None:
+        unsent: list[str] = []
+
+        def flush() -> None:
+            print("\n".join(unsent), file=answers, flush=True)
+            unsent.clear()
+
+        async def answer(request: dict) -> None:
+            unsent.append(await adapter.respond(request))
+            if len(unsent) == 1:
+                asyncio.get_running_loop().call_soon(flush)
+
+        async def read() -> None:
+            lines = asyncio.StreamReader(LONGEST_REQUEST)
+            await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
+            while line := await read_line(lines):
+                self.spawn(answer(adapter.admit(json.loads(line.decode()))))
+
+        read_line = asyncio.StreamReader.readline
+        watch_streams()
+        asyncio.run(read())
+
+    def spawn(self, coroutine: Coroutine) -> asyncio.Task:
+        task = asyncio.create_task(coroutine)
+        self.running.add(task)
+        task.add_done_callback(self.running.discard)
+        return task
+
+    async def wait(self, tasks: Iterable, **options: Any) -> tuple:
+        return await asyncio.wait(tasks, **options) if tasks else (set(), set())
+
+    async def result(self, returned: Any, timeout: "float | None") -> Any:
+        """`asyncio.wait_for` would cost a second task."""
+        if not inspect.isawaitable(returned):
+            return returned
+        expiry = timeout and asyncio.get_running_loop().call_later(timeout, asyncio.current_task().cancel)
+        try:
+            return await returned
+        except asyncio.CancelledError:
+            raise TimeoutError("the call was cancelled") from None
+        finally:
+            if expiry:
+                expiry.cancel()
+
+    def holding(self, lock: asyncio.Lock) -> asyncio.Lock:
+        return lock
+
+    def after_ack_limit(self, function: Callable, receipt: str) -> None:
+        asyncio.get_running_loop().call_later(ACK_LIMIT, function, receipt)
 
 
 class Session:
     """The one client that serves a sequence of a group model's calls."""
 
-    def __init__(self):
-        self.lock = threading.Lock()
+    def __init__(self, lock: Any) -> None:
+        self.lock = lock
         self.client = None
         self.is_closed = False
 
@@ -87,9 +239,10 @@ class Session:
 class Adapter:
     def __init__(self, client_class):
         self.client_class = client_class
+        self.runtime = Tasks() if inspect.iscoroutinefunction(getattr(client_class, "ready", None)) else Threads()
         self.idle = collections.defaultdict(list)
         self.unacknowledged = {}
-        self.sessions = collections.defaultdict(Session)
+        self.sessions = collections.defaultdict(lambda: Session(self.runtime.Lock()))
         # The kinds of request that read to the end of a connection even when they succeed, as in HTTP/1.0.
         self.read_to_the_end = set()
 
@@ -102,12 +255,15 @@ class Adapter:
         return request
 
     def answer(self, request):
+        return finish(self.respond(request))
+
+    async def respond(self, request):
         """The line that answers `request`. Bytes are passed on one for one, so that Faultline sees any damage."""
         head = {"id": request.pop("id")}
-        connection.has_received = connection.has_ended = connection.is_lost = False
-        call.received = []
+        connection = Exchange()
+        current.set(connection)
         try:
-            fields = self.perform(**request) or {}
+            fields = await self.perform(**request) or {}
             if connection.has_received and connection.has_ended:
                 self.read_to_the_end.add(request["f"])
             return encode({**head, "outcome": "ok", **fields})
@@ -125,113 +281,114 @@ class Adapter:
                     outcome = "unknown"
                 else:
                     why += " (if this is no damaged reply, raise Unknown, or list the class in Client.unknown_errors)"
-        values = {"received": call.received} if call.received else {}
-        return json.dumps({**head, "outcome": outcome, "error": why, **values})
+        values = {"received": connection.received} if connection.received else {}
+        return encode({**head, "outcome": outcome, "error": why, **values})
 
     def was_cut_off(self, request):
+        connection = current.get()
         may_be_whole = connection.has_received and request["f"] in self.read_to_the_end
         return connection.has_ended and not may_be_whole
 
-    def perform(self, f, timeout_ms, **fields):
+    async def perform(self, f, timeout_ms, **fields):
         timeout = timeout_ms / 1000
         if f in ("hello", "prepare", "close", "disconnect"):
-            return getattr(self, f)(timeout=timeout, **fields)
+            return await getattr(self, f)(timeout=timeout, **fields)
         method = f.replace("-", "_")
         if not hasattr(self.client_class, method):
             raise Failed(f"the client has no {method}")
         if "session" in fields:
-            return {"reply": self.call_in_session(method, timeout=timeout, **fields)}
+            return {"reply": await self.call_in_session(method, timeout=timeout, **fields)}
         if f in OPERATIONS:
-            return self.call(method, timeout=timeout, **fields)
+            return await self.call(method, timeout=timeout, **fields)
         if f in ("leader", "ack"):
-            return getattr(self, f)(timeout=timeout, **fields)
+            return await getattr(self, f)(timeout=timeout, **fields)
         if f in ("action", "probe"):
             # These get no connection, since the node may be down, as one is that has yet to be added.
-            return getattr(self.client_class, f)(timeout=timeout, **fields)
+            return await self.runtime.result(getattr(self.client_class, f)(timeout=timeout, **fields), None)
         raise Failed(f"{f} is not supported")
 
-    def hello(self, protocol, timeout):
+    async def hello(self, protocol, timeout):
         return {"models": list(getattr(self.client_class, "models", []))}
 
-    def call_in_session(self, method, session, node, key, args, settings, timeout):
+    async def call_in_session(self, method, session, node, key, args, settings, timeout):
         """The client outlives a certain failure, since it may hold a consumer or a transaction."""
-        with session.lock:
+        async with self.runtime.holding(session.lock):
             if session.is_closed:
                 raise Failed("the session has been closed")
-            session.client = session.client or self.connect(node, timeout)
-            return detach(getattr(session.client, method)(key, args, settings))
+            session.client = session.client or await self.connect(node, timeout)
+            return detach(await self.runtime.result(getattr(session.client, method)(key, args, settings), timeout))
 
-    def disconnect(self, session, timeout):
+    async def disconnect(self, session, timeout):
         """It does not wait, since the session's last call may still be under way."""
 
-        def close_when_idle():
-            with session.lock:
+        async def close_when_idle():
+            async with self.runtime.holding(session.lock):
                 session.is_closed = True
-                close(session.client)
+                await self.close_client(session.client)
 
-        spawn(close_when_idle)
+        self.runtime.spawn(close_when_idle())
 
-    def prepare(self, nodes, timeout, **workload):
+    async def prepare(self, nodes, timeout, **workload):
         for node in nodes:
-            client = self.connect(node, timeout)
+            client = await self.connect(node, timeout)
             try:
                 if node == nodes[0] and hasattr(client, "prepare"):
-                    client.prepare(**workload)
-                client.ready()
+                    await self.runtime.result(client.prepare(**workload), None)
+                await self.runtime.result(client.ready(), timeout)
             finally:
-                spawn(close, client)
+                self.discard(client)
 
-    def leader(self, nodes, timeout):
+    async def leader(self, nodes, timeout):
         """Asks all the nodes at once, since any may be down or frozen, and takes the first name for each shard."""
-        answers, deadline = queue.SimpleQueue(), time.monotonic() + timeout / 2
 
-        def ask(node):
-            names = []
+        async def ask(node):
             with contextlib.suppress(Exception):
-                answer = self.call("leader", node, timeout, nodes=nodes)
-                names = answer.get("leaders") or [answer["leader"]]
-            answers.put(names)
+                answer = await self.call("leader", node, timeout, nodes=nodes)
+                return answer.get("leaders") or [answer["leader"]]
+            return []
 
-        for node in nodes:
-            spawn(ask, node)
-        leaders = {}
-        with contextlib.suppress(queue.Empty):
-            for _ in nodes:
-                for shard, name in enumerate(answers.get(timeout=max(0, deadline - time.monotonic()))):
+        asked, leaders, deadline = {self.runtime.spawn(ask(node)) for node in nodes}, {}, time.monotonic() + timeout / 2
+        while asked and not (leaders and all(leaders.values())) and (left := deadline - time.monotonic()) > 0:
+            answers, asked = await self.runtime.wait(asked, timeout=left, return_when=asyncio.FIRST_COMPLETED)
+            for answer in answers:
+                for shard, name in enumerate(answer.result()):
                     leaders[shard] = leaders.get(shard) or name
-                if leaders and all(leaders.values()):
-                    break
         return {"leaders": list(leaders.values()) or [None]}
 
-    def ack(self, node, key, receipt, timeout):
+    async def ack(self, node, key, receipt, timeout):
         """Goes to the client that made the delivery, which has had no other request since."""
         try:
-            client, own_receipt, expiry = self.unacknowledged.pop(receipt)
+            client, own_receipt = self.unacknowledged.pop(receipt)
         except KeyError:
             raise Failed("the consumer has been closed") from None
-        expiry.cancel()
-        with closed_on_error(client):
-            client.ack(key=key, receipt=own_receipt)
+        try:
+            await self.runtime.result(client.ack(key=key, receipt=own_receipt), timeout)
+        except Exception:
+            self.discard(client)
+            raise
         self.pool(node).append(client)
 
-    def close(self, timeout):
-        closing = [spawn(self.abandon, receipt) for receipt in list(self.unacknowledged)]
+    async def close(self, timeout):
+        closing = [self.abandon(receipt) for receipt in list(self.unacknowledged)]
         for clients in list(self.idle.values()):
             with contextlib.suppress(IndexError):
                 while True:
-                    closing.append(spawn(close, clients.pop()))
-        for thread in closing:
-            thread.join(timeout)
+                    closing.append(self.discard(clients.pop()))
+        await self.runtime.wait(set(closing) - {None}, timeout=timeout)
 
-    def call(self, method, node, timeout, **fields):
+    async def call(self, method, node, timeout, **fields):
+        """Only a client that succeeded is used again, so a late reply is never taken for another's."""
         try:
             client = self.pool(node).pop()
         except IndexError:
-            client = self.connect(node, timeout)
-        with closed_on_error(client):
-            answer = getattr(client, method)(**fields)
+            client = await self.connect(node, timeout)
+        try:
+            answer = await self.runtime.result(getattr(client, method)(**fields), timeout)
             receipt = answer.get("receipt") if method == "dequeue" else None
             answer = detach(answer if receipt is None else {**answer, "receipt": None})
+        except Exception:
+            self.discard(client)
+            raise
         if receipt is not None:
             return {**answer, "receipt": self.await_ack(client, receipt)}
         self.pool(node).append(client)
@@ -240,15 +397,20 @@ class Adapter:
     def await_ack(self, client, own_receipt):
         """The receipt is random, so that one from before a restart of this program matches nothing."""
         receipt = uuid.uuid4().hex
-        expiry = threading.Timer(ACK_LIMIT, self.abandon, [receipt])
-        self.unacknowledged[receipt] = client, own_receipt, expiry
-        expiry.daemon = True
-        expiry.start()
+        self.unacknowledged[receipt] = client, own_receipt
+        self.runtime.after_ack_limit(self.abandon, receipt)
         return receipt
 
     def abandon(self, receipt):
         with contextlib.suppress(KeyError):
-            close(self.unacknowledged.pop(receipt)[0])
+            return self.discard(self.unacknowledged.pop(receipt)[0])
+
+    def discard(self, client: Any) -> Any:
+        return self.runtime.spawn(self.close_client(client))
+
+    async def close_client(self, client: Any) -> None:
+        with contextlib.suppress(Exception):
+            await self.runtime.result(client.close(), None)
 
     def pool(self, node):
         """A client that finds the nodes for itself can take any node's request."""
@@ -257,10 +419,13 @@ class Adapter:
         # journal entry covers this option; journal/sabotage.md has the plan's.
         return self.idle[None if getattr(self.client_class, "routes", False) else node]
 
-    def connect(self, node, timeout):
+    async def connect(self, node, timeout):
         host, port = node.rsplit(":", 1)
         try:
-            return self.client_class(host, int(port), timeout)
+            client = self.client_class(host, int(port), timeout)
+            if isinstance(self.runtime, Tasks) and hasattr(client, "connect"):
+                await self.runtime.result(client.connect(), timeout)
+            return client
         except Exception as error:
             raise Failed(f"connecting: {error}") from error
 
@@ -271,7 +436,7 @@ def is_damage(error):
         text = error.doc.rstrip()
         is_in_last_token = re.fullmatch(r"[-+.\\\w]*", text[error.pos :])
         ends_early = "Unterminated" in error.msg or (is_in_last_token and "Invalid control" not in error.msg)
-        return "\0" in text or not (ends_early and connection.is_lost)
+        return "\0" in text or not (ends_early and current.get().is_lost)
     return isinstance(error, (Unreadable, UnicodeError, gzip.BadGzipFile, SystemExit))
 
 
@@ -293,7 +458,7 @@ def is_explained(error, unknown_errors):
 def is_malformed(error):
     """`http.client` raises the same errors for a damaged status line or chunk size as for one that was cut off."""
     if isinstance(error, http.client.HTTPException):
-        return not (connection.is_lost or isinstance(error, (OSError, http.client.ImproperConnectionState)))
+        return not (current.get().is_lost or isinstance(error, (OSError, http.client.ImproperConnectionState)))
     return isinstance(error, zlib.error)
 
 
@@ -301,7 +466,7 @@ def is_io_error(error):
     """Decoders raise EOFError too, and bz2 raises a plain OSError with no number."""
     if isinstance(error, IO_ERRORS) and (type(error) is not OSError or error.errno):
         return True
-    return isinstance(error, (EOFError, OSError)) and connection.is_lost
+    return isinstance(error, (EOFError, OSError)) and current.get().is_lost
 
 
 def watch_sockets():
@@ -309,15 +474,17 @@ def watch_sockets():
 
     def watched(receive):
         def wrapper(*arguments, **options):
+            connection = current.get()
+            # A client's own event loop gets a copy of the context, and reads ahead of the request.
+            if not connection or connection.thread != threading.get_ident():
+                return receive(*arguments, **options)
             try:
                 received = receive(*arguments, **options)
             except OSError as error:
                 if not isinstance(error, (BlockingIOError, ssl.SSLWantReadError)):
                     connection.is_lost = True
                 raise
-            connection.has_ended = connection.is_lost = not received
-            if received:
-                connection.has_received = True
+            connection.note_read(bool(received), not received)
             return received
 
         return wrapper
@@ -327,37 +494,44 @@ def watch_sockets():
     ssl.SSLObject.read = watched(ssl.SSLObject.read)
 
 
+def watch_streams() -> None:
+    """As `watch_sockets`, for the two reads of an asyncio stream that raise no error at its end."""
+
+    def watched(receive: Callable, found_the_end: Callable[[bytes], bool]) -> Callable:
+        async def wrapper(stream: asyncio.StreamReader, *arguments: Any, **options: Any) -> bytes:
+            received = await receive(stream, *arguments, **options)
+            if connection := current.get():
+                connection.note_read(bool(received), found_the_end(received) and stream.at_eof())
+            return received
+
+        return wrapper
+
+    reader = asyncio.StreamReader
+    reader.read = watched(reader.read, lambda received: not received)
+    reader.readline = watched(reader.readline, lambda received: not received.endswith(b"\n"))
+
+
 def encode(answer):
     try:
-        return json.dumps(answer, default=lambda data: data.decode("latin-1"))
+        return ENCODER.encode(answer)
     except Exception as error:
         raise Unreadable(f"the client's answer is no JSON: {error}") from error
 
 
 def detach(answer):
     """Copies an answer, which may hold a buffer that its client reuses for the next request."""
-    return json.loads(encode(answer))
+    if type(answer) is dict and IMMUTABLE.issuperset(map(type, answer.values())):
+        return answer.copy()
+    return None if answer is None else json.loads(encode(answer))
 
 
-@contextlib.contextmanager
-def closed_on_error(client):
-    """Only a client that succeeded is used again, so a late reply is never taken for another's."""
+def finish(coroutine: Coroutine) -> Any:
+    """Runs a coroutine of `Threads`."""
     try:
-        yield
-    except Exception:
-        spawn(close, client)
-        raise
-
-
-def close(client):
-    with contextlib.suppress(Exception):
-        client.close()
-
-
-def spawn(function, *arguments):
-    thread = threading.Thread(target=function, args=arguments, daemon=True)
-    thread.start()
-    return thread
+        coroutine.send(None)
+    except StopIteration as end:
+        return end.value
+    raise AssertionError("a thread has nothing to suspend for")
 
 
 if __name__ == "__main__":

@@ -13,8 +13,23 @@ fn user_dir() -> UserDir {
 #[test]
 fn the_python_library_passes_its_tests_and_its_example_conforms() {
     let user_dir = user_dir();
-    user_dir.run("cd libraries/python; python3 -m unittest test_adapter test_examples", 0);
+    user_dir.run("cd libraries/python; python3 -m unittest test_adapter test_examples test_serving", 0);
     assert_eq!(user_dir.json("faultline conform examples/etcd-program.toml", 0)["conforms"], true);
+}
+
+#[test]
+fn the_asyncio_example_conforms_and_its_cpu_is_counted() {
+    let user_dir = user_dir();
+    user_dir
+        .run("cp libraries/python/faultline_adapter.py examples/adapters/refstore_asyncio.py examples", 0);
+    let ship = r#"s|, "refstore-adapter"|, "faultline_adapter.py", "refstore_asyncio.py"|"#;
+    let command = r#"s|"refstore-adapter"|"python3", "/files/refstore_asyncio.py"|"#;
+    user_dir.run(&format!("sed -i '{ship}; {command}' examples/refstore-program.toml"), 0);
+    assert_eq!(user_dir.json("faultline conform examples/refstore-program.toml", 0)["conforms"], true);
+
+    user_dir.run("sed -i 's/^kinds.*/kinds = []/; /^shapes/d' examples/refstore-program.toml", 0);
+    let result = user_dir.json("faultline run examples/refstore-program.toml --duration 2s --rate 100", 0);
+    assert!(result["cost"]["processes"].as_array().unwrap().iter().any(|it| it["process"] == "adapters"));
 }
 
 #[test]
