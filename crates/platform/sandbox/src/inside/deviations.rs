@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::os::fd::OwnedFd;
 use std::time::Instant;
 
 use nix::sys::ptrace;
@@ -15,12 +16,14 @@ use results::health::{Cause, Problem};
 
 use super::log;
 use super::processes::{self, Process};
+use super::supervised::{open_pidfd, wait_status};
 use crate::Deviation;
 
 /// Enough for every kind over a few restarts between two polls.
 const MAX_RECENT: usize = 32;
 /// Beyond this many processes, a deviation counts for the whole node.
 const MAX_PROCESSES: usize = 10_000;
+const MAX_PIDFDS: usize = 256;
 
 thread_local! {
     static SINCE_START: RefCell<SinceStart> = RefCell::default();
@@ -46,13 +49,34 @@ struct Affected {
     kind: DeviationKind,
     /// False once init has seen the process end in a way that no failed check causes.
     may_have_failed: bool,
+    /// Gives the status of a process that init does not trace.
+    pidfd: Option<OwnedFd>,
+}
+
+impl Affected {
+    fn may_have_failed(&self) -> bool {
+        self.pidfd.as_ref().and_then(wait_status).map_or(self.may_have_failed, is_failure)
+    }
+}
+
+fn is_failure(status: i32) -> bool {
+    match libc::WIFEXITED(status) {
+        true => libc::WEXITSTATUS(status) != 0,
+        false => libc::WTERMSIG(status) == libc::SIGABRT,
+    }
 }
 
 pub fn record(kind: DeviationKind, scope: Scope, at: Instant) {
     let is_first = SINCE_START.with_borrow_mut(|all| {
         match scope {
             Scope::Process(process) if all.of_processes.len() < MAX_PROCESSES => {
-                all.of_processes.entry(process).or_insert(Affected { kind, may_have_failed: true });
+                let has_room = all.of_processes.len() < MAX_PIDFDS;
+                let pidfd = || has_room.then(|| open_pidfd(process).ok()).flatten();
+                all.of_processes.entry(process).or_insert_with(|| Affected {
+                    kind,
+                    may_have_failed: true,
+                    pidfd: pidfd(),
+                });
             }
             _ => _ = all.of_node.get_or_insert(kind),
         }
@@ -76,7 +100,7 @@ pub fn record(kind: DeviationKind, scope: Scope, at: Instant) {
 pub fn of(process: Pid) -> Option<DeviationKind> {
     SINCE_START.with_borrow(|all| {
         let reaches = |&(&other, affected): &(&Pid, &Affected)| {
-            other == process || (affected.may_have_failed && Process::read(other).is_none())
+            other == process || (affected.may_have_failed() && Process::read(other).is_none())
         };
         all.of_processes.iter().find(reaches).map(|(_, affected)| affected.kind).or(all.of_node)
     })
@@ -91,10 +115,6 @@ pub fn recent() -> Vec<Deviation> {
 
 /// Call it when a traced thread has stopped at its exit.
 pub fn note_exit(thread: Pid) {
-    let is_failure = |status: i32| match libc::WIFEXITED(status) {
-        true => libc::WEXITSTATUS(status) != 0,
-        false => libc::WTERMSIG(status) == libc::SIGABRT,
-    };
     SINCE_START.with_borrow_mut(|all| {
         // A process ends with the status of whichever of its threads is last.
         if !all.of_processes.is_empty()
