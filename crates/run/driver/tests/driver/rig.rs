@@ -175,7 +175,8 @@ impl Rig {
     }
 
     async fn replies(&self) -> Vec<ReplyEvent> {
-        let context = self.context(RoleKind::Controller, "controller-1").await;
+        let context =
+            self.context(RoleKind::Controller, &format!("controller-{}", rand::random::<u32>())).await;
         let events = recorder::RecordedLog::open(&context, Policy::default()).read(0).await.unwrap();
         let reply = |LoggedEvent { event, .. }| match event {
             RunEvent::Reply(event) => Some(event),
