@@ -73,31 +73,28 @@ fn first_trouble(
     attempts: &[Attempt],
 ) -> Option<Result<StoreFailure, String>> {
     let (mut has_passed, mut failing_since) = (false, None);
-    // A run that something else may have spoiled counts for nothing if the check then passes before the next fault.
+    // A failure that can't be blamed on the store counts for nothing only if the check passes before the next fault.
     let mut doubt: Option<(Time, String)> = None;
     for &(during, event) in attempts {
         if let Some((_, why)) = doubt.take_if(|(at, _)| has_episode(facts, *at, during.from)) {
             return Some(Err(why));
         }
-        failing_since.take_if(|since| has_episode(facts, *since, during.from));
-        if matches!(event.ending, CheckEnding::PASSED | CheckEnding::Stalled) {
-            has_passed |= event.ending == CheckEnding::PASSED;
-            doubt.take_if(|_| event.ending == CheckEnding::PASSED);
-            failing_since = None;
+        if event.ending == CheckEnding::PASSED {
+            (has_passed, failing_since, doubt) = (true, None, None);
             continue;
         }
-        let from = *failing_since.get_or_insert(during.from);
-        if event.ending.is_failure() && during.from.since(from) < check.settle {
-            continue;
-        }
-        failing_since = None;
+        let from = failing_since.take().unwrap_or(during.from);
         let failure = failed_check(&facts.plan, Interval { from, ..during }, event);
         let printed =
             event.output.lines().next_back().map(|line| format!(": {line:.300}")).unwrap_or_default();
         let evidence = &failure.evidence;
-        if let Some(why) = excuse(facts, excuses, failure.during) {
+        let is_settling = event.ending.is_failure() && during.from.since(from) < check.settle;
+        if is_settling || event.ending == CheckEnding::Stalled {
+            failing_since = is_settling.then_some(from);
+            doubt = Some((during.until, format!("{evidence}, and was not run again in time{printed}")));
+        } else if let Some(why) = excuse(facts, excuses, failure.during) {
             let why = format!("{why}, so this is not attributed to the store: {evidence}{printed}");
-            doubt.get_or_insert((during.until, why));
+            doubt = Some((during.until, why));
         } else if !event.ending.is_failure() {
             return Some(Err(format!("{evidence}{printed}")));
         } else if !has_passed {
