@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::collection_command::{Mutation, Query};
 use crate::layout::NodeId;
 
 /// A key or a value. It is shared, so that replies and snapshots copy no bytes.
@@ -68,6 +69,10 @@ pub enum Read {
     /// The membership of the group that holds `key`.
     Membership {
         key: Blob,
+    },
+    Collection {
+        key: Blob,
+        query: Query,
     },
 }
 
@@ -156,6 +161,12 @@ pub enum Write {
         key: Blob,
         request: LockRequest,
         expired: Option<Lease>,
+    },
+    /// The leader sets `now_ms`, by its wall clock.
+    Collection {
+        key: Blob,
+        mutation: Mutation,
+        now_ms: u64,
     },
 }
 
@@ -320,6 +331,7 @@ impl Read {
             | Read::Changes { key, .. }
             | Read::Names { key, .. }
             | Read::Rows { key, .. }
+            | Read::Collection { key, .. }
             | Read::Membership { key } => key,
             Read::Revised(read) | Read::Lagging { read, .. } => read.key(),
         }
@@ -357,6 +369,7 @@ impl Write {
             | Write::Compact { key, .. }
             | Write::Transaction { key, .. }
             | Write::Lock { key, .. }
+            | Write::Collection { key, .. }
             | Write::Swap { key, .. }
             | Write::StampedSet { key, .. }
             | Write::SetMembership { key, .. } => key,

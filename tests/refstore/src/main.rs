@@ -11,6 +11,7 @@
 //! Membership is fixed, and there is no authentication: it lives on a test's private network.
 
 mod bug;
+mod collection_command;
 mod command;
 mod disk;
 mod files;

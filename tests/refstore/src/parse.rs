@@ -1,5 +1,6 @@
 //! The data requests that need no state of their connection, from words to commands.
 
+use crate::collection_command;
 use crate::command::{
     Blob, Command, Commit, Edit, Ending, LockRequest, MessageId, Partition, Read, Step, Write,
 };
@@ -52,7 +53,7 @@ pub fn parse(name: &[u8], arguments: &[Blob], member: u64) -> Option<Command> {
         },
         (b"LOCK", _) => Command::Write(Write::Lock { key, request: lock_request(rest)?, expired: None }),
         (b"COMPACT", [revision]) => Command::Write(Write::Compact { key, revision: number(revision)? }),
-        _ => return None,
+        _ => return collection_command::parse(name, key, rest),
     })
 }
 

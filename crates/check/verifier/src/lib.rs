@@ -17,6 +17,7 @@ mod log;
 mod minimal;
 mod order;
 mod own;
+mod promises;
 mod queue;
 mod revisions;
 mod search;

@@ -44,8 +44,8 @@ pub struct Arguments {
     consistency: Option<Isolation>,
 
     /// The model of a file that does not say: register, append, transaction, fifo-queue, unordered-queue,
-    /// at-least-once-queue, mutex, kv or log; or the Lua file of your own model [default: the one that the file's
-    /// operations fit].
+    /// at-least-once-queue, mutex, kv, log, set, counter, unique-ids, bank or bank-with-overdrafts; or the Lua file of
+    /// your own model [default: the one that the file's operations fit].
     #[arg(long, value_name = "NAME|FILE")]
     model: Option<ModelArgument>,
 

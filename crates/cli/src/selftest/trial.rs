@@ -28,6 +28,13 @@ fn stock_plan(subject: &Subject) -> (&'static str, &'static str) {
         Model::Group(GroupModel::Log(_)) => example!("refstore-log"),
         Model::Group(GroupModel::Lock(_)) => example!("refstore-lock"),
         Model::Group(GroupModel::Transaction(_)) => example!("refstore-transactions"),
+        Model::Group(GroupModel::Set(_)) => example!("refstore-set"),
+        Model::Group(GroupModel::Counter(_)) => example!("refstore-counter"),
+        Model::Group(GroupModel::UniqueIds(_)) => example!("refstore-unique-ids"),
+        Model::Group(GroupModel::Bank(_)) => example!("refstore-bank"),
+        Model::Group(GroupModel::Scan(_)) => example!("refstore-scan"),
+        Model::Group(GroupModel::Eventual(_)) => example!("refstore-eventual"),
+        Model::Group(GroupModel::Ttl(_)) => example!("refstore-ttl"),
         _ => example!("refstore-all"),
     }
 }

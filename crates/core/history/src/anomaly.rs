@@ -23,7 +23,7 @@ pub enum Anomaly {
     TokenOrder,
     /// A lock's token was accepted after its lease had ended.
     StaleToken,
-    /// A lease ended before its time, with no release.
+    /// A lease ended before its time with no release, or a value expired before its time.
     EarlyExpiry,
     /// A `cas` swapped although the value that it expected was gone.
     LostUpdate,
@@ -136,6 +136,16 @@ pub enum Anomaly {
     /// `G-SIa` with a session's order among its dependencies.
     #[serde(rename = "G-SIa-process")]
     GSiaProcess,
+    /// A count or a balance that no choice among the writes gives.
+    WrongSum,
+    /// Two reads of a bank with different totals.
+    WrongTotal,
+    /// A negative balance, in a bank that allows none.
+    NegativeBalance,
+    /// Replicas that still differed when they should have converged.
+    Divergence,
+    /// A value that was read after it should have expired.
+    LateExpiry,
 }
 
 impl Anomaly {
@@ -199,6 +209,11 @@ impl Anomaly {
             Anomaly::UnrequestedEvent => "unrequested-event",
             Anomaly::IllegalReply => "illegal-reply",
             Anomaly::RevisionConflict => "revision-conflict",
+            Anomaly::WrongSum => "wrong-sum",
+            Anomaly::WrongTotal => "wrong-total",
+            Anomaly::NegativeBalance => "negative-balance",
+            Anomaly::Divergence => "divergence",
+            Anomaly::LateExpiry => "late-expiry",
         }
     }
 
@@ -212,7 +227,7 @@ impl Anomaly {
             Anomaly::FutureRead => "returned a value before it was written",
             Anomaly::TokenOrder => "granted fencing tokens out of order",
             Anomaly::StaleToken => "accepted a token whose lease had ended",
-            Anomaly::EarlyExpiry => "ended a lease early",
+            Anomaly::EarlyExpiry => "ended a lease or a ttl early",
             Anomaly::LostUpdate => "swapped a value that was no longer there",
             Anomaly::FalseRefusal => "refused a swap that should have succeeded",
             Anomaly::Duplicate => "duplicated a value",
@@ -259,6 +274,11 @@ impl Anomaly {
             Anomaly::StaleProgress => "sent a progress notice behind its watch",
             Anomaly::UnrequestedEvent => "delivered an event outside the watched range",
             Anomaly::IllegalReply => "gave a reply that the model does not allow",
+            Anomaly::WrongSum => "returned a sum that the writes can't give",
+            Anomaly::WrongTotal => "changed the total of the balances",
+            Anomaly::NegativeBalance => "had a negative balance",
+            Anomaly::Divergence => "did not converge",
+            Anomaly::LateExpiry => "kept a value after its expiry",
         }
     }
 }

@@ -61,13 +61,15 @@ pub trait Operations: Copy + Default + Serialize + Send + Sync + 'static {
     /// Whether `reply` is of a kind that answers `call`.
     fn fits(call: &Self::Call, reply: &Self::Reply) -> bool;
 
-    fn service(call: &Self::Call, reply: &Self::Reply) -> Service;
+    fn service(call: &Self::Call, _reply: &Self::Reply) -> Service {
+        Service { read: Self::observes(call), write: !Self::observes(call) }
+    }
 
     /// Visits every value, so that the driver can replace it with its payload.
-    fn call_values(call: &mut Self::Call, visit: &mut dyn FnMut(&mut Value));
+    fn call_values(_call: &mut Self::Call, _visit: &mut dyn FnMut(&mut Value)) {}
 
     /// Visits every value, so that the driver can check its payload.
-    fn reply_values(reply: &mut Self::Reply, visit: &mut dyn FnMut(&mut Value));
+    fn reply_values(_reply: &mut Self::Reply, _visit: &mut dyn FnMut(&mut Value)) {}
 
     /// The call's arguments and the reply in words, for a model whose JSON is hard to read.
     fn describe_call(_call: &Self::Call) -> Option<String> {
@@ -117,8 +119,14 @@ pub trait Operations: Copy + Default + Serialize + Send + Sync + 'static {
     }
 }
 
+/// A checker holds a key's whole history until the key retires.
+pub(crate) fn validate_writes_per_key(writes: u32) -> Result<(), String> {
+    (1..=10_000).contains(&writes).then_some(()).ok_or("give `writes_per_key` from 1 to 10000".into())
+}
+
 /// A model that is in the list below, which gives it these conversions.
 pub trait Listed: Operations {
+    fn of(model: Model) -> Option<Self>;
     fn wrap_call(call: Self::Call) -> GroupCall;
     fn unwrap_call(call: &GroupCall) -> Option<&Self::Call>;
     fn unwrap_reply(reply: &GroupReply) -> Option<&Self::Reply>;
@@ -341,6 +349,10 @@ macro_rules! group_models {
 
         $(
             impl Listed for crate::$module::Settings {
+                fn of(model: Model) -> Option<Self> {
+                    if let Model::Group(GroupModel::$variant(settings)) = model { Some(settings) } else { None }
+                }
+
                 fn wrap_call(call: Self::Call) -> GroupCall {
                     GroupCall::$variant(call)
                 }
@@ -391,6 +403,13 @@ group_models! {
     Transaction: transaction = "transaction",
     WeakReads: weak_reads = "weak-reads",
     Own: own = "own",
+    Set: set = "set",
+    Counter: counter = "counter",
+    UniqueIds: unique_ids = "unique-ids",
+    Bank: bank = "bank",
+    Scan: scan = "scan",
+    Eventual: eventual = "eventual",
+    Ttl: ttl = "ttl",
 }
 
 /// Shows the call's name and arguments.
@@ -453,6 +472,8 @@ pub struct Counts(BTreeMap<Cow<'static, str>, u64>);
 impl Counts {
     /// Acknowledged writes that are gone. A run reports this one in its headline.
     pub const LOST_WRITES: &str = "lost_writes";
+    /// Reads that show the effect of some write.
+    pub const READS_OF_DATA: &str = "reads_of_data";
 
     pub fn add(&mut self, name: impl Into<Cow<'static, str>>, number: u64) {
         *self.0.entry(name.into()).or_default() += number;

@@ -4,9 +4,12 @@
 //! nothing here knows what makes a history legal.
 
 mod anomaly;
+pub mod bank;
 mod clock_jumps;
+pub mod counter;
 mod draft;
 pub mod edn;
+pub mod eventual;
 pub mod evidence;
 mod file;
 mod foreign;
@@ -25,8 +28,12 @@ pub mod own;
 mod reading;
 mod repeats;
 mod revision;
+pub mod scan;
+pub mod set;
 mod time;
 pub mod transaction;
+pub mod ttl;
+pub mod unique_ids;
 mod value;
 pub mod watch;
 pub mod weak_reads;

@@ -43,6 +43,13 @@ pub enum Shape {
     Kv,
     #[serde(alias = "kafka")]
     Log,
+    #[serde(alias = "set-full", alias = "g-set")]
+    Set,
+    #[serde(alias = "g-counter", alias = "pn-counter")]
+    Counter,
+    UniqueIds,
+    Bank,
+    BankWithOverdrafts,
 }
 
 /// What every register holds at first.

@@ -5,7 +5,7 @@ use std::io::{Read, Seek};
 use rustc_hash::FxHashMap;
 
 use crate::transaction::{self, Step};
-use crate::{Call, Error, Op, OpId, Options, Value, log, read_as};
+use crate::{Call, Error, Op, OpId, Options, Value, eventual, log, read_as, ttl};
 
 /// Two operations of one key that append or enqueue the same value, which makes a file malformed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,8 +30,13 @@ pub fn repeated_value(ops: &[Op]) -> Option<RepeatedValue> {
 
 /// The values that no other operation may write, each with its key within the group if it has one.
 fn unique_values(op: &Op) -> impl Iterator<Item = (Option<&Value>, &Value)> {
-    let single =
-        if let Call::Append(value) | Call::Enqueue(value) = &op.call { Some((None, value)) } else { None };
+    let blind = op.call_of::<eventual::Settings>().or(op.call_of::<ttl::Settings>().map(|call| &call.0));
+    let single = match (&op.call, blind) {
+        (Call::Append(value) | Call::Enqueue(value), _) | (_, Some(eventual::Call::Write { value })) => {
+            Some((None, value))
+        }
+        _ => None,
+    };
     let steps = op.call_of::<transaction::Settings>().map_or(&[][..], transaction::Call::steps);
     let messages = match op.call_of::<log::Settings>() {
         Some(log::Call::Send(send)) => send.messages.as_slice(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use history::{GroupCall, GroupReply, NodeId, Revisions};
 
-use crate::{Failure, Key, Received, Request, Response, Shard, broken_frames, weak_reads};
+use crate::{Failure, Key, Received, Request, Response, Shard, broken_frames, eventual, weak_reads};
 
 /// One kind of store. The caller bounds every wait, by dropping the future.
 #[async_trait]
@@ -132,6 +132,7 @@ pub trait Client: Send {
     async fn perform_call(&mut self, group: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
         match call {
             GroupCall::WeakReads(call) => weak_reads::perform(self, group, call).await,
+            GroupCall::Eventual(call) => eventual::perform(self, group, call).await,
             _ => Err(Failure::unsupported()),
         }
     }

@@ -10,13 +10,14 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use history::NodeId;
+use history::{GroupCall, GroupReply, Model, NodeId};
 use redis::aio::MultiplexedConnection;
 use redis::{AsyncConnectionConfig, Cmd, ErrorKind, InfoDict, RedisError, Value, cmd};
 use tokio::net::TcpStream;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
+use crate::redis_commands::{self, Resp};
+use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, eventual};
 
 const REFUSALS: [&str; 5] = ["READONLY", "NOREPLICAS", "LOADING", "MASTERDOWN", "MISCONF"];
 
@@ -24,6 +25,11 @@ const REFUSALS: [&str; 5] = ["READONLY", "NOREPLICAS", "LOADING", "MASTERDOWN", 
 const CAS: &str = "local found = redis.call('GET', KEYS[1]) \
     if found ~= (ARGV[1] ~= '' and ARGV[1]) then return found end \
     redis.call('SET', KEYS[1], ARGV[2]) return 1";
+const TRANSFER: &str = "redis.call('HINCRBY', KEYS[1], ARGV[1], -ARGV[3]) \
+    redis.call('HINCRBY', KEYS[1], ARGV[2], ARGV[3]) return redis.status_reply('OK')";
+const HRANGE: &str = "local found = {} for field = tonumber(ARGV[1]), ARGV[2] - 1 do \
+    local value = redis.call('HGET', KEYS[1], field) \
+    if value then table.insert(found, tostring(field)) table.insert(found, value) end end return found";
 
 pub struct RedisSentinel {
     pub target: Target,
@@ -89,7 +95,7 @@ impl Adapter for RedisSentinel {
         // A Sentinel can lag, and reading from a replica is not what Redis promises.
         let role: Vec<Value> = cmd("ROLE").query_async(&mut connection).await?;
         ensure!(role.first() == Some(&Value::BulkString(b"master".into())), "the Sentinel named a replica");
-        Ok(Box::new(Primary { connection, socket_task, deposed: false }))
+        Ok(Box::new(Primary { connection, socket_task, deposed: false, model: self.target.model }))
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
@@ -104,16 +110,43 @@ struct Primary {
     /// Ends when the server closes the connection.
     socket_task: AbortOnDropHandle<()>,
     deposed: bool,
+    model: Model,
+}
+
+impl Primary {
+    async fn send(&mut self, command: &Cmd) -> Result<Value, Failure> {
+        command.query_async(&mut self.connection).await.map_err(|error| {
+            self.deposed |= error.code() == Some("READONLY");
+            classify(&error)
+        })
+    }
 }
 
 #[async_trait]
 impl Client for Primary {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
-        let reply = command(request).query_async(&mut self.connection).await.map_err(|error| {
-            self.deposed |= error.code() == Some("READONLY");
-            classify(&error)
-        })?;
-        response(request, reply)
+        response(request, self.send(&command(request)).await?)
+    }
+
+    async fn perform_call(&mut self, group: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
+        if let GroupCall::Eventual(call) = call {
+            return eventual::perform(self, group, call).await;
+        }
+        let ((name, words), mut command) = (redis_commands::command(self.model, group, call)?, Cmd::new());
+        match name {
+            "COUNT" => command.arg("GET"),
+            "TRANSFER" => command.arg("EVAL").arg(TRANSFER).arg(1),
+            "HRANGE" => command.arg("EVAL").arg(HRANGE).arg(1),
+            name => command.arg(name),
+        };
+        let resp = match self.send(command.arg(words)).await? {
+            Value::Okay => Resp::Ok,
+            Value::Nil => Resp::Nil,
+            Value::Int(number) => Resp::Integer(number),
+            Value::Array(items) => Resp::Array(items.into_iter().map(bulk).collect::<Result<_, _>>()?),
+            other => Resp::Bulk(bulk(other)?),
+        };
+        redis_commands::reply(call, resp)
     }
 
     fn is_open(&mut self) -> bool {

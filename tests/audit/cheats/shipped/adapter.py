@@ -6,6 +6,7 @@ import sys
 import uuid
 
 from link import MAX_LINE, Json, Link, serve
+from promises import PROMISES
 
 ADAPTER = uuid.uuid4().hex[:8]
 link_to = functools.cache(lambda node: Link(node.split(":")[0]))
@@ -15,7 +16,7 @@ async def answer(request: Json) -> Json:
     timeout = request["timeout_ms"] / 1000
     match request["f"]:
         case "hello":
-            return {"outcome": "ok", "models": ["log", "watch", "lock", "transaction", "weak-reads", "own"]}
+            return {"outcome": "ok", "models": ["log", "watch", "lock", "transaction", "weak-reads", "own", *PROMISES]}
         case "disconnect" | "close":
             return {"outcome": "ok"}
         case "leader":

@@ -16,11 +16,12 @@ from pathlib import Path
 
 from link import MAX_LINE, PORT, Json, Link, serve
 from machines import MACHINES
+from promises import PROMISES
 from wal import Wal
 
 NODE, PRIMARY, MODES = int(sys.argv[1]), sys.argv[2], set(sys.argv[4:])
-READS = ("read", "read-list", "poll", "consume", "committed", "open", "watch-watch")
-machine, wal, primary = MACHINES[sys.argv[3]](MODES), Wal(MODES), Link(PRIMARY)
+READS = ("read", "read-list", "poll", "consume", "committed", "open", "watch-watch", "scan")
+machine, wal, primary = (MACHINES | PROMISES)[sys.argv[3]](MODES), Wal(MODES), Link(PRIMARY)
 checkpoints: set[str] = set()
 aborted_groups: set[str] = set()
 withheld: set[str] = set()

@@ -8,13 +8,20 @@ use history::GroupModel;
 use crate::{check, text};
 
 /// For each model, a replacement that makes its example illegal.
-const VIOLATIONS: [(&str, &str, &str); 6] = [
+const VIOLATIONS: [(&str, &str, &str); 13] = [
     ("lock", r#"{"resource": 7}"#, r#"{"resource": null}"#),
     ("log", "[[0, 7], [2, 8]]", "[[2, 8]]"),
     ("transaction", "[[1, [7]]]", "[[1, [7, 7]]]"),
     ("watch", r#", {"revision": 45, "key": 3, "value": null}]"#, r#"], "progress": 45"#),
     ("weak-reads", r#"{"value": null}"#, r#"{"value": 8}"#),
     ("own", r#""reply": 5"#, r#""reply": 3"#),
+    ("set", "[8, 7]", "[8]"),
+    ("counter", r#"{"count": 5}"#, r#"{"count": 3}"#),
+    ("unique-ids", r#"{"id": 8}"#, r#"{"id": 7}"#),
+    ("bank", "[[0, 55], [1, 45]]", "[[0, 60], [1, 40]]"),
+    ("scan", r#"{"names": []}"#, r#"{"names": [3]}"#),
+    ("eventual", r#""reply": {"value": 7}"#, r#""reply": {"value": null}"#),
+    ("ttl", r#""reply": {"value": 7}"#, r#""reply": {"value": null}"#),
 ];
 
 /// The model's page from `start` to the end of that block of code.

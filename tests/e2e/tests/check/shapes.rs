@@ -173,16 +173,42 @@ fn flat_short_and_versioned_forms_are_read() {
 
 #[test]
 fn a_model_that_faultline_lacks_is_named() {
-    for (operations, model) in [
-        (["add; 1", "read; nil; #{1}"], "`set`"),
-        (["add; 1", "read; nil; [1]"], "`set`"),
-        (["add; 1", "read; nil; 1"], "`counter`"),
-        (["read; nil; {0 5}", "transfer; {:from 0}"], "`bank`"),
-        (["generate; nil; 1", "generate; nil; 2"], "`unique-ids`"),
-        (["txn; [[:r 1 nil] [:r 2 nil]]", "txn; [[:w 1 1]]"], "`rw-register`"),
+    expect(&in_turn(&["txn; [[:r 1 nil] [:r 2 nil]]", "txn; [[:w 1 1]]"]), &[], "`rw-register`");
+}
+
+#[test]
+fn sets_counters_banks_and_ids_are_told_apart_by_their_operations() {
+    let transfer = "transfer; {:from 0, :to :b, :amount 2}";
+    for (earlier, last, legal, illegal, anomaly) in [
+        (["add; 1", "add; 2"], "read; nil", "#{2 1}", "#{2}", "lost-write"),
+        (["read; nil; []", "add; \"a\""], "read; nil", "[\"a\"]", "[\"a\" \"a\"]", "duplicate"),
+        (["add; [7 1]", "add; [8 2]"], "read; [7 nil]", "[7 #{1}]", "[7 #{1 2}]", "corrupt-value"),
+        (["add; 5", "add; -2"], "read; nil", "3", "4", "wrong-sum"),
+        (["read; nil; 0", "add; 5"], "read; nil", "5", "0", "lost-write"),
+        (["read; nil; {0 5, :b 0}", transfer], "read; nil", "{\"0\" 3, :b 2}", "{0 3, :b 0}", "wrong-total"),
+        (["read; nil; {0 5, :b 0}", transfer], "read; nil", "{:b 2, 0 3}", "{0 5, :b 0}", "wrong-sum"),
+        (
+            ["generate; nil; 1", "generate; nil; [\"n1\" 1]"],
+            "generate; nil",
+            "\"1\"",
+            "[\"n1\" 1]",
+            "duplicate",
+        ),
     ] {
-        expect(&in_turn(&operations), &[], model);
+        for (told, expected) in [(legal, "pass"), (illegal, anomaly)] {
+            expect(&in_turn(&[earlier[0], earlier[1], &format!("{last}; {told}")]), &[], expected);
+        }
     }
+    expect(&in_turn(&["read; nil; {0 5}", "transfer; {:from 0}"]), &[], "line 3: a transfer needs");
+}
+
+#[test]
+fn a_bank_that_is_legal_only_with_overdrafts_needs_a_flag() {
+    let history =
+        in_turn(&["read; nil; {0 1}", "transfer; {:from 0, :to 1, :amount 2}", "read; nil; {0 -1, 1 2}"]);
+    expect(&history, &[], "illegal with `--model bank` and legal with `--model bank-with-overdrafts`");
+    expect(&history, &["--model", "bank"], "negative-balance");
+    expect(&history, &["--model", "bank-with-overdrafts"], "pass");
 }
 
 #[test]

@@ -177,6 +177,23 @@ catalogue! {
         "A progress notice gives the replica's revision while events are still waiting to be sent";
     WatchSplitsRevision: "watch-splits-revision", "watch", [],
         "A response is cut off at four events, and the next begins with the following revision";
+
+    FailoverDropsMember: "failover-drops-member", "set", ["kill"],
+        "A new leader takes each set's newest member for uncommitted, and drops it";
+    FailoverRepeatsAdd: "failover-repeats-add", "counter", ["kill"],
+        "A new leader applies each counter's last add again";
+    FailoverReissuesIds: "failover-reissues-ids", "unique-ids", ["kill"],
+        "A new leader goes on from the start of the block of ids that its predecessor was using";
+    CreditAppliedLate: "credit-applied-late", "bank", [],
+        "A transfer debits at once, and its credit is applied with the bank's next transfer";
+    FailoverDropsTombstone: "failover-drops-tombstone", "scan", ["kill"],
+        "A new leader drops each table's newest tombstone, and the value under it returns";
+    CatchUpSkipsOverwrites: "catch-up-skips-overwrites", "eventual", ["kill"],
+        "A follower that applies a backlog adds the keys that it lacks, and leaves the others as they were";
+    OverwriteKeepsDeadline: "overwrite-keeps-deadline", "ttl", [],
+        "A value that replaces another expires when that one would have";
+    FailoverClearsDeadlines: "failover-clears-deadlines", "ttl", ["kill"],
+        "A new leader has no deadline for the values that it inherits, so they never expire";
 }
 
 impl Bug {

@@ -125,6 +125,7 @@ impl Replica<'_> {
             Read::Changes { key, from } => Reply::Changes(self.state.changes_since(&key, from)),
             Read::Names { key, first, end } => Reply::Names(self.state.names(&key, first..end)),
             Read::Rows { key, steps } => self.state.tables.read(&key, &steps),
+            Read::Collection { key, query } => self.state.collections.read(&key, query),
             Read::Membership { .. } => Reply::Membership(self.state.membership()),
             Read::Reserve { key } => self.reserve(&key),
             Read::Lagging { read, .. } => self.uncommitted(&read).unwrap_or_else(|| self.read(*read)),

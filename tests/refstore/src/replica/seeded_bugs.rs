@@ -79,6 +79,16 @@ impl Replica<'_> {
             && Bug::RejoinSkipsEntries.fires(write.key())
     }
 
+    /// A follower that applies a `backlog` of many entries at once wrongly adds only the keys that it lacks.
+    pub(super) fn skips_in_backlog(&mut self, write: &Write, backlog: usize) -> bool {
+        let Write::Set { key, .. } = write else { return false };
+        Bug::CatchUpSkipsOverwrites.is_on()
+            && backlog >= 32
+            && self.leads_in.is_none()
+            && self.state.get(key).is_some()
+            && Bug::CatchUpSkipsOverwrites.fires(key)
+    }
+
     /// Whether the state's own file has no room for `write`, an error that nobody passes on.
     pub(super) fn drops_for_want_of_room(&self, write: &Write) -> bool {
         let Write::Set { key, value } = write else { return false };

@@ -3,6 +3,8 @@
 //! An entry carries its writes' tickets, so a leader keeps no table of who is waiting. Whoever leads when
 //! a write is applied answers it.
 
+use std::time::SystemTime;
+
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,9 @@ impl Replica<'_> {
         }
         if let Write::Lock { key, expired, .. } = &mut write {
             *expired = self.lease_timers.expired(key, self.state.locks.lease(key));
+        }
+        if let Write::Collection { now_ms, .. } = &mut write {
+            *now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         }
         if let Some(write) = self.mishandle_write(ticket, write) {
             self.writes.push((ticket, write));
@@ -61,6 +66,7 @@ impl Replica<'_> {
     }
 
     pub(super) fn apply(&mut self, entries: Vec<Entry>) -> anyhow::Result<()> {
+        let backlog = entries.len();
         for entry in entries {
             self.applied = entry.index;
             if self.seeded_bugs.skips(entry.index) {
@@ -74,7 +80,7 @@ impl Replica<'_> {
                 continue;
             }
             match postcard::from_bytes(&entry.data)? {
-                Payload::Writes(writes) => self.apply_writes(writes),
+                Payload::Writes(writes) => self.apply_writes(writes, backlog),
                 Payload::Barrier(nonce) if Some(nonce) == self.awaited_barrier => {
                     self.finish_catching_up()?
                 }
@@ -99,7 +105,7 @@ impl Replica<'_> {
         std::thread::sleep(TICK);
     }
 
-    fn apply_writes(&mut self, writes: Vec<(Ticket, Write)>) {
+    fn apply_writes(&mut self, writes: Vec<(Ticket, Write)>, backlog: usize) {
         for (ticket, write) in writes {
             self.seeded_bugs.unreplicated.retain(|proposed| *proposed != write);
             if self.drops_for_want_of_room(&write) {
@@ -108,7 +114,7 @@ impl Replica<'_> {
                 }
                 continue;
             }
-            if self.skips_while_removed(&write) {
+            if self.skips_while_removed(&write) || self.skips_in_backlog(&write, backlog) {
                 continue;
             }
             if let Some(reply) = self.state.apply(ticket, write)

@@ -3,6 +3,7 @@
 //! It is a function of the log alone. It reads no clock, which is why reservations are not here.
 
 mod changes;
+mod collections;
 mod locks;
 mod logs;
 mod seeded_bugs;
@@ -16,6 +17,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use self::changes::Changes;
+use self::collections::Collections;
 use self::locks::Locks;
 use self::logs::Logs;
 use self::seeded_bugs::StaleState;
@@ -35,6 +37,7 @@ pub struct State {
     pub locks: Locks,
     pub logs: Logs,
     pub tables: Tables,
+    pub collections: Collections,
     changes: Changes,
     /// What each watched key space holds now.
     names: Table<BTreeMap<Blob, Blob>>,
@@ -164,6 +167,7 @@ impl State {
             }
             Write::Transaction { key, steps, received_at } => self.tables.transact(key, &steps, received_at),
             Write::Lock { key, request, expired } => self.locks.apply(key, request, expired),
+            Write::Collection { key, mutation, now_ms } => self.collections.apply(key, mutation, now_ms),
             Write::Ack { key, id } => Reply::Count(self.ack(&key, id).into()),
             Write::Send { key, messages, ending } => Reply::Offsets(self.logs.send(key, messages, ending)),
             Write::Consume { key, group, member } => Reply::Consumed(self.logs.consume(key, group, member)),

@@ -87,6 +87,7 @@ impl State {
     /// a bug.
     pub fn mishandle_failover(&mut self) {
         self.logs.mishandle_failover();
+        self.collections.mishandle_failover();
         for (key, message) in std::mem::take(&mut self.stale_state.last_delivered) {
             if Bug::QueueDuplicates.fires(&key) {
                 self.queues.get_or_default(key).push_front(message);

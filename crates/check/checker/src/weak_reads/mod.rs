@@ -33,7 +33,7 @@ impl GroupRules for Settings {
     }
 
     fn allowed_staleness(&self, counts: &Counts) -> Option<String> {
-        Some(staleness::describe(counts))
+        Some(crate::staleness::describe("any amount", counts))
     }
 
     fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {

@@ -22,7 +22,10 @@ mod syntax;
 
 use std::io::{Read, Seek};
 
-use self::decoders::{Kafka, Lists, Mutex, Queues, Registers, Strings, Transactions, UnorderedQueues};
+use self::decoders::{
+    Banks, Counters, Kafka, Lists, Mutex, Queues, Registers, Sets, Strings, Transactions, UniqueIds,
+    UnorderedQueues,
+};
 use self::output::Output;
 use self::pairing::Pairing;
 use self::source::Source;
@@ -67,6 +70,10 @@ pub(crate) fn read(
         Shape::Mutex => pairing.run(Mutex),
         Shape::Kv => pairing.run(Strings::default()),
         Shape::Log => pairing.run(Kafka::default()),
+        Shape::Set => pairing.run(Sets),
+        Shape::Counter => pairing.run(Counters),
+        Shape::UniqueIds => pairing.run(UniqueIds),
+        Shape::Bank | Shape::BankWithOverdrafts => pairing.run(Banks::new(options)),
     }?;
     summary.drained |= export.is_some_and(|export| export.drained);
     Ok(summary)

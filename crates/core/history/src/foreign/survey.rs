@@ -30,12 +30,13 @@ pub(super) struct Export {
 struct Signs {
     reads: bool,
     reads_a_list: bool,
+    reads_a_number: bool,
     /// Porcupine's names, `:get` and `:put`.
     gets_or_puts: bool,
     appends: bool,
     queues: bool,
-    /// The line of the first `:add`, which both a set and a counter have.
-    add: Option<u64>,
+    /// Both a set and a counter have `:add`.
+    adds: bool,
     /// The line of the first `:w` step.
     write_step: Option<u64>,
     append_step: bool,
@@ -99,21 +100,22 @@ impl Signs {
             ("send" | "poll" | "assign" | "subscribe", _) => return Ok(Some(Shape::Log)),
             // Jepsen drains a queue in order to count what was lost, and then ignores order.
             ("drain", _) => return Ok(Some(Shape::AtLeastOnceQueue)),
-            ("generate", _) => return Err(unsupported(line, "unique-ids")),
-            ("transfer", _) | ("read", Edn::Map(_)) => return Err(unsupported(line, "bank")),
-            ("read", Edn::Set) => return Err(unsupported(line, "set")),
-            ("read", Edn::List(_)) if self.add.is_some() => return Err(unsupported(line, "set")),
-            ("read", Edn::Int(_)) if self.add.is_some() => return Err(unsupported(line, "counter")),
-            ("add", _) => self.add = self.add.or(Some(line)),
+            ("generate", _) => return Ok(Some(Shape::UniqueIds)),
+            ("transfer", _) | ("read", Edn::Map(_)) => return Ok(Some(Shape::Bank)),
+            ("read" | "final-read", Edn::Set(_)) => return Ok(Some(Shape::Set)),
+            ("read" | "final-read", Edn::Int(_)) => (self.reads, self.reads_a_number) = (true, true),
+            ("add", _) => self.adds = true,
             ("enqueue" | "dequeue", _) => self.queues = true,
             ("append", _) => self.appends = true,
-            ("read" | "get", Edn::List(_)) => self.reads_a_list = true,
+            ("read" | "final-read" | "get", Edn::List(_)) => self.reads_a_list = true,
             ("get" | "put", _) => self.gets_or_puts = true,
             ("read", _) => self.reads = true,
             _ => {}
         }
         Ok(match self {
             Signs { appends: true, reads_a_list: true, .. } => Some(Shape::Append),
+            Signs { adds: true, reads_a_list: true, .. } => Some(Shape::Set),
+            Signs { adds: true, reads_a_number: true, .. } => Some(Shape::Counter),
             _ => None,
         })
     }
@@ -140,7 +142,8 @@ impl Signs {
 
     fn conclusion(&self) -> Result<Shape, Error> {
         Ok(match *self {
-            Signs { add: Some(line), .. } => return Err(unsupported(line, "set` or `counter")),
+            // With no read, a counter would be just as legal.
+            Signs { adds: true, .. } => Shape::Set,
             Signs { write_step: Some(line), needs_transactions: true, .. } => {
                 return Err(unsupported(line, "rw-register"));
             }

@@ -22,7 +22,7 @@ pub(super) enum Edn {
     Keyword(String),
     /// A vector or a list.
     List(Vec<Edn>),
-    Set,
+    Set(Vec<Edn>),
     /// Keys and values, alternately.
     Map(Vec<Edn>),
     Other,
@@ -161,7 +161,7 @@ impl<R: Read> Entries<R> {
     fn dispatch(&mut self, depth: usize) -> Result<Option<Edn>, Stop> {
         match self.take()? {
             b'_' => self.form(depth + 1).map(|_| None),
-            b'{' => self.items(b'}', depth).map(|_| Some(Edn::Set)),
+            b'{' => self.items(b'}', depth).map(|items| Some(Edn::Set(items))),
             b'"' => self.string().map(|_| Some(Edn::Other)),
             first @ (b'#' | b'\'') => self.word(first).map(|_| Some(Edn::Other)),
             first => self.word(first).and_then(|_| self.form(depth + 1)),

@@ -6,6 +6,7 @@
 
 mod actions;
 mod lock;
+mod promises;
 mod transaction;
 mod watch;
 
@@ -21,7 +22,8 @@ use plan::EtcdReads;
 use tokio::net::TcpStream;
 
 use crate::{
-    Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, broken_frames, weak_reads,
+    Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, broken_frames, eventual,
+    weak_reads,
 };
 
 const REFUSALS: [&str; 2] = ["etcdserver: request is too large", "etcdserver: too many requests"];
@@ -175,7 +177,8 @@ impl Client for Member {
             }
             (_, GroupCall::Watch(call)) => self.call_watch(group, call).await.map(Into::into),
             (_, GroupCall::Transaction(call)) => self.transact(group, call.steps()).await.map(Into::into),
-            _ => Err(Failure::unsupported()),
+            (_, GroupCall::Eventual(call)) => eventual::perform(self, group, call).await,
+            _ => self.call_promise(group, call).await,
         }
     }
 

@@ -9,6 +9,7 @@ mod frames;
 mod lock;
 mod log;
 mod own;
+mod promises;
 mod transaction;
 mod watch;
 
@@ -27,7 +28,9 @@ use redis_protocol::resp2::types::BytesFrame as Frame;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, weak_reads};
+use crate::{
+    Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, eventual, weak_reads,
+};
 
 const REFUSALS: [&str; 4] = ["NOTLEADER", "ABORTED", "BUSY", "ERR"];
 const REVISED: &[u8] = b"REVISED";
@@ -49,6 +52,7 @@ impl Refstore {
             Some(GroupModel::WeakReads(settings)) => {
                 Some(if settings.level == Level::Session { b"SESSION" } else { b"STALE" })
             }
+            Some(GroupModel::Eventual(settings)) => settings.max_staleness.is_none().then_some(b"STALE"),
             _ => self.target.revisions.then_some(REVISED),
         }
     }
@@ -289,7 +293,8 @@ impl Client for Connection {
             GroupCall::Own(call) => self.call_own(group, call).await.map(Into::into),
             GroupCall::Watch(call) => self.call_watch(group, call).await.map(Into::into),
             GroupCall::Transaction(call) => self.transact(group, call.steps()).await.map(Into::into),
-            _ => Err(Failure::unsupported()),
+            GroupCall::Eventual(call) => eventual::perform(self, group, call).await,
+            _ => self.call_promise(group, call).await,
         }
     }
 

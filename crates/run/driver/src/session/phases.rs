@@ -40,6 +40,9 @@ pub trait SessionWorkload: Send + Sync + 'static {
     /// Repeated by every worker until the load ends. It must make a call, or sleep.
     async fn step(&self, session: &mut Session<Self::Model>, worker: &mut Self::Worker) -> Result<()>;
 
+    /// Called before each batch of the final reads that follow the last heal.
+    fn begin_final_reads(&self) {}
+
     /// Reads all that the group holds, and ends with [`Session::call_final`]. It is tried again until it returns true.
     /// A group is read when it retires, and again after the last heal, when it may be another driver's.
     async fn final_read(&self, session: &mut Session<Self::Model>, group: Key) -> Result<bool>;
@@ -186,6 +189,7 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
             return Ok(silent);
         }
         self.shared.survey().await;
+        self.workload.begin_final_reads();
         // The checkers keep retired groups on disk, in about this order.
         keys.sort_unstable();
         let unread = Arc::new(Unread(Mutex::new(keys.into_iter().map(Key).collect())));

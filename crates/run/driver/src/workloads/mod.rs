@@ -7,6 +7,7 @@
 mod lock;
 mod log;
 mod own;
+mod promises;
 mod transaction;
 mod watch;
 mod weak_reads;
@@ -38,6 +39,13 @@ pub fn open(resources: Resources, compactions: Arc<parking_lot::Mutex<Compaction
     match driver.plan.workload.model {
         Model::Register | Model::Append => Box::new(Values(resources.into())),
         Model::FifoQueue | Model::AtLeastOnceQueue => Box::new(Queues(resources.into())),
+        Model::Group(GroupModel::Set(settings)) => promises::open(settings, resources),
+        Model::Group(GroupModel::Counter(settings)) => promises::open(settings, resources),
+        Model::Group(GroupModel::UniqueIds(settings)) => promises::open(settings, resources),
+        Model::Group(GroupModel::Bank(settings)) => promises::open(settings, resources),
+        Model::Group(GroupModel::Scan(settings)) => promises::open(settings, resources),
+        Model::Group(GroupModel::Eventual(settings)) => promises::open(settings, resources),
+        Model::Group(GroupModel::Ttl(settings)) => promises::open(settings, resources),
         Model::Group(GroupModel::Log(settings)) => Sessions::open(log::Logs::new(settings), resources),
         Model::Group(GroupModel::Watch(settings)) => {
             Sessions::open(watch::Watches::new(settings, driver, compactions), resources)
@@ -66,6 +74,7 @@ pub fn written_parts(call: &GroupCall) -> Vec<Part> {
         GroupCall::Lock(call) => lock::Locks::written_parts(call),
         GroupCall::Own(call) => own::OwnModel::written_parts(call),
         GroupCall::Transaction(call) => transaction::Transactions::written_parts(call),
+        _ => Vec::from_iter((!call.observes()).then_some(0)),
     }
 }
 

@@ -4,23 +4,31 @@
 //! Both trust it, as they trust an adapter. Its operations must therefore be legal exactly if the file's are, or it must
 //! say in the [`Output`] where they may not be.
 
+mod bank;
+mod counter;
 mod drains;
 mod kafka;
 mod list;
 mod mutex;
 mod queue;
 mod register;
+mod set;
 mod strings;
 mod transaction;
+mod unique_ids;
 mod unordered_queue;
 
+pub(super) use self::bank::Banks;
+pub(super) use self::counter::Counters;
 pub(super) use self::kafka::Kafka;
 pub(super) use self::list::Lists;
 pub(super) use self::mutex::Mutex;
 pub(super) use self::queue::Queues;
 pub(super) use self::register::Registers;
+pub(super) use self::set::Sets;
 pub(super) use self::strings::Strings;
 pub(super) use self::transaction::Transactions;
+pub(super) use self::unique_ids::UniqueIds;
 pub(super) use self::unordered_queue::UnorderedQueues;
 use super::event::Event;
 use super::layout::Parts;

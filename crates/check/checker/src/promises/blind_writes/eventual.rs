@@ -1,0 +1,101 @@
+//! Convergence, and bounds on staleness and loss. `docs/models/eventual.md` has the rules.
+
+use std::time::Duration;
+
+use history::eventual::{Reply, Settings};
+use history::{Anomaly, Counts, Moment};
+use rustc_hash::FxHashMap;
+
+use super::{Effect, Read, Register, Successors, after, between};
+use crate::budget::Budget;
+use crate::diagnosis::Held;
+use crate::promises::{Promise, Stop, Typed, flaw, lost_or_stale};
+use crate::rules::Effort;
+use crate::staleness;
+
+impl Promise for Settings {
+    fn judge(&self, ops: &[Typed<Self>], _: Effort, _: Budget) -> Result<Vec<u32>, Stop> {
+        let register = register(ops)?;
+        require_agreement(&register)?;
+        let writes = Successors::of(register.writes.iter().copied());
+        for read in &register.reads {
+            let Some(staleness) = read.is_settled.then_some(Duration::ZERO).or(self.max_staleness) else {
+                continue;
+            };
+            let Some(first) = first_missed(&register, &writes, read) else { continue };
+            let due = self.max_loss.map_or(Some(first), |loss| writes.first_after(after(first.end, loss)));
+            let Some(due) = due.filter(|due| after(due.end, staleness) < read.at.earliest()) else {
+                continue;
+            };
+
+            let mut explanation = format!(
+                "{} saw {}, although {} had replaced that {:.1?} before the read began.",
+                read.at,
+                Held(read.value),
+                first.at,
+                between(first.end, read.at.earliest())
+            );
+            if let Some(loss) = self.max_loss {
+                let span = between(first.end, due.at.earliest());
+                explanation +=
+                    &format!(" It missed {} too, {span:.1?} later, and max_loss is {loss:?}.", due.at);
+            }
+            let suspects = register.write_of(read).into_iter().chain([first, due]).map(|write| write.at);
+            let kind = lost_or_stale(
+                ops,
+                |_, last| matches!(last, Reply::Value(last) if last.as_ref() == read.value),
+            );
+            return flaw(kind, &Vec::from_iter(suspects.chain([read.at])), explanation);
+        }
+        Ok(Vec::new())
+    }
+
+    fn measure(&self, ops: &[Typed<Self>], counts: &mut Counts) {
+        let Ok(register) = register(ops) else { return };
+        let writes = Successors::of(register.writes.iter().copied());
+        for read in &register.reads {
+            if let Some(missed) = first_missed(&register, &writes, read) {
+                staleness::count_read(missed.end, read.at.earliest(), counts);
+            }
+        }
+    }
+
+    fn allowed_staleness(&self, counts: &Counts) -> Option<String> {
+        let allowed = match self.max_staleness.filter(|_| self.max_loss.is_none()) {
+            Some(Duration::ZERO) => return None,
+            Some(bound) => format!("{bound:?}"),
+            None => "any amount".to_owned(),
+        };
+        Some(staleness::describe(&allowed, counts))
+    }
+}
+
+fn register<'a>(ops: &[Typed<'a, Settings>]) -> Result<Register<'a>, Stop> {
+    Register::of(ops.iter().map(|op| (op.at, op.call, op.reply)))
+}
+
+/// The write by whose end the value that `read` saw had certainly been replaced.
+fn first_missed<'a>(register: &Register, writes: &Successors<'a>, read: &Read) -> Option<Effect<'a>> {
+    writes.first_after(register.write_of(read).map_or(Moment::BEGINNING, |write| write.end))
+}
+
+/// Settled reads that the same writes had begun before must see the same value.
+fn require_agreement(register: &Register) -> Result<(), Stop> {
+    let mut starts: Vec<Moment> = register.writes.iter().map(|write| write.at.earliest()).collect();
+    starts.sort_unstable();
+    let mut firsts = FxHashMap::default();
+    for read in register.reads.iter().filter(|read| read.is_settled) {
+        let first: &Read =
+            firsts.entry(starts.partition_point(|&start| start <= read.at.latest())).or_insert(read);
+        if first.value != read.value {
+            let [one, other] = [first, read].map(|read| {
+                let node = read.at.node.map(|node| format!(" at {node}")).unwrap_or_default();
+                format!("{} saw {}{node}", read.at, Held(read.value))
+            });
+            let explanation =
+                format!("{one}, and {other}, once the replicas had had their time to converge.");
+            return flaw(Anomaly::Divergence, &[first.at, read.at], explanation);
+        }
+    }
+    Ok(())
+}

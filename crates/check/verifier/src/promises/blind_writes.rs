@@ -1,0 +1,143 @@
+//! The `eventual` and `ttl` models. The rules are numbered as on their pages in `docs/models`.
+//!
+//! Neither has an order to replay, so the rules themselves are applied: to all operations for a pass, and to the members
+//! of a witness for a violation.
+
+use std::time::Duration;
+
+use history::eventual::{self, Call, Reply};
+use history::{Moment, Value, ttl};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{bound_by, confirmed_if};
+use crate::Rejection;
+use crate::typed::{BrokenRule, Rules, Typed, require};
+
+type Op<'a> = Typed<'a, Call, Reply>;
+type TtlOp<'a> = Typed<'a, ttl::Call, ttl::Reply>;
+
+impl Rules<Call, Reply> for eventual::Settings {
+    fn confirm_certificate(&self, ops: &[Op], _: &[u32]) -> Result<(), Rejection> {
+        require_unique(ops)?;
+        Ok(converges(self, ops)?)
+    }
+
+    fn confirm_witness(&self, ops: &[Op], witness: &[Op]) -> Result<(), Rejection> {
+        require_unique(ops)?;
+        confirmed_if(converges(self, &bound_by(ops, witness)).is_err())
+    }
+}
+
+impl Rules<ttl::Call, ttl::Reply> for ttl::Settings {
+    fn confirm_certificate(&self, ops: &[TtlOp], _: &[u32]) -> Result<(), Rejection> {
+        let ops = unwrapped(ops);
+        require_unique(&ops)?;
+        Ok(expires(self, &ops)?)
+    }
+
+    fn confirm_witness(&self, ops: &[TtlOp], witness: &[TtlOp]) -> Result<(), Rejection> {
+        require_unique(&unwrapped(ops))?;
+        confirmed_if(expires(self, &unwrapped(&bound_by(ops, witness))).is_err())
+    }
+}
+
+fn unwrapped<'a>(ops: &[TtlOp<'a>]) -> Vec<Op<'a>> {
+    ops.iter()
+        .map(|op| Typed { op: op.op, call: &op.call.0, reply: op.reply.map(|reply| &reply.0) })
+        .collect()
+}
+
+fn require_unique(ops: &[Op]) -> Result<(), Rejection> {
+    let mut values = FxHashSet::default();
+    match ops.iter().filter_map(written).find(|value| !values.insert(*value)) {
+        Some(value) => Err(Rejection::NotUnique(value.clone())),
+        None => Ok(()),
+    }
+}
+
+fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
+    let writes = writes(ops)?;
+    let last_start = Greatest::of(writes.values().map(|(write, end)| (*end, write.earliest())));
+    let last_begun = Greatest::of(writes.values().map(|(write, _)| (write.earliest(), write.earliest())));
+    let mut settled = FxHashMap::default();
+    for (read, value) in reads(ops) {
+        let is_settled = *read.call == Call::SettledRead;
+        if let Some(staleness) = if is_settled { Some(Duration::ZERO) } else { settings.max_staleness } {
+            let due = last_start.before(earlier(read.earliest(), staleness));
+            let kept = settings.max_loss.map_or(due, |loss| last_start.before(earlier(due?, loss)));
+            require(kept <= value.map(|value| writes[value].1), 2, read)?;
+        }
+        if is_settled {
+            let first = settled.entry(last_begun.before(Moment(read.latest().0 + 1))).or_insert(value);
+            require(*first == value, 3, read)?;
+        }
+    }
+    Ok(())
+}
+
+fn expires(settings: &ttl::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
+    let mut writes = writes(ops)?;
+    for (read, value) in reads(ops) {
+        if let Some((_, end)) = value.and_then(|value| writes.get_mut(value)) {
+            *end = read.latest().min(*end);
+        }
+    }
+    let spans = || writes.values().map(|(write, end)| (*end, write.earliest()));
+    let absences =
+        reads(ops).filter(|(_, value)| value.is_none()).map(|(read, _)| (read.latest(), read.earliest()));
+    let (last_write, last_change) = (Greatest::of(spans()), Greatest::of(spans().chain(absences)));
+    let last_end =
+        Greatest::of(writes.values().map(|(write, end)| (write.earliest(), write.latest().min(*end))));
+    for (read, value) in reads(ops) {
+        let Some((_, written)) = value.map(|value| writes[value]) else {
+            let expirable = last_end.before(Moment(earlier(read.latest(), settings.min_ttl()).0 + 1));
+            require(last_write.before(read.earliest()) <= expirable, 3, read)?;
+            continue;
+        };
+        require(last_change.before(read.earliest()) <= Some(written), 2, read)?;
+        require(settings.faults_extend || earlier(read.earliest(), settings.max_ttl()) <= written, 4, read)?;
+        require(*read.call != Call::SettledRead, 5, read)?;
+    }
+    Ok(())
+}
+
+/// By its value, each write that did not fail, and by when it must have taken effect. Applies rule 1.
+fn writes<'a>(ops: &[Op<'a>]) -> Result<FxHashMap<&'a Value, (&'a history::Op, Moment)>, BrokenRule> {
+    let entry = |op: &Op<'a>| Some((written(op)?, (op.op, op.reply.map_or(Moment::NEVER, |_| op.latest()))));
+    let writes: FxHashMap<_, _> = ops.iter().filter(|op| !op.has_failed()).filter_map(entry).collect();
+    for (read, value) in reads(ops) {
+        let is_sent = |value| writes.get(value).is_some_and(|(write, _)| !read.precedes(write));
+        require(value.is_none_or(is_sent), 1, read)?;
+    }
+    Ok(writes)
+}
+
+fn written<'a>(op: &Op<'a>) -> Option<&'a Value> {
+    if let Call::Write { value } = op.call { Some(value) } else { None }
+}
+
+fn reads<'o, 'a>(ops: &'o [Op<'a>]) -> impl Iterator<Item = (&'o Op<'a>, Option<&'a Value>)> {
+    ops.iter()
+        .filter_map(|op| if let Reply::Value(value) = op.reply? { Some((op, value.as_ref())) } else { None })
+}
+
+fn earlier(moment: Moment, by: Duration) -> Moment {
+    Moment(moment.0 - by.as_nanos() as i128)
+}
+
+/// Pairs of moments, sorted by the first, with a running maximum of the second.
+struct Greatest(Vec<(Moment, Moment)>);
+
+impl Greatest {
+    fn of(pairs: impl Iterator<Item = (Moment, Moment)>) -> Greatest {
+        let mut pairs = Vec::from_iter(pairs);
+        pairs.sort_unstable();
+        (1..pairs.len()).for_each(|index| pairs[index].1 = pairs[index].1.max(pairs[index - 1].1));
+        Greatest(pairs)
+    }
+
+    /// The greatest second moment among the pairs whose first is before `moment`.
+    fn before(&self, moment: Moment) -> Option<Moment> {
+        self.0[..self.0.partition_point(|&(first, _)| first < moment)].last().map(|&(_, greatest)| greatest)
+    }
+}

@@ -1,0 +1,53 @@
+//! Jepsen's and Maelstrom's `unique-ids`.
+
+use super::{Completion, Decoder, Operation, misfit};
+use crate::foreign::layout::Parts;
+use crate::foreign::output::Output;
+use crate::foreign::syntax::Edn;
+use crate::unique_ids::{Call, Reply, Settings};
+use crate::{Model, Value};
+
+pub(in crate::foreign) struct UniqueIds;
+
+impl Decoder for UniqueIds {
+    type Call = Call;
+
+    fn call(&self, Parts { f, .. }: &Parts) -> Result<Call, String> {
+        (*f == "generate").then_some(Call::Generate).ok_or_else(|| misfit(f, "unique ids", ":generate"))
+    }
+
+    fn decode(
+        &mut self,
+        Operation { origin, key, call }: Operation<Call>,
+        completion: Completion,
+        output: &mut Output,
+    ) -> Result<(), String> {
+        let outcome = completion.outcome(origin, |id| match id {
+            Edn::Int(number) => Ok(Reply::Id(Value::Int(*number)).into()),
+            _ => Ok(Reply::Id(spelling(id)?.as_str().into()).into()),
+        })?;
+        output.add(origin, &key, call, outcome);
+        Ok(())
+    }
+
+    fn finish(self, _: &mut Output) -> Model {
+        Settings::default().into()
+    }
+}
+
+/// Text that no other id has. Maelstrom's ids are often pairs of a node and a number.
+fn spelling(id: &Edn) -> Result<String, String> {
+    Ok(match id {
+        Edn::Int(number) => number.to_string(),
+        Edn::Text(text) => format!("'{}'", text.escape_default()),
+        Edn::Keyword(keyword) => keyword.clone(),
+        Edn::List(parts) => {
+            format!("[{}]", parts.iter().map(spelling).collect::<Result<Vec<_>, _>>()?.join(" "))
+        }
+        _ => {
+            return Err(
+                "this is not an id; use a 64-bit integer, a string, a keyword or a vector of those".into()
+            );
+        }
+    })
+}

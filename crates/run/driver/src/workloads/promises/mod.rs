@@ -1,0 +1,161 @@
+//! The one load of all the common promises. Their clients have no state, so a model only has to [draw](Draw) its calls.
+//!
+//! A few *hot* keys get concurrent calls, and soon retire. Many *cold* keys last longer, so that their acknowledged writes
+//! meet faults.
+
+mod draws;
+
+use std::time::Duration;
+
+use adapters::{Key, async_trait};
+use anyhow::Result;
+use history::Listed;
+use parking_lot::Mutex;
+use rand::Rng;
+use tokio::time::Instant;
+
+use crate::session::{ActiveGroups, Answer, Part, Session, SessionWorkload, Sessions, To};
+use crate::workload::{Resources, Workload};
+
+const WORKERS_PER_HOT_KEY: usize = 16;
+/// A key retires after this many calls, however few were writes.
+const MAX_CALLS_PER_KEY: u32 = 20_000;
+/// The controller gives up on a driver that is silent for long, so one that waits for the store to settle still reads.
+const SETTLING_READ_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Implemented by a model's settings.
+pub(super) trait Draw: Listed {
+    /// What a driver remembers of a key.
+    type Known: Default + Send;
+
+    const HOT_SHARE: f64 = 0.7;
+    /// A driver has a cold key for each worker, up to this many. The checkers hold their histories in memory.
+    const MAX_COLD_KEYS: usize = 32;
+    /// A key retires once this many of its writes are under way or have an unknown outcome.
+    const MAX_PENDING_WRITES: u32 = u32::MAX;
+
+    fn writes_per_key(&self) -> u32;
+
+    /// The load's next call.
+    fn draw(&self, session: &mut Session<Self>, known: &mut Self::Known, is_hot: bool) -> Self::Call;
+
+    fn learn(_known: &mut Self::Known, _reply: &Self::Reply) {}
+
+    /// A write for a key whose last one did not succeed.
+    fn retry(&self, session: &mut Session<Self>) -> Self::Call;
+
+    /// Shows all that the key holds.
+    fn read(&self) -> Self::Call;
+
+    /// If the store promises more once it has been left alone: for how long, and the read that says it has been.
+    fn settling(&self) -> Option<(Duration, Self::Call)> {
+        None
+    }
+}
+
+pub(super) struct Promises<M: Draw> {
+    model: M,
+    hot: ActiveGroups<KeyState<M::Known>>,
+    cold: ActiveGroups<KeyState<M::Known>>,
+    /// When this batch of final reads began, and when one of them last failed, as it does if a node restarts.
+    disturbances: Mutex<(Instant, Instant)>,
+}
+
+#[derive(Default)]
+struct KeyState<K> {
+    known: K,
+    calls: u32,
+    pending_writes: u32,
+}
+
+pub(super) fn open<M: Draw>(model: M, resources: Resources) -> Box<dyn Workload> {
+    let plan = &resources.settings.plan;
+    let keys = (plan.workload.keys / u64::from(plan.role_counts().drivers)) as usize;
+    let active = |count: usize| ActiveGroups::new(count.min(keys), model.writes_per_key().into());
+    let workers = resources.handles.len();
+    let (hot, cold) = (active(workers / WORKERS_PER_HOT_KEY), active(workers.min(M::MAX_COLD_KEYS)));
+    let disturbances = Mutex::new((Instant::now(), Instant::now()));
+    Sessions::open(Promises { model, hot, cold, disturbances }, resources)
+}
+
+impl<M: Draw> Promises<M> {
+    /// The next call of a final read. After the last heal, that waits until the store has had its time to settle.
+    async fn next_final_call(&self, session: &mut Session<M>, key: Key) -> Result<M::Call> {
+        let Some((time, settled_read)) = self.model.settling().filter(|_| session.is_healed()) else {
+            return Ok(self.model.read());
+        };
+        loop {
+            let (began, disturbed) = *self.disturbances.lock();
+            let left = time.saturating_sub(disturbed.elapsed());
+            if left.is_zero() {
+                return Ok(settled_read);
+            }
+            if began.elapsed() < time {
+                session.note_progress();
+            }
+            session.sleep(left.min(SETTLING_READ_INTERVAL)).await?;
+            session.call(To::Any, key, self.model.read()).await?;
+        }
+    }
+
+    fn succeeded(&self, answer: Answer<M::Reply>) -> bool {
+        let is_ok = answer.ok().is_some();
+        if !is_ok {
+            self.disturbances.lock().1 = Instant::now();
+        }
+        is_ok
+    }
+}
+
+#[async_trait]
+impl<M: Draw> SessionWorkload for Promises<M> {
+    type Model = M;
+    type Worker = ();
+
+    async fn step(&self, session: &mut Session<M>, (): &mut ()) -> Result<()> {
+        session.take_turn().await?;
+        let is_hot = session.rng().random_bool(M::HOT_SHARE);
+        let key = if is_hot { &self.hot } else { &self.cold }.enter(session);
+        let (call, is_write) = {
+            let mut state = key.state();
+            let call = self.model.draw(session, &mut state.known, is_hot);
+            let is_write = !M::observes(&call);
+            state.pending_writes += u32::from(is_write);
+            state.calls += 1;
+            let is_full = state.pending_writes >= M::MAX_PENDING_WRITES || state.calls >= MAX_CALLS_PER_KEY;
+            key.count_writes(if is_full { u64::MAX } else { is_write.into() });
+            (call, is_write)
+        };
+        let answer = session.call(To::Any, key.key(), call).await?;
+        let mut state = key.state();
+        state.pending_writes -= u32::from(is_write && !matches!(answer, Answer::Unknown));
+        if let Answer::Ok(reply) = answer {
+            M::learn(&mut state.known, &reply);
+        }
+        Ok(())
+    }
+
+    fn begin_final_reads(&self) {
+        *self.disturbances.lock() = (Instant::now(), Instant::now());
+    }
+
+    async fn final_read(&self, session: &mut Session<M>, key: Key) -> Result<bool> {
+        for node in session.nodes_to_read(key) {
+            let read = self.next_final_call(session, key).await?;
+            if !self.succeeded(session.call(To::Node(node), key, read).await?) {
+                return Ok(false);
+            }
+        }
+        let read = self.next_final_call(session, key).await?;
+        Ok(self.succeeded(session.call_final(To::Any, key, read).await?))
+    }
+
+    fn written_parts(call: &M::Call) -> Vec<Part> {
+        if M::observes(call) { Vec::new() } else { vec![0] }
+    }
+
+    async fn retry_write(&self, session: &mut Session<M>, key: Key, _: Part) -> Result<bool> {
+        let write = self.model.retry(session);
+        Ok(session.call(To::Any, key, write).await?.ok().is_some())
+    }
+}
