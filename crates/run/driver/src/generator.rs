@@ -2,20 +2,26 @@
 //!
 //! Drawing keys and operations independently wastes most writes: on a hot key they are overwritten before
 //! anything reads them, and on a cold one nothing reads them until the run ends. So the draw is biased in
-//! four ways, none of which changes the mix or the keys' popularity:
+//! four ways, none of which changes the mix:
 //!
 //! - Some reads *echo* a write: they read a key just after its write was acknowledged, when a replica may be
 //!   stale.
 //! - An echo must wait to be recorded, and staleness may be briefer than that. So some reads *chase* a write
 //!   instead: they are recorded along with it, and held until it is answered.
 //! - Some *revisit* an older write.
-//! - A write that would overwrite an unread value becomes a read, and a later read becomes a write. So does
-//!   one that would overwrite a value which a fault has put [at risk](crate::rereads).
+//! - A write that would overwrite an unread value becomes a read, and once that is answered a later read becomes the
+//!   write. So does one that would overwrite a value which a fault has put [at risk](crate::rereads).
+//!
+//! A driver does not know of the others' writes. So each write of a shared key is echoed at once, and the drivers take
+//! turns at overwriting a hot one. Writes that race are a test too: a swap is never put off, since it reads what it
+//! replaces, and nor is one write in [`WRITES_A_RACE`].
 //!
 //! The current [`LoadShape`] then decides which keys are drawn, and whether writes come in bursts.
 //!
 //! Deletes go to even keys only, because a delete with an unknown outcome can explain its key's disappearance
 //! for the rest of the run.
+
+mod known;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,6 +33,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tokio::time::Instant;
 
+use self::known::KnownValues;
 use crate::backlog::Backlog;
 use crate::home::Home;
 use crate::job::Intent;
@@ -46,8 +53,18 @@ const HOTTEST_PROBES: f64 = 0.7;
 const ECHO_DEPTH: usize = 16;
 /// How many writes may be put off at once, and how many reads of write-once keys may be waiting.
 const MAX_DEFERRED: usize = 64;
-/// How many keys' last values are remembered. Hot keys have small numbers, so they never collide.
-const KNOWN_VALUES: usize = 1 << 16;
+/// With more writes put off than the first number, one may go to another key. With more than the second, to a cold key.
+const DEFERRED_LIMITS: (usize, usize) = (8, 24);
+/// One write in so many may go to a hot key whatever it overwrites. So at most 2% go unread on purpose.
+const WRITES_A_RACE: u32 = 50;
+/// How many such races may be saved for a period of hot keys.
+const MAX_SAVED_RACES: u32 = 256;
+/// For how long one driver has its turn at a hot key.
+const TURN: Duration = Duration::from_millis(250);
+/// The share of the reads that no write needs, which are kept although a more useful read waits.
+const UNSPARED: f64 = 0.2;
+/// How many keys are drawn to find an even one for a delete.
+const DELETE_DRAWS: usize = 8;
 
 pub struct Generator {
     rng: SmallRng,
@@ -62,11 +79,17 @@ pub struct Generator {
     last_write: Option<Key>,
     /// The keys of recently acknowledged writes, the newest last.
     unechoed: VecDeque<Key>,
+    /// Those that another driver may overwrite, the oldest first.
+    shared_unechoed: VecDeque<Key>,
     written: Written,
     /// Write-once keys that will soon be written again.
     expiring: VecDeque<Key>,
     deferred: Vec<Intent>,
-    known_values: Vec<KnownValue>,
+    /// The keys of writes that were put off, and whose values have been read since.
+    cleared: VecDeque<Key>,
+    /// The writes that have been drawn, less [`WRITES_A_RACE`] for each race.
+    race_credit: u32,
+    known_values: KnownValues,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,18 +100,6 @@ pub struct Draw {
     /// Whether this is a read with no particular write to look for, so that a more useful read may replace
     /// it.
     pub is_spare: bool,
-}
-
-/// What this driver last knew a key to hold.
-#[derive(Clone, Copy)]
-struct KnownValue {
-    key: Key,
-    value: Option<i64>,
-    is_written: bool,
-    /// Whether the driver wrote the value, and has not read the key since.
-    unread: bool,
-    /// Whether a fault has put the value at risk, and no read has returned it since.
-    is_held: bool,
 }
 
 impl Generator {
@@ -111,7 +122,10 @@ impl Generator {
             written: Written::default(),
             expiring: VecDeque::new(),
             deferred: Vec::new(),
-            known_values: vec![KnownValue::absent(Key(0)); KNOWN_VALUES],
+            shared_unechoed: VecDeque::new(),
+            cleared: VecDeque::new(),
+            race_credit: 0,
+            known_values: KnownValues::new(),
         })
     }
 
@@ -126,31 +140,25 @@ impl Generator {
 
     /// Write-once keys are timed like shared ones, so that their times stay within a stated skew of the truth.
     pub fn is_at_home(&self, key: Key) -> bool {
-        !self.write_once.as_ref().is_some_and(|keys| keys.contains(key)) && self.home.has(key)
+        !self.is_write_once(key) && self.home.has(key)
     }
 
     /// Draws an operation, `elapsed` after the load began.
     pub fn draw(&mut self, load_shape: &LoadShape, elapsed: Duration) -> Draw {
         let intent = self.mix.draw(&mut self.rng, load_shape.burst_period, elapsed);
-        if Some(intent) == self.read()
-            && let Some(draw) = self.aimed_read(intent)
-        {
-            self.known_value(draw.key).unread = false;
-            return draw;
+        let draw = if Some(intent) == self.read() {
+            (self.needed_read(intent))
+                .or_else(|| self.deferred_write(load_shape, elapsed))
+                .unwrap_or_else(|| self.other_read(intent, load_shape, elapsed))
+        } else {
+            let key = self.key_for(intent, load_shape, elapsed);
+            self.fit(intent, key, elapsed)
+        };
+        if !draw.intent.observes() {
+            self.last_write = Some(draw.key);
+            self.race_credit = (self.race_credit + 1).min(MAX_SAVED_RACES * WRITES_A_RACE);
         }
-        let key = self.key_for(intent, load_shape, elapsed);
-        if intent == Intent::Enqueue
-            && let Some(key) = self.backlog.as_ref().and_then(|backlog| backlog.queue_to_shorten(key))
-        {
-            return Draw { key, intent: Intent::Dequeue, chases: false, is_spare: false };
-        }
-        let (was_unread, drawn) = (self.known_value(key).unread, intent);
-        let intent = self.fit(intent, key);
-        if !intent.observes() {
-            self.last_write = Some(key);
-        }
-        let is_spare = Some(drawn) == self.read() && intent == drawn && !was_unread;
-        Draw { key, intent, chases: false, is_spare }
+        draw
     }
 
     /// Records that the drawn operation is being sent.
@@ -160,9 +168,23 @@ impl Generator {
         }
     }
 
+    /// Records any operation of the load that is being sent, whoever chose it.
+    pub fn sending(&mut self, key: Key, intent: Intent) {
+        match intent {
+            Intent::Read | Intent::ReadList => self.known_values.of(key).sent_a_read(),
+            Intent::Write | Intent::Delete | Intent::Cas { .. } => self.known_values.of(key).sent_a_write(),
+            _ => {}
+        }
+    }
+
+    /// Records a write that failed, or whose outcome is unknown.
+    pub fn unacknowledged(&mut self, key: Key) {
+        self.known_values.of(key).write_ended();
+    }
+
     /// Keeps `key` from being overwritten by this driver until its value has been seen.
     pub fn hold(&mut self, key: Key) {
-        self.known_value(key).is_held = self.read() == Some(Intent::Read);
+        self.known_values.of(key).is_held = self.read() == Some(Intent::Read);
     }
 
     /// A recently written key that satisfies `suit`. Usually it is the hottest such key, since a node's cache
@@ -178,7 +200,7 @@ impl Generator {
 
     /// Records the store's answer to the operation `id`.
     pub fn learn(&mut self, key: Key, intent: Intent, id: OpId, reply: &Reply, now: Instant) {
-        let (value, unread) = match (intent, reply) {
+        let (value, has_written) = match (intent, reply) {
             (Intent::Enqueue | Intent::Dequeue, _) => {
                 return self.backlog.iter_mut().for_each(|backlog| backlog.learn(key, reply));
             }
@@ -190,87 +212,143 @@ impl Generator {
             (_, Reply::Saw(None) | Reply::Refused(Found::Null)) => (None, false),
             _ => return,
         };
-        let known_value = self.known_value(key);
-        known_value.is_held = false;
-        // A read that overlapped a write of ours may have seen the older value.
-        if unread || !known_value.unread {
-            (known_value.value, known_value.unread) = (value, unread);
+        let known_value = self.known_values.of(key);
+        if !has_written {
+            known_value.saw(value);
+            if known_value.is_seen() && std::mem::take(&mut known_value.is_wanted) {
+                push_within(&mut self.cleared, key, MAX_DEFERRED);
+            }
+            return;
         }
-        if unread {
-            let is_new = !std::mem::replace(&mut known_value.is_written, true);
-            self.last_write.take_if(|last_write| *last_write == key);
-            push_within(&mut self.unechoed, key, ECHO_DEPTH);
-            self.written.push(key, is_new, now, &mut self.rng);
+        known_value.write_ended();
+        (known_value.value, known_value.is_held) = (value, false);
+        let is_new = !std::mem::replace(&mut known_value.is_written, true);
+        self.last_write.take_if(|last_write| *last_write == key);
+        match self.model.properties().overwrites && self.is_shared(key) {
+            true => push_within(&mut self.shared_unechoed, key, MAX_DEFERRED),
+            false => push_within(&mut self.unechoed, key, ECHO_DEPTH),
+        }
+        self.written.push(key, is_new, now, &mut self.rng);
+        if intent == Intent::Delete {
+            self.written.note_delete(key);
         }
     }
 
-    fn aimed_read(&mut self, intent: Intent) -> Option<Draw> {
-        let read = |key| Draw { key, intent, chases: false, is_spare: false };
+    fn is_write_once(&self, key: Key) -> bool {
+        self.write_once.as_ref().is_some_and(|keys| keys.contains(key))
+    }
+
+    fn is_shared(&self, key: Key) -> bool {
+        self.home.drivers > 1 && !self.is_write_once(key) && !self.home.has(key)
+    }
+
+    fn needed_read(&mut self, intent: Intent) -> Option<Draw> {
         if let Some(key) = self.last_write.take_if(|_| self.rng.random_bool(CHASES)) {
-            return Some(Draw { chases: true, ..read(key) });
+            return Some(Draw { chases: true, ..Draw::of(key, intent) });
         }
-        let lot: f64 = self.rng.random();
-        if lot < ECHOES {
-            self.unechoed.pop_back().map(read)
-        } else if let Some(key) = self.expiring.pop_front() {
-            Some(read(key))
-        } else if lot < ECHOES + REVISITS {
-            self.written.by_age(&mut self.rng).map(|key| Draw { is_spare: true, ..read(key) })
-        } else {
-            None
+        while let Some(key) = self.shared_unechoed.pop_front() {
+            if self.known_values.of(key).needs_a_read() {
+                return Some(Draw::of(key, intent));
+            }
         }
+        self.expiring.pop_front().map(|key| self.read_of(key, intent))
+    }
+
+    fn other_read(&mut self, intent: Intent, load_shape: &LoadShape, elapsed: Duration) -> Draw {
+        let key = match self.rng.random() {
+            ..ECHOES => self.unechoed.pop_back(),
+            lot if lot < ECHOES + REVISITS => self.written.sample(&mut self.rng),
+            _ => None,
+        };
+        let key = key.unwrap_or_else(|| self.key_for(intent, load_shape, elapsed));
+        self.read_of(key, intent)
+    }
+
+    fn read_of(&mut self, key: Key, intent: Intent) -> Draw {
+        let is_spare = !self.known_values.of(key).needs_a_read() && !self.rng.random_bool(UNSPARED);
+        Draw { is_spare, ..Draw::of(key, intent) }
+    }
+
+    /// In place of a read, a write that was put off.
+    fn deferred_write(&mut self, load_shape: &LoadShape, elapsed: Duration) -> Option<Draw> {
+        let (intent, (few, many)) = (*self.deferred.last()?, DEFERRED_LIMITS);
+        let key = match self.cleared.pop_front() {
+            Some(key) => key,
+            None if self.deferred.len() > many => self.key_for(intent, &LoadShape::COLD, elapsed),
+            None if self.deferred.len() > few => self.key_for(intent, load_shape, elapsed),
+            None => return None,
+        };
+        self.known_values.of(key).is_seen().then_some(())?;
+        let place = self.deferred.iter().rposition(|&intent| suits(intent, key))?;
+        let is_hot = self.known_values.of(key).is_hot(elapsed);
+        (!is_hot || self.has_turn_at(key, elapsed)).then(|| Draw::of(key, self.deferred.remove(place)))
     }
 
     fn key_for(&mut self, intent: Intent, load_shape: &LoadShape, elapsed: Duration) -> Key {
-        if let Some(keys) = &self.write_once
-            && !intent.observes()
-            && self.rng.random_bool(load_shape.write_once_share)
-        {
-            return if intent == Intent::Delete { keys.any_used(&mut self.rng) } else { keys.next() };
-        }
+        let is_write_once = !intent.observes() && self.rng.random_bool(load_shape.write_once_share);
         // Lists move on to new keys by the plan's distribution, and would grow long under any other.
-        match load_shape.hot_keys.filter(|_| !self.model.properties().grows) {
-            Some(hottest) => self.keys.draw_hot(&mut self.rng, hottest),
-            None => self.keys.draw(&mut self.rng, elapsed),
-        }
-    }
-
-    /// Adjusts what was drawn to what is known of the key.
-    fn fit(&mut self, drawn: Intent, key: Key) -> Intent {
-        let KnownValue { value, unread, is_held, .. } = *self.known_value(key);
-        let intent = match drawn {
-            Intent::Write | Intent::Delete if is_held => self.defer(drawn).unwrap_or(Intent::Read),
-            Intent::Write | Intent::Delete if unread => self.defer(drawn).unwrap_or(drawn),
-            Intent::Read if !unread && !is_held => self.deferred.pop().unwrap_or(drawn),
-            Intent::Cas { .. } => Intent::Cas { expect: value },
-            _ => drawn,
+        let hot_keys = load_shape.hot_keys.filter(|_| !self.model.properties().grows);
+        let mut draw = || match (self.write_once.as_ref().filter(|_| is_write_once), hot_keys) {
+            (Some(keys), _) if intent == Intent::Write => keys.next(),
+            // A delete then has something to remove, and a swap reads an old value at no cost.
+            (Some(keys), _) => keys.any_used(&mut self.rng),
+            (None, Some(hottest)) => self.keys.draw_hot(&mut self.rng, hottest),
+            (None, None) => self.keys.draw(&mut self.rng, elapsed),
         };
-        self.known_value(key).unread = false;
+        let suitable = std::iter::repeat_with(&mut draw).take(DELETE_DRAWS).find(|&key| suits(intent, key));
+        suitable.unwrap_or_else(draw)
+    }
+
+    /// Adjusts what was drawn, which is no read, to what is known of the key.
+    fn fit(&mut self, intent: Intent, key: Key, elapsed: Duration) -> Draw {
         match intent {
-            Intent::Delete if key.0 % 2 == 1 => self.defer(intent).unwrap_or(Intent::Write),
-            _ => intent,
+            Intent::Enqueue => {
+                match self.backlog.as_ref().and_then(|backlog| backlog.queue_to_shorten(key)) {
+                    Some(key) => Draw::of(key, Intent::Dequeue),
+                    None => Draw::of(key, intent),
+                }
+            }
+            Intent::Cas { .. } => Draw::of(key, Intent::Cas { expect: self.known_values.of(key).value }),
+            Intent::Delete if !suits(intent, key) => self.overwrite(Intent::Write, key, elapsed),
+            Intent::Write | Intent::Delete => self.overwrite(intent, key, elapsed),
+            _ => Draw::of(key, intent),
         }
     }
 
-    /// Swaps `write` with a later read, if possible, and returns the read.
-    fn defer(&mut self, write: Intent) -> Option<Intent> {
-        self.read().filter(|_| self.deferred.len() < MAX_DEFERRED).inspect(|_| self.deferred.push(write))
+    /// The `write`, or else the read that must come before it.
+    fn overwrite(&mut self, write: Intent, key: Key, elapsed: Duration) -> Draw {
+        let (is_hot, known_value) =
+            (self.known_values.of(key).note_draw(elapsed), *self.known_values.of(key));
+        let may_hide_a_value = !known_value.is_seen() || is_hot && !self.has_turn_at(key, elapsed);
+        let Some(read) = self.read().filter(|_| may_hide_a_value) else { return Draw::of(key, write) };
+        if is_hot && !known_value.is_held && self.race_credit >= WRITES_A_RACE {
+            self.race_credit -= WRITES_A_RACE;
+            return Draw::of(key, write);
+        }
+        if self.deferred.len() < MAX_DEFERRED {
+            self.deferred.push(write);
+            self.known_values.of(key).is_wanted = true;
+        } else if !known_value.is_held {
+            return Draw::of(key, write);
+        }
+        let more_useful = (!known_value.needs_a_read()).then(|| self.needed_read(read)).flatten();
+        more_useful.unwrap_or_else(|| self.read_of(key, read))
     }
 
-    /// The entry for `key`. A key whose entry was evicted by another is assumed absent.
-    fn known_value(&mut self, key: Key) -> &mut KnownValue {
-        let known_value = &mut self.known_values[key.0 as usize % KNOWN_VALUES];
-        if known_value.key != key {
-            *known_value = KnownValue::absent(key);
-        }
-        known_value
+    fn has_turn_at(&self, key: Key, elapsed: Duration) -> bool {
+        let turn = (elapsed.as_millis() as u64 / TURN.as_millis() as u64).wrapping_add(key.0);
+        !self.is_shared(key) || turn % self.home.drivers == self.home.slot
     }
 }
 
-impl KnownValue {
-    fn absent(key: Key) -> KnownValue {
-        KnownValue { key, value: None, is_written: false, unread: false, is_held: false }
+impl Draw {
+    fn of(key: Key, intent: Intent) -> Draw {
+        Draw { key, intent, chases: false, is_spare: false }
     }
+}
+
+fn suits(intent: Intent, key: Key) -> bool {
+    intent != Intent::Delete || key.0.is_multiple_of(2)
 }
 
 #[cfg(test)]

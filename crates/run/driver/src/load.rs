@@ -280,11 +280,12 @@ impl Source for Load {
         if let Some(paused) = self.paused {
             return self.probe(lanes, paused, now);
         }
-        self.reread(lanes, now).or_else(|| {
+        let job = self.reread(lanes, now).or_else(|| {
             let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
             self.pace.spend();
             Some(job)
-        })
+        });
+        job.inspect(|job| self.generator.sending(job.key, job.intent))
     }
 
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant) {
@@ -292,7 +293,10 @@ impl Source for Load {
         match answer {
             _ if self.audit.has(key) => self.audit.settle(job, answer, now),
             Answer::Ok(reply) => self.generator.learn(key, intent, id, reply, now),
-            Answer::Failed | Answer::Unknown if !intent.observes() => self.rereads.unacknowledged(key),
+            Answer::Failed | Answer::Unknown if !intent.observes() => {
+                self.generator.unacknowledged(key);
+                self.rereads.unacknowledged(key);
+            }
             Answer::Failed | Answer::Unknown => {}
         }
         self.rereads.settled(key, permit.granted);

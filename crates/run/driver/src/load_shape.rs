@@ -35,6 +35,8 @@ pub struct LoadShapes {
 impl LoadShape {
     /// The load exactly as the plan gives it.
     pub const PLAIN: LoadShape = LoadShape { hot_keys: None, write_once_share: 0.0, burst_period: None };
+    /// The keys that are least likely to have been written lately.
+    pub const COLD: LoadShape = LoadShape { write_once_share: 1.0, ..LoadShape::PLAIN };
 }
 
 impl LoadShapes {

@@ -171,12 +171,8 @@ impl Rereads {
         let (sweeps, _) = self.sweeps.iter_mut().zip(limits).find(has_a_turn)?;
         let (replica, left) = sweeps.pop_front()?;
         sweeps.extend((left > 1).then_some((replica, left - 1)));
-        let key = match self.rng.random_range(0..4) {
-            0 => by_age(&self.at_risk, &mut self.rng),
-            1 => written.by_age(&mut self.rng),
-            _ => None,
-        };
-        let key = key.or_else(|| written.any(&mut self.rng))?;
+        let at_risk = self.rng.random_ratio(1, 4).then(|| by_age(&self.at_risk, &mut self.rng)).flatten();
+        let key = at_risk.or_else(|| written.sample(&mut self.rng))?;
         Some(Reread { key, node: replica.node, shard: Some(replica.shard) })
     }
 

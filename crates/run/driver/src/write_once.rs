@@ -3,7 +3,8 @@
 //! A hot key is overwritten within milliseconds, so a replica that lost or skipped its write is soon right
 //! again. Some writes therefore go to keys beyond the plan's, which one driver has to itself and writes in
 //! rotation. Each keeps its value for a whole rotation, of about 10 s, and is read shortly before it is
-//! written again.
+//! written again. One turn in 16 goes to a second set of keys, whose rotation so takes minutes. Their values and
+//! deletions live through snapshots, moves and purges.
 
 use std::ops::Range;
 
@@ -18,6 +19,8 @@ const KEYS_AN_OP_PER_S: f64 = 2.0;
 const SIZES: Range<u64> = 1024..16_384;
 /// A key is read this many turns before it is written again.
 const READ_AHEAD: u64 = 128;
+/// One turn in so many goes to the second set.
+const COLD_TURNS: u64 = 16;
 
 pub struct WriteOnceKeys {
     keys: Range<u64>,
@@ -29,9 +32,9 @@ impl WriteOnceKeys {
     pub fn new(workload: &Workload, number: u32, rate: Option<f64>) -> Option<WriteOnceKeys> {
         let size =
             rate.map_or(SIZES.end, |rate| (rate * KEYS_AN_OP_PER_S) as u64).clamp(SIZES.start, SIZES.end);
-        let first = workload.keys + u64::from(number) * size;
+        let first = workload.keys + u64::from(number) * 2 * size;
         (workload.vary && workload.model.properties().overwrites && workload.keys < ALREADY_COLD)
-            .then_some(WriteOnceKeys { keys: first..first + size, turns: 0 })
+            .then_some(WriteOnceKeys { keys: first..first + 2 * size, turns: 0 })
     }
 
     pub fn contains(&self, key: Key) -> bool {
@@ -50,16 +53,20 @@ impl WriteOnceKeys {
         (self.turns + READ_AHEAD >= self.size()).then(|| self.key(self.turns + READ_AHEAD))
     }
 
-    /// A key that has been written, so that a delete has something to remove.
+    /// A key that has been written.
     pub fn any_used(&self, rng: &mut impl Rng) -> Key {
         self.key(rng.random_range(0..self.turns.max(1)))
     }
 
     fn key(&self, turn: u64) -> Key {
-        Key(self.keys.start + turn % self.size())
+        match (turn + 1).is_multiple_of(COLD_TURNS) {
+            true => Key(self.keys.start + self.size() + turn / COLD_TURNS % self.size()),
+            false => Key(self.keys.start + turn % self.size()),
+        }
     }
 
+    /// Of each set.
     fn size(&self) -> u64 {
-        self.keys.end - self.keys.start
+        (self.keys.end - self.keys.start) / 2
     }
 }

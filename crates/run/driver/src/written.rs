@@ -18,6 +18,8 @@ pub struct Written {
     /// A uniform sample of all the `distinct` keys.
     reservoir: Vec<Key>,
     distinct: usize,
+    /// The recent deletes' keys, the newest last. They are few among the writes, and have bugs of their own.
+    deleted: VecDeque<Key>,
 }
 
 impl Written {
@@ -34,17 +36,22 @@ impl Written {
         }
     }
 
+    pub fn note_delete(&mut self, key: Key) {
+        push_within(&mut self.deleted, key, DEPTH);
+    }
+
     pub fn newest_first(&self) -> impl Iterator<Item = (Key, Instant)> + Clone {
         self.log.iter().rev().copied()
     }
 
-    pub fn by_age(&self, rng: &mut impl Rng) -> Option<Key> {
-        by_age(&self.log, rng).map(|(key, _)| key)
-    }
-
-    /// Every key is as likely as any other, however long ago or often it was written.
-    pub fn any(&self, rng: &mut impl Rng) -> Option<Key> {
-        self.reservoir.get(rng.random_range(0..self.reservoir.len().max(1))).copied()
+    /// A recent write's key, a recent delete's, or any key, however long ago or often it was written.
+    pub fn sample(&self, rng: &mut impl Rng) -> Option<Key> {
+        let recent = match rng.random_range(0..4) {
+            0 => by_age(&self.log, rng).map(|(key, _)| key),
+            1 => by_age(&self.deleted, rng),
+            _ => None,
+        };
+        recent.or_else(|| self.reservoir.get(rng.random_range(0..self.reservoir.len().max(1))).copied())
     }
 }
 
