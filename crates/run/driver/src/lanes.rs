@@ -60,10 +60,12 @@ pub struct Permit {
 /// A change in a lane's health, which is how a driver observes faults.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// A lane has answered nothing that was sent since this time.
-    Disrupted(Instant),
-    /// One of this replica's lanes answers again, or it has become its shard's leader.
+    /// A lane of this node has answered nothing that was sent since this time.
+    Disrupted(NodeId, Instant),
+    /// One of this replica's lanes answers again, or it is new, or it has become its shard's leader.
     Recovered(Replica),
+    /// The node is no longer a replica of the shard.
+    Left { node: NodeId, shard: usize },
 }
 
 /// One node's copy of one shard.
@@ -158,6 +160,14 @@ impl Lanes {
     pub fn learn(&mut self, shards: Vec<Shard>) {
         if !shards.is_empty() && shards.iter().all(|shard| !shard.nodes.is_empty()) {
             for (shard, (old, new)) in self.shards.iter().zip(&shards).enumerate() {
+                if self.shards.len() == shards.len() {
+                    let left = old.nodes.iter().filter(|node| !new.nodes.contains(node));
+                    let joined = new.nodes.iter().filter(|node| !old.nodes.contains(node));
+                    let joined = joined.map(|&node| Change::Recovered(Replica { node, shard, leads: false }));
+                    for change in left.map(|&node| Change::Left { node, shard }).chain(joined) {
+                        push_within(&mut self.changes, change, MAX_CHANGES);
+                    }
+                }
                 if let Some(node) = new.leader.filter(|_| new.leader != old.leader) {
                     hurry(&mut self.lanes, shard);
                     push_within(
@@ -175,10 +185,10 @@ impl Lanes {
     /// Notes the lanes that have become suspect, and shares the probes out among those that are silent.
     pub fn review(&mut self, now: Instant) {
         let mut silent = 0;
-        for lane in self.lanes.values_mut().filter(|lane| lane.is_suspect(now, self.timeout)) {
+        for (id, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.is_suspect(now, self.timeout)) {
             silent += u32::from(lane.is_silent(now, self.timeout));
-            if !std::mem::replace(&mut lane.is_disrupted, true) {
-                push_within(&mut self.changes, Change::Disrupted(lane.last_healthy), MAX_CHANGES);
+            if is_replica(&self.shards, *id) && !std::mem::replace(&mut lane.is_disrupted, true) {
+                push_within(&mut self.changes, Change::Disrupted(id.node, lane.last_healthy), MAX_CHANGES);
             }
         }
         self.probe_gap = self.timeout * silent.max(1) / self.max_probes;
@@ -236,8 +246,17 @@ impl Lanes {
     /// As [`healthy`](Self::healthy), to `node` if it is one of those that serve the key.
     pub fn healthy_at(&mut self, node: NodeId, key: Key, intent: Intent, now: Instant) -> Option<Permit> {
         let id = LaneId { node, observes: intent.observes(), shard: self.shard_of(key) };
-        let is_suspect = self.lanes.get(&id).is_some_and(|lane| lane.is_suspect(now, self.timeout));
-        if is_suspect || !self.shards[id.shard].nodes.contains(&node) { None } else { self.grant(id, now) }
+        (self.is_replica(id) && self.is_healthy(node, key, intent, now)).then(|| self.grant(id, now))?
+    }
+
+    pub fn is_healthy(&self, node: NodeId, key: Key, intent: Intent, now: Instant) -> bool {
+        let id = LaneId { node, observes: intent.observes(), shard: self.shard_of(key) };
+        !self.lanes.get(&id).is_some_and(|lane| lane.is_suspect(now, self.timeout))
+    }
+
+    /// Whether the lane's node holds its shard.
+    pub fn is_replica(&self, lane: LaneId) -> bool {
+        is_replica(&self.shards, lane)
     }
 
     /// As [`any`](Self::any), for a request that has failed at `failed`. That node is the last resort.
@@ -370,6 +389,10 @@ fn hurry(lanes: &mut FxHashMap<LaneId, Lane>, shard: usize) {
     for (_, lane) in lanes.iter_mut().filter(|(id, _)| id.shard == shard) {
         lane.is_hurried = lane.is_disrupted;
     }
+}
+
+fn is_replica(shards: &[Shard], lane: LaneId) -> bool {
+    shards.get(lane.shard).is_some_and(|shard| shard.nodes.contains(&lane.node))
 }
 
 #[cfg(test)]

@@ -25,6 +25,7 @@ mod late_reads;
 mod load;
 mod load_shape;
 mod mix;
+mod outsiders;
 mod outstanding;
 mod pace;
 mod pause;

@@ -18,6 +18,7 @@ use crate::generator::{Draw, Generator};
 use crate::job::{Intent, Job, Retries, Source};
 use crate::lanes::{Change, Lanes, Permit};
 use crate::load_shape::{LoadShape, LoadShapes};
+use crate::outsiders::Outsiders;
 use crate::pace::Pace;
 use crate::pause::ProbeRate;
 use crate::progress::{Counts, Scoreboard};
@@ -40,6 +41,7 @@ pub struct Load {
     generator: Generator,
     audit: AuditQueues,
     rereads: Rereads,
+    outsiders: Outsiders,
     retries: Retries,
     /// When the load was paused, as of the last tick.
     paused: Option<Instant>,
@@ -81,6 +83,7 @@ impl Load {
             generator: Generator::new(&plan.workload, settings.home(), write_once, rng())?,
             audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),
             rereads: Rereads::new(rate, workers, rng()),
+            outsiders: Outsiders::new(plan, rng(), now),
             retries: Retries::of(&plan.workload),
             paused: None,
             probe_rate: ProbeRate::new(plan, workers),
@@ -124,7 +127,9 @@ impl Load {
     fn note_changes(&mut self, lanes: &mut Lanes, now: Instant) {
         while let Some(change) = lanes.take_change() {
             match change {
-                Change::Disrupted(since) => {
+                Change::Left { node, shard } => self.outsiders.suspect(node, Some(shard), now),
+                Change::Disrupted(node, since) => {
+                    self.outsiders.suspect(node, None, now);
                     let at_risk = self.rereads.disrupted(since, self.generator.written());
                     at_risk.into_iter().for_each(|key| self.generator.hold(key));
                 }
@@ -245,6 +250,11 @@ impl Load {
             let Draw { key, intent, chases, is_spare } = self.generator.draw(&self.load_shape, self.elapsed);
             if is_spare && self.rereads.replaces_a_read() {
                 self.pace.spend();
+            } else if let Some(permit) = self.outsiders.draw(lanes, key, intent, now) {
+                // It is not sampled, since the store owes no answer there.
+                self.generator.issued(key);
+                let job = Job { chases, ..self.job(key, intent, permit) };
+                return Some(is_spare.then(|| self.aim_at_staleness(job, lanes)).flatten().unwrap_or(job));
             } else if let Some(permit) = lanes.any(key, intent, now) {
                 self.generator.issued(key);
                 let job = Job { chases, ..self.job(key, intent, permit) };
@@ -259,7 +269,8 @@ impl Load {
 
     /// A node that is cut off, frozen or starting gets few reads, so each asks for what it is most likely to lack.
     fn aim_at_staleness(&mut self, job: Job, lanes: &Lanes) -> Option<Job> {
-        (Some(job.intent) == self.generator.read() && lanes.is_in_doubt(job.permit)).then_some(())?;
+        let may_be_stale = lanes.is_in_doubt(job.permit) || !lanes.is_replica(job.permit.lane);
+        (Some(job.intent) == self.generator.read() && may_be_stale).then_some(())?;
         let key = self.generator.just_written(|key| lanes.shard_of(key) == job.permit.lane.shard)?;
         Some(self.job(key, job.intent, job.permit))
     }

@@ -64,6 +64,9 @@ pub struct Rereads {
     /// The pending sweeps of leaders, and of other replicas, each with the number of keys still to be drawn.
     sweeps: [VecDeque<(Replica, usize)>; 2],
     recovered: FxHashMap<NodeId, Instant>,
+    /// How many keys have been put at risk in all, and had been when each replica was last asked for them as a leader.
+    put_at_risk: usize,
+    asked_as_leader: FxHashMap<(NodeId, usize), usize>,
     /// How many ordinary reads are still to be left out.
     lead: usize,
     max_lead: usize,
@@ -83,6 +86,8 @@ impl Rereads {
             urgent: VecDeque::new(),
             sweeps: Default::default(),
             recovered: FxHashMap::default(),
+            put_at_risk: 0,
+            asked_as_leader: FxHashMap::default(),
             lead: 0,
             max_lead: rate.map_or(most, |rate| (rate * time.as_secs_f64()) as usize).clamp(least, most),
             in_flight: Vec::new(),
@@ -120,6 +125,16 @@ impl Rereads {
         }
         let draws = if leads { self.max_lead * shards.min(MAX_DRAWS_A_READ) } else { self.max_lead / 2 };
         self.sweeps[usize::from(!leads)].push_front((replica, draws));
+        if leads {
+            // As a follower it may only have passed those reads on.
+            let asked = self.asked_as_leader.insert((node, shard), self.put_at_risk).unwrap_or(0);
+            let unasked = self.at_risk.iter().rev().take(self.put_at_risk - asked);
+            let step = unasked.len().div_ceil(self.max_lead / 3).max(1);
+            for &key in unasked.step_by(step).rev() {
+                self.urgent.push_front(Reread { key, node, shard: Some(shard) });
+            }
+            self.urgent.truncate(MAX_AT_RISK);
+        }
         if self.recovered.get(&node).is_some_and(|&at| now - at < TOGETHER) {
             return;
         }
@@ -129,7 +144,7 @@ impl Rereads {
         for &key in self.at_risk.range(self.at_risk.len() - count..) {
             self.urgent.push_front(Reread { key, node, shard: None });
         }
-        self.urgent.truncate(self.max_lead / 2);
+        self.urgent.truncate(self.max_lead / 2 * shards.min(MAX_DRAWS_A_READ));
     }
 
     /// Offers `send` the reads that are due until it accepts one. A refused read is dropped, since its lane
@@ -179,5 +194,6 @@ impl Rereads {
     fn put_at_risk(&mut self, key: Key) {
         push_within(&mut self.at_risk, key, MAX_AT_RISK);
         self.unasked += 1;
+        self.put_at_risk += 1;
     }
 }

@@ -157,3 +157,62 @@ fn queues_stop_growing_under_a_mix_with_more_enqueues_than_dequeues() {
     assert!((500..=512).contains(&longest_and_total(1).0));
     assert!((131_000..=131_072).contains(&longest_and_total(1_000_000).1));
 }
+
+/// Two drivers at 1,000 op/s in all. Each operation takes effect after 3 to 8 ms, and is answered 3 ms later.
+#[test]
+fn few_writes_go_unread_although_drivers_share_hot_keys_and_their_writes_race() {
+    let mix = Some(Mix { read: 50, write: 30, cas: 15, delete: 5, ..Mix::default() });
+    let workload = Workload { keys: 200, mix, ..Workload::default() };
+    let mut generators = [0, 1].map(|slot| {
+        let home = Home { share: plan::HomeKeys::Half, ranks: 200, drivers: 2, slot };
+        let write_once = WriteOnceKeys::new(&workload, slot as u32, Some(500.0));
+        Generator::new(&workload, home, write_once, SmallRng::seed_from_u64(slot)).unwrap()
+    });
+    let (mut store, mut in_flight) = (HashMap::<Key, (Option<i64>, bool)>::new(), Vec::new());
+    let (mut blind_writes, mut writes, mut unread, mut races) = (0, 0, 0, 0);
+    for now in 0..OPERATIONS {
+        let hot_keys = (now / 1500 % 4 == 0).then_some(2);
+        let load_shape = LoadShape { hot_keys, write_once_share: 0.4, burst_period: None };
+        let generator = &mut generators[now as usize % 2];
+        let Draw { key, intent, .. } = generator.draw(&load_shape, Duration::from_millis(now));
+        generator.issued(key);
+        generator.sending(key, intent);
+        blind_writes += u64::from(matches!(intent, Intent::Write | Intent::Delete));
+        let is_rival =
+            |(_, _, other, intent, _): &(_, _, Key, Intent, _)| *other == key && !intent.observes();
+        races += u64::from(!intent.observes() && in_flight.iter().any(is_rival));
+        in_flight.push((now + 3 + now * 7 % 11 / 2, OpId { worker: 0, seq: now }, key, intent, Reply::Done));
+
+        for (_, id, key, intent, reply) in in_flight.iter_mut().filter(|(due, ..)| *due == now) {
+            let (value, is_unread) = store.entry(*key).or_default();
+            *reply = match *intent {
+                Intent::Read => Reply::Saw(value.map(Value::Int)),
+                Intent::Cas { expect } if expect == *value => Reply::Swapped,
+                Intent::Cas { .. } => Reply::Refused(value.map_or(Found::Null, |it| Found::Value(it.into()))),
+                _ => Reply::Done,
+            };
+            unread += u64::from(*is_unread && *reply == Reply::Done);
+            *is_unread = matches!(reply, Reply::Done | Reply::Swapped);
+            if *is_unread {
+                (writes, *value) = (writes + 1, (*intent != Intent::Delete).then(|| id.value()));
+            }
+        }
+        for (_, id, key, intent, reply) in in_flight.extract_if(.., |(due, ..)| *due + 3 == now) {
+            generators[id.seq as usize % 2].learn(key, intent, id, &reply, Instant::now());
+        }
+    }
+    println!("of {writes} writes, {unread} went unread and {races} raced");
+    assert!(blind_writes.abs_diff(OPERATIONS * 35 / 100) < OPERATIONS / 100, "{blind_writes}");
+    assert!(unread * 20 < writes && races * 20 > writes, "{unread} and {races} of {writes}");
+}
+
+#[test]
+fn some_write_once_keys_keep_their_values_for_many_laps() {
+    let mut keys = WriteOnceKeys::new(&workload(), 0, Some(250.0)).unwrap();
+    let mut turns = HashMap::<Key, u32>::new();
+    for _ in 0..16 * 1024 {
+        *turns.entry(keys.next()).or_default() += 1;
+        keys.advance(keys.next());
+    }
+    assert_eq!(turns.values().filter(|&&turns| turns == 1).count(), 1024);
+}

@@ -151,7 +151,7 @@ fn a_lane_that_falls_silent_and_answers_again_is_one_disruption_and_one_recovery
     let changes: Vec<_> = std::iter::from_fn(|| lanes.take_change()).collect();
     assert_eq!(
         changes,
-        [Change::Disrupted(began), Change::Recovered(Replica { node: SICK, shard: 0, leads: true })]
+        [Change::Disrupted(SICK, began), Change::Recovered(Replica { node: SICK, shard: 0, leads: true })]
     );
     assert!(!lanes.is_in_doubt(read));
 }

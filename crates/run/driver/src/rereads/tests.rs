@@ -75,3 +75,22 @@ fn a_new_leader_is_swept_although_the_followers_have_had_all_that_they_may() {
     let nodes: Vec<NodeId> = driver.reads().into_iter().map(|(_, node)| node).collect();
     assert_eq!(nodes, [NodeId(4); 187]);
 }
+
+#[test]
+fn a_new_leader_is_asked_for_what_was_at_risk_although_a_follower_has_been() {
+    let mut driver = Driver::new();
+    driver.rereads.disrupted(driver.start + MS * 800, &driver.written);
+    driver.rereads.recovered(follower(2), 1, driver.start + MS * 1000);
+    driver.reads();
+    driver.rereads.recovered(Replica { leads: true, ..follower(2) }, 1, driver.start + MS * 3000);
+    let keys: BTreeSet<u64> = driver.reads().into_iter().take(50).map(|(key, _)| key).collect();
+    assert!((785..=816).all(|key| keys.contains(&key)));
+}
+
+#[test]
+fn a_sweep_has_the_deleted_keys_however_few_they_are() {
+    let mut driver = Driver::new();
+    [2, 4, 6].into_iter().for_each(|key| driver.written.note_delete(Key(key)));
+    driver.rereads.recovered(follower(2), 1, driver.start);
+    assert!(driver.reads().iter().filter(|(key, _)| [2, 4, 6].contains(key)).count() > 25);
+}
