@@ -4,7 +4,7 @@
 //! follows it until its message is delivered, which on millions of cold keys is hours. So those are packed. Checking
 //! a long backlog again in every round would take quadratic time, so that waits until the backlog has grown.
 
-use history::{Model, Moment, Op};
+use history::{Model, Moment, Op, Reply};
 
 /// Up to this many open operations are checked again whenever another arrives.
 const SHORT: usize = 64;
@@ -51,7 +51,8 @@ impl OpenOps {
 
     /// Adds `arrivals` unchecked, if they are few beside the backlog, and tells whether it did.
     pub fn defer<'a>(&mut self, arrivals: impl Iterator<Item = &'a Op> + Clone) -> bool {
-        let is_long = self.is_behind();
+        // A queue that is found empty has either no backlog left or a violation, and may never be used again.
+        let is_long = self.is_behind() && arrivals.clone().all(|op| op.reply() != Some(&Reply::Saw(None)));
         let OpenOps::Packed { bytes, count, checked } = self else { return false };
         let total = count.saturating_add(arrivals.clone().count() as u32);
         let is_deferred = is_long && total - *checked < *checked / 4;
@@ -85,4 +86,24 @@ impl OpenOps {
 
 fn pack(op: &Op, bytes: &mut Vec<u8>) {
     *bytes = postcard::to_extend(op, std::mem::take(bytes)).expect("any operation can be packed");
+}
+
+#[cfg(test)]
+mod tests {
+    use history::{Call, OpId, Outcome, Skew, Time};
+
+    use super::*;
+
+    fn op(call: Call, reply: Reply) -> Op {
+        let (id, outcome) = (OpId { worker: 0, seq: 0 }, Outcome::Ok { end: Time(1), reply });
+        Op { id, call, start: Time(0), outcome, skew: Skew(0), host: None, node: None, revisions: None }
+    }
+
+    #[test]
+    fn a_long_queue_is_checked_as_soon_as_it_is_found_empty() {
+        let enqueues = (0..1000).map(|value| op(Call::Enqueue(value.into()), Reply::Done)).collect();
+        let mut open = OpenOps::new(Model::FifoQueue, enqueues, Time(2).exact());
+        assert!(open.defer([op(Call::Dequeue, Reply::Saw(Some(0.into())))].iter()));
+        assert!(!open.defer([op(Call::Dequeue, Reply::Saw(None))].iter()));
+    }
 }
