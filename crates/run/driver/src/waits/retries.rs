@@ -23,9 +23,14 @@ pub struct Due {
 }
 
 impl Waits {
-    /// A node answers again, so the keys that have been waiting are worth a retry at once.
+    /// A node answers again, so the keys that have been waiting are worth a retry at once. Many lanes recover
+    /// together, so a write that has just been sent gets time to be answered. A second would overwrite it unread.
     pub fn recovered(&mut self, now: Instant) {
-        self.waits.iter_mut().filter(|wait| now - wait.since > 2 * GAP).for_each(|wait| wait.due = now);
+        for wait in self.waits.iter_mut().filter(|wait| now - wait.since > 2 * GAP) {
+            let is_writing =
+                wait.subject.kind != Kind::Read && wait.retry == Retry::Directly && wait.in_flight > 0;
+            wait.due = if is_writing { wait.due.min(wait.last_asked + 4 * GAP) } else { now };
+        }
         self.next_retry = now;
     }
 

@@ -330,3 +330,19 @@ fn a_wait_is_reported_as_sporadic_for_as_long_as_no_fault_waits_for_it() {
     assert_eq!((lagged_from, sporadic(read(1))), (Some(3000), vec![1500, 3000, 3000]));
     assert_eq!(sporadic(write(2, 0)).iter().max(), Some(&0));
 }
+
+#[test]
+fn a_write_is_retried_once_however_many_lanes_recover_together() {
+    let (mut script, write) = (Script::new(), Subject::of(Kind::Write, Key(1), 0));
+    script.waits.refused(write, Retry::Directly, script.start);
+    script.idle(500);
+    let mut retries = 0;
+    script.run(90, |waits, _, now| {
+        waits.recovered(now);
+        if waits.retry(now, Some).is_some() {
+            waits.issued(write, Retry::Directly, None, now);
+            retries += 1;
+        }
+    });
+    assert_eq!(retries, 1);
+}
