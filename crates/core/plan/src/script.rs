@@ -50,6 +50,9 @@ pub struct Script {
     // turns it on for what is left of a plan's own scripts. See journal/bugs/D-763-shrink-drops-the-limit-beside-a-script.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignores_power_limit: bool,
+    /// The choices that the search made to draw the script. They have no effect on how it runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub choices: Vec<String>,
     pub steps: Vec<Step>,
 }
 
@@ -199,7 +202,7 @@ impl Script {
     /// The script without one step. Cues that referred to that step's start or end refer to its `at` or its
     /// `until`.
     pub fn without_step(&self, index: usize) -> Script {
-        let mut script = self.clone();
+        let mut script = Script { choices: Vec::new(), ..self.clone() };
         let Step { name, at, until, .. } = script.steps.remove(index);
         if let Some(name) = name {
             for (anchor, instead) in [(Anchor::End(name.clone()), until), (Anchor::Start(name), at)] {

@@ -59,7 +59,7 @@ fn carried_out(plan: &Plan, number: usize, turn: &Turn, election: Duration) -> E
         faults: turn.script.steps.iter().map(injection).collect(),
         waits: turn.script.events.keys().map(wait).collect(),
         leader_changes: Vec::new(),
-        rare_events: vec!["write wal/#".into(), "fsync wal/#".into()],
+        rare_events: vec!["write wal/#".into(), "fsync wal/#".into(), "unlink wal/#".into()],
         routine_events: vec!["write wal/#".into()],
         trace: None,
         ending: Some(Ending::Recovered(Time(0))),
@@ -247,15 +247,35 @@ fn waits_are_scaled_to_the_elections_that_were_seen() {
         let episodes = episodes(&plan, 30, HOUR, election);
         let limits: Vec<Duration> = episodes[1..]
             .iter()
-            .flat_map(|episode| episode.script.events.values())
-            .filter(|event| event.on.nodes().is_some())
-            .map(|event| event.within)
+            .flat_map(|episode| &episode.script.events)
+            .filter(|(_, event)| matches!(event.on, plan::Occurrence::LeaderAmong(_)))
+            // An election that a correct store need not hold gets three quarters of the least time.
+            .map(|(name, event)| if name.starts_with("any-") { event.within * 4 / 3 } else { event.within })
             .collect();
         assert!(
             limits.len() > 10 && limits.iter().all(|limit| (election * 2..=election * 5).contains(limit)),
             "{limits:?}"
         );
     }
+}
+
+/// A leader that is named although it has just died looks like a very quick election.
+#[test]
+fn waits_that_have_become_too_short_for_any_election_grow_again() {
+    let (plan, election) = (plan(1, 3, "kinds = ['kill']"), Duration::from_millis(600));
+    let (mut scheduler, shards, mut missed) = (scheduler(&plan), shards(&plan), Vec::new());
+    for number in 0..40 {
+        let turn = scheduler.propose(&Situation::alone(HOUR, &shards)).unwrap();
+        let lasted = if (1..6).contains(&number) { election / 15 } else { election };
+        let mut episode = carried_out(&plan, number, &turn, lasted);
+        episode
+            .waits
+            .iter_mut()
+            .for_each(|wait| wait.occurred = lasted <= turn.script.events[&wait.event].within);
+        missed.extend(episode.waits.iter().filter(|wait| !wait.occurred).map(|_| number));
+        scheduler.observe(&episode);
+    }
+    assert!(missed.last().is_some_and(|&last| last < 20), "{missed:?}");
 }
 
 #[test]
@@ -267,13 +287,69 @@ fn a_script_less_any_one_step_still_has_every_cue() {
     }
 }
 
-/// A pattern's share is of the time, even if each run has room for one episode.
+/// Each of these choices triggers or exposes a class of published bugs. A minute has room for about 30 episodes.
 #[test]
-fn the_slower_elections_are_the_fewer_runs_begin_with_a_pattern_that_waits_for_several() {
-    let runs_that_begin_with_it = |election: &str| {
-        let faults = format!("kinds = 'all'\nprior.election = '{election}'");
-        (0..1000).filter(|seed| scripts(&plan(*seed, 3, &faults), 1)[0].name == "shifting quorums").count()
-    };
-    let (quick, slow) = (runs_that_begin_with_it("60ms"), runs_that_begin_with_it("8s"));
-    assert!(2 * slow < quick, "{slow} of 1,000 with slow elections, and {quick} with quick ones");
+fn the_first_30_episodes_of_any_seed_make_each_of_the_main_choices_and_seeds_differ_in_order() {
+    let wanted = [
+        "Crash=None",
+        "Crash=InARequest",
+        "Crash=AfterStalledSync",
+        "Crash=AfterDiskFailure",
+        "Absence=Plain(Partition)",
+        "Absence=RepliesLost",
+        "Absence=RestartedAlone",
+        "Absence=Damaged(BitFlip)",
+        "State=Behind",
+        "State=Deposed",
+        "State=DeposedAndFarBehind",
+        "Interlude=None",
+        "Rebuild=Crashed",
+        "Victims=Leader",
+        "Victims=Every",
+        "Clock=LeaverBehind",
+        "Family=InterruptedCheckpoint",
+        "Clock=CarrierAhead",
+    ];
+    let mut openings = BTreeSet::new();
+    for seed in 0..50 {
+        let scripts = scripts(&plan(seed, 3, "kinds = 'all'"), 30);
+        let choices: Vec<String> = scripts.into_iter().flat_map(|script| script.choices).collect();
+        for choice in wanted {
+            assert!(choices.iter().any(|made| made.starts_with(choice)), "seed {seed} lacks {choice}");
+        }
+        assert!(openings.insert(choices[..30].to_vec()), "seed {seed} begins as another does");
+    }
+}
+
+/// The carrier has writes that the other follower lacks only if that stays out until the leader has gone.
+#[test]
+fn a_rotation_lets_its_lagging_follower_back_only_once_the_next_leaver_is_out() {
+    let scripts = scripts(&plan(1, 3, "kinds = ['pause']"), 40);
+    let rotations: Vec<_> = scripts.iter().filter(|script| script.name == "quorum rotation").collect();
+    assert!(rotations.len() > 30);
+    for script in rotations {
+        assert_eq!(script.steps[0].fault.groups()[0].0, ["F2"]);
+        for pair in script.steps.windows(2) {
+            assert_ne!(pair[0].fault, pair[1].fault);
+            assert_eq!(pair[0].until, plan::Anchor::Start(pair[1].name.clone().unwrap()).into());
+        }
+    }
+}
+
+#[test]
+fn a_disk_failure_that_the_store_outlives_is_followed_by_more_crashes_than_one_that_stops_it() {
+    let plan = plan(1, 3, "kinds = 'all'");
+    let (mut scheduler, shards, mut choices) = (scheduler(&plan), shards(&plan), Vec::new());
+    for number in 0..100 {
+        let turn = scheduler.propose(&Situation::alone(HOUR, &shards)).unwrap();
+        let mut episode = carried_out(&plan, number, &turn, Duration::from_millis(300));
+        for error in episode.faults.iter_mut().filter(|each| each.fault.kind() == FaultKind::DiskError) {
+            error.healed = Some(Evidence::confirmed("the store had stopped with exit code 1"));
+        }
+        scheduler.observe(&episode);
+        choices.extend(turn.script.choices);
+    }
+    let uses =
+        |failure| choices.iter().filter(|it| **it == format!("Crash=AfterDiskFailure({failure})")).count();
+    assert!(uses("Full") > 5 * uses("Sync") && uses("Sync") > 0, "{} and {}", uses("Full"), uses("Sync"));
 }

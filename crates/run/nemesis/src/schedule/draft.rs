@@ -1,26 +1,29 @@
 //! A script that is being drawn.
 //!
-//! Its faults fall on slots, which become roles. Slot 0 is the leader of one shard, the slots up to `replicas` are
-//! that shard's other members, and each later slot is whichever node leads when it is first used.
+//! Its faults fall on slots, which become roles. Slot 0 is the leader of one shard, and the others are that shard's
+//! followers. Slot 1 is the one that the last episode kept out.
 
+use std::fmt::Debug;
 use std::time::Duration;
 
 use history::NodeId;
 use plan::{Anchor, Cue, Cut, Event, Fault, FaultKind, Names, Occurrence, Plan, Role, Script, Shape, Step};
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use results::journal::Nodes;
 
-use super::knowledge::Knowledge;
+use super::choices::{Axis, Tally, label};
+use super::knowledge::{ELECTION, Knowledge, whole_milliseconds};
 use crate::faults;
 
 pub(super) const LEADER: NodeId = NodeId(0);
 /// How much likelier a kind is to be picked while the run has yet to confirm it.
 const UNCONFIRMED_BOOST: f64 = 4.0;
+/// How long a few requests would take at one a second.
+const FEW_REQUESTS: Duration = Duration::from_secs(40);
 /// Up to this many uses are added to a kind's own, so that the order of picks varies.
 const PICK_NOISE: f64 = 3.0;
-const PAST_ROLES: [Role; 4] = [Role::PreviousLeader, Role::Damaged, Role::Restarted, Role::Lagging];
 
 pub(super) struct Draft<'a> {
     pub plan: &'a Plan,
@@ -28,13 +31,13 @@ pub(super) struct Draft<'a> {
     pub rng: ChaCha8Rng,
     /// The kinds that this episode may use.
     kinds: Vec<FaultKind>,
+    /// The choices of the earlier episodes, and of this one so far.
+    tally: Tally,
+    shard: usize,
     replicas: u16,
-    slots: u16,
     /// Whether the adapter says who leads, so that a step can wait for an election.
-    names_leader: bool,
+    pub names_leader: bool,
     damaged: Nodes,
-    /// The steps that keep nodes from taking part, with those nodes.
-    pub exclusions: Vec<(Nodes, Injected)>,
     script: Script,
 }
 
@@ -44,48 +47,59 @@ pub(super) struct Injected {
     index: usize,
     pub start: Cue,
     pub end: Cue,
-    /// When a fault that this one replaces should be healed: once this one is in force, unless it must wait for that.
-    pub takeover: Cue,
 }
 
 impl<'a> Draft<'a> {
+    /// `members` is the shard with the index `shard`.
     pub fn new(
-        name: &str,
         plan: &'a Plan,
         knowledge: &'a Knowledge,
+        tally: Tally,
         kinds: Vec<FaultKind>,
-        shard: &adapters::Shard,
+        (shard, members): (usize, &adapters::Shard),
         rng: ChaCha8Rng,
     ) -> Draft<'a> {
-        let (replicas, names_leader) = (shard.nodes.len() as u16, shard.leader.is_some());
-        let script = Script { name: name.to_owned(), optional: true, ..Script::default() };
+        let (replicas, names_leader) = (members.nodes.len() as u16, members.leader.is_some());
+        let script = Script { optional: true, shard: Some(shard), ..Script::default() };
         Draft {
             plan,
             knowledge,
             rng,
             kinds,
+            tally,
+            shard,
             replicas,
-            slots: replicas,
             names_leader,
             damaged: Nodes::new(),
-            exclusions: Vec::new(),
             script,
         }
     }
 
     /// `None` if no step was drawn.
-    pub fn finish(mut self, shard: usize) -> Option<Script> {
-        let past_role = *PAST_ROLES.choose(&mut self.rng)?;
-        let role = |slot: u16| match slot {
+    pub fn finish(self, name: &str) -> Option<Script> {
+        let role = |slot: NodeId| match slot.0 {
             0 => Role::Leader,
-            _ if slot >= self.replicas => Role::CurrentLeader,
-            1 => past_role,
+            1 => self.knowledge.last_victim(self.shard),
             _ => Role::Follower,
         };
-        self.script.roles = (0..self.slots).map(|slot| (self.name_of(NodeId(slot)), role(slot))).collect();
-        self.script.prune();
-        let script = Script { shard: Some(shard), ..self.script };
-        Some(script).filter(|script| !script.steps.is_empty())
+        let roles = self.all().into_iter().map(|slot| (name_of(slot), role(slot))).collect();
+        Some(Script { name: name.to_owned(), roles, ..self.script }).filter(|script| !script.steps.is_empty())
+    }
+
+    // Choices.
+
+    /// The one of the weighted `values` that the choices so far have been combined with least.
+    pub fn choose<T: Debug>(&mut self, axis: Axis, values: impl IntoIterator<Item = (T, f64)>) -> Option<T> {
+        let value = self.tally.neediest(self.shard, axis, values, &mut self.rng)?;
+        Some(self.note(axis, value))
+    }
+
+    /// Records a choice that was made some other way.
+    pub fn note<T: Debug>(&mut self, axis: Axis, value: T) -> T {
+        let label = label(axis, &value);
+        self.tally.count(self.shard, &label);
+        self.script.choices.push(label);
+        value
     }
 
     pub fn chance(&mut self, probability: f64) -> bool {
@@ -123,23 +137,9 @@ impl<'a> Draft<'a> {
         if nodes.is_empty() { [LEADER].into() } else { nodes }
     }
 
-    /// A slot for whichever node leads when a step first uses it.
-    pub fn current_leader(&mut self) -> NodeId {
-        self.slots += 1;
-        NodeId(self.slots - 1)
-    }
-
-    fn name_of(&self, NodeId(slot): NodeId) -> String {
-        match slot {
-            0 => "L".to_owned(),
-            _ if slot < self.replicas => format!("F{slot}"),
-            _ => format!("L{}", slot - self.replicas + 2),
-        }
-    }
-
     /// The empty set stands for `rest`.
     fn names(&self, nodes: &Nodes) -> Names {
-        let names = nodes.iter().map(|slot| self.name_of(*slot));
+        let names = nodes.iter().map(|slot| name_of(*slot));
         Names(if nodes.is_empty() { vec![Names::REST.to_owned()] } else { names.collect() })
     }
 
@@ -154,15 +154,28 @@ impl<'a> Draft<'a> {
         self.between(Duration::from_millis(1), Duration::from_millis(60))
     }
 
-    /// Enough for clients to be served, and perhaps for a timeout.
+    /// Enough for some tens of requests.
+    pub fn few_writes(&mut self) -> Duration {
+        let least = FEW_REQUESTS.checked_div(self.plan.workload.rate).unwrap_or_default();
+        let least = least.clamp(Duration::from_millis(40), Duration::from_millis(250));
+        self.between(least, least * 2)
+    }
+
+    /// Enough for clients to find a new leader, and to read what it holds.
     pub fn moment(&mut self) -> Duration {
-        self.between(Duration::from_millis(60), self.knowledge.election_time())
+        let least = Duration::from_millis(150).max(self.knowledge.election_time() / 4);
+        self.between(least, least * 2)
     }
 
     /// Enough for every timeout, and for a node that is left out to fall far behind.
     pub fn long_time(&mut self) -> Duration {
         let election = self.knowledge.election_time();
         self.between(election * 3 / 2, self.plan.faults.hold.most.max(election * 3))
+    }
+
+    /// How long a checkpoint is worth waiting for.
+    pub fn checkpoint_limit(&self) -> Duration {
+        self.plan.faults.hold.most.max(whole_milliseconds(self.knowledge.election_time() * 2))
     }
 
     /// One of the three, with these weights.
@@ -182,25 +195,35 @@ impl<'a> Draft<'a> {
         let affected = victims.len() + if damages { self.damaged.len() } else { 0 };
         // A disk that has just been wiped may have nothing on it to damage.
         let is_damaged_twice = damages && !self.damaged.is_disjoint(victims);
-        let is_late = victims.iter().any(|slot| slot.0 >= self.replicas);
         self.kinds.contains(&kind)
             && !victims.is_empty()
             && affected <= self.plan.store.max_victims(kind).into()
             && !is_damaged_twice
-            && (!is_late || kind.can_follow_the_leader() && !damages)
+    }
+
+    /// `weight` if the plan allows the fault, and otherwise 0.
+    pub fn weight(&self, kind: FaultKind, victims: &Nodes, weight: f64) -> f64 {
+        if self.allows(kind, victims) { weight } else { 0.0 }
+    }
+
+    /// Counts a fault against the damage that the store tolerates, even before its step is drawn.
+    pub fn count_damage(&mut self, kind: FaultKind, victims: &Nodes) {
+        if self.plan.store.is_damaged_by(kind) {
+            self.damaged.extend(victims);
+        }
     }
 
     pub fn allows_shape(&self, shape: Shape) -> bool {
         self.plan.faults.shapes.as_ref().is_none_or(|shapes| shapes.contains(&shape))
     }
 
-    /// One of the `kinds` that is allowed on `victims`: mostly the one that is furthest behind its weight in this
-    /// pattern. A run has only a few episodes of each, so independent draws would often leave a kind out.
+    /// One of the `kinds` that is allowed on `victims`: mostly the one that is furthest behind its weight in the
+    /// whole run. Independent draws would often leave a kind out.
     pub fn pick(&mut self, kinds: &[(FaultKind, f64)], victims: &Nodes) -> Option<FaultKind> {
         let allowed: Vec<_> = kinds.iter().filter(|(kind, _)| self.allows(*kind, victims)).collect();
         let use_by_weight = |&(kind, weight): &(FaultKind, f64)| {
             let drafted = self.script.steps.iter().filter(|step| step.fault.kind() == kind).count() as u32;
-            let uses = f64::from(self.knowledge.steps_of(&self.script.name, kind) + drafted);
+            let uses = f64::from(self.knowledge.steps_of(kind) + drafted);
             let boost = if self.knowledge.has_confirmed(kind) { 1.0 } else { UNCONFIRMED_BOOST };
             ((uses + self.rng.random_range(0.0..PICK_NOISE)) / (weight * boost), kind)
         };
@@ -208,36 +231,36 @@ impl<'a> Draft<'a> {
         ranked.min_by(|(one, _), (other, _)| one.total_cmp(other)).map(|(_, kind)| kind)
     }
 
-    /// A fault with its size drawn by its kind's module. A partition cuts `victims` off from the other replicas, or from all other nodes.
+    /// A fault with its size drawn by its kind's module. A partition cuts `victims` off from [their peers](Self::peers_of).
     pub fn fault(&mut self, kind: FaultKind, victims: &Nodes) -> Fault<Nodes> {
         match kind {
-            FaultKind::Partition => self.isolation(victims),
+            FaultKind::Partition => Fault::Partition(vec![Cut {
+                from: victims.clone(),
+                to: self.peers_of(victims),
+                one_way: false,
+            }]),
             _ => super::draw::fault(self.plan, kind, victims.clone(), Shape::Isolate, &mut self.rng),
         }
     }
 
-    fn isolation(&mut self, victims: &Nodes) -> Fault<Nodes> {
-        let is_late = victims.iter().any(|slot| slot.0 >= self.replicas);
-        // A node outside the shard may be what elects its leader, as Kafka's controllers and Patroni's etcd are.
-        let from_all_nodes = is_late || self.replicas < self.plan.store.nodes && self.chance(0.5);
-        let others = if from_all_nodes { Nodes::new() } else { &self.all() - victims };
-        let cut = |from: &Nodes, to: &Nodes, one_way| Cut { from: from.clone(), to: to.clone(), one_way };
-        Fault::Partition(vec![match self.rng.random_range(0..10) {
-            0 if self.allows_shape(Shape::OneWay) => cut(victims, &others, true),
-            1 if self.allows_shape(Shape::OneWay) => cut(&others, victims, true),
-            _ => cut(victims, &others, false),
-        }])
+    /// The other replicas, or all other nodes. One outside the shard may be what elects its leader, as Kafka's controllers
+    /// and Patroni's etcd are.
+    pub fn peers_of(&mut self, victims: &Nodes) -> Nodes {
+        let is_every_node = self.replicas < self.plan.store.nodes && self.chance(0.5);
+        if is_every_node { Nodes::new() } else { &self.all() - victims }
     }
 
     /// Injects `fault`. It is healed as soon as a probe can have seen it, unless [`heal`](Self::heal) says otherwise.
     pub fn inject(&mut self, fault: Fault<Nodes>, at: &Cue) -> Injected {
-        if self.plan.store.is_damaged_by(fault.kind()) {
-            self.damaged.extend(fault.groups().into_iter().flatten());
-        }
+        self.inject_as(fault.kind().name(), fault, at)
+    }
+
+    /// The same, in a step that has this `name` and a number.
+    pub fn inject_as(&mut self, name: &str, fault: Fault<Nodes>, at: &Cue) -> Injected {
+        fault.groups().into_iter().for_each(|victims| self.count_damage(fault.kind(), victims));
         let index = self.script.steps.len();
-        let name = format!("{}-{}", fault.kind(), index + 1);
+        let name = format!("{name}-{}", index + 1);
         let (start, end) = (Cue::from(Anchor::Start(name.clone())), Cue::from(Anchor::End(name.clone())));
-        let takeover = if fault.kind().is_network() { &start } else { at }.clone();
         // An operator action may have to wait for an election.
         let within = match fault.kind() {
             FaultKind::Action => self.knowledge.election_limit(self.plan).max(Duration::from_secs(1)),
@@ -245,7 +268,7 @@ impl<'a> Draft<'a> {
         };
         let step = Step::new(at.clone(), start.plus(Step::SHORTEST), fault.map(|nodes| self.names(nodes)));
         self.script.steps.push(Step { name: Some(name), within: Some(within), ..step });
-        Injected { index, start, end, takeover }
+        Injected { index, start, end }
     }
 
     pub fn heal(&mut self, step: &Injected, until: &Cue) {
@@ -254,10 +277,6 @@ impl<'a> Draft<'a> {
         if step.fixed_length().is_some_and(|length| length < Step::SHORTEST) {
             step.until = step.at.plus(Step::SHORTEST);
         }
-    }
-
-    pub fn is_healed_at(&self, step: &Injected, cue: &Cue) -> bool {
-        self.script.steps[step.index].until == *cue
     }
 
     /// Injects `fault`, and heals it `length` after it has taken effect.
@@ -283,40 +302,61 @@ impl<'a> Draft<'a> {
         self.script.steps[step.index].deadline = Some(deadline.clone());
     }
 
-    /// Whether a fault of `kind` could hold up one of the steps so far.
-    pub fn conflicts_with(&self, kind: FaultKind) -> bool {
-        self.script.steps.iter().any(|step| step.fault.kind().conflicts_with(kind))
-    }
-
-    /// Whether a partition so far may cut every link of `nodes`. It could not be injected while those are slow or lossy.
-    pub fn may_isolate(&self, nodes: &Nodes) -> bool {
-        let is_late = |isolated: &Nodes| isolated.iter().any(|slot| slot.0 >= self.replicas);
-        let is_partition =
-            |step: &Injected| self.script.steps[step.index].fault.kind() == FaultKind::Partition;
-        let mut isolated = self.exclusions.iter().filter(|(_, step)| is_partition(step));
-        nodes.len() == 1 && isolated.any(|(isolated, _)| isolated == nodes || is_late(isolated))
-    }
-
-    /// The moments at which the steps so far are injected.
-    pub fn injection_cues(&self) -> Vec<Cue> {
-        self.script.steps.iter().map(|step| step.at.clone()).collect()
+    /// Lets `step` wait for the store until `deadline`, however long that takes.
+    pub fn wait_until(&mut self, step: &Injected, deadline: &Cue) {
+        self.limit_wait(step, self.plan.store.ready.heal);
+        self.set_deadline(step, deadline);
     }
 
     // Events.
 
-    /// When one of `nodes` leads.
-    pub fn leader_among(&mut self, nodes: &Nodes, from: &Cue) -> Cue {
-        self.await_leader(Occurrence::LeaderAmong(self.names(nodes)), from)
+    /// When one of `nodes` has finished a checkpoint, and so may have dropped the log before it. If the store is not known
+    /// to make any, it is a quarter of `limit` after `from`.
+    pub fn checkpoint(&mut self, nodes: &Nodes, from: &Cue, limit: Duration) -> Cue {
+        let matches = self.knowledge.checkpoint_events();
+        if matches.is_empty() {
+            return from.plus(limit / 4);
+        }
+        self.event(
+            "checkpoint",
+            Occurrence::Node { nodes: self.names(nodes), matches, nth: 1, hold: false },
+            from,
+            limit,
+        )
     }
 
-    /// When a node that is not one of `nodes` leads.
-    pub fn leader_outside(&mut self, nodes: &Nodes, from: &Cue) -> Cue {
-        self.await_leader(Occurrence::LeaderOutside(self.names(nodes)), from)
+    /// When one of `nodes` leads.
+    pub fn leader_among(&mut self, nodes: &Nodes, from: &Cue) -> Cue {
+        self.event(
+            ELECTION,
+            Occurrence::LeaderAmong(self.names(nodes)),
+            from,
+            self.knowledge.election_limit(self.plan),
+        )
+    }
+
+    /// The same where a correct store may rightly elect none of them, so the wait is shorter.
+    pub fn leader_if_any(&mut self, nodes: &Nodes, from: &Cue) -> Cue {
+        let limit =
+            whole_milliseconds(self.knowledge.election_time() * 3 / 2).min(self.plan.store.ready.heal);
+        self.event("any-election", Occurrence::LeaderAmong(self.names(nodes)), from, limit)
+    }
+
+    /// When a new quorum has acknowledged a write, after any election that it needs.
+    pub fn quorum_served(&mut self, from: &Cue) -> Cue {
+        let limit = match self.names_leader {
+            true => self.knowledge.election_limit(self.plan) * 5 / 4,
+            false => self.plan.faults.hold.most,
+        };
+        self.event("write", Occurrence::Write, from, whole_milliseconds(limit))
     }
 
     /// When the store has acknowledged a new write. One that needs every replica must first give up on those that are out.
     pub fn write_served(&mut self, from: &Cue) -> Cue {
-        self.event("write", Occurrence::Write, from, self.knowledge.election_limit(self.plan))
+        match self.names_leader {
+            true => self.event("write", Occurrence::Write, from, self.knowledge.election_limit(self.plan)),
+            false => self.quorum_served(from),
+        }
     }
 
     /// When every node serves again. No step may be keeping one out.
@@ -325,10 +365,11 @@ impl<'a> Draft<'a> {
         self.event("ready", Occurrence::Ready, from, limit)
     }
 
-    fn await_leader(&mut self, on: Occurrence, from: &Cue) -> Cue {
-        match self.names_leader {
-            true => self.event("election", on, from, self.knowledge.election_limit(self.plan)),
-            false => self.event("write", Occurrence::Write, from, self.plan.faults.hold.most),
+    /// The earlier of `limit` after `from`, and the event `later`, whose wait began no later than `from`.
+    pub fn sooner(&mut self, later: &Cue, from: &Cue, limit: Duration) -> Cue {
+        match &later.after {
+            Anchor::Event(name) => self.event("limit", self.script.events[name].on.clone(), from, limit),
+            _ => later.clone(),
         }
     }
 
@@ -337,14 +378,8 @@ impl<'a> Draft<'a> {
         self.script.events.insert(name.clone(), Event { on, from: from.clone(), within, deadline: None });
         Anchor::Event(name).into()
     }
+}
 
-    /// A pause after `from`, with [these weights](Self::any_time). Any but the shortest mostly begins once the store has
-    /// taken a write, since only then has it anything to lose or to be stale about.
-    pub fn linger(&mut self, from: &Cue, [instant, moment, long]: [u32; 3]) -> Cue {
-        if self.rng.random_ratio(instant, instant + moment + long) {
-            return from.plus(self.instant());
-        }
-        let from = if self.chance(0.8) { self.write_served(from) } else { from.clone() };
-        from.plus(self.any_time([0, moment, long]))
-    }
+fn name_of(slot: NodeId) -> String {
+    if slot == LEADER { "L".to_owned() } else { format!("F{}", slot.0) }
 }

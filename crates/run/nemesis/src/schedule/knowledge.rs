@@ -3,46 +3,51 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::{FaultKind, Plan, Prior, Script};
-use results::events::crash_point;
-use results::journal::{Ending, Episode, Origin};
+use plan::{FaultKind, Plan, Prior, Role, Script};
+use results::journal::{Ending, Episode};
 
+use super::choices::Tally;
+use super::disk_failures::Reactions;
+
+/// The name of a wait for a leader that a correct store should elect.
+pub(super) const ELECTION: &str = "election";
 /// Only the latest elections count, so that one slow spell does not lengthen every later wait.
 const ELECTIONS_KEPT: usize = 15;
 /// For a store that has not been seen to elect a leader.
 const ASSUMED_ELECTION: Duration = Duration::from_millis(400);
 /// How long the first election is waited for. The slowest stores that we know take 10 s.
 const CALIBRATION_LIMIT: Duration = Duration::from_secs(15);
-/// About how long the store is left alone after an episode.
-const BETWEEN_EPISODES: Duration = Duration::from_millis(250);
+/// At least how long a node takes to do what it does as it starts.
+const SHORTEST_START: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Knowledge {
     elections: Vec<Duration>,
+    longest_election: Option<Duration>,
     has_awaited_election: bool,
     /// From a restart that was the last step of its episode until the store was ready.
     restarts: Vec<Duration>,
     /// For each kind that has been confirmed, the most nodes that one fault of it fell on.
     confirmed: BTreeMap<FaultKind, usize>,
-    /// How long the episodes of each name have taken in all, with their recoveries.
-    time_spent: BTreeMap<String, Duration>,
-    /// How many times a node has been crashed at each [`crash_point`].
-    pub crashes: BTreeMap<String, u32>,
+    pub choices: Tally,
+    pub reactions: Reactions,
+    /// The shards whose last episode changed their leader.
+    failed_over: BTreeSet<usize>,
+    /// By shard.
+    episodes: BTreeMap<usize, u32>,
     /// The kinds of event that have occurred under load.
     pub events: BTreeSet<String>,
     /// The most frequent kinds of file operation.
     pub routine_events: Vec<String>,
-    /// How many steps of each kind the episodes of each name have had.
-    steps: BTreeMap<(String, FaultKind), u32>,
+    /// How many steps of each kind the episodes have had.
+    steps: BTreeMap<FaultKind, u32>,
 }
 
 impl Knowledge {
     pub fn new(prior: &Prior) -> Knowledge {
-        let (elections, crashes) = (prior.election.into_iter().collect(), prior.crash_points.clone());
         Knowledge {
-            elections,
+            elections: prior.election.into_iter().collect(),
             has_awaited_election: prior.election.is_some(),
-            crashes,
             ..Knowledge::default()
         }
     }
@@ -50,6 +55,10 @@ impl Knowledge {
     pub fn observe(&mut self, episode: &Episode) {
         self.has_awaited_election |= episode.waits.iter().any(|wait| wait.is_for_a_leader);
         self.elections.extend(episode.elections());
+        // Limits follow from the median. If a wait in vain counted for nothing, one that is too low could never rise.
+        self.longest_election = self.elections.iter().copied().chain(self.longest_election).max();
+        let missed = episode.waits.iter().filter(|wait| wait.event.starts_with(ELECTION) && !wait.occurred);
+        self.elections.extend(missed.filter_map(|_| self.longest_election));
         self.elections.drain(..self.elections.len().saturating_sub(ELECTIONS_KEPT));
         self.restarts.extend(restart_time(episode));
         self.restarts.drain(..self.restarts.len().saturating_sub(ELECTIONS_KEPT));
@@ -59,31 +68,58 @@ impl Knowledge {
             let most = self.confirmed.entry(injection.fault.kind()).or_default();
             *most = injection.nodes().len().max(*most);
         }
-        for firing in episode.faults.iter().flat_map(|injection| injection.fired.values()) {
-            let count = self.crashes.entry(crash_point(firing)).or_default();
-            *count = count.saturating_add(1);
+        if episode.stands() {
+            self.choices.count_all(&episode.script);
         }
-        if let Some(Ending::Recovered(at)) =
-            episode.ending.as_ref().filter(|_| episode.origin == Origin::Search)
-        {
-            *self.time_spent.entry(episode.name.clone()).or_default() +=
-                at.since(episode.began) + BETWEEN_EPISODES;
-        }
+        self.reactions.observe(episode);
+        let shard = episode.script.shard.unwrap_or_default();
+        *self.episodes.entry(shard).or_default() += u32::from(episode.stands());
+        match episode.leader_changes.iter().any(|change| change.shard == shard) {
+            true => self.failed_over.insert(shard),
+            false => self.failed_over.remove(&shard),
+        };
         self.events.extend(episode.rare_events.iter().cloned());
         if !episode.routine_events.is_empty() {
             self.routine_events.clone_from(&episode.routine_events);
         }
         for step in &episode.script.steps {
-            *self.steps.entry((episode.name.clone(), step.fault.kind())).or_default() += 1;
+            *self.steps.entry(step.fault.kind()).or_default() += 1;
         }
     }
 
-    pub fn steps_of(&self, pattern: &str, kind: FaultKind) -> u32 {
-        self.steps.get(&(pattern.to_owned(), kind)).copied().unwrap_or_default()
+    pub fn steps_of(&self, kind: FaultKind) -> u32 {
+        self.steps.get(&kind).copied().unwrap_or_default()
     }
 
-    pub fn time_spent_on(&self, pattern: &str) -> Duration {
-        self.time_spent.get(pattern).copied().unwrap_or_default()
+    pub fn episodes_in(&self, shard: usize) -> u32 {
+        self.episodes.get(&shard).copied().unwrap_or_default()
+    }
+
+    /// The role of the follower that the shard's last episode kept out.
+    pub fn last_victim(&self, shard: usize) -> Role {
+        if self.failed_over.contains(&shard) { Role::PreviousLeader } else { Role::Lagging }
+    }
+
+    /// The kinds of file operation that are not routine, and begin with one of these `verbs`.
+    pub fn task_events(&self, verbs: &[&str]) -> Vec<String> {
+        let is_such = |kind: &&String| verbs.iter().any(|verb| kind.starts_with(verb));
+        self.events
+            .iter()
+            .filter(is_such)
+            .filter(|kind| !self.routine_events.contains(kind))
+            .cloned()
+            .collect()
+    }
+
+    /// The file operations with which the store's checkpoints probably end. Empty if none has been seen.
+    pub fn checkpoint_events(&self) -> Vec<String> {
+        let removals = self.task_events(&["unlink "]);
+        if removals.is_empty() { self.task_events(&["rename "]) } else { removals }
+    }
+
+    /// The masked paths of the files that the store has written under load.
+    pub fn written_files(&self) -> impl Iterator<Item = &str> {
+        self.events.iter().filter_map(|kind| kind.strip_prefix("write "))
     }
 
     pub fn has_confirmed(&self, kind: FaultKind) -> bool {
@@ -117,14 +153,25 @@ impl Knowledge {
         restarts.get(restarts.len() / 2).copied().unwrap_or_default()
     }
 
+    /// How long to wait for an event of a start. A JVM takes seconds, and a store may create its log only for its first request.
+    /// Most restarts include an election, so the quickest one counts.
+    pub fn start_limit(&self) -> Duration {
+        SHORTEST_START.max(whole_milliseconds(self.restarts.iter().copied().min().unwrap_or_default()))
+    }
+
     /// How long to wait for an election. Some sets of nodes rightly never hold one, so each wait must be cheap.
     pub fn election_limit(&self, plan: &Plan) -> Duration {
         let limit = match self.needs_calibration() {
             true => CALIBRATION_LIMIT.min(plan.workload.duration / 4),
             false => self.election_time() * 2 + Duration::from_millis(150),
         };
-        Duration::from_millis(limit.min(plan.store.ready.heal).as_millis() as u64)
+        whole_milliseconds(limit.min(plan.store.ready.heal))
     }
+}
+
+/// A saved schedule is easier to read without fractions.
+pub(super) fn whole_milliseconds(duration: Duration) -> Duration {
+    Duration::from_millis(duration.as_millis() as u64)
 }
 
 fn restart_time(episode: &Episode) -> Option<Duration> {

@@ -4,13 +4,19 @@
 //! can cause a false alarm. Its state follows from the episodes that it has observed, which are all in the journal, so a
 //! new nemesis continues a search by showing them to a new scheduler.
 
+mod absence;
 mod aim;
+mod background;
+mod choices;
 mod crashes;
+mod disk_failures;
 mod draft;
 mod draw;
+mod families;
+mod interruptions;
 mod knowledge;
 mod owed;
-mod patterns;
+mod rotation;
 mod rounds;
 mod search;
 mod situation;

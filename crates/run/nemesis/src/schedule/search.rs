@@ -1,40 +1,33 @@
-//! The default scheduler: sequences of overlapping faults, drawn from general patterns.
+//! The default scheduler: short sequences of overlapping faults, whose [choices](super::choices) are enumerated.
 //!
-//! What the plan spells out comes first: its scripts, and the targets, shapes, holds, sizes and actions that it names. Every stretch of episodes
-//! then uses only some of the kinds (swarm testing), since one kind can hide what another would show.
+//! What the plan spells out comes first: its scripts, and the targets, shapes, holds, sizes and actions that it names.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use adapters::Shard;
 use plan::{FaultKind, Plan, Script, Shape, Target};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use results::journal::{Episode, Origin};
 
-use super::crashes::{arm_for_rare_events, crash_returning_nodes};
+use super::choices::Axis;
 use super::draft::Draft;
 use super::draw::duration;
+use super::families::Family;
 use super::knowledge::Knowledge;
-use super::patterns::{CALIBRATION, PATTERNS, Pattern, add_background};
 use super::rounds::{Rounds, Schedule};
 use super::{Scheduler, Situation, Turn};
 
-/// How many episodes share a choice of kinds.
-const SWARM_EPISODES: u64 = 4;
 /// The plan's repeating scripts and named targets get one turn in this many.
 const ROUNDS_SHARE: u64 = 3;
-/// How many scripts are drawn to find one that the plan's kinds can make and that fits in the time left.
-const MAX_DRAWS: usize = 2 * DRAWS_A_PATTERN * PATTERNS.len();
-const DRAWS_A_PATTERN: usize = 2;
-const LIKELY_RECOVERY: Duration = Duration::from_secs(1);
+/// How many scripts of a family are drawn to find one that fits in the time left.
+const DRAWS_A_FAMILY: usize = 4;
 /// After this many single faults of a kind that the store did not reach, the run is left invalid.
 const MAX_MISSING_KIND_TRIES: usize = 6;
 
 /// What a stream of random numbers is for.
 enum Stream {
     MissingKind = 2,
-    Swarm,
     Sequence,
 }
 
@@ -110,26 +103,14 @@ impl<'a> Search<'a> {
             && self.plan.faults.tuned_hold(kind).is_none()
     }
 
-    fn swarm(&self, is_complete: bool) -> Vec<FaultKind> {
-        let mut rng = self.rng(Stream::Swarm, self.turns / SWARM_EPISODES);
-        // Most patterns need some way to keep a node out, and only a partition leaves it running.
-        let mut is_kept = |kind| rng.random_bool(if kind == FaultKind::Partition { 0.85 } else { 0.65 });
-        (self.plan.faults.kinds.iter().copied())
-            .filter(|&kind| is_kept(kind) || is_complete || !self.knowledge.has_confirmed(kind))
-            .filter(|&kind| self.is_unrestricted(kind))
-            .collect()
-    }
-
     fn sequence(&self, situation: &Situation) -> Option<Turn> {
-        let mut rng = self.rng(Stream::Sequence, self.turns);
+        let mut rng = self.rng(Stream::Sequence, self.turns + situation.under_way.len() as u64);
         let quiet = duration(&mut rng, self.plan.faults.quiet);
-        let patterns = self.patterns_by_need(&situation.shards[0], &mut rng);
-        let script = (0..MAX_DRAWS).find_map(|draws| {
-            let pattern = patterns[draws / DRAWS_A_PATTERN % patterns.len()];
-            let script = self.draw(pattern, situation, draws, &mut rng)?;
-            let length = self.knowledge.likely_length(&script);
-            (quiet + length + self.plan.faults.quiet.least <= situation.time_left).then_some(script)
-        })?;
+        let fits = |script: &Script| {
+            quiet + self.knowledge.likely_length(script) + self.plan.faults.quiet.least <= situation.time_left
+                && situation.admits(self.plan, script)
+        };
+        let script = self.enumerate(situation, fits, &mut rng)?;
         let (origin, covers) = (Origin::Search, Vec::new());
         Some(Turn {
             script,
@@ -142,53 +123,46 @@ impl<'a> Search<'a> {
         })
     }
 
-    /// The pattern that is furthest behind its share of the time comes first. A run has room for only some tens of
-    /// episodes, so independent draws would often leave a pattern out.
-    ///
-    /// Each is charged in advance for a random part of its next episode. Otherwise a run of only a few episodes would
-    /// share them out by count, and the patterns that wait for elections would take nearly all of a hunt's time.
-    fn patterns_by_need(&self, shard: &Shard, rng: &mut ChaCha8Rng) -> Vec<&'static Pattern> {
-        let mut due: Vec<(f64, &Pattern)> = (PATTERNS.iter())
-            .map(|pattern| {
-                let advance = self.sample_length(pattern, shard, rng).mul_f64(rng.random());
-                let spent = self.knowledge.time_spent_on(pattern.name) + advance;
-                (spent.as_secs_f64() / pattern.share, pattern)
-            })
-            .collect();
-        due.sort_by(|(one, _), (other, _)| one.total_cmp(other));
-        due.into_iter().map(|(_, pattern)| pattern).collect()
-    }
-
-    /// How long one episode of `pattern` is likely to take, with the recovery from it.
-    fn sample_length(&self, pattern: &Pattern, shard: &Shard, rng: &mut ChaCha8Rng) -> Duration {
-        let (kinds, rng) = (self.swarm(true), ChaCha8Rng::from_rng(rng));
-        let mut draft = Draft::new(pattern.name, self.plan, &self.knowledge, kinds, shard, rng);
-        let script = (pattern.draw)(&mut draft).and_then(|_| draft.finish(0));
-        script.map_or(Duration::ZERO, |script| self.knowledge.likely_length(&script)) + LIKELY_RECOVERY
-    }
-
-    /// `draws` is how many scripts have been drawn in vain for this turn.
-    fn draw(
+    /// A script of the neediest family that has one that `fits`.
+    fn enumerate(
         &self,
-        pattern: &Pattern,
         situation: &Situation,
-        draws: usize,
+        fits: impl Fn(&Script) -> bool,
         rng: &mut ChaCha8Rng,
     ) -> Option<Script> {
-        let shard = if rng.random() { 0 } else { rng.random_range(0..situation.shards.len()) };
-        let calibrates =
-            draws == 0 && self.knowledge.needs_calibration() && situation.shards[shard].leader.is_some();
-        let kinds = self.swarm(calibrates || draws >= MAX_DRAWS / 2);
-        let pattern = if calibrates { &CALIBRATION } else { pattern };
-        let (members, rng) = (&situation.shards[shard], ChaCha8Rng::from_rng(rng));
-        let mut draft = Draft::new(pattern.name, self.plan, &self.knowledge, kinds, members, rng);
-        let end = (pattern.draw)(&mut draft)?;
-        if !calibrates {
-            add_background(&mut draft, &end);
-            arm_for_rare_events(&mut draft, &end);
-            crash_returning_nodes(&mut draft, &end);
+        let kinds: Vec<_> = self
+            .plan
+            .faults
+            .kinds
+            .iter()
+            .copied()
+            .filter(|&kind| {
+                self.is_unrestricted(kind) && !(situation.has_damage && self.plan.store.is_damaged_by(kind))
+            })
+            .collect();
+        let mut tally = self.knowledge.choices.clone();
+        situation.under_way.iter().for_each(|episode| tally.count_all(&episode.script));
+        let shard =
+            situation.free_shards().into_iter().min_by_key(|&shard| self.knowledge.episodes_in(shard))?;
+        let members = &situation.shards[shard];
+        let draw = |family: Family, rng: &mut ChaCha8Rng| {
+            let (kinds, rng) = (kinds.clone(), ChaCha8Rng::from_rng(rng));
+            let mut draft =
+                Draft::new(self.plan, &self.knowledge, tally.clone(), kinds, (shard, members), rng);
+            family.draw(&mut draft)?;
+            draft.finish(family.name()).filter(&fits)
+        };
+        let mut families = Family::WEIGHTS.to_vec();
+        if self.knowledge.needs_calibration() && members.leader.is_some() {
+            families.push((Family::Failover, f64::INFINITY));
         }
-        draft.finish(shard)
+        loop {
+            let family = tally.neediest(shard, Axis::Family, families.clone(), rng)?;
+            if let Some(script) = (0..DRAWS_A_FAMILY).find_map(|_| draw(family, rng)) {
+                return Some(script);
+            }
+            families.retain(|(other, _)| *other != family);
+        }
     }
 }
 

@@ -26,6 +26,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that is silent for this long, while its machine answers, is reported as lost.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// What the evidence of a heal says of a store that its fault had made exit.
+pub(crate) const HAD_STOPPED: &str = "the store had stopped with";
+
 pub(crate) struct Watchdog {
     cluster: Arc<dyn Cluster>,
     incidents: Incidents,
@@ -155,7 +158,7 @@ impl Watchdog {
         }
         for (node, piece) in nodes.iter().zip(&mut pieces) {
             if let Some(how) = stopped.get(node) {
-                piece.detail = format!("the store had stopped with {how}; {}", piece.detail);
+                piece.detail = format!("{HAD_STOPPED} {how}; {}", piece.detail);
             }
         }
         evidence_at(nodes, Ok(pieces))

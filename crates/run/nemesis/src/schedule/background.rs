@@ -1,0 +1,218 @@
+//! Faults that stop no node, laid over an episode's other steps at no cost in time.
+
+use plan::FaultKind::{ClockJump, ClockRate, ClockStrobe, ConnectionReset, Delay, PacketLoss, SlowDisk};
+use plan::{Connections, Cue, Fault, FaultKind};
+use rand::Rng;
+use results::journal::Nodes;
+
+use super::choices::Axis;
+use super::draft::{Draft, Injected, LEADER};
+use super::knowledge::whole_milliseconds;
+
+/// Whose clock is wrong as the leader changes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Clock {
+    True,
+    /// The old leader's lease outlasts its followers' promise.
+    LeaverBehind,
+    /// The old leader expires things early, and its timestamps are later than its successor's.
+    LeaverAhead,
+    CarrierBehind,
+    /// The new leader forgets sessions, while their requests are being retried.
+    CarrierAhead,
+    CarrierStrobed,
+    /// The carrier times out first, and sooner.
+    CarrierFast,
+}
+
+/// The nodes and the moments of one change of leader.
+pub(super) struct Failover<'a> {
+    pub leavers: &'a Nodes,
+    pub carriers: &'a Nodes,
+    pub cut: &'a Cue,
+    pub elected: &'a Cue,
+    pub end: &'a Cue,
+}
+
+/// A lease matters only if the `leavers` are to `keep_running`. Unless the switch `may_wait`, nothing comes before it.
+pub(super) fn choose_clock(
+    draft: &mut Draft,
+    leavers: &Nodes,
+    carriers: &Nodes,
+    keep_running: bool,
+    may_wait: bool,
+) -> Clock {
+    let jumps = share_of_jumps(draft);
+    let may_lag = keep_running && [ClockJump, ClockRate].iter().any(|kind| draft.allows(*kind, leavers));
+    let values = [
+        (Clock::True, 3.0),
+        (Clock::CarrierFast, draft.weight(ClockRate, carriers, 3.0)),
+        (Clock::LeaverBehind, 2.5 * f64::from(may_lag)),
+        (Clock::LeaverAhead, draft.weight(ClockJump, leavers, jumps * f64::from(may_wait))),
+        (Clock::CarrierBehind, draft.weight(ClockJump, carriers, jumps)),
+        (Clock::CarrierAhead, draft.weight(ClockJump, carriers, jumps * 1.5)),
+        (Clock::CarrierStrobed, draft.weight(ClockStrobe, carriers, jumps * 0.6)),
+    ];
+    draft.choose(Axis::Clock, values).unwrap_or(Clock::True)
+}
+
+impl Clock {
+    /// Adds any jump that must come before the failover. Returns that, and when the failover may begin.
+    pub fn prepare(
+        self,
+        draft: &mut Draft,
+        leavers: &Nodes,
+        carriers: &Nodes,
+        at: &Cue,
+    ) -> (Option<Injected>, Cue) {
+        let step = match self {
+            Clock::True | Clock::LeaverBehind | Clock::CarrierFast => return (None, at.clone()),
+            Clock::LeaverAhead => set_clock(draft, ClockJump, leavers, 1, at),
+            Clock::CarrierBehind => set_clock(draft, ClockJump, carriers, -1, at),
+            Clock::CarrierAhead => set_clock(draft, ClockJump, carriers, 1, at),
+            Clock::CarrierStrobed => set_clock(draft, ClockStrobe, carriers, 1, at),
+        };
+        let now = if self == Clock::LeaverAhead { step.start.plus(draft.few_writes()) } else { at.clone() };
+        (Some(step), now)
+    }
+
+    pub fn apply(self, draft: &mut Draft, prepared: Option<Injected>, failover: &Failover) {
+        let Failover { leavers, carriers, cut, elected, end } = *failover;
+        prepared.inspect(|step| draft.heal(step, end));
+        // The heal slews a fast clock back by slowing it for as long, so that is healed early.
+        let fast = (ClockRate, carriers, 1, elected);
+        let settings = match self {
+            // A jump stretches only the lease that is running, so it comes after the cut.
+            Clock::LeaverBehind => vec![(ClockJump, leavers, -1, end), (ClockRate, leavers, -1, end), fast],
+            Clock::CarrierFast => vec![fast],
+            _ => Vec::new(),
+        };
+        for (kind, nodes, sign, until) in settings {
+            if draft.allows(kind, nodes) && (kind == ClockRate || draft.chance(share_of_jumps(draft))) {
+                let step = set_clock(draft, kind, nodes, sign, cut);
+                draft.heal(&step, until);
+            }
+        }
+    }
+}
+
+/// A message that is reserved during a jump may stay hidden for as long, which delays the proof of any loss.
+fn share_of_jumps(draft: &Draft) -> f64 {
+    if draft.plan.workload.model.properties().redelivers { 0.2 } else { 1.0 }
+}
+
+/// Most jumps are nearly as large as the plan allows, since a large one shows whatever a smaller one would.
+fn set_clock(draft: &mut Draft, kind: FaultKind, nodes: &Nodes, sign: i32, at: &Cue) -> Injected {
+    let mut fault = draft.fault(kind, nodes);
+    match &mut fault {
+        Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } => {
+            let range = draft.plan.faults.tuned_size(kind).unwrap_or(draft.plan.default_clock_jump());
+            let large = draft.between(range.least.max(range.most * 3 / 4), range.most).as_nanos() as i64;
+            by.nanos = if draft.chance(0.7) { large } else { by.nanos.abs() } * i64::from(sign);
+        }
+        Fault::ClockRate { percent, .. } => *percent = percent.abs() * sign,
+        _ => {}
+    }
+    draft.inject(fault, at)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Background {
+    None,
+    /// On the whole quorum.
+    Everywhere(FaultKind),
+    OnOne(FaultKind),
+    /// Clients lose replies, so deliveries stay unacknowledged and writes are retried.
+    ClientsReset,
+}
+
+/// May lay one fault over the `quorum`. Slow links and disks widen every race in a failover or a catch-up.
+pub(super) fn lay_over(draft: &mut Draft, quorum: &Nodes, at: &Cue, until: &Cue) {
+    let one = draft.some_of(quorum, 1);
+    let everywhere = |kind, weight| (Background::Everywhere(kind), draft.weight(kind, quorum, weight));
+    let on_one = |kind, weight| (Background::OnOne(kind), draft.weight(kind, &one, weight));
+    let values = [
+        (Background::None, 6.0),
+        everywhere(Delay, 1.5),
+        everywhere(PacketLoss, 0.2),
+        on_one(SlowDisk, 1.5),
+        on_one(ConnectionReset, 1.0),
+        on_one(FaultKind::CpuStarvation, 0.3),
+        (Background::ClientsReset, draft.weight(ConnectionReset, quorum, 1.0)),
+    ];
+    let fault = match draft.choose(Axis::Background, values) {
+        None | Some(Background::None) => return,
+        Some(Background::Everywhere(kind)) => mild(draft, kind, quorum),
+        Some(Background::OnOne(kind)) => mild(draft, kind, &one),
+        Some(Background::ClientsReset) => clients_reset(draft, quorum),
+    };
+    hold_between(draft, fault, at, until);
+}
+
+/// May reset connections, so that a checkpoint holds requests that are half done. Other faults would delay it.
+pub(super) fn reset_connections(draft: &mut Draft, quorum: &Nodes, at: &Cue, until: &Cue) {
+    if draft.allows(ConnectionReset, quorum) && draft.chance(0.5) {
+        let fault = clients_reset(draft, quorum);
+        hold_between(draft, fault, at, until);
+    }
+}
+
+/// Slows the links of `nodes`, so that a transfer takes several round trips, and resets it after a few of them.
+pub(super) fn cut_transfers(draft: &mut Draft, nodes: &Nodes, at: &Cue, caught_up: &Cue) {
+    let by = draft.few_writes() / 4;
+    let until = draft.sooner(caught_up, at, whole_milliseconds(draft.knowledge.election_time()));
+    if draft.allows(Delay, nodes) && draft.plan.faults.tuned_size(Delay).is_none() {
+        hold_between(draft, Fault::Delay { nodes: nodes.clone(), by }, at, &until);
+    }
+    let every = by * draft.rng.random_range(6..=16);
+    hold_between(
+        draft,
+        Fault::ConnectionReset { nodes: nodes.clone(), of: Connections::Peers, every },
+        at,
+        &until,
+    );
+}
+
+/// Resets a busy cluster's connections as often as they can come back, so that many resets meet a request in flight.
+pub(super) fn reset_often(draft: &mut Draft, at: &Cue, until: &Cue) {
+    let nodes = [LEADER].into();
+    if draft.allows(ConnectionReset, &nodes) && draft.plan.store.nodes > 1 {
+        let fault = Fault::ConnectionReset { nodes, of: Connections::Peers, every: draft.few_writes() * 2 };
+        hold_between(draft, fault, at, until);
+    }
+}
+
+fn clients_reset(draft: &mut Draft, nodes: &Nodes) -> Fault<Nodes> {
+    Fault::ConnectionReset { nodes: nodes.clone(), of: Connections::Clients, every: draft.few_writes() * 2 }
+}
+
+fn hold_between(draft: &mut Draft, fault: Fault<Nodes>, at: &Cue, until: &Cue) {
+    let step = draft.inject(fault, at);
+    draft.heal(&step, until);
+    draft.set_deadline(&step, until);
+}
+
+/// Delays every packet by enough for the nemesis to see a new leader, and cut it off, before its first write arrives.
+pub(super) fn slow_replication(draft: &mut Draft, at: &Cue, elected: &Cue) {
+    let all = draft.all();
+    if draft.allows(Delay, &all) && draft.plan.faults.tuned_size(Delay).is_none() {
+        let by = draft.few_writes() / 2;
+        let step = draft.inject(Fault::Delay { nodes: all, by }, at);
+        draft.heal(&step, &elected.plus(by * 3));
+    }
+}
+
+/// A fault of `kind` that still lets elections succeed, unless the plan gives its size.
+pub(super) fn mild(draft: &mut Draft, kind: FaultKind, victims: &Nodes) -> Fault<Nodes> {
+    let (mut fault, election) = (draft.fault(kind, victims), draft.knowledge.election_time());
+    match &mut fault {
+        _ if draft.plan.faults.tuned_size(kind).is_some() => {}
+        Fault::Delay { by, .. } | Fault::SlowDisk { by, .. } => {
+            *by = (*by).min(draft.between(election / 80, election / 20));
+        }
+        Fault::PacketLoss { percent, .. } => *percent = (*percent).min(10),
+        Fault::CpuStarvation { percent, .. } => *percent = 50,
+        _ => {}
+    }
+    fault
+}

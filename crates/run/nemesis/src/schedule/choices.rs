@@ -1,0 +1,199 @@
+//! The choices that describe an episode, and how often each combination of them has been tried.
+//!
+//! A run has a few dozen episodes, so independent draws would repeat some combinations and miss others. Each choice
+//! therefore takes the value that is furthest behind its weight: alone, paired with each of the earlier choices that it
+//! interacts with, and with each two of those. That builds a covering array one row at a time, as AETG does. One try of
+//! a combination may miss a race, so the array is never finished, and the weights say how often a value comes back.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+
+use plan::Script;
+use rand::Rng;
+
+/// How much a value's use counts alone, in a pair and in a triple. Pairs are covered first.
+const STRENGTHS: [f64; 3] = [1.0, 1.0, 0.3];
+/// Up to this many uses are added to a value's own, so that seeds differ in their order.
+const NOISE: f64 = 2.0;
+
+/// One question about an episode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Axis {
+    Family,
+    /// How many times the quorum changes.
+    Switches,
+    /// Whether the leader or a follower leaves the quorum.
+    Leaver,
+    /// How the first follower is made to lag.
+    Lag,
+    LagLength,
+    /// How a node that leaves the quorum is kept out.
+    Absence,
+    /// How long the last quorum serves, and how long an earlier one.
+    Service,
+    Interlude,
+    /// What a node that returns has to catch up from. This follows from the choices before.
+    State,
+    /// What happens to a node as it catches up: after a short absence, while a quorum waits for it, or after a long one.
+    CatchUp,
+    UrgentCatchUp,
+    Rebuild,
+    /// Which nodes are crashed.
+    Victims,
+    Crash,
+    /// What happens to a node as it starts.
+    Start,
+    /// What happens to a follower's checkpoints while it serves.
+    Task,
+    Clock,
+    /// Which fault that stops no node is laid over the others.
+    Background,
+    /// Which file an error is aimed at.
+    File,
+}
+
+impl Axis {
+    const ALL: [Axis; 19] = {
+        use Axis::*;
+        [
+            Family,
+            Switches,
+            Leaver,
+            Lag,
+            LagLength,
+            Absence,
+            Service,
+            Interlude,
+            State,
+            CatchUp,
+            UrgentCatchUp,
+            Rebuild,
+            Victims,
+            Crash,
+            Start,
+            Task,
+            Clock,
+            Background,
+            File,
+        ]
+    };
+
+    /// The axes whose latest values this one is to be combined with.
+    fn interacts_with(self) -> &'static [Axis] {
+        use Axis::*;
+        match self {
+            Family | Switches | Lag | State | File => &[],
+            LagLength => &[Lag],
+            Leaver | CatchUp | UrgentCatchUp | Rebuild => &[State],
+            Victims => &[Family],
+            Crash => &[State, Victims, LagLength],
+            Start => &[Crash],
+            Absence => &[Leaver, Crash],
+            Service | Interlude => &[Absence, Leaver],
+            Task => &[Service],
+            Clock => &[Absence, Service],
+            Background => &[State, Absence],
+        }
+    }
+}
+
+/// An axis with the name of one of its values.
+type Choice = (Axis, String);
+
+#[derive(Clone, Default)]
+pub(super) struct Tally {
+    /// By a choice, followed by up to two that it was combined with.
+    uses: BTreeMap<Vec<Choice>, u32>,
+    /// By shard. An episode begins in the state that the last one left.
+    latest: BTreeMap<(usize, Axis), String>,
+}
+
+/// How a choice is written in [`plan::Script::choices`].
+pub(super) fn label(axis: Axis, value: &impl Debug) -> String {
+    format!("{axis:?}={value:?}")
+}
+
+impl Tally {
+    /// Counts the choice with this [`label`]. One that this version does not know is ignored.
+    pub fn count(&mut self, shard: usize, label: &str) {
+        let Some((name, value)) = label.split_once('=') else { return };
+        let Some(axis) = Axis::ALL.into_iter().find(|axis| format!("{axis:?}") == name) else { return };
+        for combination in self.combinations(shard, axis, value) {
+            let uses = self.uses.entry(combination).or_default();
+            *uses = uses.saturating_add(1);
+        }
+        self.latest.insert((shard, axis), value.to_owned());
+    }
+
+    pub fn count_all(&mut self, script: &Script) {
+        script.choices.iter().for_each(|label| self.count(script.shard.unwrap_or_default(), label));
+    }
+
+    /// The one of the weighted `values` whose combinations are furthest behind. A weight of 0 rules a value out.
+    pub fn neediest<T: Debug>(
+        &self,
+        shard: usize,
+        axis: Axis,
+        values: impl IntoIterator<Item = (T, f64)>,
+        rng: &mut impl Rng,
+    ) -> Option<T> {
+        let use_by_weight = |(value, weight): (T, f64)| {
+            let weighted_uses = |combination: Vec<Choice>| {
+                STRENGTHS[combination.len() - 1]
+                    * f64::from(self.uses.get(&combination).copied().unwrap_or(0))
+            };
+            let combinations = self.combinations(shard, axis, &format!("{value:?}"));
+            let uses: f64 = combinations.into_iter().map(weighted_uses).sum();
+            ((uses + rng.random_range(0.0..NOISE)) / weight, value)
+        };
+        let ranked = values.into_iter().filter(|(_, weight)| *weight > 0.0).map(use_by_weight);
+        ranked.min_by(|(one, _), (other, _)| one.total_cmp(other)).map(|(_, value)| value)
+    }
+
+    fn combinations(&self, shard: usize, axis: Axis, value: &str) -> Vec<Vec<Choice>> {
+        let mut combinations = vec![vec![(axis, value.to_owned())]];
+        for &other in axis.interacts_with() {
+            let Some(latest) = self.latest.get(&(shard, other)) else { continue };
+            let shorter = combinations.iter().filter(|combination| combination.len() < STRENGTHS.len());
+            let longer: Vec<_> =
+                shorter.map(|it| [it.clone(), vec![(other, latest.clone())]].concat()).collect();
+            combinations.extend(longer);
+        }
+        combinations
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    fn rows(seed: u64, count: usize, weights: &[f64]) -> Vec<[usize; 2]> {
+        let (mut tally, mut rng) = (Tally::default(), ChaCha8Rng::seed_from_u64(seed));
+        let mut choose = |axis| {
+            let value = tally.neediest(0, axis, weights.iter().copied().enumerate(), &mut rng).unwrap();
+            tally.count(0, &label(axis, &value));
+            value
+        };
+        (0..count).map(|_| [Axis::Crash, Axis::Start].map(&mut choose)).collect()
+    }
+
+    /// Independent draws would cover all 25 pairs in 50 rows for about one seed in 70.
+    #[test]
+    fn every_pair_is_covered_in_twice_the_fewest_rows_and_seeds_differ_in_order() {
+        let runs: BTreeSet<_> = (0..100).map(|seed| rows(seed, 50, &[1.0; 5])).collect();
+        assert_eq!(runs.len(), 100);
+        assert!(runs.iter().all(|rows| BTreeSet::from_iter(rows).len() == 25));
+    }
+
+    #[test]
+    fn values_come_back_in_proportion_to_their_weights() {
+        let rows = rows(1, 400, &[3.0, 1.0, 0.0]);
+        let uses = [0, 1, 2].map(|value| rows.iter().filter(|row| row[1] == value).count());
+        assert!(uses[0].abs_diff(300) <= 3 && uses[2] == 0, "{uses:?}");
+    }
+}
