@@ -14,12 +14,17 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use postcard::ser_flavors::Flavor;
+use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// A prime, so that the choice of bucket leaves no pattern in the hashes of a bucket's keys.
 const BUCKETS: u64 = 1021;
+/// Each thread that fills buckets looks at every item.
+const MAX_FILLERS: usize = 8;
+/// A bucket grows by blocks of up to this many bytes, since one that doubled would touch twice the memory.
+const BLOCK: usize = 64 << 10;
 
 pub struct Groups<T> {
     buckets: Vec<Bucket<T>>,
@@ -39,16 +44,30 @@ pub(crate) struct PackedItem<'a>(pub &'a [u8]);
 pub struct Bucket<T> {
     /// Packed items, end to end.
     records: Vec<u8>,
+    /// The blocks that were filled before `records`.
+    full: Vec<Vec<u8>>,
     /// Where the bucket's spilled records are.
     spilled: Vec<(Arc<File>, Range<u64>)>,
     items: usize,
     item: PhantomData<fn() -> T>,
 }
 
+struct Chain {
+    first: usize,
+    last: usize,
+    length: usize,
+}
+
 impl<T: Serialize + DeserializeOwned> Groups<T> {
     /// Holds up to `budget` bytes in memory, and the rest in `$TMPDIR`.
     pub fn new(budget: usize) -> Groups<T> {
-        let bucket = |_| Bucket { records: Vec::new(), spilled: Vec::new(), items: 0, item: PhantomData };
+        let bucket = |_| Bucket {
+            records: Vec::new(),
+            full: Vec::new(),
+            spilled: Vec::new(),
+            items: 0,
+            item: PhantomData,
+        };
         Groups {
             buckets: (0..BUCKETS).map(bucket).collect(),
             budget,
@@ -63,18 +82,28 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
         let mut scratch = std::mem::take(&mut self.scratch);
         scratch.clear();
         PackedItem::wrap(key, item, &mut scratch)?;
-        self.add_packed(PackedItem(&scratch))?;
+        self.buckets[PackedItem(&scratch).bucket()].push(&scratch);
+        self.held += scratch.len();
         self.scratch = scratch;
-        Ok(())
+        self.keep_to_budget()
     }
 
-    /// Adds an item, which must hold a `T`.
-    pub(crate) fn add_packed(&mut self, packed: PackedItem) -> io::Result<()> {
-        let (key, _) = behind_length(packed.0);
-        let bucket = &mut self.buckets[(FxBuildHasher.hash_one(key) % BUCKETS) as usize];
-        bucket.records.extend_from_slice(packed.0);
-        bucket.items += 1;
-        self.held += packed.0.len();
+    /// Adds items, which must each hold a `T`. Each thread of the rayon pool fills some of the buckets.
+    pub(crate) fn add_packed(&mut self, items: &[PackedItem]) -> io::Result<()> {
+        let homes: Vec<u16> = items.par_iter().with_min_len(1024).map(|item| item.bucket() as u16).collect();
+        let share = self.buckets.len().div_ceil(rayon::current_num_threads().min(MAX_FILLERS));
+        self.buckets.par_chunks_mut(share).enumerate().for_each(|(number, own)| {
+            for (item, &home) in items.iter().zip(&homes) {
+                if let Some(bucket) = own.get_mut(usize::from(home).wrapping_sub(number * share)) {
+                    bucket.push(item.0);
+                }
+            }
+        });
+        self.held += items.iter().map(|item| item.0.len()).sum::<usize>();
+        self.keep_to_budget()
+    }
+
+    fn keep_to_budget(&mut self) -> io::Result<()> {
         if self.held > self.budget {
             self.spill().map_err(|error| {
                 io::Error::new(
@@ -92,10 +121,11 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
             None => self.spill.insert(Arc::new(tempfile::tempfile()?)),
         };
         for bucket in self.buckets.iter_mut().filter(|bucket| !bucket.records.is_empty()) {
-            let records = std::mem::take(&mut bucket.records);
-            file.as_ref().write_all(&records)?;
             let start = self.spilled;
-            self.spilled += records.len() as u64;
+            for block in bucket.full.drain(..).chain([std::mem::take(&mut bucket.records)]) {
+                file.as_ref().write_all(&block)?;
+                self.spilled += block.len() as u64;
+            }
             bucket.spilled.push((Arc::clone(file), start..self.spilled));
         }
         self.held = 0;
@@ -115,6 +145,17 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
 }
 
 impl<T: DeserializeOwned> Bucket<T> {
+    #[inline]
+    fn push(&mut self, packed: &[u8]) {
+        if self.records.capacity() - self.records.len() < packed.len() {
+            let next = Vec::with_capacity((2 * self.records.capacity()).clamp(256, BLOCK).max(packed.len()));
+            self.records.shrink_to_fit();
+            self.full.push(std::mem::replace(&mut self.records, next));
+        }
+        self.records.extend_from_slice(packed);
+        self.items += 1;
+    }
+
     pub fn items(&self) -> usize {
         self.items
     }
@@ -122,7 +163,8 @@ impl<T: DeserializeOwned> Bucket<T> {
     /// About how many bytes the bucket takes while it is visited, if all of it is one key.
     pub fn footprint(&self) -> usize {
         let spilled: u64 = self.spilled.iter().map(|(_, range)| range.end - range.start).sum();
-        spilled as usize + self.records.len() + self.items * (size_of::<T>() + size_of::<&[u8]>())
+        let held: usize = self.full.iter().chain([&self.records]).map(Vec::len).sum();
+        spilled as usize + held + self.items * (size_of::<T>() + size_of::<(&[u8], usize)>())
     }
 
     /// Calls `visit` with each item and its key, and holds only one spilled block at a time.
@@ -134,7 +176,7 @@ impl<T: DeserializeOwned> Bucket<T> {
             })
         };
         self.spilled.iter().try_for_each(|place| visit_block(&load(place)?))?;
-        visit_block(&self.records)
+        self.full.iter().chain([&self.records]).try_for_each(|block| visit_block(block))
     }
 
     /// Calls `visit` with each key and its items, which are in the order that they were added.
@@ -143,18 +185,25 @@ impl<T: DeserializeOwned> Bucket<T> {
         mut visit: impl FnMut(&str, &[T]) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut blocks = self.spilled.iter().map(load).collect::<io::Result<Vec<_>>>()?;
-        blocks.push(self.records);
+        blocks.extend(self.full.into_iter().chain([self.records]));
 
-        let mut keys: FxHashMap<&[u8], Vec<&[u8]>> = FxHashMap::default();
-        for (key, packed) in blocks.iter().flat_map(|block| packed_items(block)) {
-            keys.entry(key).or_default().push(packed);
+        // Each item links to its key's next, which spares an allocation for each key.
+        let mut chains: Vec<(&[u8], usize)> = Vec::with_capacity(self.items);
+        let mut keys: FxHashMap<&[u8], Chain> = FxHashMap::default();
+        for (index, (key, packed)) in blocks.iter().flat_map(|block| packed_items(block)).enumerate() {
+            chains.push((packed, index));
+            let chain = keys.entry(key).or_insert(Chain { first: index, last: index, length: 0 });
+            chains[chain.last].1 = index;
+            (chain.last, chain.length) = (index, chain.length + 1);
         }
         let mut items = Vec::new();
-        for (key, packed) in keys {
+        for (key, Chain { first: mut next, length, .. }) in keys {
             items.clear();
-            items.reserve_exact(packed.len());
-            for bytes in packed {
-                items.push(postcard::from_bytes(bytes).map_err(io::Error::other)?);
+            items.reserve_exact(length);
+            for _ in 0..length {
+                let packed;
+                (packed, next) = chains[next];
+                items.push(postcard::from_bytes(packed).map_err(io::Error::other)?);
             }
             visit(str::from_utf8(key).map_err(io::Error::other)?, &items)?;
         }
@@ -178,6 +227,11 @@ impl<'a> PackedItem<'a> {
             }
         }
         Ok(())
+    }
+
+    #[inline]
+    fn bucket(self) -> usize {
+        (FxBuildHasher.hash_one(behind_length(self.0).0) % BUCKETS) as usize
     }
 
     pub fn open<T: DeserializeOwned>(self) -> io::Result<(&'a str, T)> {

@@ -44,7 +44,7 @@ pub fn read_into(
     groups: &mut Groups<Op>,
 ) -> Result<Summary, Error> {
     if begin(&mut input)? == Format::JsonLines && options.initial_value().is_none() {
-        return apply(options, jsonl::read(input, &mut |_, packed| groups.add_packed(packed))?);
+        return apply(options, jsonl::read(input, &mut |packed, _| groups.add_packed(packed))?);
     }
     read_as(input, options, |entry| groups.add(entry.key, entry.op))
 }
@@ -79,9 +79,11 @@ pub fn locate<'a>(
 
 fn read_ours(input: impl Read + Seek, options: &Options, sink: Sink) -> Result<Summary, Error> {
     let mut sink = written_first(options.initial_value().cloned(), Time(i64::MIN), sink);
-    jsonl::read(input, &mut |line, packed| {
-        let (key, op) = packed.open()?;
-        sink(Entry { place: Place { line, ..Place::default() }, key, op: &op })
+    jsonl::read(input, &mut |items, lines| {
+        items.iter().zip(lines).try_for_each(|(packed, &line)| {
+            let (key, op) = packed.open()?;
+            sink(Entry { place: Place { line, ..Place::default() }, key, op: &op })
+        })
     })
 }
 

@@ -33,8 +33,8 @@ pub use write::{Writer, object};
 /// Small enough to stay in a core's cache along with what is parsed from it.
 const BLOCK: u64 = 256 << 10;
 
-/// Takes each operation, with the number of its line.
-type Sink<'a> = &'a mut dyn FnMut(u64, PackedItem) -> io::Result<()>;
+/// Takes the next operations, and the numbers of their lines.
+type Sink<'a> = &'a mut dyn FnMut(&[PackedItem], &[u64]) -> io::Result<()>;
 
 /// The header alone, or `None` if the file ends within it.
 pub fn read_header(input: impl Read) -> Result<Option<Header>, Error> {
@@ -110,17 +110,23 @@ impl Reading {
     }
 
     fn accept_all(&mut self, blocks: Vec<Block>, sink: Sink) -> Result<(), Error> {
-        for Block { lines, packed_items } in blocks {
-            lines.into_iter().try_for_each(|line| self.accept(line, &packed_items, sink))?;
-        }
-        Ok(())
+        let most = blocks.iter().map(|block| block.lines.len()).sum();
+        let (mut items, mut numbers) = (Vec::with_capacity(most), Vec::with_capacity(most));
+        let accepted = blocks.iter().try_for_each(|Block { lines, packed_items }| {
+            let mut keep = |number, op| {
+                items.push(PackedItem(&packed_items[op]));
+                numbers.push(number);
+            };
+            lines.iter().try_for_each(|line| self.accept(line, &mut keep))
+        });
+        sink(&items, &numbers)?;
+        accepted
     }
 
     fn accept(
         &mut self,
-        parsed: Result<Line<Range<usize>>, BadLine>,
-        packed_items: &[u8],
-        sink: Sink,
+        parsed: &Result<Line<Range<usize>>, BadLine>,
+        keep: impl FnOnce(u64, Range<usize>),
     ) -> Result<(), Error> {
         self.line += 1;
         let line = self.line;
@@ -133,13 +139,13 @@ impl Reading {
                 return Err(Error::at(line, "this comes after the trailer; make the trailer the last line"));
             }
             (Ok(Line::Op { id, op, whole }), _) => {
-                self.seen_ops.add(id, line)?;
+                self.seen_ops.add(*id, line)?;
                 if !whole {
                     self.partial.get_or_insert((line, 0)).1 += 1;
                 }
-                sink(line, PackedItem(&packed_items[op]))?;
+                keep(line, op.clone());
             }
-            (Ok(Line::Trailer(trailer)), _) => self.trailer = Some(*trailer),
+            (Ok(Line::Trailer(trailer)), _) => self.trailer = Some(Trailer::clone(trailer)),
             (Err(BadLine::CutOff), _) => self.cut_off = Some(line),
             (Err(bad), _) => return Err(Error::at(line, bad.to_string())),
         }

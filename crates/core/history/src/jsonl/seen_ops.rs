@@ -19,7 +19,9 @@ pub(super) struct SeenOps {
 struct Worker {
     /// How many words are full, from the first on. These are not stored.
     full_words: u64,
-    words: BTreeMap<u64, u64>,
+    /// The first word that is not full, which takes every `seq` of a file that is in order.
+    open_word: u64,
+    later_words: BTreeMap<u64, u64>,
     present: u64,
     /// The highest `seq`, and its line.
     highest: (u64, u64),
@@ -73,21 +75,24 @@ impl Worker {
         if index < self.full_words {
             return false;
         }
-        let word = self.words.entry(index).or_default();
+        let word = if index == self.full_words {
+            &mut self.open_word
+        } else {
+            self.later_words.entry(index).or_default()
+        };
         if *word & bit != 0 {
             return false;
         }
         *word |= bit;
         self.present += 1;
-        while self.words.first_key_value() == Some((&self.full_words, &u64::MAX)) {
-            self.words.pop_first();
+        while self.open_word == u64::MAX {
             self.full_words += 1;
+            self.open_word = self.later_words.remove(&self.full_words).unwrap_or(0);
         }
         true
     }
 
     fn first_missing(&self) -> u64 {
-        let word = self.words.get(&self.full_words).copied().unwrap_or(0);
-        self.full_words * 64 + u64::from(word.trailing_ones())
+        self.full_words * 64 + u64::from(self.open_word.trailing_ones())
     }
 }
