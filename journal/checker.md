@@ -156,3 +156,19 @@ found no disagreement.
 Small cases can't reach the repair of long keys, and seldom a wide beam. `tests/hard.rs` covers those with verdicts
 known by construction. `tests/limits.rs` counts allocations, and showed that our first estimates of memory for each
 operation were too low: a register used up to a third more than it had declared, and a list twice as much.
+
+## Filling the buckets on all cores
+
+One thread copied each parsed operation into its bucket and looked its `seq` up in a tree, and buckets that doubled touched twice the memory. Now each thread fills some buckets, in blocks.
+The changes were measured only together, three times each, alternately, on 32 cores. The figures are seconds.
+
+| File | Cores | `8b7b9b7c` | After |
+| --- | ---: | --- | --- |
+| 20 million operations on 5 million keys | 1 | 12.0, 12.2, 12.1 | 10.9, 10.9, 13.1 |
+| | 8 | 4.5, 4.3, 4.7 | 3.4, 3.6, 3.9 |
+| | 32 | 4.1, 4.2, 4.5 | 3.0, 2.8, 3.0 |
+| 1 million, Zipf | 1 | 0.60, 0.60, 0.96 | 0.70, 0.71, 0.95 |
+| | 8 | 0.22, 0.25, 0.30 | 0.24, 0.23, 0.22 |
+
+The guess was 13 million op/s on 8 cores, and it is 5.6. The goals of 4 million on one core and 20 on eight are far off, and the small file may be slower on one.
+Reading is still on one thread, and each round of blocks ends at a barrier.

@@ -59,9 +59,13 @@ With that rule, and a third of the CPU time stolen, the tests took 962 s. No clu
 `every_wall_clock_wait_and_timer_ends_under_a_strobe` had one of five waits that never ended, and `the_crash_of_a_server_that_nothing_reaps_is_noted_with_no_kill_and_so_is_the_next_servers` had a
 SIGKILL that the server sent itself reported as an exit. Their group had been raised to 14 at once, and is back at 10.
 
-- The first passed 260 more tries. By reading, init gives up moving a deadline if the thread does not stop soon, so a starved thread may keep one that is an hour away. That is not confirmed.
+- The first passed 260 more tries, and then failed 2 of 87 with eight at once on two cores. Two guesses from reading were wrong: a thread that does not stop soon, and a wait that is rearmed twice
+  before its thread runs. The second is a real gap, but 2 of 299 failed with it closed. A log of each dropped deadline then showed a POSIX timer that init had tried to set through a thread that was ending. With the next thread tried, 759 of 759 passed.
 - The second failed so once in 260 tries. The likely cause is a freed task that stayed in the BPF set of a node's tasks, and whose address another process took. Each fork now clears its address first,
   and 1,300 tries did not show it again. Two of those failed in another way, whose output was not kept.
+
+`as_root_a_store_that_goes_on_tracing_its_own_thread_is_reported` failed once in CI, and 4 of 11 times with four at once on one core. A signal withdrew its first sync before init had received it,
+so init knew of none. It now sees the gap in the calls' numbers, and 103 of 103 passed. Several copies on one or two cores show in a minute what idle cores never do.
 
 The wrong guess was that `nice` would keep builds out of the suite's way. With builds in other shells at `nice` 19, the load still reached 370.
 
