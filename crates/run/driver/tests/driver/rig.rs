@@ -175,14 +175,11 @@ impl Rig {
     }
 
     async fn replies(&self) -> Vec<ReplyEvent> {
-        let context =
-            self.context(RoleKind::Controller, &format!("controller-{}", rand::random::<u32>())).await;
-        let events = recorder::RecordedLog::open(&context, Policy::default()).read(0).await.unwrap();
         let reply = |LoggedEvent { event, .. }| match event {
             RunEvent::Reply(event) => Some(event),
             _ => None,
         };
-        events.into_iter().filter_map(reply).collect()
+        self.events().await.into_iter().filter_map(reply).collect()
     }
 
     async fn context(&self, kind: RoleKind, name: &str) -> RoleContext {
