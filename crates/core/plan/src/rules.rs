@@ -191,6 +191,8 @@ fn tester(plan: &Plan) -> Checked {
     require!(roles.drivers <= workers, "tester.drivers", "each needs a worker; give at most {workers}");
     require!(tester.quorum >= 2, "tester.quorum", "the record must outlive any one recorder; give 2 or more");
     require!(tester.copies >= tester.quorum, "tester.copies", "give at least the quorum, {}", tester.quorum);
+    let ahead = tester.record_ahead.unwrap_or_default();
+    require!(ahead.as_millis() <= 250, "tester.record_ahead", "give at most 250ms");
     let copies = tester.copies;
     require!(roles.recorders >= copies, "tester.recorders", "give at least one for each copy, {copies}");
     require!(roles.machines >= copies, "tester.machines", "give at least one for each copy, {copies}");

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use history::Model;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +22,11 @@ const UNLIMITED_RATE: u32 = 60_000;
 const COMMITS_PER_TURN: u32 = 5;
 const SHORTEST_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
 const LONGEST_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Recording ahead saves commits and workers, but delays the reads that follow a write. So it is the default only from this
+/// rate, where CPU matters more. See journal/recording-ahead.md.
+const RECORD_AHEAD_FROM_RATE: u32 = 20_000;
+const RECORD_AHEAD: Duration = Duration::from_millis(60);
 
 /// The tester's own settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -44,6 +50,11 @@ pub struct Tester {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub commit_interval: Option<Duration>,
+    /// How long before it is sent an ordinary read, write, swap or append is chosen and recorded, so that no worker waits for a
+    /// commit. By default 0 below 20,000 operations a second.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "Option<String>")]
+    pub record_ahead: Option<Duration>,
     /// Which keys are each used by one driver alone, so that clock skew can hide nothing on them.
     pub home_keys: HomeKeys,
     /// Record the bytes of every value, and not only of those that came back damaged.
@@ -139,6 +150,7 @@ impl Default for Tester {
             copies: 2,
             quorum: 2,
             commit_interval: None,
+            record_ahead: None,
             home_keys: HomeKeys::default(),
             keep_payloads: false,
             keep_certificates: true,
@@ -170,6 +182,13 @@ impl Plan {
         let affordable = turn.unwrap_or_default() / COMMITS_PER_TURN;
         let default = affordable.clamp(SHORTEST_COMMIT_INTERVAL, LONGEST_COMMIT_INTERVAL);
         self.tester.commit_interval.unwrap_or(default)
+    }
+
+    /// Zero for queues and group models, half of whose operations can't wait or depend on the last reply.
+    pub fn record_ahead(&self) -> Duration {
+        let default = (self.workload.rate >= RECORD_AHEAD_FROM_RATE).then_some(RECORD_AHEAD);
+        let applies = matches!(self.workload.model, Model::Register | Model::Append);
+        self.tester.record_ahead.or(default).filter(|_| applies).unwrap_or_default()
     }
 
     /// How long every worker may be waiting for an answer, or for its turn. A longer silence is the tester's

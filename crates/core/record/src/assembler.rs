@@ -27,8 +27,8 @@ pub struct Timed {
     pub op: Op,
     /// Whether this is the last of a key's final reads, or part of a drain.
     pub is_final: bool,
-    /// Whether the stream ended before any exchange could confirm the operation's times. If so, it is widened
-    /// over all the time in which it can have happened, with a skew of 0.
+    /// Whether no exchange confirms the operation's times, because the stream ended first or it was never sent. If so,
+    /// it is widened over all the time in which it can have happened, with a skew of 0. It is no load, and overlaps no fault.
     pub orphan: bool,
     /// Whether the outcome came after the timeout. It is checked as any other, but no client was served by it.
     pub is_late: bool,
@@ -241,6 +241,11 @@ impl Pending {
                 None if self.resumed => {}
                 None => return Err(Malformed("an overdue operation has no start")),
             },
+            Entry::Unsent { worker } => match self.in_flight[worker].take() {
+                Some(begun) => ops.push(self.untimed(begun, Answer::Failed)),
+                None if self.resumed => {}
+                None => return Err(Malformed("an unsent operation has no start")),
+            },
             Entry::Late { worker, seq } => self.late = Some((worker, seq)),
             Entry::Exchange(exchange) => self.exchange(exchange, ops)?,
             Entry::Checkpoint(checkpoint) => self.checkpoint(&checkpoint, ops)?,
@@ -353,8 +358,12 @@ impl Pending {
 
     fn without_outcome(&mut self, begun: Begun) -> Timed {
         self.summary.in_flight += 1;
+        self.untimed(begun, Answer::Unknown)
+    }
+
+    fn untimed(&mut self, begun: Begun, answer: Answer) -> Timed {
         let span = Span { start: begun.floor, end: begun.floor, skew: Skew(0) };
-        Timed { orphan: true, ..self.timed(begun, span, Answer::Unknown, None) }
+        Timed { orphan: true, ..self.timed(begun, span, answer, None) }
     }
 
     #[inline(always)]

@@ -40,9 +40,10 @@ pub mod tag {
     pub const GROUP_REPLY: u8 = 19;
     /// Since version 5, and only in an event stream.
     pub const EVENT: u8 = 20;
-    /// Since version 5, as is [`LATE`].
+    /// Since version 5, as are [`LATE`] and [`UNSENT`].
     pub const OVERDUE: u8 = 21;
     pub const LATE: u8 = 22;
+    pub const UNSENT: u8 = 23;
 
     /// On a start: a final read, or part of a drain.
     pub const FINAL: u8 = 0x20;

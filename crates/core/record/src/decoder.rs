@@ -101,6 +101,7 @@ impl Decoder {
         match tag & tag::KIND {
             tag::OVERDUE => Ok(Entry::Overdue { worker: input.index(self.started.len())? }),
             tag::LATE => Ok(Entry::Late { worker: input.index(self.started.len())?, seq: input.unsigned()? }),
+            tag::UNSENT => Ok(Entry::Unsent { worker: input.index(self.started.len())? }),
             tag::EVENT => Ok(Entry::Event(input.bytes()?)),
             tag::EXCHANGE => Ok(Entry::Exchange(input.exchange()?)),
             tag::CHECKPOINT => Ok(Entry::Checkpoint(self.checkpoint(input)?)),

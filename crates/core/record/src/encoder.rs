@@ -125,6 +125,14 @@ impl Encoder {
         self.outcome(index, key, finish, payload);
     }
 
+    /// In place of a finish, for a request that has not been sent and never will be.
+    pub fn unsent(&mut self, worker: i64) {
+        let index = self.index(worker);
+        self.keys[index].take().expect("only an operation that has started can be withdrawn");
+        self.entry(tag::UNSENT);
+        self.open.unsigned(index as u64);
+    }
+
     /// Leaves the worker's latest operation open, so that the worker can start another. Readers can't pass its start
     /// until it is [finished](Self::finish_late), so that must be soon.
     pub fn overdue(&mut self, worker: i64) -> Overdue {

@@ -30,6 +30,10 @@ pub enum Entry<'a> {
         worker: usize,
         seq: u64,
     },
+    /// In place of a finish: the request of that worker's latest start was never sent.
+    Unsent {
+        worker: usize,
+    },
     Exchange(Exchange),
     /// The driver's own count of its starts. Nothing follows it.
     Close {

@@ -104,6 +104,8 @@ impl RunSpec {
             copies: tester.copies as usize,
             quorum: tester.quorum as usize,
             commit_interval: self.plan.commit_interval(),
+            // The rest of the lead is for the commit itself.
+            linger: Policy::default().linger.max(self.plan.record_ahead() * 3 / 4),
             spread: self.mode == Mode::Fleet,
         }
     }

@@ -87,7 +87,15 @@ impl Source for FinalReads {
                 let is_final = reading.needed == 1;
                 self.unanswered_since.entry(permit.lane.node).or_insert(now);
                 self.in_flight.insert(key, reading);
-                return Some(Job { key, intent, permit, is_final, at_home: false, chases: false });
+                return Some(Job {
+                    key,
+                    intent,
+                    permit,
+                    is_final,
+                    at_home: false,
+                    chases: false,
+                    can_wait: false,
+                });
             }
             if !reading.unasked.is_empty() {
                 self.waiting.push_back(reading);

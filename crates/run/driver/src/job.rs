@@ -20,6 +20,8 @@ pub struct Job {
     pub at_home: bool,
     /// Whether to hold the request, once it is recorded, until a write of its key has been answered.
     pub chases: bool,
+    /// Whether it is [recorded ahead](crate::starts). If so, other jobs may overtake it, and it may never be sent.
+    pub can_wait: bool,
 }
 
 /// One phase's work: the load, the final reads, or a sweep of the queues.
@@ -27,7 +29,10 @@ pub trait Source {
     /// What an idle worker should do, if there is anything at the moment.
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job>;
 
-    /// Handles the outcome of one of this source's jobs.
+    /// A job that [could wait](Job::can_wait) is about to be sent, with a renewed permit.
+    fn depart(&mut self, _job: &Job) {}
+
+    /// Handles the outcome of one of this source's jobs that was sent.
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant);
 
     /// Called every few milliseconds, even while no worker is idle.
@@ -106,6 +111,11 @@ impl Intent {
     /// Whether the operation's purpose is to see what the store holds.
     pub fn observes(self) -> bool {
         matches!(self, Intent::Read | Intent::ReadList | Intent::Dequeue)
+    }
+
+    /// Whether a lost write could be explained by this operation, if its outcome were unknown.
+    pub fn can_excuse_a_loss(self) -> bool {
+        matches!(self, Intent::Delete | Intent::Dequeue)
     }
 
     pub fn carries_a_value(self) -> bool {

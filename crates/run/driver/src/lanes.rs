@@ -310,13 +310,39 @@ impl Lanes {
         self.in_flight_by_node.values().sum::<u32>() as usize
     }
 
-    /// Returns whether this request and the one before it both failed at once.
-    pub fn release(&mut self, permit: Permit, answered: bool, now: Instant) -> bool {
+    /// Takes back a permit whose request will be sent later, if it can be [renewed](Self::renew) then.
+    pub fn put_off(&mut self, permit: Permit) {
         self.probes -= u32::from(permit.is_probe);
         let lane = self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept");
         let index = lane.in_flight.iter().position(|&granted| granted == permit.granted);
         lane.in_flight.remove(index.expect("a permit is returned once"));
         *self.in_flight_by_node.entry(permit.lane.node).or_default() -= 1;
+    }
+
+    /// A new permit for the same lane, unless its node has fallen silent or holds too many workers.
+    pub fn renew(&mut self, Permit { lane: id, .. }: Permit, now: Instant) -> Option<Permit> {
+        let is_full = self.is_full(id.node);
+        let lane = self.lanes.get_mut(&id).expect("a lane that granted a permit is kept");
+        if !lane.in_flight.is_empty() && (is_full || lane.is_silent(now, self.timeout)) {
+            return None;
+        }
+        if lane.in_flight.is_empty() && !lane.failing {
+            lane.last_healthy = now;
+        }
+        lane.in_flight.push_back(now);
+        *self.in_flight_by_node.entry(id.node).or_default() += 1;
+        Some(Permit { lane: id, granted: now, is_probe: false })
+    }
+
+    fn is_full(&self, node: NodeId) -> bool {
+        self.in_flight_by_node.get(&node).is_some_and(|&in_flight| in_flight >= self.max_per_node)
+            && self.last_to_answer.is_some_and(|last| last != node)
+    }
+
+    /// Returns whether this request and the one before it both failed at once.
+    pub fn release(&mut self, permit: Permit, answered: bool, now: Instant) -> bool {
+        self.put_off(permit);
+        let lane = self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept");
         if answered {
             self.last_to_answer = Some(permit.lane.node);
             let has_hung = lane.is_disrupted && !lane.refuses;
@@ -347,10 +373,9 @@ impl Lanes {
     }
 
     fn grant(&mut self, id: LaneId, now: Instant) -> Option<Permit> {
+        let is_full = self.is_full(id.node);
         let lane = self.lanes.entry(id).or_insert_with(|| Lane::new(now));
         let at_node = self.in_flight_by_node.entry(id.node).or_default();
-        let is_full =
-            *at_node >= self.max_per_node && self.last_to_answer.is_some_and(|node| node != id.node);
         // An idle lane is exempt, so that writes which hang don't shut out the reads that the node would answer.
         if is_full && !lane.in_flight.is_empty() {
             return None;

@@ -41,7 +41,7 @@ impl Source for LastRetries {
         let mut send = |key, intent| {
             // No other request is left to show that a suspect node answers again.
             let permit = lanes.healthy(key, intent, now).or_else(|| lanes.any(key, intent, now))?;
-            Some(Job { key, intent, permit, is_final: false, at_home: false, chases: false })
+            Some(Job { key, intent, permit, is_final: false, at_home: false, chases: false, can_wait: false })
         };
         let mut unsent = self.dequeues.iter_mut().filter(|(_, is_sent)| !**is_sent);
         let dequeue =

@@ -5,18 +5,20 @@
 //!
 //! Each model has a `Workload`. For a group model, each worker runs it in a [`session`]. For the others, each
 //! phase of a run is a `Source` of jobs: the load, the final reads, a sweep of the queues. The `WorkerPool`
-//! hands jobs to idle workers, `Lanes` picks each one's node, and a `Worker` takes it from its durable start
+//! records each job's start and hands it to an idle worker, `Lanes` picks its node, and a `Worker` takes it
 //! to its recorded outcome. The controller chooses the phase, by the requests that this crate exports; no
 //! operation passes through the controller.
 
 mod activity;
 mod audit;
 mod backlog;
+mod client_pool;
 mod drain;
 mod exhaustion;
 mod final_reads;
 mod generator;
 mod home;
+mod in_flight;
 mod job;
 mod keys;
 mod lanes;
@@ -35,11 +37,11 @@ mod replies;
 mod requests;
 mod rereads;
 mod saturation;
-mod send_batcher;
 mod served;
 mod service;
 pub mod session;
 mod settings;
+mod starts;
 mod stragglers;
 mod unacknowledged;
 mod wait_log;

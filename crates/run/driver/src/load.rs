@@ -51,6 +51,7 @@ pub struct Load {
     service_probes: usize,
     serves: Serves,
     has_reads: bool,
+    records_ahead: bool,
     pace: Pace,
     load_shapes: LoadShapes,
     load_shape: LoadShape,
@@ -91,6 +92,7 @@ impl Load {
             service_probes: 0,
             serves: plan.serves(),
             has_reads: plan.workload.observes(),
+            records_ahead: !plan.record_ahead().is_zero(),
             pace: Pace::new(rate, workers, scoreboard.clone(), now),
             load_shapes: LoadShapes::of(plan),
             load_shape: LoadShape::PLAIN,
@@ -259,7 +261,9 @@ impl Load {
                 self.generator.issued(key);
                 let job = Job { chases, ..self.job(key, intent, permit) };
                 let job = self.aim_at_staleness(job, lanes).unwrap_or(job);
-                return Some(self.sampled(job));
+                let is_urgent = intent.can_excuse_a_loss() || lanes.is_in_doubt(permit);
+                let can_wait = self.records_ahead && !is_urgent;
+                return Some(if can_wait { Job { can_wait, ..job } } else { self.sampled(job) });
             } else {
                 refusals += 1;
             }
@@ -276,7 +280,15 @@ impl Load {
     }
 
     fn job(&self, key: Key, intent: Intent, permit: Permit) -> Job {
-        Job { key, intent, permit, is_final: false, at_home: self.generator.is_at_home(key), chases: false }
+        Job {
+            key,
+            intent,
+            permit,
+            is_final: false,
+            at_home: self.generator.is_at_home(key),
+            chases: false,
+            can_wait: false,
+        }
     }
 }
 
@@ -297,6 +309,10 @@ impl Source for Load {
             Some(job)
         });
         job.inspect(|job| self.generator.sending(job.key, job.intent))
+    }
+
+    fn depart(&mut self, job: &Job) {
+        self.sampled(*job);
     }
 
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant) {

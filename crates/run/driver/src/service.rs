@@ -32,7 +32,6 @@ use crate::pause::Pause;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::replies::Replies;
-use crate::send_batcher::SendBatcher;
 use crate::served::Served;
 use crate::unacknowledged::Unacknowledged;
 use crate::wait_log::WaitLog;
@@ -204,15 +203,15 @@ impl Driver {
             commit_interval: settings.policy.commit_interval,
             activity: Activity::default(),
             outstanding: Outstanding::new(),
-            send_batcher: SendBatcher::default(),
             unacknowledged: Unacknowledged::default(),
             served: parking_lot::Mutex::default(),
             waits: parking_lot::Mutex::new(Waits::new(plan, Instant::now())),
             pause: Pause::default(),
             awaiting_store: WaitTime::default(),
+            flushing: Default::default(),
             saturation: Default::default(),
         });
-        let writer = Writer::open(context, settings.policy, numbers.clone(), clock).await?;
+        let writer = Writer::open(context, settings.policy, settings.recorded_workers()?, clock).await?;
         let handles: Vec<_> = numbers.map(|number| writer.handle(number)).collect();
         let rng = SmallRng::from_rng(&mut settings.rng());
         let lanes = Lanes::new(
@@ -226,6 +225,7 @@ impl Driver {
         let resources = Resources {
             settings: settings.clone(),
             worker_context: worker_context.clone(),
+            writer: writer.clone(),
             handles,
             lanes,
             scoreboard: scoreboard.clone(),

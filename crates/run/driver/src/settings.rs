@@ -14,6 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::home::Home;
 
+/// The operations a second that a worker is assumed to make if the plan sets no rate.
+const UNLIMITED_RATE_PER_WORKER: u32 = 100;
+/// All drivers together have at most so many starts ahead, which leaves most workers' numbers to replacements.
+const MAX_AHEAD: u32 = 100_000;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
     pub plan: Plan,
@@ -37,7 +42,23 @@ impl Settings {
 
     /// Each driver numbers its workers from its own number times this.
     pub fn workers_per_driver(plan: &Plan) -> u32 {
-        plan.workload.workers.div_ceil(plan.role_counts().drivers)
+        plan.workload.workers.div_ceil(plan.role_counts().drivers) + Settings::max_ahead(plan)
+    }
+
+    /// How many starts one driver may have recorded ahead. The spare room lets it catch up after a stall.
+    pub(crate) fn max_ahead(plan: &Plan) -> u32 {
+        let Plan { workload, .. } = plan;
+        let rate =
+            if workload.rate == 0 { workload.workers * UNLIMITED_RATE_PER_WORKER } else { workload.rate };
+        let in_all = (2.0 * plan.record_ahead().as_secs_f64() * f64::from(rate)).ceil() as u32;
+        in_all.min(MAX_AHEAD).div_ceil(plan.role_counts().drivers)
+    }
+
+    /// The numbers of the workers in the record, each of which has one operation at a time: one for each of the plan's
+    /// workers, and one for each start that may be ahead.
+    pub(crate) fn recorded_workers(&self) -> anyhow::Result<Range<i64>> {
+        let Range { start, end } = self.workers()?;
+        Ok(start..end + i64::from(Settings::max_ahead(&self.plan)))
     }
 
     pub(crate) fn workers(&self) -> anyhow::Result<Range<i64>> {
@@ -45,7 +66,11 @@ impl Settings {
         let first = i64::from(self.number) * i64::from(Settings::workers_per_driver(&self.plan));
         let share = workers / drivers + u32::from(self.number % drivers < workers % drivers);
         let end = first + i64::from(share.max(1));
-        ensure!(end <= OpId::WORKERS as i64, "so many drivers were replaced that no worker numbers are left");
+        let last = end + i64::from(Settings::max_ahead(&self.plan));
+        ensure!(
+            last <= OpId::WORKERS as i64,
+            "so many drivers were replaced that no worker numbers are left"
+        );
         Ok(first..end)
     }
 

@@ -34,6 +34,11 @@ impl WaitTime {
         Waiting(self)
     }
 
+    /// In place of [`enter`](Self::enter), for a caller that counts the workers itself.
+    pub fn set(&self, waiting: usize) {
+        self.0.lock().update().waiting = waiting as u32;
+    }
+
     /// The share of the time of so many workers that this wait took, since the last call.
     pub fn take_share(&self, workers: usize) -> f64 {
         let mut account = self.0.lock();

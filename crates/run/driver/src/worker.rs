@@ -1,34 +1,38 @@
 //! One operation, from its durable start to its recorded outcome.
 //!
-//! The record's guarantees depend on the order of the steps in [`Worker::carry_out`]: nothing is sent that is
-//! not already on disk, and the clock is read immediately before and after the request.
+//! The record's guarantees depend on the order of the steps in [`Assignment::carry_out`]: the clock is read
+//! immediately before and after the request, and a delivery is acknowledged only once it is on disk.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use adapters::{Adapter, AdapterFailure, Client, Failure, Key, LateResponse, Received, Request, Response};
+use adapters::{Adapter, AdapterFailure, Client, Failure, LateResponse, Received, Request, Response};
 use clock::Clock;
 use clock_sync::Follower;
 use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
 use parking_lot::Mutex;
-use record::{Answer, Finish, Start};
-use recorder::WorkerHandle;
+use record::{Answer, Finish};
+use recorder::{OverdueHandle, Writer};
 use results::Payloads;
 use results::event_log::EventLog;
 use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::activity::Activity;
 use crate::exhaustion;
+use crate::in_flight::before;
 use crate::job::{Intent, Job};
 use crate::late_reads::LateReads;
 use crate::outstanding::Outstanding;
 use crate::pause::{Deadline, Pause};
 use crate::replies::Replies;
 use crate::saturation::Saturation;
-use crate::send_batcher::SendBatcher;
 use crate::served::Served;
+use crate::starts::Started;
 use crate::unacknowledged::Unacknowledged;
 use crate::wait_time::WaitTime;
 use crate::waits::Waits;
@@ -57,26 +61,37 @@ pub struct WorkerContext {
     pub commit_interval: Duration,
     pub activity: Activity,
     pub outstanding: Outstanding,
-    pub send_batcher: SendBatcher,
     pub unacknowledged: Unacknowledged,
     pub served: Mutex<Served<Instant>>,
     pub waits: Mutex<Waits>,
     pub pause: Pause,
     /// The time that workers wait for the store, and not for the record or for a job.
     pub awaiting_store: WaitTime,
+    /// How many of the operations in flight are waiting for the record.
+    pub flushing: AtomicUsize,
     pub saturation: Saturation,
 }
 
+/// The right to have one request in flight. It keeps the buffers for that request's payloads.
+#[derive(Default)]
 pub struct Worker {
-    worker_context: Arc<WorkerContext>,
-    handle: WorkerHandle,
-    /// Buffers for the current request's payloads, reused to avoid an allocation each time.
     value: Vec<u8>,
     expect: Vec<u8>,
 }
 
+/// A job that has its worker.
+pub struct Assignment {
+    pub worker: Worker,
+    pub started: Started,
+    pub write_answered: Option<WriteAnswered>,
+    /// See [`Pause::abandonment`].
+    pub abandonment: CancellationToken,
+}
+
 /// The outcome of a job.
 pub struct Report {
+    pub worker: Worker,
+    pub job: Job,
     pub id: OpId,
     pub answer: Answer,
     /// A description of the error, if any.
@@ -85,114 +100,73 @@ pub struct Report {
     pub client: Option<Box<dyn Client>>,
 }
 
-impl Worker {
-    pub fn new(worker_context: Arc<WorkerContext>, handle: WorkerHandle) -> Worker {
-        Worker { worker_context, handle, value: Vec::new(), expect: Vec::new() }
-    }
-
-    /// Fails only if the record does, and then the driver must stop.
+impl Assignment {
+    /// Call it only once the start is durable. Fails only if the record does, and then the driver must stop.
     pub async fn carry_out(
-        &mut self,
-        job: Job,
+        self,
+        context: &Arc<WorkerContext>,
+        writer: &Writer,
         lent: Option<Box<dyn Client>>,
-        write_answered: Option<WriteAnswered>,
     ) -> anyhow::Result<Report> {
-        let (id, node) = (self.handle.next_id(), job.permit.lane.node);
-        self.prepare_payloads(job.intent, id);
-        let abandonment = self.worker_context.pause.abandonment();
-        let Job { key, intent, is_final, at_home, .. } = job;
-        self.handle.start(&Start { key: key.0, call: intent.call(id), node, is_final, at_home }).await?;
-        match write_answered {
-            Some(write_answered) => self.worker_context.hold(write_answered, at_home).await,
-            None if job.permit.is_probe => sleep(self.worker_context.spread(id)).await,
-            None => self.worker_context.send_batcher.wait_for_turn(node).await,
-        }
-        if !self.worker_context.follower.is_fresh() {
-            self.worker_context.follower.fresh().await;
+        let Assignment { mut worker, started: Started { job, id, .. }, write_answered, abandonment } = self;
+        worker.prepare_payloads(context.payloads, job.intent, id);
+        // The rare steps are boxed, since their timers would double the size of every operation's state.
+        if write_answered.is_some() || job.permit.is_probe {
+            Box::pin(context.delay(&job, id, write_answered)).await;
         }
 
-        let awaiting = self.worker_context.awaiting_store.enter();
-        let deadline = Deadline { at: Instant::now() + self.worker_context.timeout, abandonment };
-        let mut client = self.worker_context.client(lent, node, &deadline).await;
-        let record_send = self.worker_context.activity.record_send();
-        self.worker_context.outstanding.sent(record_send);
-        let sent = self.worker_context.clock.now();
+        let deadline = Deadline { at: Instant::now() + context.timeout, abandonment };
+        let mut client = before(&deadline, pin!(context.client(lent, job.permit.lane.node)))
+            .await
+            .unwrap_or_else(unconnected);
+        let record_send = context.activity.record_send();
+        context.outstanding.sent(record_send);
+        let sent = context.clock.now();
         let response = match &mut client {
-            Ok(client) => deadline
-                .run(client.perform(self.request(&job)))
+            Ok(client) => before(&deadline, client.perform(worker.request(&job)))
                 .await
                 .unwrap_or_else(|| Err(Failure::unknown("timed out"))),
             Err(failure) => Err(failure.clone()),
         };
-        let received = self.worker_context.clock.now();
-        drop(awaiting);
+        let received = context.clock.now();
 
         let revisions = match (&client, &response) {
-            (Ok(client), Ok(_)) if self.worker_context.checks_revisions => client.revisions().boxed(),
+            (Ok(client), Ok(_)) if context.checks_revisions => client.revisions().boxed(),
             _ => None,
         };
-        let (answer, error_text) = self.worker_context.answer(job.intent, &response);
-        self.worker_context.outstanding.answered(record_send..Instant::now(), &answer);
+        let (answer, error_text) = context.answer(job.intent, &response);
+        context.outstanding.answered(record_send..Instant::now(), &answer);
         let mut finish = Finish { sent, received, answer, revisions };
-        let withheld = (intent == Intent::EnqueueFiller && matches!(finish.answer, Answer::Ok(_)))
+        let withheld = (job.intent == Intent::EnqueueFiller && matches!(finish.answer, Answer::Ok(_)))
             .then(|| std::mem::replace(&mut finish.answer, Answer::Unknown));
         match client.as_mut().ok().and_then(|client| client.late_response()) {
-            Some(late) if !self.worker_context.late_reads.has_ended() => {
-                self.finish_late(intent, finish.clone(), late)
+            Some(late) if !context.late_reads.has_ended() => {
+                context.finish_late(writer.handle(id.worker).leave_open(), job.intent, finish.clone(), late)
             }
-            _ => self.handle.finish(
+            _ => writer.finish(
+                id.worker,
                 &finish,
-                if self.worker_context.keep_payloads { kept(&response, &self.value) } else { &[] },
+                if context.keep_payloads { kept(&response, &worker.value) } else { &[] },
             ),
         }
         let answer = withheld.unwrap_or(finish.answer);
         let client = client.ok().filter(|_| answer != Answer::Unknown);
-        let mut report = Report { id, answer, error_text, client };
+        let mut report = Report { worker, job, id, answer, error_text, client };
         if matches!(response, Ok(Response::Delivered(_))) {
-            self.acknowledge(key, &mut report).await?;
+            Box::pin(context.acknowledge(writer, &mut report)).await?;
         }
         Ok(report)
     }
+}
 
-    /// Records the `late` response of a read in place of the `timeout`, if one comes. The worker does not wait for that.
-    fn finish_late(&mut self, intent: Intent, timeout: Finish, late: LateResponse) {
-        let (context, overdue) = (self.worker_context.clone(), self.handle.leave_open());
-        self.worker_context.late_reads.wait_for(late, move |response| {
-            let Some((response, revisions)) = response else { return overdue.finish(&timeout, &[]) };
-            let (received, response) = (context.clock.now(), Ok(response));
-            let (answer, _) = context.answer(intent, &response);
-            let revisions = revisions.boxed().filter(|_| context.checks_revisions);
-            let payload = if context.keep_payloads { kept(&response, &[]) } else { &[] };
-            overdue.finish(&Finish { sent: timeout.sent, received, answer, revisions }, payload);
-        });
-    }
-
-    /// The store may forget a message only once the record is sure to remember its delivery.
-    async fn acknowledge(&mut self, key: Key, report: &mut Report) -> anyhow::Result<()> {
-        let Some(mut client) = report.client.take() else { return Ok(()) };
-        if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = report.answer
-            && self.worker_context.unacknowledged.claim(key, value)
-        {
-            // The client is dropped, like that of a dequeue which timed out.
-            return Ok(());
-        }
-        self.handle.flush().await?;
-        let _awaiting = self.worker_context.awaiting_store.enter();
-        match timeout(self.worker_context.timeout, client.acknowledge()).await {
-            Ok(Ok(())) => report.client = Some(client),
-            Ok(Err(error)) => report.error_text = Some(format!("acknowledging: {error:#}")),
-            Err(_elapsed) => report.error_text = Some("acknowledging: timed out".into()),
-        }
-        Ok(())
-    }
-
-    fn prepare_payloads(&mut self, intent: Intent, id: OpId) {
+impl Worker {
+    fn prepare_payloads(&mut self, payloads: Payloads, intent: Intent, id: OpId) {
         self.value.clear();
         if intent.carries_a_value() {
-            self.worker_context.payloads.write(id.value(), &mut self.value);
+            payloads.write(id.value(), &mut self.value);
         }
         if let Intent::Cas { expect: Some(expect) } = intent {
-            self.worker_context.payloads.write(expect, &mut self.expect);
+            payloads.write(expect, &mut self.expect);
         }
     }
 
@@ -218,6 +192,56 @@ impl WorkerContext {
         self.saturation.is_saturated(&*self.adapter)
     }
 
+    /// Records the `late` response of a read in place of the `timeout`, if one comes. The worker does not wait for that.
+    fn finish_late(
+        self: &Arc<Self>,
+        overdue: OverdueHandle,
+        intent: Intent,
+        timeout: Finish,
+        late: LateResponse,
+    ) {
+        let context = self.clone();
+        self.late_reads.wait_for(late, move |response| {
+            let Some((response, revisions)) = response else { return overdue.finish(&timeout, &[]) };
+            let (received, response) = (context.clock.now(), Ok(response));
+            let (answer, _) = context.answer(intent, &response);
+            let revisions = revisions.boxed().filter(|_| context.checks_revisions);
+            let payload = if context.keep_payloads { kept(&response, &[]) } else { &[] };
+            overdue.finish(&Finish { sent: timeout.sent, received, answer, revisions }, payload);
+        });
+    }
+
+    /// The store may forget a message only once the record is sure to remember its delivery.
+    async fn acknowledge(&self, writer: &Writer, report: &mut Report) -> anyhow::Result<()> {
+        let Some(mut client) = report.client.take() else { return Ok(()) };
+        if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = report.answer
+            && self.unacknowledged.claim(report.job.key, value)
+        {
+            // The client is dropped, like that of a dequeue which timed out.
+            return Ok(());
+        }
+        self.flushing.fetch_add(1, Ordering::Relaxed);
+        writer.clone().flush().await?;
+        self.flushing.fetch_sub(1, Ordering::Relaxed);
+        match timeout(self.timeout, client.acknowledge()).await {
+            Ok(Ok(())) => report.client = Some(client),
+            Ok(Err(error)) => report.error_text = Some(format!("acknowledging: {error:#}")),
+            Err(_elapsed) => report.error_text = Some("acknowledging: timed out".into()),
+        }
+        Ok(())
+    }
+
+    /// Holds back a chasing read or a probe.
+    async fn delay(&self, job: &Job, id: OpId, write_answered: Option<WriteAnswered>) {
+        match write_answered {
+            Some(write_answered) => self.hold(write_answered, job.at_home).await,
+            None => sleep(self.spread(id)).await,
+        }
+        if !self.follower.is_fresh() {
+            self.follower.fresh().await;
+        }
+    }
+
     /// A delay for a probe. A commit releases its requests together, and probes that left together would all
     /// miss a brief window.
     fn spread(&self, id: OpId) -> Duration {
@@ -228,9 +252,7 @@ impl WorkerContext {
     /// Waits until the first moment at which a read provably follows the write that it chases.
     async fn hold(&self, write_answered: WriteAnswered, at_home: bool) {
         let provably_after = async {
-            let awaiting = self.awaiting_store.enter();
             write_answered.await.ok();
-            drop(awaiting);
             if !at_home {
                 sleep(Duration::from_nanos(2 * self.follower.now().skew().0)).await;
             }
@@ -243,7 +265,6 @@ impl WorkerContext {
         &self,
         lent: Option<Box<dyn Client>>,
         node: NodeId,
-        deadline: &Deadline,
     ) -> Result<Box<dyn Client>, Failure> {
         if let Some(mut client) = lent
             && client.is_open()
@@ -251,10 +272,7 @@ impl WorkerContext {
         {
             return Ok(client);
         }
-        match deadline.run(self.adapter.connect(node)).await {
-            Some(connected) => connected.map_err(|error| Failure::certain(error.context("connecting"))),
-            None => Err(Failure::certain("connecting: timed out")),
-        }
+        self.adapter.connect(node).await.map_err(|error| Failure::certain(error.context("connecting")))
     }
 
     fn answer(&self, intent: Intent, response: &Result<Response, Failure>) -> (Answer, Option<String>) {
@@ -314,6 +332,11 @@ impl WorkerContext {
             _ => return None,
         })
     }
+}
+
+/// The outcome of a [`WorkerContext::client`] that ran out of time.
+pub fn unconnected() -> Result<Box<dyn Client>, Failure> {
+    Err(Failure::certain("connecting: timed out"))
 }
 
 pub fn misfit() -> Failure {

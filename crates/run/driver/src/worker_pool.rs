@@ -1,30 +1,41 @@
-//! Hands jobs to idle workers, and returns their reports.
+//! Takes each job from its source to the record, to a worker, and back.
 //!
-//! One loop owns all the state and workers own none, so nothing is locked or shared, an idle worker
-//! costs nothing, and there is one timer for the whole offered rate.
+//! One task owns all the state and polls every operation, so an operation has no task, timer or channel of its own, and an
+//! idle worker costs nothing. Each stage handles all of its jobs before the next begins, which keeps its code in the cache.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
 use std::time::Duration;
 
-use adapters::{Adapter, Client, Key, Shard};
-use history::{NodeId, OpId};
-use plan::Plan;
-use record::Answer;
+use adapters::{Adapter, Key, Shard};
+use anyhow::anyhow;
+use history::OpId;
+use record::{Answer, FrameNo, Start};
+use recorder::Writer;
 use rustc_hash::FxHashMap;
-use rustix::process::{Resource, getrlimit};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::yield_now;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::Settings;
+use crate::client_pool::Pool;
+use crate::in_flight::InFlight;
 use crate::job::{Intent, Job, Source};
-use crate::lanes::{LaneId, Lanes};
+use crate::lanes::Lanes;
 use crate::progress::Scoreboard;
+use crate::starts::{Ahead, Started};
 use crate::unacknowledged::Unacknowledged;
 use crate::waits::{FinalRequest, Outcome};
-use crate::worker::{Report, Worker, WorkerContext, WriteAnswered};
+use crate::worker::{Assignment, Report, Worker, WorkerContext, WriteAnswered};
+use crate::workload::Resources;
 
+/// After so many sends the replies are read, so that a long burst does not widen the intervals of its first operations.
+const SENDS_A_TURN: usize = 32;
 /// New jobs are looked for whenever a report comes in, and otherwise on a tick. A job can't be sent before
 /// the next commit anyway, so a faster tick would only wake the driver for nothing.
 const TICKS_A_COMMIT: u32 = 2;
@@ -35,16 +46,20 @@ const LONGEST_TICK: Duration = Duration::from_millis(20);
 /// last long.
 pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
-/// Load moves between nodes, and connections that are kept need not be made again.
-const IDLE_CLIENTS_PER_WORKER: usize = 4;
-/// So many idle readers of a node are never given to writes, nor so many writers to reads. The drivers share them, and
-/// each has at least one.
-const MIN_IDLE_CLIENTS: usize = 4;
 
 pub struct WorkerPool {
     worker_context: Arc<WorkerContext>,
+    writer: Writer,
+    /// The frames before this one are known to be durable.
+    durable: FrameNo,
+    /// The [numbers](Settings::recorded_workers) that have no operation open.
+    free_numbers: Vec<i64>,
     idle: Vec<Worker>,
-    busy: JoinSet<(Worker, Job, anyhow::Result<Report>)>,
+    ahead: Ahead,
+    /// The jobs on the short path that wait for their commit, the oldest first.
+    committing: VecDeque<Assignment>,
+    /// The jobs that have a worker and a durable start, grouped by node.
+    sendable: VecDeque<Assignment>,
     /// Dropping a sender releases the read that chases a write of that key.
     chased_writes: FxHashMap<Key, oneshot::Sender<()>>,
     pool: Pool,
@@ -56,19 +71,21 @@ pub struct WorkerPool {
 
 impl WorkerPool {
     pub fn new(
-        plan: &Plan,
-        worker_context: Arc<WorkerContext>,
-        workers: Vec<Worker>,
-        lanes: Lanes,
-        scoreboard: Scoreboard,
+        Resources { settings, worker_context, writer, handles, lanes, scoreboard }: Resources,
     ) -> WorkerPool {
-        let pool = Pool::for_workers(workers.len(), plan.role_counts().drivers);
+        let (plan, first) = (&settings.plan, handles[0].next_id().worker);
+        let (workers, max_ahead) = (handles.len(), Settings::max_ahead(plan) as usize);
         WorkerPool {
             worker_context,
-            idle: workers,
-            busy: JoinSet::new(),
+            writer,
+            durable: FrameNo(0),
+            free_numbers: (first..first + (workers + max_ahead) as i64).rev().collect(),
+            idle: std::iter::repeat_with(Worker::default).take(workers).collect(),
+            ahead: Ahead::new(plan.record_ahead(), max_ahead, Instant::now()),
+            committing: VecDeque::new(),
+            sendable: VecDeque::new(),
             chased_writes: FxHashMap::default(),
-            pool,
+            pool: Pool::for_workers(workers, plan.role_counts().drivers),
             lanes,
             scoreboard,
             serves: plan.serves(),
@@ -102,56 +119,133 @@ impl WorkerPool {
         let (found, mut surveys) = mpsc::channel(1);
         let _surveyor =
             AbortOnDropHandle::new(tokio::spawn(keep_surveying(self.worker_context.adapter.clone(), found)));
-        let mut ticks = tick_interval(&self.worker_context);
+        let (context, writer) = (self.worker_context.clone(), self.writer.clone());
+        let mut ticks = tick_interval(&context);
+        let (mut in_flight, mut reports) = (InFlight::new(), Vec::new());
         let mut now = Instant::now();
         loop {
-            if !source.is_over(now) {
-                self.dispatch(source, now);
-            } else if self.busy.is_empty() {
+            let is_over = source.is_over(now);
+            if is_over
+                && in_flight.len() + self.committing.len() + self.sendable.len() == 0
+                && self.ahead.is_empty()
+            {
                 self.pool.close_all();
                 return Ok(());
             }
-            let first = tokio::select! {
-                biased;
-                _ = ticks.tick() => None,
-                Some(done) = self.busy.join_next() => Some(done),
-            };
-            now = Instant::now();
-            if first.is_none() {
-                self.lanes.review(now);
-                surveys.try_recv().into_iter().for_each(|shards| self.lanes.learn(shards));
-                source.tick(&self.lanes, now);
-                self.pool.keep_idle_clients(!source.is_paused());
+            // Operations that no recent exchange brackets would have bounds too wide to order them.
+            let can_send = self.durable > FrameNo(0) && context.follower.is_fresh();
+            if can_send {
+                if !is_over {
+                    self.record_starts(source, now)?;
+                }
+                self.release_durable(source, now);
+                for assignment in self.sendable.drain(..self.sendable.len().min(SENDS_A_TURN)) {
+                    let client = self.pool.take(assignment.started.job.permit.lane);
+                    in_flight.push(now + context.timeout, assignment.carry_out(&context, &writer, client));
+                }
             }
-            let mut next = first;
-            while let Some(done) = next.take().or_else(|| self.busy.try_join_next()) {
-                let (worker, job, report) = done?;
-                self.idle.push(worker);
-                self.settle(source, &job, report?, now);
+            context.awaiting_store.set(in_flight.len() - context.flushing.load(Ordering::Relaxed));
+
+            let answered = poll_fn(|task| {
+                if catch_unwind(AssertUnwindSafe(|| in_flight.advance(task, &mut reports))).is_err() {
+                    reports.push(Err(anyhow!("an operation has panicked")));
+                }
+                if reports.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+            });
+            let mut has_ticked = false;
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => has_ticked = true,
+                durable = self.writer.acknowledged(self.durable.next()) => self.durable = durable?,
+                () = answered => {}
+                () = yield_now(), if can_send && !self.sendable.is_empty() => {}
+            }
+            now = Instant::now();
+            if has_ticked {
+                surveys.try_recv().into_iter().for_each(|shards| self.lanes.learn(shards));
+                // Requests are abandoned during a pause, which may have ended since the last tick.
+                let was_paused = source.is_paused();
+                in_flight.wake_if(|overdue_from| was_paused || overdue_from <= now);
+                self.tick(source, now);
+            }
+            for report in reports.drain(..) {
+                self.settle(source, report?, now);
             }
         }
     }
 
-    fn dispatch(&mut self, source: &mut impl Source, now: Instant) {
-        // Operations that no recent exchange brackets would have bounds too wide to order them.
-        if !self.worker_context.follower.is_fresh() {
-            return;
+    fn tick(&mut self, source: &mut impl Source, now: Instant) {
+        self.lanes.review(now);
+        source.tick(&self.lanes, now);
+        self.pool.keep_idle_clients(!source.is_paused());
+        let unwanted = if source.is_paused() {
+            self.ahead.take_all()
+        } else {
+            self.ahead.tick(source.is_over(now), now)
+        };
+        for Started { id, .. } in unwanted {
+            self.writer.withdraw(id.worker);
+            self.free_numbers.push(id.worker);
+            self.scoreboard
+                .settled(&Answer::Failed, Some("not sent, since the store was not answering".into()));
         }
-        while let Some(mut worker) = self.idle.pop() {
-            let Some(job) = source.next(&mut self.lanes, now) else {
-                self.idle.push(worker);
-                return;
-            };
-            let client = self.pool.take(job.permit.lane);
-            let write_answered = job.chases.then(|| self.release_read(job.key));
+        if self.ahead.due().is_some_and(|next| next.end > self.durable) {
+            self.writer.hurry();
+        }
+    }
+
+    /// The source may give either kind of job, so there must be room for both.
+    fn record_starts(&mut self, source: &mut impl Source, now: Instant) -> anyhow::Result<()> {
+        while !self.idle.is_empty()
+            && !self.ahead.is_full()
+            && let Some(job) = source.next(&mut self.lanes, now)
+        {
             self.scoreboard.issued();
             if let Some(request) = self.final_request(source, &job) {
                 self.worker_context.waits.lock().issued_finally(request, job.permit.granted);
             }
-            self.busy.spawn(async move {
-                let report = worker.carry_out(job, client, write_answered).await;
-                (worker, job, report)
-            });
+            let Job { key: Key(key), intent, permit, is_final, at_home, can_wait, .. } = job;
+            let start = |id| Start { key, call: intent.call(id), node: permit.lane.node, is_final, at_home };
+            let number =
+                self.free_numbers.pop().expect("there is a number for each worker and each start ahead");
+            let (id, end) = self.writer.start(number, !can_wait, start)?;
+            if can_wait {
+                self.lanes.put_off(permit);
+                self.ahead.push(Started { job, id, end });
+            } else {
+                let assignment = self.assign(Started { job, id, end });
+                self.committing.push_back(assignment);
+            }
+        }
+        Ok(())
+    }
+
+    /// The only way into `sendable`, and so to the store.
+    fn release_durable(&mut self, source: &mut impl Source, now: Instant) {
+        let earlier = self.sendable.len();
+        while let Some(assignment) = self.committing.pop_front_if(|next| next.started.end <= self.durable) {
+            self.sendable.push_back(assignment);
+        }
+        while !self.idle.is_empty()
+            && let Some(started) = self.ahead.take(self.durable, |permit| self.lanes.renew(permit, now))
+        {
+            source.depart(&started.job);
+            let assignment = self.assign(started);
+            self.sendable.push_back(assignment);
+        }
+        // Much of the cost of a send is waking the node's thread. Sent back to back, requests share one wake-up.
+        if self.sendable.len() > earlier {
+            self.sendable.make_contiguous()[earlier..]
+                .sort_by_cached_key(|it| it.started.job.permit.lane.node);
+        }
+    }
+
+    fn assign(&mut self, started: Started) -> Assignment {
+        Assignment {
+            worker: self.idle.pop().expect("a worker is idle"),
+            write_answered: started.job.chases.then(|| self.release_read(started.job.key)),
+            abandonment: self.worker_context.pause.abandonment(),
+            started,
         }
     }
 
@@ -167,7 +261,10 @@ impl WorkerPool {
         write_answered
     }
 
-    fn settle(&mut self, source: &mut impl Source, job: &Job, report: Report, now: Instant) {
+    fn settle(&mut self, source: &mut impl Source, report: Report, now: Instant) {
+        let job = &report.job;
+        self.idle.push(report.worker);
+        self.free_numbers.push(report.id.worker);
         if job.chases || !job.intent.observes() {
             self.chased_writes.remove(&job.key);
         }
@@ -215,132 +312,4 @@ async fn keep_surveying(adapter: Arc<dyn Adapter>, found: mpsc::Sender<Vec<Shard
 /// Asks the store for its shards. Under faults it often can't answer, and the previous answer stays in use.
 pub async fn shards(adapter: &dyn Adapter) -> Option<Vec<Shard>> {
     timeout(SURVEY_TIMEOUT, adapter.shards()).await.ok()?.ok()
-}
-
-/// A pool of idle clients.
-///
-/// Workers borrow clients instead of owning them, so the number of connections follows the requests
-/// in flight and not workers times nodes. Reads have their own clients: those that carry writes to a
-/// cut-off node are lost to timeouts, and some stores let nobody in again until the cut heals.
-///
-/// A store may limit its connections. So once a node has as many clients as there are workers, reads and writes share all
-/// but a few of them.
-pub struct Pool {
-    buckets: FxHashMap<(NodeId, bool), VecDeque<Box<dyn Client>>>,
-    room: usize,
-    workers: usize,
-    min_idle: usize,
-    keeps_idle: bool,
-    /// How many workers are using a client of each node, or are connecting to it.
-    in_use: FxHashMap<NodeId, usize>,
-}
-
-impl Pool {
-    /// Idle clients get at most half of the file descriptors, or those of some nodes could leave none for another.
-    pub fn for_workers(workers: usize, drivers: u32) -> Pool {
-        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let room = (workers * IDLE_CLIENTS_PER_WORKER).min(descriptors / 2);
-        let (min_idle, (buckets, in_use)) = (MIN_IDLE_CLIENTS.div_ceil(drivers as usize), Default::default());
-        Pool { buckets, room, workers, min_idle, keeps_idle: true, in_use }
-    }
-
-    /// While the load is paused it keeps none, since they may be all the connections that the store allows.
-    pub fn keep_idle_clients(&mut self, keeps_idle: bool) {
-        self.keeps_idle = keeps_idle;
-        if !keeps_idle {
-            self.close_idle();
-        }
-    }
-
-    /// The worker connects if it gets none. Either way it must call [`Self::put`] afterwards.
-    pub fn take(&mut self, lane: LaneId) -> Option<Box<dyn Client>> {
-        let in_use = self.in_use.entry(lane.node).or_default();
-        *in_use += 1;
-        let own = self.buckets.get_mut(&(lane.node, lane.observes)).and_then(VecDeque::pop_back);
-        let client = own.or_else(|| {
-            let others = self.buckets.get_mut(&(lane.node, !lane.observes))?;
-            let is_full = others.len() + *in_use > self.workers;
-            (is_full && others.len() > self.min_idle).then(|| others.pop_front())?
-        })?;
-        self.room += 1;
-        Some(client)
-    }
-
-    pub fn put(&mut self, lane: LaneId, client: Option<Box<dyn Client>>) {
-        self.in_use.entry(lane.node).and_modify(|in_use| *in_use = in_use.saturating_sub(1));
-        let Some(client) = client.filter(|_| self.keeps_idle) else { return };
-        self.buckets.entry((lane.node, lane.observes)).or_default().push_back(client);
-        if self.room > 0 {
-            self.room -= 1;
-        } else if let Some(fullest) = self.buckets.values_mut().max_by_key(|bucket| bucket.len()) {
-            fullest.pop_front();
-        }
-    }
-
-    /// After a restart every idle client of the node is broken. A failing lane gets one request at a time, so it would
-    /// take a second to use them up.
-    pub fn close_idle_of(&mut self, lane: LaneId) {
-        self.room += self.buckets.remove(&(lane.node, lane.observes)).map_or(0, |bucket| bucket.len());
-    }
-
-    pub fn close_all(&mut self) {
-        self.close_idle();
-        self.in_use.clear();
-        self.keeps_idle = true;
-    }
-
-    fn close_idle(&mut self) {
-        self.room += self.buckets.drain().map(|(_, bucket)| bucket.len()).sum::<usize>();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn idle_clients_leave_file_descriptors_for_new_ones() {
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap() as usize;
-        assert!(Pool::for_workers(descriptors, 1).room < descriptors);
-    }
-
-    struct Connection {
-        _count: Arc<()>,
-    }
-
-    impl Client for Connection {}
-
-    /// Has so many workers read or write at once, and returns how many of them had to connect.
-    fn use_at_once(pool: &mut Pool, open: &Arc<()>, observes: bool, workers: usize) -> usize {
-        let lane = LaneId { node: NodeId(0), observes, shard: 0 };
-        let taken = Vec::from_iter((0..workers).map(|_| pool.take(lane)));
-        let connects = taken.iter().filter(|client| client.is_none()).count();
-        for client in taken {
-            pool.put(lane, client.or_else(|| Some(Box::new(Connection { _count: open.clone() }))));
-        }
-        connects
-    }
-
-    #[test]
-    fn a_node_gets_only_a_few_more_clients_than_there_are_workers_and_none_is_closed() {
-        for (workers, clients) in [(20, 24), (6, 10), (2, 4)] {
-            let (mut pool, open) = (Pool::for_workers(workers, 1), Arc::new(()));
-            let turns = [true, false].repeat(5).into_iter();
-            let connects: usize =
-                turns.map(|observes| use_at_once(&mut pool, &open, observes, workers)).sum();
-            assert_eq!((connects, Arc::strong_count(&open) - 1), (clients, clients), "{workers}");
-        }
-    }
-
-    /// A plan with no limit on its rate has 8 drivers.
-    #[test]
-    fn eighty_workers_of_8_drivers_stay_within_100_connections() {
-        let open = Arc::new(());
-        let mut pools = [(); 8].map(|()| Pool::for_workers(10, 8));
-        for pool in &mut pools {
-            use_at_once(pool, &open, true, 10);
-            use_at_once(pool, &open, false, 10);
-        }
-        assert!(Arc::strong_count(&open) - 1 <= 100);
-    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use adapters::async_trait;
 use history::{NodeId, Time};
-use recorder::WorkerHandle;
+use recorder::{WorkerHandle, Writer};
 use tokio_util::sync::CancellationToken;
 
 use crate::lanes::Lanes;
@@ -48,6 +48,7 @@ pub trait Workload: Send {
 pub struct Resources {
     pub settings: Settings,
     pub worker_context: Arc<WorkerContext>,
+    pub writer: Writer,
     /// One record handle for each worker.
     pub handles: Vec<WorkerHandle>,
     pub lanes: Lanes,

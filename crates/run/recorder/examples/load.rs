@@ -219,7 +219,7 @@ fn cpu_seconds(process: u32) -> Result<f64> {
 impl Options {
     fn policy(&self) -> Policy {
         let commit_interval = Duration::from_millis(self.commit_ms);
-        Policy { copies: self.copies, quorum: self.quorum, commit_interval, spread: true }
+        Policy { copies: self.copies, quorum: self.quorum, commit_interval, ..Policy::default() }
     }
 }
 

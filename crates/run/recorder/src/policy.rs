@@ -15,13 +15,16 @@ pub struct Policy {
     pub quorum: usize,
     /// The least time between two commits. Longer costs less CPU, and holds each request back more.
     pub commit_interval: Duration,
+    /// How long entries that nobody waits for may stay buffered, in order to share a commit.
+    pub linger: Duration,
     /// Whether copies must be on different machines: always, unless the run has only one.
     pub spread: bool,
 }
 
 impl Default for Policy {
     fn default() -> Policy {
-        Policy { copies: 2, quorum: 2, commit_interval: Duration::from_millis(2), spread: true }
+        let (commit_interval, linger) = (Duration::from_millis(2), Duration::from_millis(20));
+        Policy { copies: 2, quorum: 2, commit_interval, linger, spread: true }
     }
 }
 

@@ -62,10 +62,13 @@ impl Series {
             let step = first.op.start.0.div_euclid(self.step_ns);
             let (point, from) = (self.points.entry(step).or_default(), step.wrapping_mul(self.step_ns));
             let is_within = |op: &Op| (op.start.0.wrapping_sub(from) as u64) < self.step_ns as u64;
-            while let Some((Timed { op, .. }, rest)) = ops.split_first()
+            while let Some((Timed { op, orphan, .. }, rest)) = ops.split_first()
                 && is_within(op)
             {
-                point.note(op);
+                // Such an orphan may never have been sent.
+                if !orphan || op.is_ok() {
+                    point.note(op);
+                }
                 ops = rest;
             }
         }

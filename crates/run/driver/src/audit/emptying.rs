@@ -62,7 +62,7 @@ impl Source for Emptying {
             return None;
         };
         self.in_flight += 1;
-        Some(Job { key, intent, permit, is_final: true, at_home: false, chases: false })
+        Some(Job { key, intent, permit, is_final: true, at_home: false, chases: false, can_wait: false })
     }
 
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {

@@ -168,7 +168,7 @@ impl AuditQueues {
             self.ready.push_back(key);
             return None;
         };
-        Some(Job { key, intent, permit, is_final: false, at_home: false, chases: false })
+        Some(Job { key, intent, permit, is_final: false, at_home: false, chases: false, can_wait: false })
     }
 
     fn take_from_pool(&mut self, elapsed: Duration) -> Option<()> {

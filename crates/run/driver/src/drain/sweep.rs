@@ -183,7 +183,15 @@ impl Source for Sweep<'_> {
             return None;
         };
         self.in_flight += 1;
-        Some(Job { key, intent: Intent::Dequeue, permit, is_final: true, at_home: false, chases: false })
+        Some(Job {
+            key,
+            intent: Intent::Dequeue,
+            permit,
+            is_final: true,
+            at_home: false,
+            chases: false,
+            can_wait: false,
+        })
     }
 
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {

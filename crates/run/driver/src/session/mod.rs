@@ -32,14 +32,14 @@ use tokio_util::sync::CancellationToken;
 use self::groups::RetiredGroups;
 use self::offers::Offers;
 use self::turns::Turns;
+use crate::client_pool::Pool;
 use crate::job::Intent;
 use crate::lanes::{Lanes, Permit};
 use crate::pause::Deadline;
 use crate::progress::Scoreboard;
 use crate::wait_time::WaitTime;
 use crate::waits::{FinalRequest, Kind, Retry, Subject};
-use crate::worker::{WorkerContext, misfit};
-use crate::worker_pool::Pool;
+use crate::worker::{WorkerContext, misfit, unconnected};
 
 pub use crate::waits::Part;
 pub use groups::{ActiveGroups, Member};
@@ -327,7 +327,7 @@ impl<M: Listed> Session<M> {
                 .is_open()
                 .then_some(client)
                 .ok_or_else(|| Failure::certain("the connection was closed")),
-            _ => worker_context.client(lent, start.node, &deadline).await,
+            _ => deadline.run(worker_context.client(lent, start.node)).await.unwrap_or_else(unconnected),
         };
         let record_send = worker_context.activity.record_send();
         // The verdict does not count a final call as an overlap with a fault.

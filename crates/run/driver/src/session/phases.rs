@@ -19,10 +19,11 @@ use tokio_util::sync::CancellationToken;
 use super::turns::Turns;
 use super::{Part, Phase, PhaseOver, Session, Shared};
 use crate::Settings;
+use crate::client_pool::Pool;
 use crate::pace::Pace;
 use crate::pause::ProbeRate;
 use crate::waits::{Due, Kind, Retry, Subject};
-use crate::worker_pool::{Pool, SURVEY_INTERVAL, shards, tick_interval};
+use crate::worker_pool::{SURVEY_INTERVAL, shards, tick_interval};
 use crate::workload::{Resources, Workload};
 
 /// The pause before a failed final read is retried, once the load has ended.

@@ -27,7 +27,7 @@ use crate::last_retries::LastRetries;
 use crate::load::Load;
 use crate::session::{SessionWorkload, Sessions};
 use crate::waits::{Part, Retry};
-use crate::worker::{Worker, WorkerContext};
+use crate::worker::WorkerContext;
 use crate::worker_pool::WorkerPool;
 use crate::workload::{Resources, Workload};
 use crate::{Drained, Search, Searched, Settings};
@@ -86,13 +86,9 @@ struct SingleKey {
 }
 
 impl From<Resources> for SingleKey {
-    fn from(Resources { settings, worker_context, handles, lanes, scoreboard, .. }: Resources) -> SingleKey {
-        let workers = handles.into_iter().map(|handle| Worker::new(worker_context.clone(), handle)).collect();
-        SingleKey {
-            worker_pool: WorkerPool::new(&settings.plan, worker_context.clone(), workers, lanes, scoreboard),
-            settings,
-            worker_context,
-        }
+    fn from(resources: Resources) -> SingleKey {
+        let (settings, worker_context) = (resources.settings.clone(), resources.worker_context.clone());
+        SingleKey { settings, worker_context, worker_pool: WorkerPool::new(resources) }
     }
 }
 

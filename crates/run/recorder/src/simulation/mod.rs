@@ -28,7 +28,13 @@ const TWO_OF_TWO: Policy = policy(2, 2);
 const TWO_OF_THREE: Policy = policy(3, 2);
 
 const fn policy(copies: usize, quorum: usize) -> Policy {
-    Policy { copies, quorum, commit_interval: Duration::from_millis(2), spread: true }
+    Policy {
+        copies,
+        quorum,
+        commit_interval: Duration::from_millis(2),
+        linger: Duration::from_millis(20),
+        spread: true,
+    }
 }
 
 fn seeds() -> Range<u64> {

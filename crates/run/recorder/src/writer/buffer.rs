@@ -13,8 +13,8 @@ use record::{Encoded, Encoder, FrameNo, Position, Stream};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::lock;
 use crate::message::Append;
+use crate::{Policy, lock};
 
 pub use results::Waits;
 
@@ -22,8 +22,6 @@ pub use results::Waits;
 const FULL_FRAME_BYTES: usize = 256 << 10;
 /// An append takes no further frame once it has this much.
 const APPEND_BYTES: usize = 2 << 20;
-/// How long entries that nobody waits for may stay buffered, in order to share a start's commit.
-const LINGER: Duration = Duration::from_millis(20);
 
 pub struct WriteBuffer {
     state: Mutex<State>,
@@ -75,14 +73,19 @@ impl WriteBuffer {
     /// Writes something that nobody waits for. Once the stream has stopped it is dropped, and the
     /// operation that it would have finished stays unknown.
     pub fn note(&self, write: impl FnOnce(&mut Encoder)) {
+        self.write_unhurried(write).ok();
+    }
+
+    /// As [`write_awaited`](Self::write_awaited) for an entry that may linger.
+    pub fn write_unhurried<T>(&self, write: impl FnOnce(&mut Encoder) -> T) -> Result<(T, FrameNo), Stopped> {
         let mut state = lock(&self.state);
-        if state.check().is_ok() {
-            let was_empty = state.encoder.open_bytes() == 0;
-            write(&mut state.encoder);
-            if state.cut_if_full() || was_empty {
-                self.wake.notify_one();
-            }
+        state.check()?;
+        let (was_empty, end) = (state.encoder.open_bytes() == 0, state.encoder.open_frame().next());
+        let written = write(&mut state.encoder);
+        if state.cut_if_full() || was_empty {
+            self.wake.notify_one();
         }
+        Ok((written, end))
     }
 
     /// Writes something, and returns how far the stream must be acknowledged to include it.
@@ -117,10 +120,10 @@ impl WriteBuffer {
 
     /// Cuts the open frame if it is due. No frame is cut while another is in flight, so slower disks get
     /// fewer and larger commits.
-    pub fn turn(&self, commit_interval: Duration) -> Result<Next, Stopped> {
+    pub fn turn(&self, Policy { commit_interval, linger, .. }: Policy) -> Result<Next, Stopped> {
         let mut state = lock(&self.state);
         let idle = state.totals.acknowledged.frame == state.encoder.open_frame();
-        let due = state.last_cut + if state.awaited.is_some() { commit_interval } else { LINGER };
+        let due = state.last_cut + if state.awaited.is_some() { commit_interval } else { linger };
         let next = match state.closed_at {
             Some(at) if idle => Next::Close { end: state.totals.acknowledged, at },
             _ if !idle || state.encoder.open_bytes() == 0 => Next::Wait(None),

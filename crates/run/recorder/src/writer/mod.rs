@@ -109,6 +109,34 @@ impl Writer {
         WorkerHandle { writer: self.clone(), worker }
     }
 
+    /// Writes the start of a worker's next operation. Its request may be sent only once the stream is
+    /// [acknowledged](Self::acknowledged) up to the frame that this returns. Nothing can be timed before the first
+    /// exchange, so the first frame must have been acknowledged already.
+    pub fn start(
+        &self,
+        worker: i64,
+        is_awaited: bool,
+        start: impl FnOnce(OpId) -> Start,
+    ) -> Result<(OpId, FrameNo), Stopped> {
+        let write = |encoder: &mut Encoder| encoder.start(worker, &start(encoder.next_id(worker)));
+        if is_awaited { self.buffer.write_awaited(write) } else { self.buffer.write_unhurried(write) }
+    }
+
+    /// See [`WorkerHandle::finish`].
+    pub fn finish(&self, worker: i64, finish: &Finish, payload: &[u8]) {
+        self.buffer.note(|encoder| encoder.finish(worker, finish, payload));
+    }
+
+    /// Records that the request of the worker's last start has not been sent, and never will be.
+    pub fn withdraw(&self, worker: i64) {
+        self.buffer.note(|encoder| encoder.unsent(worker));
+    }
+
+    /// Ends the lingering of all that has been written so far.
+    pub fn hurry(&self) {
+        self.buffer.write_awaited(|_| ()).ok();
+    }
+
     /// Records an exchange with the reference clock. They must come in order.
     ///
     /// An exchange sent before the stream was listed is dropped. So a reader that has not yet seen this
@@ -127,13 +155,14 @@ impl Writer {
     /// Returns once all that has been written so far is on a quorum of disks.
     pub async fn flush(&mut self) -> Result<(), Stopped> {
         let ((), end) = self.buffer.write_awaited(|_| ())?;
-        self.acknowledged(end).await
+        self.acknowledged(end).await.map(drop)
     }
 
-    async fn acknowledged(&mut self, end: FrameNo) -> Result<(), Stopped> {
+    /// Waits until a quorum has every frame before `end`, and returns the first that it does not have.
+    pub async fn acknowledged(&mut self, end: FrameNo) -> Result<FrameNo, Stopped> {
         let decided = |progress: &Progress| progress.acknowledged >= end || progress.stopped.is_some();
         let progress = self.progress.wait_for(decided).await.map_err(|_| replicator_died())?;
-        progress.stopped.clone().map_or(Ok(()), Err)
+        progress.stopped.clone().map_or(Ok(progress.acknowledged), Err)
     }
 
     /// Waits until every earlier stream whose workers `matter` is closed, for as long as that takes.
@@ -190,7 +219,7 @@ impl WorkerHandle {
     /// Records what became of the last start. It is made durable with the next one, or soon anyway.
     /// `payload` is the bytes that were written or read, if the plan keeps them, and otherwise empty.
     pub fn finish(&mut self, finish: &Finish, payload: &[u8]) {
-        self.writer.buffer.note(|encoder| encoder.finish(self.worker, finish, payload));
+        self.writer.finish(self.worker, finish, payload);
     }
 
     /// In place of [`finish`](Self::finish), for an operation whose reply may still come.

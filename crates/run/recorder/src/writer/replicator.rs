@@ -130,7 +130,7 @@ impl Replicator {
         let mut appends = FuturesUnordered::new();
 
         while copies.len() == self.policy.copies || began.elapsed() < STABLE_AFTER || !appends.is_empty() {
-            let due = match self.buffer.turn(self.policy.commit_interval)? {
+            let due = match self.buffer.turn(self.policy)? {
                 Next::Wait(due) => due,
                 Next::Close { end, at } => return self.close(end, at).await,
             };
