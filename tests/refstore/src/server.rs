@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::{SinkExt, StreamExt};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, SinkExt, StreamExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::codec::Framed;
 
@@ -24,6 +25,8 @@ use crate::watch::Watch;
 
 /// Thousands of workers connect at once, and go on connecting while the node is paused.
 const BACKLOG: u32 = 4096;
+/// A connection is not read while it has so many tagged requests unanswered.
+const MAX_TAGGED: usize = 1 << 17;
 
 const PREFIXABLE: [&[u8]; 7] = [b"GET", b"SET", b"DEL", b"CAS", b"CASNIL", b"RPUSH", b"LRANGE"];
 
@@ -40,13 +43,7 @@ pub async fn serve(listener: TcpListener, mail: Mail, router: router::Handle) ->
     loop {
         match listener.accept().await {
             Ok((stream, caller)) => {
-                let connection = Connection {
-                    mail: mail.clone(),
-                    router: router.clone(),
-                    member: rand::random(),
-                    watch: None,
-                    session: Session::default(),
-                };
+                let connection = Connection::new(&mail, &router);
                 tokio::spawn(async move {
                     if let Err(error) = connection.serve(stream).await {
                         tracing::debug!("the connection from {caller} ended: {error}");
@@ -71,6 +68,11 @@ struct Connection {
 }
 
 impl Connection {
+    fn new(mail: &Mail, router: &router::Handle) -> Connection {
+        let (mail, router) = (mail.clone(), router.clone());
+        Connection { mail, router, member: rand::random(), watch: None, session: Session::default() }
+    }
+
     async fn serve(mut self, stream: TcpStream) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
         let mut first = [0];
@@ -78,17 +80,36 @@ impl Connection {
             return link::receive(stream, self.mail).await;
         }
         let mut client = Framed::with_capacity(stream, resp::Codec, 1024);
-        while let Some(request) = client.next().await {
+        let mut tagged = FuturesUnordered::new();
+        loop {
+            let request = tokio::select! {
+                request = client.next(), if tagged.len() < MAX_TAGGED => request,
+                Some(first) = tagged.next() => {
+                    let mut next: Option<(u64, anyhow::Result<Value>)> = Some(first);
+                    while let Some((tag, answer)) = next.take().or_else(|| tagged.next().now_or_never()?) {
+                        client.feed(Value::Integer(tag)).await?;
+                        client.feed(answer?).await?;
+                    }
+                    client.flush().await?;
+                    continue;
+                }
+            };
             let answer = match request {
-                Ok(words) => self.answer(&words).await?,
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Some(Ok(words)) if let Some(tag) = tag_of(&words) => {
+                    // It is served as if it had a connection to itself, and so waits for no other.
+                    let mut alone = Connection::new(&self.mail, &self.router);
+                    tagged.push(async move { (tag, alone.answer(&words[2..]).await) });
+                    continue;
+                }
+                Some(Ok(words)) => self.answer(&words).await?,
+                Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
                     Value::Error(format!("ERR {error}"))
                 }
-                Err(error) => return Err(error.into()),
+                Some(Err(error)) => return Err(error.into()),
+                None => return Ok(()),
             };
             client.send(answer).await?;
         }
-        Ok(())
     }
 
     async fn answer(&mut self, words: &[Blob]) -> anyhow::Result<Value> {
@@ -206,6 +227,11 @@ impl Connection {
         };
         Ok(Value::Array(self.router.survey().await?.into_iter().map(describe).collect()))
     }
+}
+
+fn tag_of(words: &[Blob]) -> Option<u64> {
+    let [name, tag, ..] = words else { return None };
+    name.eq_ignore_ascii_case(b"TAGGED").then(|| resp::number(tag))?
 }
 
 impl From<Failure> for Value {

@@ -12,7 +12,12 @@ use serde::{Deserialize, Serialize};
 #[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
 pub enum Adapter {
     /// Faultline's own reference store.
-    Refstore {},
+    Refstore {
+        /// Whether a driver's requests to a node share one connection, on which replies come in any order.
+        // GAIN
+        #[serde(default)]
+        multiplex: bool,
+    },
     /// etcd, over gRPC.
     Etcd {
         #[serde(default)]
@@ -150,7 +155,7 @@ impl Adapter {
         match self {
             Adapter::Program { .. } => Model::names(),
             // Listed by name, so that a plan for a new model is refused until the reference store implements it.
-            Adapter::Refstore {} => vec![
+            Adapter::Refstore { .. } => vec![
                 "register",
                 "append",
                 "fifo-queue",
@@ -207,7 +212,7 @@ impl Adapter {
             Adapter::Etcd { reads: EtcdReads::Linearizable }
             | Adapter::NatsKv { .. }
             | Adapter::Zookeeper { .. } => Revisions::Promised,
-            Adapter::Etcd { .. } | Adapter::Refstore {} | Adapter::Program { .. } => Revisions::OnRequest,
+            Adapter::Etcd { .. } | Adapter::Refstore { .. } | Adapter::Program { .. } => Revisions::OnRequest,
             _ => Revisions::Never,
         }
     }
@@ -231,7 +236,7 @@ impl Adapter {
 
     /// Whether the adapter can add and remove members, if the plan asks.
     pub(crate) fn can_change_membership(&self) -> bool {
-        matches!(self, Adapter::Etcd { .. } | Adapter::Refstore {})
+        matches!(self, Adapter::Etcd { .. } | Adapter::Refstore { .. })
     }
 
     /// The shortest `redelivery` that the adapter can configure in its store.

@@ -173,7 +173,7 @@ impl Plan {
         }
         let (seconds, (least, most)) = (workload.duration.as_secs().max(1), PREPARED_AUDIT_QUEUES);
         workload.audit_queues.unwrap_or(match self.store.adapter {
-            Adapter::Refstore {} | Adapter::RedisSentinel { .. } => seconds * AUDIT_QUEUES_A_SECOND,
+            Adapter::Refstore { .. } | Adapter::RedisSentinel { .. } => seconds * AUDIT_QUEUES_A_SECOND,
             _ => seconds.clamp(least, most),
         })
     }

@@ -54,7 +54,7 @@ pub fn open(
     launcher: Option<Arc<Launcher>>,
 ) -> anyhow::Result<Arc<dyn Adapter>> {
     Ok(match choice.clone() {
-        plan::Adapter::Refstore {} => Arc::new(refstore::Refstore::new(target)),
+        plan::Adapter::Refstore { multiplex } => Arc::new(refstore::Refstore::new(target, multiplex)),
         plan::Adapter::RedisSentinel { primary, sentinel_port } => {
             Arc::new(redis::RedisSentinel { target, primary, sentinel_port })
         }

@@ -1,50 +1,56 @@
 //! The reference store, as `docs/reference/refstore.md` describes it.
 //!
 //! Every benchmark of the tester runs through this client, so it is a bare socket: one write and
-//! one read for each request, with no task or channel in between.
+//! one read for each request, with no task or channel in between. With `multiplex`, clients [share one](multiplex).
 //!
 //! The store documents the errors in [`REFUSALS`] as having had no effect.
 
 mod frames;
 mod lock;
 mod log;
+mod multiplex;
 mod own;
 mod promises;
 mod transaction;
+mod transport;
 mod watch;
 
 use std::collections::HashMap;
-use std::io::{ErrorKind, Write};
 
 use anyhow::{Context, bail, ensure};
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use history::weak_reads::Level;
 use history::{GroupCall, GroupModel, GroupReply, Model, NodeId, Revisions};
 use parking_lot::Mutex;
 use plan::{ADD_MEMBER, REMOVE_MEMBER};
-use redis_protocol::resp2::decode::decode_bytes_mut;
 use redis_protocol::resp2::types::BytesFrame as Frame;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
+use self::multiplex::Links;
+use self::transport::Transport;
 use crate::{
     Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, eventual, weak_reads,
 };
 
 const REFUSALS: [&str; 4] = ["NOTLEADER", "ABORTED", "BUSY", "ERR"];
 const REVISED: &[u8] = b"REVISED";
-const READ_SIZE: usize = 512;
 
 pub struct Refstore {
     target: Target,
     /// Every driver surveys every node six times a second, and connecting costs far more than asking.
     surveyed: Mutex<HashMap<NodeId, Connection>>,
+    /// `None` if each client has a socket of its own.
+    links: Option<Links>,
 }
 
 impl Refstore {
-    pub fn new(target: Target) -> Refstore {
-        Refstore { target, surveyed: Mutex::default() }
+    pub fn new(target: Target, multiplex: bool) -> Refstore {
+        // The store keeps a consumer, a watch or a session with its connection.
+        let has_state = matches!(
+            target.model.group(),
+            Some(GroupModel::Log(_) | GroupModel::Watch(_) | GroupModel::WeakReads(_))
+        );
+        Refstore { target, surveyed: Mutex::default(), links: (multiplex && !has_state).then(Links::default) }
     }
 
     fn prefix(&self) -> Option<&'static [u8]> {
@@ -58,17 +64,17 @@ impl Refstore {
     }
 
     async fn dial(&self, node: NodeId) -> anyhow::Result<Connection> {
-        let socket = TcpStream::connect(self.target.address(node)).await?;
-        socket.set_nodelay(true)?;
-        Ok(Connection {
-            socket,
-            sending: Vec::new(),
-            received: BytesMut::new(),
+        Ok(self.over(Transport::dedicated(self.target.address(node)).await?))
+    }
+
+    fn over(&self, transport: Transport) -> Connection {
+        Connection {
+            transport,
             model: self.target.model,
             reserved: None,
             prefix: self.prefix(),
             revisions: Revisions::NONE,
-        })
+        }
     }
 
     async fn ensure_ready(&self, node: NodeId) -> anyhow::Result<()> {
@@ -147,7 +153,10 @@ impl Adapter for Refstore {
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
-        Ok(Box::new(self.dial(node).await?))
+        Ok(Box::new(match &self.links {
+            Some(links) => self.over(Transport::Shared(links.to(self.target.address(node)).await?)),
+            None => self.dial(node).await?,
+        }))
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
@@ -188,9 +197,7 @@ fn membership(reply: Frame) -> anyhow::Result<(i64, i64)> {
 }
 
 struct Connection {
-    socket: TcpStream,
-    sending: Vec<u8>,
-    received: BytesMut,
+    transport: Transport,
     model: Model,
     reserved: Option<(Key, i64)>,
     /// The word that goes before each request of a register or a list.
@@ -200,31 +207,12 @@ struct Connection {
 
 impl Connection {
     async fn call(&mut self, words: &[&[u8]]) -> Result<Frame, Failure> {
-        match self.exchange(words).await.map_err(|error| Failure::of(error, Failure::unknown))? {
+        match self.transport.exchange(words).await.map_err(|error| Failure::of(error, Failure::unknown))? {
             Frame::Error(text) if text.split(' ').next().is_some_and(|code| REFUSALS.contains(&code)) => {
                 Err(Failure::certain(&*text))
             }
             Frame::Error(text) => Err(Failure::unknown(&*text)),
             reply => Ok(reply),
-        }
-    }
-
-    async fn exchange(&mut self, words: &[&[u8]]) -> anyhow::Result<Frame> {
-        self.sending.clear();
-        write!(&mut self.sending, "*{}\r\n", words.len())?;
-        for word in words {
-            write!(&mut self.sending, "${}\r\n", word.len())?;
-            self.sending.extend_from_slice(word);
-            self.sending.extend_from_slice(b"\r\n");
-        }
-        self.socket.write_all(&self.sending).await?;
-        loop {
-            self.received.reserve(READ_SIZE);
-            ensure!(self.socket.read_buf(&mut self.received).await? > 0, "the connection was closed");
-            if let Some((reply, ..)) = decode_bytes_mut(&mut self.received).map_err(Failure::unreadable)? {
-                ensure!(self.received.is_empty(), Failure::unreadable("two replies to one request"));
-                return Ok(reply);
-            }
         }
     }
 
@@ -304,9 +292,8 @@ impl Client for Connection {
         Ok(())
     }
 
-    /// Costs no system call unless the socket has become readable, which an idle one never should.
     fn is_open(&mut self) -> bool {
-        self.socket.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        self.transport.is_open()
     }
 }
 

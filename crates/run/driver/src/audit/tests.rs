@@ -67,7 +67,8 @@ impl Store {
 /// Offers the first driver's audit queues an operation each tick, for the plan's duration.
 fn simulate(plan: &Plan) -> Store {
     let (rng, target) = (|| SmallRng::seed_from_u64(1), Target::of(plan, sandbox::node_address));
-    let adapter = adapters::open(&plan::Adapter::Refstore {}, target.clone(), None).unwrap();
+    let adapter =
+        adapters::open(&plan::Adapter::Refstore { multiplex: false }, target.clone(), None).unwrap();
     let mut lanes = Lanes::new(adapter, target.whole(None), &plan.workload, WORKERS as u32, rng());
     let mut audit = AuditQueues::new(QueuePool::new(plan, 0), WORKERS, rng());
     let (mut store, mut in_flight, began) = (Store::default(), Vec::new(), Instant::now());

@@ -21,7 +21,7 @@ fn lanes(workload: &Workload) -> Lanes {
         redelivery,
     };
     let whole = target.whole(Some(SICK));
-    let adapter = adapters::open(&plan::Adapter::Refstore {}, target, None).unwrap();
+    let adapter = adapters::open(&plan::Adapter::Refstore { multiplex: false }, target, None).unwrap();
     Lanes::new(adapter, whole, workload, WORKERS, SmallRng::seed_from_u64(1))
 }
 
