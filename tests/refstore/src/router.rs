@@ -34,21 +34,34 @@ pub struct View {
     pub catching_up: bool,
 }
 
-type Outcome = Result<Reply, Failure>;
+pub type Outcome = Result<Reply, Failure>;
 
 #[derive(Clone)]
 pub struct Handle(mpsc::Sender<Call>);
 
 enum Call {
-    Request(Command, oneshot::Sender<Outcome>),
+    Request(Command, Client),
     Survey(oneshot::Sender<Vec<(GroupId, View)>>),
+}
+
+/// Takes the outcomes of one connection's tagged requests.
+pub type Outcomes = mpsc::UnboundedSender<(u64, Outcome)>;
+
+enum Client {
+    Waiting(oneshot::Sender<Outcome>),
+    Tagged(u64, Outcomes),
 }
 
 impl Handle {
     pub async fn call(&self, command: Command) -> anyhow::Result<Outcome> {
         let (client, outcome) = oneshot::channel();
-        self.0.send(Call::Request(command, client)).await?;
+        self.0.send(Call::Request(command, Client::Waiting(client))).await?;
         Ok(outcome.await?)
+    }
+
+    /// As [`call`](Self::call), without waiting for the outcome.
+    pub async fn submit(&self, command: Command, tag: u64, outcomes: Outcomes) -> anyhow::Result<()> {
+        Ok(self.0.send(Call::Request(command, Client::Tagged(tag, outcomes))).await?)
     }
 
     pub async fn survey(&self) -> anyhow::Result<Vec<(GroupId, View)>> {
@@ -135,7 +148,7 @@ struct Claim {
 
 struct Request {
     command: Command,
-    client: oneshot::Sender<Outcome>,
+    client: Client,
     deadline: Instant,
     /// Copies that may have taken effect, or may yet.
     unrefused: u32,
@@ -262,6 +275,9 @@ impl Request {
 
     fn finish(self, outcome: Outcome) {
         // The client may have disconnected.
-        self.client.send(outcome).ok();
+        match self.client {
+            Client::Waiting(client) => drop(client.send(outcome)),
+            Client::Tagged(tag, outcomes) => drop(outcomes.send((tag, outcome))),
+        }
     }
 }

@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, SinkExt, StreamExt};
+use futures::{SinkExt, StreamExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::mpsc;
 use tokio_util::codec::Framed;
 
 use crate::command::{Blob, ChangePage, Command, Membership, Read, Reply, Write};
@@ -25,8 +25,6 @@ use crate::watch::Watch;
 
 /// Thousands of workers connect at once, and go on connecting while the node is paused.
 const BACKLOG: u32 = 4096;
-/// A connection is not read while it has so many tagged requests unanswered.
-const MAX_TAGGED: usize = 1 << 17;
 
 const PREFIXABLE: [&[u8]; 7] = [b"GET", b"SET", b"DEL", b"CAS", b"CASNIL", b"RPUSH", b"LRANGE"];
 
@@ -43,7 +41,13 @@ pub async fn serve(listener: TcpListener, mail: Mail, router: router::Handle) ->
     loop {
         match listener.accept().await {
             Ok((stream, caller)) => {
-                let connection = Connection::new(&mail, &router);
+                let connection = Connection {
+                    mail: mail.clone(),
+                    router: router.clone(),
+                    member: rand::random(),
+                    watch: None,
+                    session: Session::default(),
+                };
                 tokio::spawn(async move {
                     if let Err(error) = connection.serve(stream).await {
                         tracing::debug!("the connection from {caller} ended: {error}");
@@ -68,11 +72,6 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(mail: &Mail, router: &router::Handle) -> Connection {
-        let (mail, router) = (mail.clone(), router.clone());
-        Connection { mail, router, member: rand::random(), watch: None, session: Session::default() }
-    }
-
     async fn serve(mut self, stream: TcpStream) -> anyhow::Result<()> {
         stream.set_nodelay(true)?;
         let mut first = [0];
@@ -80,26 +79,30 @@ impl Connection {
             return link::receive(stream, self.mail).await;
         }
         let mut client = Framed::with_capacity(stream, resp::Codec, 1024);
-        let mut tagged = FuturesUnordered::new();
+        // The router bounds the requests that wait, and nothing is read while a reply can't be sent.
+        let (outcomes, mut finished) = mpsc::unbounded_channel();
         loop {
             let request = tokio::select! {
-                request = client.next(), if tagged.len() < MAX_TAGGED => request,
-                Some(first) = tagged.next() => {
-                    let mut next: Option<(u64, anyhow::Result<Value>)> = Some(first);
-                    while let Some((tag, answer)) = next.take().or_else(|| tagged.next().now_or_never()?) {
+                biased;
+                Some(first) = finished.recv() => {
+                    let mut next: Option<(u64, router::Outcome)> = Some(first);
+                    while let Some((tag, outcome)) = next.take().or_else(|| finished.try_recv().ok()) {
                         client.feed(Value::Integer(tag)).await?;
-                        client.feed(answer?).await?;
+                        client.feed(outcome.map_or_else(Value::from, Value::from)).await?;
                     }
                     client.flush().await?;
                     continue;
                 }
+                request = client.next() => request,
             };
             let answer = match request {
                 Some(Ok(words)) if let Some(tag) = tag_of(&words) => {
-                    // It is served as if it had a connection to itself, and so waits for no other.
-                    let mut alone = Connection::new(&self.mail, &self.router);
-                    tagged.push(async move { (tag, alone.answer(&words[2..]).await) });
-                    continue;
+                    if let Some(command) = self.tagged_request(&words[2..]) {
+                        self.router.submit(command, tag, outcomes.clone()).await?;
+                        continue;
+                    }
+                    client.feed(Value::Integer(tag)).await?;
+                    Value::Error("ERR only a command that reads or writes a key can be tagged".into())
                 }
                 Some(Ok(words)) => self.answer(&words).await?,
                 Some(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
@@ -149,6 +152,16 @@ impl Connection {
 
     async fn call(&self, command: Command) -> anyhow::Result<Value> {
         Ok(self.router.call(command).await?.map_or_else(Value::from, Value::from))
+    }
+
+    fn tagged_request(&self, words: &[Blob]) -> Option<Command> {
+        let (name, arguments) = words.split_first()?;
+        if name.eq_ignore_ascii_case(b"REVISED") {
+            return self.inner_request(arguments).map(Command::revised);
+        }
+        let command = parse(&name.to_ascii_uppercase(), arguments, self.member)?;
+        DATA_REQUESTS.fetch_add(1, Ordering::Relaxed);
+        Some(command)
     }
 
     /// The request of a register or a list that follows a prefix.
