@@ -29,6 +29,12 @@ use crate::written::push_within;
 
 /// A lane is suspect once it has been silent for the timeout divided by this.
 const SUSPECT_DIVISOR: u32 = 20;
+/// With a short timeout, a healthy node is often silent for that long. So a lane also gets so many times the usual wait for
+/// an answer, up to a third of the timeout and to [`MAX_ALLOWANCE`].
+const USUAL_WAITS: u32 = 5;
+const MAX_ALLOWANCE: Duration = Duration::from_millis(50);
+/// The usual wait is a moving average over about so many answers.
+const AVERAGED_ANSWERS: f64 = 1000.0;
 /// The interval between probes of a lane that fails at once, and so occupies no worker.
 const RETRY: Duration = Duration::from_millis(25);
 /// The same interval for reads. A node that has just started, or just been elected, may be stale for only a
@@ -86,6 +92,8 @@ pub struct Lanes {
     rng: SmallRng,
     leader_share: f64,
     timeout: Duration,
+    usual_wait_s: f64,
+    max_silence: Duration,
     probes: u32,
     max_probes: u32,
     /// The interval between probes of one lane, chosen so that the silent lanes together use up
@@ -120,12 +128,12 @@ impl Lane {
         Lane { in_flight, last_granted: now, last_healthy: now, failing, refuses, is_disrupted, is_hurried }
     }
 
-    fn is_suspect(&self, now: Instant, timeout: Duration) -> bool {
-        self.failing || self.is_silent(now, timeout)
+    fn is_suspect(&self, now: Instant, max_silence: Duration) -> bool {
+        self.failing || self.is_silent(now, max_silence)
     }
 
-    fn is_silent(&self, now: Instant, timeout: Duration) -> bool {
-        !self.in_flight.is_empty() && now - self.last_healthy > timeout / SUSPECT_DIVISOR
+    fn is_silent(&self, now: Instant, max_silence: Duration) -> bool {
+        !self.in_flight.is_empty() && now - self.last_healthy > max_silence
     }
 }
 
@@ -145,6 +153,8 @@ impl Lanes {
             rng,
             leader_share: workload.leader_share,
             timeout: workload.timeout,
+            usual_wait_s: 0.0,
+            max_silence: workload.timeout / SUSPECT_DIVISOR,
             probes: 0,
             max_probes: workers.div_ceil(2),
             probe_gap: RETRY,
@@ -184,9 +194,11 @@ impl Lanes {
 
     /// Notes the lanes that have become suspect, and shares the probes out among those that are silent.
     pub fn review(&mut self, now: Instant) {
+        let allowance = (USUAL_WAITS * Duration::from_secs_f64(self.usual_wait_s)).min(MAX_ALLOWANCE);
+        self.max_silence = allowance.clamp(self.timeout / SUSPECT_DIVISOR, self.timeout / 3);
         let mut silent = 0;
-        for (id, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.is_suspect(now, self.timeout)) {
-            silent += u32::from(lane.is_silent(now, self.timeout));
+        for (id, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.is_suspect(now, self.max_silence)) {
+            silent += u32::from(lane.is_silent(now, self.max_silence));
             if is_replica(&self.shards, *id) && !std::mem::replace(&mut lane.is_disrupted, true) {
                 push_within(&mut self.changes, Change::Disrupted(id.node, lane.last_healthy), MAX_CHANGES);
             }
@@ -238,9 +250,9 @@ impl Lanes {
 
     /// As [`any`](Self::any), for a request that must not take the place of a probe.
     pub fn healthy(&mut self, key: Key, intent: Intent, now: Instant) -> Option<Permit> {
-        let (shard, timeout) = (self.shard_of(key), self.timeout);
+        let (shard, max_silence) = (self.shard_of(key), self.max_silence);
         let first = self.rng.random_range(0..self.shards[shard].nodes.len());
-        self.in_turn(shard, first, intent, now, |lane| !lane.is_suspect(now, timeout))
+        self.in_turn(shard, first, intent, now, |lane| !lane.is_suspect(now, max_silence))
     }
 
     /// As [`healthy`](Self::healthy), to `node` if it is one of those that serve the key.
@@ -251,7 +263,7 @@ impl Lanes {
 
     pub fn is_healthy(&self, node: NodeId, key: Key, intent: Intent, now: Instant) -> bool {
         let id = LaneId { node, observes: intent.observes(), shard: self.shard_of(key) };
-        !self.lanes.get(&id).is_some_and(|lane| lane.is_suspect(now, self.timeout))
+        !self.lanes.get(&id).is_some_and(|lane| lane.is_suspect(now, self.max_silence))
     }
 
     /// Whether the lane's node holds its shard.
@@ -323,7 +335,7 @@ impl Lanes {
     pub fn renew(&mut self, Permit { lane: id, .. }: Permit, now: Instant) -> Option<Permit> {
         let is_full = self.is_full(id.node);
         let lane = self.lanes.get_mut(&id).expect("a lane that granted a permit is kept");
-        if !lane.in_flight.is_empty() && (is_full || lane.is_silent(now, self.timeout)) {
+        if !lane.in_flight.is_empty() && (is_full || lane.is_silent(now, self.max_silence)) {
             return None;
         }
         if lane.in_flight.is_empty() && !lane.failing {
@@ -344,6 +356,8 @@ impl Lanes {
         self.put_off(permit);
         let lane = self.lanes.get_mut(&permit.lane).expect("a lane that granted a permit is kept");
         if answered {
+            self.usual_wait_s +=
+                ((now - permit.granted).as_secs_f64() - self.usual_wait_s) / AVERAGED_ANSWERS;
             self.last_to_answer = Some(permit.lane.node);
             let has_hung = lane.is_disrupted && !lane.refuses;
             (lane.failing, lane.refuses, lane.last_healthy) = (false, false, now);
@@ -380,7 +394,7 @@ impl Lanes {
         if is_full && !lane.in_flight.is_empty() {
             return None;
         }
-        let is_probe = lane.is_suspect(now, self.timeout);
+        let is_probe = lane.is_suspect(now, self.max_silence);
         if is_probe {
             let gap = match lane.in_flight.len() as u32 {
                 _ if lane.is_hurried => Duration::ZERO,
