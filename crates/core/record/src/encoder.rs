@@ -80,6 +80,10 @@ impl Encoder {
         self.next.frame
     }
 
+    pub fn has_exchange(&self) -> bool {
+        self.last_exchange.is_some()
+    }
+
     pub fn open_bytes(&self) -> usize {
         self.open.0.len()
     }

@@ -505,6 +505,8 @@ impl Driver {
     async fn stop_load(&self) -> MutexGuard<'_, Option<Box<dyn Workload>>> {
         self.stopping.cancel();
         let idle = self.workload.lock().await;
+        // A drain or a group's final read is a long chain of requests, each of which waits for a commit.
+        self.writer.commit_at_once();
         self.worker_context.late_reads.end().await;
         idle
     }

@@ -133,7 +133,7 @@ impl WorkerPool {
                 return Ok(());
             }
             // Operations that no recent exchange brackets would have bounds too wide to order them.
-            let can_send = self.durable > FrameNo(0) && context.follower.is_fresh();
+            let can_send = writer.has_exchange() && context.follower.is_fresh();
             if can_send {
                 if !is_over {
                     self.record_starts(source, now)?;

@@ -36,6 +36,7 @@ struct State {
     frames: VecDeque<(Encoded, Option<Instant>)>,
     kept_bytes: usize,
     last_cut: Instant,
+    commits_at_once: bool,
     closed_at: Option<Time>,
     stopped: Option<Stopped>,
     waits_us: Histogram<u64>,
@@ -58,6 +59,7 @@ impl WriteBuffer {
             frames: VecDeque::new(),
             kept_bytes: 0,
             last_cut: Instant::now(),
+            commits_at_once: false,
             closed_at: None,
             stopped: None,
             waits_us: Histogram::new_with_max(3_600_000_000, 2).expect("an hour, to two digits, is valid"),
@@ -68,6 +70,14 @@ impl WriteBuffer {
 
     pub fn next_id(&self, worker: i64) -> OpId {
         lock(&self.state).encoder.next_id(worker)
+    }
+
+    pub fn has_exchange(&self) -> bool {
+        lock(&self.state).encoder.has_exchange()
+    }
+
+    pub fn commit_at_once(&self) {
+        lock(&self.state).commits_at_once = true;
     }
 
     /// Writes something that nobody waits for. Once the stream has stopped it is dropped, and the
@@ -123,6 +133,7 @@ impl WriteBuffer {
     pub fn turn(&self, Policy { commit_interval, linger, .. }: Policy) -> Result<Next, Stopped> {
         let mut state = lock(&self.state);
         let idle = state.totals.acknowledged.frame == state.encoder.open_frame();
+        let commit_interval = if state.commits_at_once { Duration::ZERO } else { commit_interval };
         let due = state.last_cut + if state.awaited.is_some() { commit_interval } else { linger };
         let next = match state.closed_at {
             Some(at) if idle => Next::Close { end: state.totals.acknowledged, at },

@@ -109,9 +109,18 @@ impl Writer {
         WorkerHandle { writer: self.clone(), worker }
     }
 
+    /// Nothing can be timed, and so nothing may [start](Self::start), before the first exchange.
+    pub fn has_exchange(&self) -> bool {
+        self.buffer.has_exchange()
+    }
+
+    /// From now on a frame that is awaited waits only for the one before it, and not for the commit interval.
+    pub fn commit_at_once(&self) {
+        self.buffer.commit_at_once();
+    }
+
     /// Writes the start of a worker's next operation. Its request may be sent only once the stream is
-    /// [acknowledged](Self::acknowledged) up to the frame that this returns. Nothing can be timed before the first
-    /// exchange, so the first frame must have been acknowledged already.
+    /// [acknowledged](Self::acknowledged) up to the frame that this returns.
     pub fn start(
         &self,
         worker: i64,
