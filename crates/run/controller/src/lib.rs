@@ -27,6 +27,7 @@ mod provision;
 mod roles;
 mod run;
 mod run_spec;
+mod shares;
 #[cfg(test)]
 mod simulation;
 mod standby;

@@ -19,6 +19,7 @@ use verdict::Load;
 
 use crate::placement::Slot;
 use crate::run::Run;
+use crate::shares;
 use crate::{Mode, OnFailure};
 
 pub(crate) const WAS_CANCELLED: &str = "the run was cancelled";
@@ -89,9 +90,13 @@ impl Run {
         let (mut driven, mut first_due) = (Instant::now(), None);
         let mut paced = None;
         let mut undelivered = driver::Undelivered { oldest: None };
+        let mut shares = shares::initial(plan).map(|shares| (shares, Instant::now()));
         loop {
             driven = if self.drive(&load).await { Instant::now() } else { driven };
             self.share_undelivered(&mut undelivered).await;
+            if let Some((current, _)) = shares.as_ref().filter(|(_, at)| at.elapsed() > shares::INTERVAL) {
+                shares = Some((self.share_load(current).await, Instant::now()));
+            }
             let now = match self.now() {
                 Some(now) if now.0 < end.0 => now,
                 _ => self.stamp().await?,
@@ -169,6 +174,15 @@ impl Run {
             self.roles.poll(RoleKind::Nemesis, &question, POLL_INTERVAL + QUICK_POLL_INTERVAL).await;
         let is_wanted = answers.iter().any(|&(_, is_wanted)| is_wanted);
         sleep_until(began + if is_wanted { QUICK_POLL_INTERVAL } else { POLL_INTERVAL }).await;
+    }
+
+    /// Gives the drivers their `current` shares, and returns the next.
+    async fn share_load(&self, current: &driver::Shares) -> driver::Shares {
+        let mut busy = vec![0.0; current.0.len()];
+        for (driver, fraction) in self.roles.poll(RoleKind::Driver, current, POLL_TIMEOUT).await {
+            busy[driver.slot.index as usize] = fraction;
+        }
+        shares::adjusted(current, &busy)
     }
 
     /// A compaction reaches every driver's watches, so each must know how far the others' lag.

@@ -59,7 +59,7 @@ pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, ReadFinally, Reconnect,
-    RetryUnserved, RetryWrites, Search, Stop, Undelivered,
+    RetryUnserved, RetryWrites, Search, Shares, Stop, Undelivered,
 };
 pub use served::Served;
 pub use service::{serve, serve_with};

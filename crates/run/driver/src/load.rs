@@ -333,6 +333,7 @@ impl Source for Load {
 
     fn tick(&mut self, lanes: &Lanes, now: Instant) {
         self.read_clock();
+        self.pace.set_share(*self.worker_context.share.lock());
         if !self.is_over(now) {
             self.advance_pace(now);
         }

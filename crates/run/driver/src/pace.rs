@@ -18,7 +18,9 @@ pub struct Pace {
     /// Operations a second, or `None` for as many as the workers can do.
     rate: Option<f64>,
     workers: usize,
-    began: Instant,
+    /// The time for which load has been offered, weighted by `share`.
+    elapsed: Duration,
+    share: f64,
     advanced: Instant,
     offered: u64,
     due: u64,
@@ -56,21 +58,32 @@ impl Period {
 impl Pace {
     pub fn new(rate: Option<f64>, workers: usize, scoreboard: Scoreboard, now: Instant) -> Pace {
         let period = Period::default();
-        Pace { rate, workers, began: now, advanced: now, offered: 0, due: 0, period, scoreboard }
+        Pace {
+            rate,
+            workers,
+            elapsed: Duration::ZERO,
+            share: 1.0,
+            advanced: now,
+            offered: 0,
+            due: 0,
+            period,
+            scoreboard,
+        }
     }
 
     /// Offers the operations that are due by `now`, and drops those that overflow the backlog. `store_share` is the
     /// share of the workers' time since the last call in which the store held them up.
     pub fn advance(&mut self, now: Instant, store_share: impl FnOnce() -> f64) {
+        let passed = now - std::mem::replace(&mut self.advanced, now);
+        self.elapsed += passed.mul_f64(self.share);
         let (new, most) = match self.rate {
             Some(rate) => {
                 let over = |time: Duration| (time.as_secs_f64() * rate) as u64;
-                (over(now - self.began).saturating_sub(self.offered), over(BACKLOG).max(1))
+                (over(self.elapsed).saturating_sub(self.offered), over(BACKLOG).max(1))
             }
             None => (1 - self.due, 1),
         };
         let dropped = (self.due + new).saturating_sub(most);
-        let passed = now - std::mem::replace(&mut self.advanced, now);
         let in_store = if passed.is_zero() { passed } else { passed.mul_f64(store_share()).min(passed) };
         let missed = if passed > STALL {
             dropped + self.end_period()
@@ -89,7 +102,12 @@ impl Pace {
 
     /// In place of [`advance`](Self::advance) while the load is paused. That time offers nothing, and misses nothing.
     pub fn skip(&mut self, now: Instant) {
-        self.began += now - std::mem::replace(&mut self.advanced, now);
+        self.advanced = now;
+    }
+
+    /// See [`Shares`](crate::Shares).
+    pub fn set_share(&mut self, share: f64) {
+        self.share = share;
     }
 
     fn end_period(&mut self) -> u64 {

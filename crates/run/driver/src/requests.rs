@@ -44,6 +44,11 @@ pub struct Pacing {
     pub is_paused: bool,
 }
 
+/// Each driver slot's part of the plan's rate, where 1 is an equal part. The answer is the fraction of its recent time in which
+/// the driver was busy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shares(pub Vec<f64>);
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Poll;
 
@@ -124,6 +129,7 @@ rpc::requests! {
     Prepare => Prepared, within LONG_CALL_TIMEOUT;
     Begin => RecentActivity;
     Pacing => ();
+    Shares => f64;
     Poll => Progress;
     Undelivered => Option<u64>;
     Stop => Progress, within Duration::from_secs(120);

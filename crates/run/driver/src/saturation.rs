@@ -21,7 +21,8 @@ struct Sample {
     at: Instant,
     /// For how long the thread had worked by then.
     busy: Duration,
-    was_saturated: bool,
+    /// The part of the time since the sample before in which it had worked.
+    busy_share: f64,
 }
 
 impl Saturation {
@@ -30,15 +31,20 @@ impl Saturation {
         self.is_driver_saturated(Instant::now(), busy) || adapter.is_saturated()
     }
 
+    /// As of the latest sample.
+    pub fn busy_share(&self, adapter: &dyn Adapter) -> f64 {
+        if adapter.is_saturated() { 1.0 } else { self.0.lock().map_or(0.0, |last| last.busy_share) }
+    }
+
     fn is_driver_saturated(&self, at: Instant, busy: impl Fn() -> Duration) -> bool {
         let mut last = self.0.lock();
-        let last = last.get_or_insert_with(|| Sample { at, busy: busy(), was_saturated: false });
+        let last = last.get_or_insert_with(|| Sample { at, busy: busy(), busy_share: 0.0 });
         if at - last.at >= SAMPLE_INTERVAL {
             let busy = busy();
-            let was_saturated = busy - last.busy >= (at - last.at).mul_f64(BUSY_SHARE);
-            *last = Sample { at, busy, was_saturated };
+            let busy_share = (busy - last.busy).div_duration_f64(at - last.at);
+            *last = Sample { at, busy, busy_share };
         }
-        last.was_saturated
+        last.busy_share >= BUSY_SHARE
     }
 }
 

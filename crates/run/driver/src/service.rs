@@ -42,8 +42,8 @@ use crate::workload::{Resources, Workload};
 use crate::workloads::{self, Compactions};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Progress,
-    ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Stop, Undelivered,
-    stragglers,
+    ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Shares, Stop,
+    Undelivered, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -92,6 +92,7 @@ async fn serve_as_given(
         .on(Driver::prepare)
         .on(Driver::begin)
         .on(Driver::pace)
+        .on(Driver::take_share)
         .on(Driver::poll)
         .on(Driver::undelivered)
         .on(Driver::stop)
@@ -210,6 +211,7 @@ impl Driver {
             awaiting_store: WaitTime::default(),
             flushing: Default::default(),
             saturation: Default::default(),
+            share: 1.0.into(),
         });
         let writer = Writer::open(context, settings.policy, settings.recorded_workers()?, clock).await?;
         let handles: Vec<_> = numbers.map(|number| writer.handle(number)).collect();
@@ -307,6 +309,12 @@ impl Driver {
         pause.set(is_paused, Instant::now());
         self.paced.notify_one();
         Ok(())
+    }
+
+    async fn take_share(self: Arc<Self>, Shares(shares): Shares) -> anyhow::Result<f64> {
+        let WorkerContext { share, saturation, adapter, .. } = &*self.worker_context;
+        *share.lock() = *shares.get(self.settings.slot() as usize).context("this slot has no share")?;
+        Ok(saturation.busy_share(&**adapter))
     }
 
     /// A client that never reconnects fails just as it would if the store were down. So while nothing succeeds, the

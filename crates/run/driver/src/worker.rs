@@ -70,6 +70,8 @@ pub struct WorkerContext {
     /// How many of the operations in flight are waiting for the record.
     pub flushing: AtomicUsize,
     pub saturation: Saturation,
+    /// This driver's entry in the latest [`Shares`](crate::Shares).
+    pub share: Mutex<f64>,
 }
 
 /// The right to have one request in flight. It keeps the buffers for that request's payloads.

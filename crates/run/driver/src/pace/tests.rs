@@ -26,6 +26,18 @@ fn a_driver_that_keeps_up_or_catches_up_misses_nothing() {
 }
 
 #[test]
+fn a_new_share_changes_the_rate_from_then_on() {
+    let (scoreboard, start) = (Scoreboard::default(), Instant::now());
+    let mut pace = Pace::new(Some(1000.0), WORKERS, scoreboard.clone(), start);
+    let offered = [(1, 1.0), (2, 1.5), (3, 0.5)].map(|(second, share)| {
+        pace.set_share(share);
+        pace.advance(start + Duration::from_secs(second), || 0.0);
+        scoreboard.progress(Waits::default()).counts.offered
+    });
+    assert_eq!(offered, [1000, 2500, 3000]);
+}
+
+#[test]
 fn a_slow_store_is_not_the_testers_fault_and_a_slow_record_is() {
     assert_eq!(missed(5, 1, 1.0), 0);
     assert_eq!(missed(5, 1, 0.0), 7751);

@@ -293,7 +293,8 @@ impl Shared {
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 let waited = self.awaiting_record.take_share(workers);
                 let is_able = self.worker_context.follower.is_fresh() && !self.worker_context.is_saturated();
-                turns.tick(if is_able { waited } else { 1.0 }, is_paused.then(|| lanes.in_flight()));
+                let share = *self.worker_context.share.lock();
+                turns.tick(share, if is_able { waited } else { 1.0 }, is_paused.then(|| lanes.in_flight()));
                 // One turn lets a session end its step, and the next is for its retry.
                 while is_paused && self.worker_context.waits.lock().take_extra_probe() {
                     turns.release_one();

@@ -54,8 +54,9 @@ impl Turns {
     }
 
     /// Called every few milliseconds.
-    pub fn tick(&self, tester_share: f64, probes_in_flight: Option<usize>) {
+    pub fn tick(&self, load_share: f64, tester_share: f64, probes_in_flight: Option<usize>) {
         let mut queue = self.0.lock();
+        queue.pace.set_share(load_share);
         (queue.tester_share, queue.probes_in_flight) = (tester_share, probes_in_flight);
         queue.release();
     }
