@@ -1,5 +1,7 @@
 //! What `docs/reference/refstore.md` says of commands and errors.
 
+use rustix::process::Signal;
+
 use crate::cluster::{ALL, Cluster, REDELIVERY_MS, sleep_ms};
 
 const LONG_TIMEOUT: [&str; 2] = ["--request-timeout", "60s"];
@@ -36,6 +38,19 @@ fn every_command_works_on_every_node_even_one_outside_the_group() {
     }
     let counts = ALL.map(|node| cluster.retry_until_ok(node, "REQUESTS").parse::<usize>().unwrap());
     assert_eq!(counts.iter().sum::<usize>(), 19);
+}
+
+#[test]
+fn a_tagged_request_is_answered_while_an_earlier_one_waits() {
+    let cluster = Cluster::new(&LONG_TIMEOUT);
+    let mut client = cluster.client(0);
+    assert_eq!([client.call("TAGGED 7 SET k a").unwrap(), client.reply().unwrap()], ["7", "OK"]);
+    cluster.signal(&ALL[1..], Signal::STOP);
+    client.send("TAGGED 8 GET k\r\nTAGGED 9 NEXT\r\n").unwrap();
+    assert_eq!(client.reply().unwrap(), "9");
+    assert!(client.reply().unwrap().starts_with("-ERR"));
+    cluster.signal(&ALL[1..], Signal::CONT);
+    assert_eq!([client.reply().unwrap(), client.reply().unwrap()], ["8", "a"]);
 }
 
 /// Every request goes to the only replica, which therefore does not lag.

@@ -184,3 +184,19 @@ fn once_one_lane_of_a_shard_that_hung_answers_each_other_gets_one_probe_at_once(
     lanes.release(first, true, elected);
     assert!(send(&mut lanes, 2, 501).is_some() && send(&mut lanes, 2, 502).is_none());
 }
+
+#[test]
+fn a_short_timeout_makes_a_lane_suspect_only_after_several_of_its_usual_waits() {
+    let (ms, mut now) = (Duration::from_millis, Instant::now());
+    let mut lanes = lanes(&Workload { timeout: ms(150), ..Workload::default() });
+    let mut is_suspect_after = |wait| {
+        let permit = lanes.regardless(Some(SICK), Key(0), Intent::Write, now);
+        now += ms(wait);
+        lanes.review(now);
+        let is_suspect = lanes.is_in_doubt(permit);
+        lanes.release(permit, true, now);
+        is_suspect
+    };
+    (0..3000).for_each(|_| _ = is_suspect_after(8));
+    assert_eq!([30, 51].map(is_suspect_after), [false, true]);
+}

@@ -37,27 +37,38 @@ impl Rig {
     }
 
     pub async fn serving(serves: &str, workload: &str) -> Rig {
-        let rig = Rig::new(serves, "", None, workload).await;
+        let rig = Rig::new(serves, "", "", None, workload).await;
         rig.start_recorders().await;
         rig
     }
 
     /// With this `store.ready.heal`, and every node at the address of this `listener`.
     pub async fn with_limit(limit: &str, listener: SocketAddr, workload: &str) -> Rig {
-        let rig = Rig::new("all", &format!(", ready.heal = '{limit}'"), Some(listener), workload).await;
+        let rig = Rig::new("all", &format!(", ready.heal = '{limit}'"), "", Some(listener), workload).await;
         rig.start_recorders().await;
         rig
     }
 
     pub async fn without_recorders(workload: &str) -> Rig {
-        Rig::new("all", "", None, workload).await
+        Rig::with_tester("", workload).await
     }
 
-    async fn new(serves: &str, store: &str, listener: Option<SocketAddr>, workload: &str) -> Rig {
+    /// With more settings for the `tester`, and no recorders yet.
+    pub async fn with_tester(tester: &str, workload: &str) -> Rig {
+        Rig::new("all", "", tester, None, workload).await
+    }
+
+    async fn new(
+        serves: &str,
+        store: &str,
+        tester: &str,
+        listener: Option<SocketAddr>,
+        workload: &str,
+    ) -> Rig {
         let text = format!(
             r#"
             store = {{ nodes = 3, port = 1, command = ["none"], serves = "{serves}", adapter = {{ kind = "refstore" }}{store} }}
-            tester = {{ drivers = 1, final_reads_timeout = "3s" }}
+            tester = {{ drivers = 1, final_reads_timeout = "3s"{tester} }}
             [workload]
             {workload}"#
         );
