@@ -269,7 +269,9 @@ fn decode(record: &Path, sealed: &Sealed) -> (Vec<(OpId, Finish)>, Vec<Exchange>
                 Entry::Finish { worker, finish, .. } => finishes.push((latest[&worker], finish)),
                 Entry::Exchange(exchange) => exchanges.push(exchange),
                 Entry::Checkpoint(_) | Entry::Close { .. } => {}
-                Entry::Event(_) | Entry::Overdue { .. } | Entry::Late { .. } => unreachable!(),
+                Entry::Event(_) | Entry::Overdue { .. } | Entry::Late { .. } | Entry::Unsent { .. } => {
+                    unreachable!()
+                }
             }
             Ok(())
         };
