@@ -270,7 +270,7 @@ impl LoadReport {
 
     fn of(facts: &Facts, analysis: &Analysis) -> LoadReport {
         let series = &analysis.series;
-        let mut all = Point::default();
+        let mut all = series.unplaced.clone();
         series.points().for_each(|(_, point)| all.add(point));
         let (start, end) = match facts.load {
             Some(Load { start, end }) => (start, end.unwrap_or(start)),

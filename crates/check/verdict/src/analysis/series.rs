@@ -17,6 +17,9 @@ const BINS_PER_DOUBLING: u32 = 4;
 pub struct Series {
     step_ns: i64,
     points: BTreeMap<i64, Point>,
+    /// The operations that may never have been sent, and so are no load at any time.
+    #[serde(default)]
+    pub(crate) unplaced: Point,
 }
 
 /// The operations that began within one step.
@@ -31,7 +34,11 @@ pub struct Point {
 
 impl Series {
     pub fn for_run_of(duration: Duration) -> Series {
-        Series { step_ns: (duration / POINTS).max(FINEST_STEP).as_nanos() as i64, points: BTreeMap::new() }
+        Series {
+            step_ns: (duration / POINTS).max(FINEST_STEP).as_nanos() as i64,
+            points: BTreeMap::new(),
+            unplaced: Point::default(),
+        }
     }
 
     pub fn step(&self) -> Duration {
@@ -65,9 +72,10 @@ impl Series {
             while let Some((Timed { op, orphan, .. }, rest)) = ops.split_first()
                 && is_within(op)
             {
-                // Such an orphan may never have been sent.
-                if !orphan || op.is_ok() {
-                    point.note(op);
+                if *orphan && !op.is_ok() {
+                    self.unplaced.note(op)
+                } else {
+                    point.note(op)
                 }
                 ops = rest;
             }
@@ -75,6 +83,7 @@ impl Series {
     }
 
     pub(crate) fn merge(&mut self, other: &Series) {
+        self.unplaced.add(&other.unplaced);
         for (&step, point) in &other.points {
             self.points.entry(step).or_default().add(point);
         }
