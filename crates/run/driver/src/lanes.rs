@@ -219,6 +219,11 @@ impl Lanes {
                 .is_some_and(|lane| lane.is_disrupted)
     }
 
+    /// How long a lane may be silent before it is suspect.
+    pub fn max_silence(&self) -> Duration {
+        self.max_silence
+    }
+
     pub fn shard_count(&self) -> usize {
         self.shards.len()
     }

@@ -30,6 +30,8 @@ use crate::write_once::WriteOnceKeys;
 /// An operation that no node can take is redrawn, so that one unavailable shard does not hold up the rest.
 /// After this many draws in a row, all shards are assumed unavailable.
 const DRAWS: usize = 8;
+/// A chasing read leaves alone, and so costs the driver and the store several wake-ups. Only a large run reaches this limit.
+const CHASES_A_TICK: u32 = 2;
 /// How many operations are drawn to find one of the kind, and for the node, that a probe needs.
 const PROBE_DRAWS: usize = 64;
 /// While keys wait, one probe in so many is for a node or a kind of operation.
@@ -51,7 +53,8 @@ pub struct Load {
     service_probes: usize,
     serves: Serves,
     has_reads: bool,
-    records_ahead: bool,
+    /// How many more reads may chase a write before the next tick.
+    chases_left: u32,
     pace: Pace,
     load_shapes: LoadShapes,
     load_shape: LoadShape,
@@ -92,7 +95,7 @@ impl Load {
             service_probes: 0,
             serves: plan.serves(),
             has_reads: plan.workload.observes(),
-            records_ahead: !plan.record_ahead().is_zero(),
+            chases_left: CHASES_A_TICK,
             pace: Pace::new(rate, workers, scoreboard.clone(), now),
             load_shapes: LoadShapes::of(plan),
             load_shape: LoadShape::PLAIN,
@@ -259,10 +262,12 @@ impl Load {
                 return Some(is_spare.then(|| self.aim_at_staleness(job, lanes)).flatten().unwrap_or(job));
             } else if let Some(permit) = lanes.any(key, intent, now) {
                 self.generator.issued(key);
+                let chases = chases && self.chases_left > 0;
+                self.chases_left -= u32::from(chases);
                 let job = Job { chases, ..self.job(key, intent, permit) };
                 let job = self.aim_at_staleness(job, lanes).unwrap_or(job);
                 let is_urgent = intent.can_excuse_a_loss() || lanes.is_in_doubt(permit);
-                let can_wait = self.records_ahead && !is_urgent;
+                let can_wait = self.worker_context.records_ahead && !is_urgent;
                 return Some(if can_wait { Job { can_wait, ..job } } else { self.sampled(job) });
             } else {
                 refusals += 1;
@@ -333,6 +338,7 @@ impl Source for Load {
 
     fn tick(&mut self, lanes: &Lanes, now: Instant) {
         self.read_clock();
+        self.chases_left = CHASES_A_TICK;
         self.pace.set_share(*self.worker_context.share.lock());
         if !self.is_over(now) {
             self.advance_pace(now);

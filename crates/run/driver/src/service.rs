@@ -202,6 +202,7 @@ impl Driver {
             keep_payloads: plan.tester.keep_payloads,
             timeout: plan.workload.timeout,
             commit_interval: settings.policy.commit_interval,
+            records_ahead: !plan.record_ahead().is_zero(),
             activity: Activity::default(),
             outstanding: Outstanding::new(),
             unacknowledged: Unacknowledged::default(),

@@ -37,7 +37,7 @@ use crate::unacknowledged::Unacknowledged;
 use crate::wait_time::WaitTime;
 use crate::waits::Waits;
 
-/// A chasing read is held for at most the timeout divided by this, which is too short to make a lane suspect.
+/// A probe is delayed for at most the timeout divided by this, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
 
 /// The longest payload. What a read returns beyond that is not kept, so that it fits in a frame.
@@ -59,6 +59,7 @@ pub struct WorkerContext {
     pub keep_payloads: bool,
     pub timeout: Duration,
     pub commit_interval: Duration,
+    pub records_ahead: bool,
     pub activity: Activity,
     pub outstanding: Outstanding,
     pub unacknowledged: Unacknowledged,
@@ -85,7 +86,8 @@ pub struct Worker {
 pub struct Assignment {
     pub worker: Worker,
     pub started: Started,
-    pub write_answered: Option<WriteAnswered>,
+    /// For a chasing read, with the longest that it may be held.
+    pub write_answered: Option<(WriteAnswered, Duration)>,
     /// See [`Pause::abandonment`].
     pub abandonment: CancellationToken,
 }
@@ -234,9 +236,9 @@ impl WorkerContext {
     }
 
     /// Holds back a chasing read or a probe.
-    async fn delay(&self, job: &Job, id: OpId, write_answered: Option<WriteAnswered>) {
+    async fn delay(&self, job: &Job, id: OpId, write_answered: Option<(WriteAnswered, Duration)>) {
         match write_answered {
-            Some(write_answered) => self.hold(write_answered, job.at_home).await,
+            Some((write_answered, limit)) => self.hold(write_answered, limit, job.at_home).await,
             None => sleep(self.spread(id)).await,
         }
         if !self.follower.is_fresh() {
@@ -252,14 +254,14 @@ impl WorkerContext {
     }
 
     /// Waits until the first moment at which a read provably follows the write that it chases.
-    async fn hold(&self, write_answered: WriteAnswered, at_home: bool) {
+    async fn hold(&self, write_answered: WriteAnswered, limit: Duration, at_home: bool) {
         let provably_after = async {
             write_answered.await.ok();
             if !at_home {
                 sleep(Duration::from_nanos(2 * self.follower.now().skew().0)).await;
             }
         };
-        timeout(self.timeout / LONGEST_HOLD, provably_after).await.ok();
+        timeout(limit, provably_after).await.ok();
     }
 
     /// Gets a client. A failure to connect is a definite failure, since the request has not been sent.

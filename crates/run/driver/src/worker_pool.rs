@@ -146,11 +146,20 @@ impl WorkerPool {
             }
             context.awaiting_store.set(in_flight.len() - context.flushing.load(Ordering::Relaxed));
 
+            // Replies wake the driver thousands of times a second, each time with cold caches. So while every job is waiting for
+            // a tick anyway, a reply is only timed and recorded, and the rest is left to that tick.
+            let is_lazy = !self.ahead.is_empty() && self.ahead.due().is_none() && self.committing.is_empty();
             let answered = poll_fn(|task| {
+                let earlier = reports.len();
                 if catch_unwind(AssertUnwindSafe(|| in_flight.advance(task, &mut reports))).is_err() {
                     reports.push(Err(anyhow!("an operation has panicked")));
                 }
-                if reports.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+                for Report { job, .. } in reports[earlier..].iter().flatten() {
+                    if job.chases || !job.intent.observes() {
+                        self.chased_writes.remove(&job.key);
+                    }
+                }
+                if is_lazy || reports.is_empty() { Poll::Pending } else { Poll::Ready(()) }
             });
             let mut has_ticked = false;
             tokio::select! {
@@ -161,15 +170,15 @@ impl WorkerPool {
                 () = yield_now(), if can_send && !self.sendable.is_empty() => {}
             }
             now = Instant::now();
+            for report in reports.drain(..) {
+                self.settle(source, report?, now);
+            }
             if has_ticked {
                 surveys.try_recv().into_iter().for_each(|shards| self.lanes.learn(shards));
                 // Requests are abandoned during a pause, which may have ended since the last tick.
                 let was_paused = source.is_paused();
                 in_flight.wake_if(|overdue_from| was_paused || overdue_from <= now);
                 self.tick(source, now);
-            }
-            for report in reports.drain(..) {
-                self.settle(source, report?, now);
             }
         }
     }
@@ -189,8 +198,8 @@ impl WorkerPool {
             self.scoreboard
                 .settled(&Answer::Failed, Some("not sent, since the store was not answering".into()));
         }
-        if self.ahead.due().is_some_and(|next| next.end > self.durable) {
-            self.writer.hurry();
+        if let Some(next) = self.ahead.due() {
+            self.writer.hurry(next.end);
         }
     }
 
@@ -241,9 +250,10 @@ impl WorkerPool {
     }
 
     fn assign(&mut self, started: Started) -> Assignment {
+        let longest_hold = self.lanes.max_silence() / 2;
         Assignment {
             worker: self.idle.pop().expect("a worker is idle"),
-            write_answered: started.job.chases.then(|| self.release_read(started.job.key)),
+            write_answered: started.job.chases.then(|| (self.release_read(started.job.key), longest_hold)),
             abandonment: self.worker_context.pause.abandonment(),
             started,
         }
@@ -265,9 +275,6 @@ impl WorkerPool {
         let job = &report.job;
         self.idle.push(report.worker);
         self.free_numbers.push(report.id.worker);
-        if job.chases || !job.intent.observes() {
-            self.chased_writes.remove(&job.key);
-        }
         let keeps_refusing = self.lanes.release(job.permit, matches!(report.answer, Answer::Ok(_)), now);
         if keeps_refusing && report.client.is_none() {
             self.pool.close_idle_of(job.permit.lane);
@@ -292,8 +299,10 @@ impl WorkerPool {
 }
 
 pub fn tick_interval(worker_context: &WorkerContext) -> Interval {
+    // Jobs that were recorded ahead leave at each tick, and so in the same bursts as a commit would release.
+    let ticks_a_commit = if worker_context.records_ahead { 1 } else { TICKS_A_COMMIT };
     let mut ticks =
-        interval((worker_context.commit_interval / TICKS_A_COMMIT).clamp(SHORTEST_TICK, LONGEST_TICK));
+        interval((worker_context.commit_interval / ticks_a_commit).clamp(SHORTEST_TICK, LONGEST_TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     ticks
 }

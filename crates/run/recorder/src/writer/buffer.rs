@@ -76,6 +76,10 @@ impl WriteBuffer {
         lock(&self.state).encoder.has_exchange()
     }
 
+    pub fn open_frame(&self) -> FrameNo {
+        lock(&self.state).encoder.open_frame()
+    }
+
     pub fn commit_at_once(&self) {
         lock(&self.state).commits_at_once = true;
     }

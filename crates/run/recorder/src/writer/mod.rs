@@ -141,9 +141,11 @@ impl Writer {
         self.buffer.note(|encoder| encoder.unsent(worker));
     }
 
-    /// Ends the lingering of all that has been written so far.
-    pub fn hurry(&self) {
-        self.buffer.write_awaited(|_| ()).ok();
+    /// Ends the lingering of the frames before `end`.
+    pub fn hurry(&self, end: FrameNo) {
+        if self.buffer.open_frame() < end {
+            self.buffer.write_awaited(|_| ()).ok();
+        }
     }
 
     /// Records an exchange with the reference clock. They must come in order.
