@@ -51,6 +51,10 @@ impl Ahead {
         self.queued.len() + self.held.len() >= self.capacity.max(1)
     }
 
+    pub fn held(&self) -> usize {
+        self.held.len()
+    }
+
     pub fn push(&mut self, started: Started) {
         self.queued.push_back(started);
     }

@@ -75,13 +75,15 @@ impl WorkerPool {
     ) -> WorkerPool {
         let (plan, first) = (&settings.plan, handles[0].next_id().worker);
         let (workers, max_ahead) = (handles.len(), Settings::max_ahead(plan) as usize);
+        // Jobs are chosen and sent at ticks, so a whole number of those would be missed by a hair half of the time.
+        let lead = plan.record_ahead().saturating_sub(worker_context.commit_interval / 2);
         WorkerPool {
             worker_context,
             writer,
             durable: FrameNo(0),
             free_numbers: (first..first + (workers + max_ahead) as i64).rev().collect(),
             idle: std::iter::repeat_with(Worker::default).take(workers).collect(),
-            ahead: Ahead::new(plan.record_ahead(), max_ahead, Instant::now()),
+            ahead: Ahead::new(lead, max_ahead, Instant::now()),
             committing: VecDeque::new(),
             sendable: VecDeque::new(),
             chased_writes: FxHashMap::default(),
@@ -144,7 +146,8 @@ impl WorkerPool {
                     in_flight.push(now + context.timeout, assignment.carry_out(&context, &writer, client));
                 }
             }
-            context.awaiting_store.set(in_flight.len() - context.flushing.load(Ordering::Relaxed));
+            let at_the_store = in_flight.len() - context.flushing.load(Ordering::Relaxed);
+            context.awaiting_store.set(at_the_store + self.ahead.held());
 
             // Replies wake the driver thousands of times a second, each time with cold caches. So while every job is waiting for
             // a tick anyway, a reply is only timed and recorded, and the rest is left to that tick.
