@@ -30,7 +30,10 @@ pub trait Source {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job>;
 
     /// A job that [could wait](Job::can_wait) is about to be sent, with a renewed permit.
-    fn depart(&mut self, _job: &Job) {}
+    fn depart(&mut self, _job: &Job, _lanes: &Lanes) {}
+
+    /// A job that could wait will never be sent, or settled.
+    fn withdraw(&mut self, _job: &Job) {}
 
     /// Handles the outcome of one of this source's jobs that was sent.
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant);

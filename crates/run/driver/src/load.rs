@@ -259,21 +259,25 @@ impl Load {
                 // It is not sampled, since the store owes no answer there.
                 self.generator.issued(key);
                 let job = Job { chases, ..self.job(key, intent, permit) };
-                return Some(is_spare.then(|| self.aim_at_staleness(job, lanes)).flatten().unwrap_or(job));
+                let job = is_spare.then(|| self.aim_at_staleness(job, lanes)).flatten().unwrap_or(job);
+                return Some(Job { can_wait: self.can_wait(&job, lanes), ..job });
             } else if let Some(permit) = lanes.any(key, intent, now) {
                 self.generator.issued(key);
                 let chases = chases && self.chases_left > 0;
                 self.chases_left -= u32::from(chases);
                 let job = Job { chases, ..self.job(key, intent, permit) };
                 let job = self.aim_at_staleness(job, lanes).unwrap_or(job);
-                let is_urgent = intent.can_excuse_a_loss() || lanes.is_in_doubt(permit);
-                let can_wait = self.worker_context.records_ahead && !is_urgent;
+                let can_wait = self.can_wait(&job, lanes);
                 return Some(if can_wait { Job { can_wait, ..job } } else { self.sampled(job) });
             } else {
                 refusals += 1;
             }
         }
         None
+    }
+
+    fn can_wait(&self, job: &Job, lanes: &Lanes) -> bool {
+        self.worker_context.records_ahead && !job.intent.can_excuse_a_loss() && !lanes.is_in_doubt(job.permit)
     }
 
     /// A node that is cut off, frozen or starting gets few reads, so each asks for what it is most likely to lack.
@@ -316,8 +320,16 @@ impl Source for Load {
         job.inspect(|job| self.generator.sending(job.key, job.intent))
     }
 
-    fn depart(&mut self, job: &Job) {
-        self.sampled(*job);
+    fn depart(&mut self, job: &Job, lanes: &Lanes) {
+        if lanes.is_replica(job.permit.lane) {
+            self.sampled(*job);
+        }
+    }
+
+    fn withdraw(&mut self, job: &Job) {
+        if !job.intent.observes() {
+            self.generator.unacknowledged(job.key);
+        }
     }
 
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant) {

@@ -195,7 +195,8 @@ impl WorkerPool {
         } else {
             self.ahead.tick(source.is_over(now), now)
         };
-        for Started { id, .. } in unwanted {
+        for Started { job, id, .. } in unwanted {
+            source.withdraw(&job);
             self.writer.withdraw(id.worker);
             self.free_numbers.push(id.worker);
             self.scoreboard
@@ -241,7 +242,7 @@ impl WorkerPool {
         while !self.idle.is_empty()
             && let Some(started) = self.ahead.take(self.durable, |permit| self.lanes.renew(permit, now))
         {
-            source.depart(&started.job);
+            source.depart(&started.job, &self.lanes);
             let assignment = self.assign(started);
             self.sendable.push_back(assignment);
         }
