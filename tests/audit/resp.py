@@ -83,8 +83,13 @@ def parse(text, at):
 
 
 def exchanges(requests, replies):
-    """Each command with its times and its reply, which come in the same order."""
-    for (start, words), (end, reply) in zip(requests.messages(), chain(replies.messages(), repeat(NO_REPLY))):
+    """Each command with its times and its reply. Replies come in the same order, or else each follows its tag."""
+    sent, answers = list(requests.messages()), replies.messages()
+    if sent and sent[0][1][:1] == ["TAGGED"]:
+        by_tag = {tag: reply for (_, tag), reply in zip(answers, answers)}
+        answers = [by_tag.get(int(words[1]), NO_REPLY) for _, words in sent]
+        sent = [(start, words[2:]) for start, words in sent]
+    for (start, words), (end, reply) in zip(sent, chain(answers, repeat(NO_REPLY))):
         yield start, end, words, reply
 
 

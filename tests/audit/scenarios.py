@@ -165,6 +165,7 @@ ALL = [
     Scenario("kills", "pass", KILLS, ordeals=DAMAGED),
     Scenario("all-kinds", "pass", KILLS, "kinds=all duration=60s home_keys=half", ordeals=FORGED),
     Scenario("ahead", "pass", KILLS, settings='record_ahead = "60ms"\n', ordeals=FORGED),
+    Scenario("multiplex", "pass", ASSORTED, "multiplex=true", ordeals=FORGED),
     Scenario("crash", "store-failure", "crash_store node, kill nemesis, kill controller, kill driver"),
     Scenario("stale", "violation", KILLS, "bug=deposed-leader-reads", ordeals=DAMAGED),
     Scenario(

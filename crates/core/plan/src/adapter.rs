@@ -14,7 +14,8 @@ pub enum Adapter {
     /// Faultline's own reference store.
     Refstore {
         /// Whether a driver's requests to a node share one connection, on which replies come in any order.
-        // GAIN
+        // On, one machine passed at 400,000 op/s and not 248,000. Off because a store needs the TAGGED command for it, and
+        // most real clients have a connection each. Turn it on if packets limit the rate. See journal/shared-connections.md.
         #[serde(default)]
         multiplex: bool,
     },
