@@ -96,7 +96,7 @@ audit-programs:
 
 # Needs cargo-fuzz and a nightly compiler.
 FUZZ_SECONDS = 300
-fuzz: fuzz-jsonl fuzz-edn fuzz-frames fuzz-wire fuzz-request fuzz-attribution
+fuzz: fuzz-jsonl fuzz-edn fuzz-frames fuzz-relay fuzz-wire fuzz-request fuzz-attribution
 fuzz-%:
 	mkdir -p fuzz/corpus/$*
 	cargo +nightly fuzz run --sanitizer none $* fuzz/corpus/$* fuzz/seeds/$* -- -max_total_time=$(FUZZ_SECONDS) -timeout=10

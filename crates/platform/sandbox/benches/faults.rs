@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::hint::black_box;
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
@@ -19,6 +20,7 @@ use sandbox::{
 };
 use tempfile::TempDir;
 
+const ECHO_PORT: u16 = 7000;
 const ROUNDS: usize = 200;
 const EXT4: Disk = Disk::Ext4 { bytes: 256 << 20 };
 const FUSE: Disk = Disk::Fuse(FuseSpec {
@@ -39,6 +41,13 @@ fn main() -> Result<()> {
             black_box(Instant::now());
             thread::sleep(Duration::from_millis(1));
         },
+        Some("echo") => TcpListener::bind(("0.0.0.0", ECHO_PORT))?.incoming().try_for_each(|stream| {
+            let stream = stream?;
+            stream.set_nodelay(true)?;
+            thread::spawn(move || std::io::copy(&mut &stream, &mut &stream));
+            Ok(())
+        }),
+        Some("heals") => time_heals(),
         Some("costs") => print_costs_to_a_store(),
         Some("exercise") => match [2, 3].map(|index| env::args().nth(index)) {
             [Some(tool), Some(script)] => exercise(tool.as_ref(), script),
@@ -49,6 +58,7 @@ fn main() -> Result<()> {
                 println!("{disk:?}");
                 time_faults(disk)?;
             }
+            time_heals()?;
             compare_stores()
         }
     }
@@ -95,6 +105,45 @@ fn time_faults(disk: Disk) -> Result<()> {
         drop(sandbox);
         Ok(())
     })?;
+    timings.print();
+    Ok(())
+}
+
+/// How long after a heal a connection has had all its answers. TCP's backoff would make that about as long as the fault.
+fn time_heals() -> Result<()> {
+    const MESSAGES: usize = 170;
+    let (sandbox, _folder) = sandbox(1, ourselves("echo")?, Disk::Directory, false)?;
+    let (client, mut timings) = (sandbox.add_client(ClientId(0))?, Timings::default());
+    act(&sandbox, &sandbox.nodes(), &Action::Start)?;
+    thread::sleep(Duration::from_millis(500));
+    let connect = || -> Result<Vec<TcpStream>> {
+        sandbox::enter_network(&client)?;
+        (0..20).map(|_| Ok(TcpStream::connect((sandbox::node_address(NodeId(0)), ECHO_PORT))?)).collect()
+    };
+    let ends = vec![Party::Clients, Party::Node(NodeId(0))];
+    for (name, senders, effect) in
+        [("cut", 2, Effect::Cut), ("one-way cut", 1, Effect::Cut), ("50% loss", 2, Effect::Loss(0.5))]
+    {
+        let streams = thread::scope(|scope| scope.spawn(connect).join().expect("it does not panic"))?;
+        streams.iter().try_for_each(|stream| stream.set_nodelay(true))?;
+        sandbox.set_network(&[Rule { from: ends[..senders].to_vec(), to: ends.clone(), effect }])?;
+        for _ in 0..MESSAGES {
+            streams.iter().try_for_each(|mut stream| stream.write_all(&[0; 100]))?;
+            thread::sleep(Duration::from_millis(10));
+        }
+        let healed = Instant::now();
+        sandbox.set_network(&[])?;
+        let drain =
+            |mut stream: &TcpStream| stream.read_exact(&mut [0; 100 * MESSAGES]).map(|()| healed.elapsed());
+        let times = thread::scope(|scope| {
+            let readers = Vec::from_iter(streams.iter().map(|stream| scope.spawn(move || drain(stream))));
+            readers
+                .into_iter()
+                .map(|reader| reader.join().expect("it does not panic"))
+                .collect::<Result<_, _>>()
+        })?;
+        timings.0.insert(format!("flow after {name}"), times);
+    }
     timings.print();
     Ok(())
 }

@@ -60,6 +60,8 @@ pub use launcher::{AdapterSpec, Confined, Launcher};
 pub use metering::{MeteredAllocator, share_one_heap};
 pub use name_lookup::use_builtin_name_lookup;
 pub use namespace::{enter_network, gain_privilege};
+#[cfg(feature = "fuzzing")]
+pub use network::relay_frames;
 pub use network::{PathQuality, TunnelProbe};
 pub use node::Interrupter;
 pub use results::{Exit, ExitStatus};

@@ -34,6 +34,10 @@ impl LinkEffect {
         effect
     }
 
+    pub fn may_drop(self) -> bool {
+        self.cut || self.loss > 0.0
+    }
+
     pub fn is_silent(self) -> bool {
         self.cut || self.held
     }

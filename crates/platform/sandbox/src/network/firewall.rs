@@ -75,15 +75,16 @@ fn dropped_by(rule: &Rule) -> Option<Steps> {
     }
 }
 
-/// Sends to the relay what `sender`'s rules delay or hold, and the TCP segments that they cut.
+/// Sends to the relay what `sender`'s rules delay or hold, and the TCP segments that they may drop.
 fn add_diversions(transaction: &mut Transaction, rules: &[Rule], sender: Endpoint, relay: Link) {
     let receivers = |is_wanted: fn(&Rule) -> bool| {
         let rules = rules.iter().filter(|rule| is_wanted(rule) && rule.from.contains(&sender.party()));
         Vec::from_iter(rules.flat_map(|rule| rule.to.iter().copied()).collect::<BTreeSet<Party>>())
     };
-    let (delayed, cut) = (receivers(Rule::is_delay), receivers(|rule| rule.effect == Effect::Cut));
+    let (delayed, dropped) =
+        (receivers(Rule::is_delay), receivers(|rule| matches!(rule.effect, Effect::Cut | Effect::Loss(_))));
     let relayed = receivers(Rule::needs_relay);
-    if relayed.is_empty() && cut.is_empty() {
+    if relayed.is_empty() && dropped.is_empty() {
         return;
     }
     let chain = transaction.ingress_chain(&sender.to_string());
@@ -92,7 +93,7 @@ fn add_diversions(transaction: &mut Transaction, rules: &[Rule], sender: Endpoin
         transaction.rule(&chain, Steps::all_but_arp().sent_to_a_group().divert_to(relay));
     }
     let tcp = Steps::ipv4().bytes_are(PROTOCOL, &[libc::IPPROTO_TCP as u8]);
-    for (frames, receivers) in [(Steps::all_but_arp(), relayed), (tcp, cut)] {
+    for (frames, receivers) in [(Steps::all_but_arp(), relayed), (tcp, dropped)] {
         for steps in narrow(transaction, &chain, &[frames], DESTINATION, &receivers) {
             transaction.rule(&chain, steps.divert_to(relay));
         }

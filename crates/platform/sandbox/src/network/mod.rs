@@ -39,6 +39,8 @@ use crate::{Evidence, Overlay, Peer, Rule};
 
 pub use self::holds::probe_hold;
 pub use self::outage::{HalfOpen, Outage, can_destroy_closed_sockets, silence};
+#[cfg(feature = "fuzzing")]
+pub use self::relay::fuzzing::relay_frames;
 pub use self::reset::Resetter;
 pub use self::sockets::{SocketTable, States};
 pub use self::tunnel_probe::{PathQuality, TunnelProbe};

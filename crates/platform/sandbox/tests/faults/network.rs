@@ -87,9 +87,18 @@ fn a_cut_is_silent_and_goes_one_way() {
     assert_eq!(deliveries(&one, &two, node_address(N2), 5), 5);
 }
 
-/// The sender has given up by then, so the segment can't be a retransmission.
 #[test]
 fn the_last_segment_that_a_cut_stopped_arrives_at_the_heal_and_no_sooner() {
+    assert_last_segment_arrives_at_the_heal(&split(&[N1], &[N2]));
+}
+
+#[test]
+fn the_last_segment_that_was_lost_arrives_at_the_heal_and_no_sooner() {
+    assert_last_segment_arrives_at_the_heal(&[rule(&[N1], &[N2], Effect::Loss(1.0))]);
+}
+
+/// The sender has given up by then, so the segment can't be a retransmission.
+fn assert_last_segment_arrives_at_the_heal(rules: &[Rule]) {
     let rig = Rig::running(2, script(IDLE));
     let listener = within(&rig.network_of(N2), || TcpListener::bind((node_address(N2), 0)).unwrap());
     let mut sender =
@@ -97,7 +106,7 @@ fn the_last_segment_that_a_cut_stopped_arrives_at_the_heal_and_no_sooner() {
     let (mut receiver, mut received) = (listener.accept().unwrap().0, [0; 5]);
     setsockopt(&sender, TcpUserTimeout, &1).unwrap();
 
-    enforce(&[&rig], &split(&[N1], &[N2]));
+    enforce(&[&rig], rules);
     sender.write_all(b"hello").unwrap();
     assert_eq!(sender.read(&mut received).unwrap_err().kind(), ErrorKind::TimedOut);
     receiver.set_read_timeout(Some(Duration::from_millis(1))).unwrap();

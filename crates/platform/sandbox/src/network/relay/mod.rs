@@ -3,11 +3,13 @@
 //! The firewall diverts those packets out of one port of the bridge, a veth pair with a packet socket at its far end. What
 //! the relay writes back goes on its way from that port. Unlike netem or a tap, that needs no root and no device file.
 //!
-//! The relay also gets the TCP segments that meet a cut, and delivers each connection's last ones at the heal. TCP doubles
-//! the time between retransmissions, so a connection would otherwise stay silent for up to as long again as the cut
-//! lasted.
+//! The relay also gets the TCP segments that meet a cut or a loss, and delivers each connection's last ones at the heal. TCP
+//! doubles the time between retransmissions, so a connection would otherwise stay silent for up to as long again as the
+//! fault lasted.
 
 mod frame;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod hold;
 mod queues;
 

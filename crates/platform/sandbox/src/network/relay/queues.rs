@@ -20,8 +20,8 @@ pub struct Queues {
     /// By due time, and then by arrival.
     outgoing: BTreeMap<(Instant, u64), Frame>,
     arrivals: u64,
-    /// The last segment of each kind that met a cut, so that an acknowledgement does not replace data.
-    cut: BTreeMap<Segment, Frame>,
+    /// The last segment of each kind that met a cut or a loss, so that an acknowledgement does not replace data.
+    last_segments: BTreeMap<Segment, Frame>,
     holds: BTreeMap<u64, Hold>,
     /// The last holds to end, which a probe may still ask about.
     released: VecDeque<(u64, Hold)>,
@@ -37,7 +37,7 @@ impl Queues {
     /// Replaces the rules, and frees what only the old ones kept. Other machines may still enforce a cut for `heal_lag`,
     /// so its segments are sent again after that time.
     pub fn set_rules(&mut self, rules: &[Rule], now: Instant, heal_lag: Option<Duration>) {
-        self.rules = rules.to_vec();
+        let earlier = std::mem::replace(&mut self.rules, rules.to_vec());
         let has_ended =
             |id: &u64, _: &mut Hold| rules.iter().filter_map(Rule::hold).all(|(other, _)| other != *id);
         for (id, mut hold) in Vec::from_iter(self.holds.extract_if(.., has_ended)) {
@@ -51,12 +51,12 @@ impl Queues {
             self.send_canaries(id, now);
         }
         let is_healed = |_: &Segment, frame: &mut Frame| {
-            frame
-                .sender()
-                .zip(frame.receiver())
-                .is_some_and(|(from, to)| !LinkEffect::of(from, to, rules).cut)
+            frame.sender().zip(frame.receiver()).is_some_and(|(from, to)| {
+                let effect = LinkEffect::of(from, to, rules);
+                !effect.may_drop() || !effect.cut && LinkEffect::of(from, to, &earlier).cut
+            })
         };
-        for (_, frame) in Vec::from_iter(self.cut.extract_if(.., is_healed)) {
+        for (_, frame) in Vec::from_iter(self.last_segments.extract_if(.., is_healed)) {
             self.bytes -= frame.0.len();
             heal_lag.into_iter().for_each(|lag| self.route(frame.clone(), now + lag));
             self.route(frame, now);
@@ -80,18 +80,21 @@ impl Queues {
 
     pub fn route(&mut self, frame: Frame, now: Instant) {
         let probe = frame.probe();
-        let has_room = self.bytes < MAX_BYTES + probe.map_or(0, |_| 1 << 20);
+        let has_room = self.bytes() < MAX_BYTES + probe.map_or(0, |_| 1 << 20);
         let Some(sender) = frame.sender().filter(|_| has_room) else { return };
         let Some(receiver) = frame.receiver() else {
             return self.send_at(frame, now + LinkEffect::longest_delay(sender, &self.rules));
         };
         let effect = LinkEffect::of(sender, receiver, &self.rules);
-        if effect.cut
-            && let Some(segment) = frame.segment()
-        {
+        if let Some(segment) = frame.segment().filter(|_| effect.may_drop()) {
             self.bytes += frame.0.len();
-            self.bytes -= self.cut.insert(segment, frame).map_or(0, |replaced| replaced.0.len());
-        } else if let Some(id) = self.hold_for(&frame, (sender, receiver)) {
+            self.bytes -=
+                self.last_segments.insert(segment, frame.clone()).map_or(0, |replaced| replaced.0.len());
+            if effect.cut {
+                return;
+            }
+        }
+        if let Some(id) = self.hold_for(&frame, (sender, receiver)) {
             let hold = self.holds.entry(id).or_default();
             match probe {
                 Some(probe) if probe.canary_of().is_some() => {
@@ -106,6 +109,10 @@ impl Queues {
         } else {
             self.send_at(frame, now + effect.delay);
         }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub fn next_due(&self) -> Option<Instant> {
