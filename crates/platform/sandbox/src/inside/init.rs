@@ -443,7 +443,11 @@ impl Init {
             Condition::Paused => unless_served_from_outside(self.store.probe_paused()?.into()),
             Condition::DiskFaultMet(kind) => {
                 let fuse = self.disk.fuse().context("only a FUSE disk can misbehave")?;
-                unless_served_from_outside(fuse.daemon.ask::<Evidence>(Command::WasMet(kind))?.into())
+                // A fault that has not been met is probed every few milliseconds.
+                match fuse.daemon.ask::<Evidence>(Command::WasMet(kind))? {
+                    met if met.confirmed => unless_served_from_outside(met.into()),
+                    unmet => Ok(unmet.into()),
+                }
             }
             Condition::FullDiskUnnoticed => {
                 let fuse = self.disk.fuse().context("only a FUSE disk can be filled")?;
