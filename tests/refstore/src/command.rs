@@ -195,6 +195,7 @@ pub enum Step {
     Range { from: Row, to: Row },
     Append { row: Row, value: Blob },
     Cas { row: Row, expected: Option<Blob>, value: Blob },
+    Set { row: Row, value: Blob },
 }
 
 pub type Partition = u16;
@@ -386,7 +387,7 @@ impl Write {
 impl Step {
     pub fn written_row(&self) -> Option<Row> {
         match *self {
-            Step::Append { row, .. } | Step::Cas { row, .. } => Some(row),
+            Step::Append { row, .. } | Step::Cas { row, .. } | Step::Set { row, .. } => Some(row),
             Step::Get { .. } | Step::Range { .. } => None,
         }
     }

@@ -57,7 +57,8 @@ pub fn parse(name: &[u8], arguments: &[Blob], member: u64) -> Option<Command> {
     })
 }
 
-/// Any number of `GET row`, `RANGE from to`, `APPEND row value`, `CAS row expected value` and `CASNIL row value`.
+/// Any number of `GET row`, `RANGE from to`, `APPEND row value`, `SET row value`, `CAS row expected value` and
+/// `CASNIL row value`.
 fn steps(words: &[Blob]) -> Option<Vec<Step>> {
     let (mut words, mut steps) = (words.iter(), Vec::new());
     while let Some(verb) = words.next() {
@@ -67,6 +68,7 @@ fn steps(words: &[Blob]) -> Option<Vec<Step>> {
             b"GET" => Step::Get { row },
             b"RANGE" => Step::Range { from: row, to: number(&word()?)? },
             b"APPEND" => Step::Append { row, value: word()? },
+            b"SET" => Step::Set { row, value: word()? },
             b"CAS" => Step::Cas { row, expected: Some(word()?), value: word()? },
             b"CASNIL" => Step::Cas { row, expected: None, value: word()? },
             _ => return None,

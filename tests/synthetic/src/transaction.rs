@@ -157,7 +157,7 @@ impl Store {
                 Step::Range { from, to } => StepResult::Entries(
                     (*from..*to).map(|key| (key, read(key))).filter(|(_, list)| !list.is_empty()).collect(),
                 ),
-                Step::Append { .. } | Step::Cas { .. } => StepResult::Written,
+                Step::Append { .. } | Step::Cas { .. } | Step::Write { .. } => StepResult::Written,
             }
         };
         Reply { refused, results: steps.iter().enumerate().map(result).collect() }

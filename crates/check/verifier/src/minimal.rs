@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use history::transaction::Isolation;
 use history::{GroupModel, KeyHistory, Model, Op, OpId, Outcome, Reply, Value, transaction, weak_reads};
 use rustc_hash::FxHashMap;
 
@@ -55,10 +54,7 @@ pub fn needless_operation(
 /// Transactions that are illegal whatever their times prove more than fewer of them would with real time.
 fn without_needless_clocks<'a>(history: KeyHistory<'a>, witness: &[Op], limit: Duration) -> KeyHistory<'a> {
     let Some(GroupModel::Transaction(settings)) = history.model.group() else { return history };
-    let isolation = match settings.isolation.allows_overlap() {
-        true => Isolation::SnapshotIsolation,
-        false => Isolation::Serializable,
-    };
+    let isolation = settings.isolation.timeless();
     let timeless = KeyHistory { model: transaction::Settings { isolation, ..settings }.into(), ..history };
     if confirm(timeless, witness, limit, true).is_ok() { timeless } else { history }
 }

@@ -32,7 +32,7 @@ pub enum Shape {
     #[serde(alias = "cas-register")]
     Register,
     Append,
-    #[serde(alias = "list-append")]
+    #[serde(alias = "list-append", alias = "rw-register")]
     Transaction,
     FifoQueue,
     UnorderedQueue,

@@ -1,7 +1,7 @@
 //! Transactions over a group of keys. `docs/models/transaction.md` says which histories are legal.
 //!
-//! Every key holds a list of values, at first empty. A group is written either by appends or by conditional
-//! writes, and in the second case no list is longer than one.
+//! Every key holds a list of values, at first empty. A group is written by appends, by conditional writes or by
+//! blind writes, and only with appends is a list longer than one.
 
 use std::fmt;
 use std::str::FromStr;
@@ -14,6 +14,7 @@ use crate::{Counts, Op, Operations, Service, Value};
 /// The names of what a run counts.
 pub const APPEND_COMMITS: &str = "commits of appends";
 pub const CONDITIONAL_COMMITS: &str = "commits of conditional writes";
+pub const BLIND_COMMITS: &str = "commits of blind writes";
 pub const MULTI_KEY_COMMITS: &str = "commits that wrote several keys";
 pub const READ_WRITE_COMMITS: &str = "commits that read one key's value and wrote another key";
 pub const MULTI_KEY_READS: &str = "transactions that read values from several keys";
@@ -37,6 +38,18 @@ pub struct Settings {
     pub max_steps: u8,
     /// Whether transactions include range reads.
     pub ranges: bool,
+    /// The weights of three kinds of transaction. By default they vary from group to group.
+    pub mix: Option<Mix>,
+}
+
+/// How often a transaction only reads, only writes, or may do both. A weight that is left out is 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+#[schemars(rename = "TransactionMix")]
+pub struct Mix {
+    pub read_only: u16,
+    pub write_only: u16,
+    pub read_write: u16,
 }
 
 /// How a run's transactions write.
@@ -49,6 +62,8 @@ pub enum Writes {
     Conditional,
     /// Appends in half of the groups, and conditional writes in the others.
     Both,
+    /// Each write replaces whatever the key holds. That shows least, so use it only if the store has nothing else.
+    Blind,
 }
 
 /// The isolation level that a store promises.
@@ -71,6 +86,9 @@ pub enum Isolation {
     StrongSessionSerializable,
     /// Snapshot isolation in which a snapshot includes its worker's earlier transactions. Only for history files.
     StrongSessionSnapshotIsolation,
+    /// Each read returns some committed state, and no two transactions overwrite each other's uncommitted writes.
+    #[serde(alias = "PL-2")]
+    ReadCommitted,
 }
 
 /// What a client asked for: steps that take effect in order, all or none.
@@ -100,6 +118,11 @@ pub enum Step {
     Cas {
         key: Value,
         expect: Option<Value>,
+        value: Value,
+    },
+    /// Replaces whatever the key holds.
+    Write {
+        key: Value,
         value: Value,
     },
 }
@@ -134,6 +157,7 @@ impl Default for Settings {
             group_keys: 8,
             max_steps: 4,
             ranges: true,
+            mix: None,
         }
     }
 }
@@ -168,7 +192,7 @@ impl Operations for Settings {
         for step in steps {
             match step {
                 Step::Read { .. } | Step::Range { .. } => {}
-                Step::Append { value, .. } => visit(value),
+                Step::Append { value, .. } | Step::Write { value, .. } => visit(value),
                 Step::Cas { expect, value, .. } => expect.iter_mut().chain([value]).for_each(&mut *visit),
             }
         }
@@ -210,6 +234,7 @@ impl Operations for Settings {
         let facts = [
             (APPEND_COMMITS, writes().any(|step| matches!(step, Step::Append { .. }))),
             (CONDITIONAL_COMMITS, writes().any(|step| matches!(step, Step::Cas { .. }))),
+            (BLIND_COMMITS, writes().any(|step| matches!(step, Step::Write { .. }))),
             (MULTI_KEY_COMMITS, written().min() != written().max()),
             (READ_WRITE_COMMITS, read().any(|key| written().any(|other| other != key))),
             (MULTI_KEY_READS, read().min() != read().max()),
@@ -228,6 +253,7 @@ impl Operations for Settings {
             Writes::Conditional => {
                 Step::Cas { key: key.into(), expect: expect.map(Value::Int), value: value.into() }
             }
+            Writes::Blind => Step::Write { key: key.into(), value: value.into() },
             Writes::Append | Writes::Both => Step::Append { key: key.into(), value: value.into() },
         };
         let read = |key: i64| Step::Read { key: key.into() };
@@ -252,6 +278,14 @@ impl Operations for Settings {
                 "a run's workers are not sessions, so `{}` is only for history files; give another `isolation`",
                 self.isolation
             ));
+        }
+        if !self.isolation.has_snapshots() && matches!(self.writes, Writes::Conditional | Writes::Both) {
+            return Err("`read-committed` says nothing of conditions; give `writes = \"append\"`".into());
+        }
+        if self.mix.is_some_and(|mix| mix.read_only == 0 || mix.write_only.max(mix.read_write) == 0) {
+            return Err(
+                "give `mix` a weight for `read_only`, and one for `write_only` or `read_write`".into()
+            );
         }
         let sizes = [("group_keys", self.group_keys), ("max_steps", self.max_steps)];
         match sizes.into_iter().find(|(_, size)| !(2..=MAX_SIZE).contains(size)) {
@@ -280,6 +314,20 @@ impl Isolation {
         matches!(self, Isolation::StrongSessionSerializable | Isolation::StrongSessionSnapshotIsolation)
     }
 
+    /// Whether all of a transaction's reads are of one state. Only then does a write that it missed order anything.
+    pub fn has_snapshots(self) -> bool {
+        self != Isolation::ReadCommitted
+    }
+
+    /// The same level without real time or sessions.
+    pub fn timeless(self) -> Isolation {
+        match self {
+            Isolation::ReadCommitted => self,
+            _ if self.allows_overlap() => Isolation::SnapshotIsolation,
+            _ => Isolation::Serializable,
+        }
+    }
+
     /// Whether other transactions may commit between a transaction's snapshot and its commit.
     pub fn allows_overlap(self) -> bool {
         matches!(
@@ -302,9 +350,10 @@ impl Step {
     /// Whether the step reads or writes `key`.
     pub fn uses(&self, key: &Value) -> bool {
         match self {
-            Step::Read { key: own } | Step::Append { key: own, .. } | Step::Cas { key: own, .. } => {
-                own == key
-            }
+            Step::Read { key: own }
+            | Step::Append { key: own, .. }
+            | Step::Cas { key: own, .. }
+            | Step::Write { key: own, .. } => own == key,
             Step::Range { from, to } => matches!(key, Value::Int(number) if (from..to).contains(&number)),
         }
     }
@@ -312,7 +361,9 @@ impl Step {
     /// The key and the value that this step writes, if it is a write.
     pub fn written(&self) -> Option<(&Value, &Value)> {
         match self {
-            Step::Append { key, value } | Step::Cas { key, value, .. } => Some((key, value)),
+            Step::Append { key, value } | Step::Cas { key, value, .. } | Step::Write { key, value } => {
+                Some((key, value))
+            }
             Step::Read { .. } | Step::Range { .. } => None,
         }
     }
@@ -323,7 +374,9 @@ impl Reply {
     pub fn fits(&self, call: &Call) -> bool {
         let fits = |(step, result): (&Step, &StepResult)| match (step, result) {
             (Step::Read { .. }, StepResult::List(_)) | (Step::Range { .. }, StepResult::Entries(_)) => true,
-            (Step::Append { .. } | Step::Cas { .. }, StepResult::Written) => !self.refused,
+            (Step::Append { .. } | Step::Cas { .. } | Step::Write { .. }, StepResult::Written) => {
+                !self.refused
+            }
             (Step::Cas { .. }, StepResult::List(_)) => self.refused,
             _ => false,
         };
@@ -354,6 +407,7 @@ impl fmt::Display for Step {
             Step::Read { key } => write!(f, "read key {key}"),
             Step::Range { from, to } => write!(f, "read keys {from}..{to}"),
             Step::Append { key, value } => write!(f, "append {value} to key {key}"),
+            Step::Write { key, value } => write!(f, "write {value} to key {key}"),
             Step::Cas { key, expect: Some(expect), value } => {
                 write!(f, "cas key {key} from {expect} to {value}")
             }

@@ -106,8 +106,10 @@ impl Operations for Settings {
         Register::default().required()
     }
 
+    /// A fast clock makes an expiry early, and a slow one makes it late.
     fn max_clock_rate_percent(&self) -> Option<u32> {
-        self.as_lease().max_clock_rate_percent()
+        let slow = (100.0 * self.max_lateness.div_duration_f64(self.max_ttl())) as u32;
+        self.as_lease().max_clock_rate_percent().into_iter().chain([slow]).min()
     }
 
     fn level(&self) -> Option<String> {

@@ -26,6 +26,8 @@ const SELECT_RANGE: &str =
     "SELECT list, key FROM faultline_lists WHERE key_group = $1 AND key >= $2 AND key < $3";
 const APPEND: &str = "INSERT INTO faultline_lists AS old VALUES ($1, $2, ARRAY[$3]) \
     ON CONFLICT (key_group, key) DO UPDATE SET list = old.list || excluded.list RETURNING key";
+const WRITE: &str = "INSERT INTO faultline_lists VALUES ($1, $2, ARRAY[$3]) \
+    ON CONFLICT (key_group, key) DO UPDATE SET list = excluded.list RETURNING key";
 const INSERT: &str =
     "INSERT INTO faultline_lists VALUES ($1, $2, ARRAY[$3]) ON CONFLICT DO NOTHING RETURNING key";
 const REPLACE: &str = "UPDATE faultline_lists SET list = ARRAY[$3] \
@@ -156,6 +158,7 @@ impl Connection {
                 }
                 Step::Cas { key, expect: None, value } => self.write(INSERT, group, key, &[value]).await?,
                 Step::Append { key, value } => self.write(APPEND, group, key, &[value]).await?,
+                Step::Write { key, value } => self.write(WRITE, group, key, &[value]).await?,
             });
         }
         Ok(Reply { refused, results })

@@ -48,9 +48,10 @@ pub(crate) fn disk_needed(plan: &Plan, mode: Mode, hosts_nodes: bool) -> u64 {
 /// An upper estimate of one operation's size on disk, in each copy of the record and in the evidence.
 fn bytes_per_operation(plan: &Plan) -> u64 {
     match plan.workload.model.group() {
-        Some(GroupModel::Watch(_)) => 120,
+        Some(GroupModel::Bank(_)) => 48,
+        Some(GroupModel::Watch(_) | GroupModel::Scan(_)) => 120,
         Some(GroupModel::Transaction(_)) => 160,
-        Some(GroupModel::Log(_)) => 300,
+        Some(GroupModel::Log(_) | GroupModel::Set(_)) => 300,
         _ => 24,
     }
 }

@@ -172,8 +172,23 @@ fn flat_short_and_versioned_forms_are_read() {
 }
 
 #[test]
-fn a_model_that_faultline_lacks_is_named() {
-    expect(&in_turn(&["txn; [[:r 1 nil] [:r 2 nil]]", "txn; [[:w 1 1]]"]), &[], "`rw-register`");
+fn elles_registers_and_read_committed_are_checked() {
+    let history = |write: &str, first: &str, second: &str| {
+        let read = format!("txn; [[:r :x nil] [:r :y nil]]; [[:r :x {first}] [:r :y {second}]]");
+        in_turn(&[&format!("txn; [[{write} :x 1] [{write} :x 2] [{write} :y 3]]"), &read])
+    };
+    for (write, part, whole, other) in [(":w", "1", "2", "3"), (":append", "[1]", "[1 2]", "[3]")] {
+        for (first, second, level, expected) in [
+            (whole, other, "strict-serializable", "pass"),
+            ("nil", "nil", "strict-serializable", "G-single-realtime"),
+            ("nil", "nil", "serializable", "pass"),
+            (whole, "nil", "snapshot-isolation", "G-single"),
+            (whole, "nil", "read-committed", "pass"),
+            (part, other, "read-committed", "G1b"),
+        ] {
+            expect(&history(write, first, second), &["--consistency", level], expected);
+        }
+    }
 }
 
 #[test]

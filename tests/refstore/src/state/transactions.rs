@@ -81,8 +81,8 @@ impl Tables {
 }
 
 fn write(rows: &mut Rows, step: &Step, revision: u64) {
-    if let Step::Append { row, value } | Step::Cas { row, value, .. } = step {
-        let replaces = matches!(step, Step::Cas { .. });
+    if let Step::Append { row, value } | Step::Cas { row, value, .. } | Step::Set { row, value } = step {
+        let replaces = !matches!(step, Step::Append { .. });
         rows.entry(*row).or_default().push(RowWrite { revision, value: value.clone(), replaces });
     }
 }
@@ -95,7 +95,9 @@ fn read(
     is_indexed: impl Fn(u64) -> bool,
 ) -> Vec<(Row, Vec<Blob>)> {
     let found: Vec<Row> = match *step {
-        Step::Get { row } | Step::Append { row, .. } | Step::Cas { row, .. } => vec![row],
+        Step::Get { row } | Step::Append { row, .. } | Step::Cas { row, .. } | Step::Set { row, .. } => {
+            vec![row]
+        }
         Step::Range { from, to } => {
             let indexed = rows
                 .range(from..to.max(from))

@@ -61,7 +61,7 @@ impl BadRead {
             Problem::Intermediate { key, writer } => (
                 Anomaly::G1b,
                 format!(
-                    "read some of {}'s appends to key {key}, but not all of them together and in order",
+                    "read a state of key {key} that is part of the way through {}'s writes to it, or has them out of order",
                     name(*writer)
                 ),
             ),

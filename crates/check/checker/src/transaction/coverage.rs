@@ -4,7 +4,7 @@
 //! never shows it again, unless the level respects real time: the write can be ordered after the final read.
 
 use history::transaction::{self, Settings, Step, StepResult, Writes};
-use history::{Counts, Value};
+use history::{Counts, Moment, Value};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
@@ -39,10 +39,11 @@ pub(super) fn invalid_reasons(settings: &Settings, coverage: &Coverage) -> Vec<S
         return Vec::new();
     }
     let required = [
-        (transaction::APPEND_COMMITS, settings.writes != Writes::Conditional),
-        (transaction::CONDITIONAL_COMMITS, settings.writes != Writes::Append),
+        (transaction::APPEND_COMMITS, matches!(settings.writes, Writes::Append | Writes::Both)),
+        (transaction::CONDITIONAL_COMMITS, matches!(settings.writes, Writes::Conditional | Writes::Both)),
+        (transaction::BLIND_COMMITS, settings.writes == Writes::Blind),
         (transaction::MULTI_KEY_COMMITS, true),
-        (transaction::READ_WRITE_COMMITS, true),
+        (transaction::READ_WRITE_COMMITS, settings.mix.is_none_or(|mix| mix.read_write > 0)),
         (transaction::MULTI_KEY_READS, true),
         (transaction::RANGE_READS, settings.ranges),
         (CONTENDED_COMMITS, true),
@@ -84,6 +85,17 @@ fn missing_writes(by_start: &[&Transaction]) -> u64 {
         }
     }
 
+    // By when each key had the last value that was read from it.
+    let mut written_by: FxHashMap<&Value, Moment> =
+        lists.keys().map(|&key| (key, Moment::BEGINNING)).collect();
+    for txn in by_start {
+        let is_read =
+            |(key, value): &(&Value, &Value)| lists.get(key).is_some_and(|list| list.last() == Some(value));
+        written_by.extend(
+            txn.steps.iter().filter_map(Step::written).filter(is_read).map(|(key, _)| (key, txn.latest)),
+        );
+    }
+
     let mut missing = 0;
     let mut replacements: FxHashMap<Version, Vec<(&Value, bool)>> = FxHashMap::default();
     for txn in by_start.iter().filter(|txn| txn.may_have_committed) {
@@ -95,6 +107,9 @@ fn missing_writes(by_start: &[&Transaction]) -> u64 {
                 }
                 Step::Cas { key, expect, value } => {
                     replacements.entry((key, expect.as_slice())).or_default().push((value, is_due));
+                }
+                Step::Write { key, .. } => {
+                    missing += u64::from(is_due && written_by.get(key).is_some_and(|&by| by < txn.earliest));
                 }
                 Step::Read { .. } | Step::Range { .. } => {}
             }

@@ -48,6 +48,12 @@ pub enum Reason {
     RealTime,
     /// One worker ran both, and the first was `ok`.
     Session,
+    /// Both wrote the key blindly, and the first one's `value` is taken to come before the second one's `later`.
+    Overwrite {
+        key: Value,
+        value: Value,
+        later: Value,
+    },
 }
 
 impl Reason {
@@ -91,12 +97,15 @@ struct KeyAccesses<'a> {
     writes: Vec<Write<'a>>,
 }
 
-/// Every `unknown` transaction in `witness` is taken to have committed.
+/// Every `unknown` transaction in `witness` is taken to have committed. Blind writes have no cycle that needs no search.
 pub(super) fn shortest(
     isolation: Isolation,
     witness: &[Transaction],
     mut budget: Budget,
 ) -> Result<Option<Vec<Dependency>>, Exhausted> {
+    if super::registers::has_blind_writes(witness) {
+        return Ok(None);
+    }
     let (mut graph, reasons) = dependencies(isolation, witness, &mut budget)?;
     let mut cycle = graph.shortest_cycle(budget)?;
     if cycle.is_none() && (isolation.respects_real_time() || isolation.respects_sessions()) {
@@ -127,6 +136,7 @@ pub(super) fn dependencies(
                 continue;
             };
             let edge = match reason {
+                Reason::ReadWrite { .. } if !isolation.has_snapshots() => continue,
                 Reason::ReadWrite { source: Source::Item | Source::Range, .. } => {
                     (graph.begin(from), graph.commit(to))
                 }

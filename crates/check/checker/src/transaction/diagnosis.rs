@@ -12,7 +12,7 @@ impl Reason {
     pub fn name(&self) -> &'static str {
         match self {
             Reason::WriteRead { .. } => "wr",
-            Reason::WriteWrite { .. } => "ww",
+            Reason::WriteWrite { .. } | Reason::Overwrite { .. } => "ww",
             Reason::ReadWrite { .. } => "rw",
             Reason::RealTime => "realtime",
             Reason::Session => "process",
@@ -53,6 +53,9 @@ impl Dependency {
                 Abridged(list),
                 if *source == Source::Writer { ", which it also wrote" } else { "" }
             ),
+            Reason::Overwrite { key, value, later } => {
+                format!("{second}'s {later} replaced {first}'s {value} in key {key}")
+            }
             Reason::RealTime => format!("{first} ended before {second} began"),
             Reason::Session => format!("one worker ran {first} and then {second}"),
         }

@@ -122,6 +122,14 @@ impl Graph {
         Successors::new(self.nodes, self.edges.iter().copied())
     }
 
+    pub fn predecessors(&self) -> Successors {
+        Successors::new(self.nodes, self.edges.iter().map(|&(from, to)| (to, from)))
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.nodes as usize
+    }
+
     pub fn in_degrees(&self) -> Vec<u32> {
         let mut degrees = vec![0; self.nodes as usize];
         for &(_, to) in &self.edges {

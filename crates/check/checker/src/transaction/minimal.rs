@@ -12,7 +12,7 @@ use super::bad_read::{BadRead, Problem};
 use super::cycle;
 use super::reads::Reads;
 use super::writes::Writes;
-use super::{Group, Stop, Transaction, TxnId, diagnosis, interference};
+use super::{Group, Stop, Transaction, TxnId, diagnosis, interference, registers};
 use crate::CheckResult;
 use crate::budget::{Budget, Exhausted};
 
@@ -29,11 +29,7 @@ impl Group<'_> {
         let mut tried = FxHashSet::default();
         loop {
             tried.insert(members.clone());
-            let timeless = if self.isolation.allows_overlap() {
-                Isolation::SnapshotIsolation
-            } else {
-                Isolation::Serializable
-            };
+            let timeless = self.isolation.timeless();
             let needs_no_clock = self.anomaly_among(&members, timeless, &writes, budget).is_some();
             let isolation = if needs_no_clock { timeless } else { self.isolation };
             let without = |spare: Range<usize>| {
@@ -60,7 +56,7 @@ impl Group<'_> {
         let mut transactions: Vec<Transaction> =
             self.transactions.iter().map(|&txn| Transaction { steps: &[], reply: None, ..txn }).collect();
         members.iter().for_each(|&txn| transactions[txn as usize] = self.transactions[txn as usize]);
-        let committed = match Reads::resolve(&transactions, writes, budget) {
+        let committed = match Reads::resolve(isolation, &transactions, writes, budget) {
             Ok(reads) => reads.committed,
             Err(Stop::BadRead(bad_read, observers)) => {
                 return Some(self.report_bad_read(&bad_read, &observers));
@@ -78,7 +74,7 @@ impl Group<'_> {
 
     /// Two whole lists of a key of which neither is a prefix of the other. [`Reads`] compares them only without their
     /// readers' own appends, since the rest shows as a cycle wherever the writers are members too.
-    fn diverging_lists(&self, members: &[TxnId]) -> Option<BadRead> {
+    pub(super) fn diverging_lists(&self, members: &[TxnId]) -> Option<BadRead> {
         let mut longest: FxHashMap<Value, (TxnId, &[Value])> = FxHashMap::default();
         for &reader in members {
             let Transaction { steps, reply, .. } = self.transactions[reader as usize];
@@ -116,6 +112,7 @@ impl Group<'_> {
         let shown: Vec<Transaction> = witness.iter().map(|&txn| self.transactions[txn as usize]).collect();
         let diagnosis = match cycle::shortest(isolation, &shown, budget)? {
             Some(cycle) => Some(diagnosis::of_cycle(&cycle)),
+            None if registers::has_blind_writes(&shown) => None,
             None => interference::find(isolation, &shown, budget)?,
         };
         Ok(diagnosis.map(|diagnosis| self.report(witness, diagnosis)))

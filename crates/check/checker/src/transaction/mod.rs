@@ -3,7 +3,8 @@
 //! The workload reveals the order of each key's versions, so a run needs no search: index the `writes`, resolve
 //! the `reads` to versions, order the `versions`, and sort the `graph` topologically. That order is the
 //! certificate. If there is none, a shortest `cycle` is the witness. Only appends that nobody read can need
-//! a search, which is in `exclusion`. `docs/models/transaction.md` has the rules.
+//! a search, which is in `exclusion`, and blind writes, which are in `registers`.
+//! `docs/models/transaction.md` has the rules.
 
 mod bad_read;
 mod coverage;
@@ -14,6 +15,7 @@ mod graph;
 mod interference;
 mod minimal;
 mod reads;
+mod registers;
 mod schedule;
 mod versions;
 mod writes;
@@ -142,7 +144,13 @@ impl Group<'_> {
         let steps = self.transactions.iter().map(|txn| txn.steps.len() + 1).sum();
         let budget = budget.admit(steps, BYTES_PER_STEP)?;
         let writes = Writes::index(&self.transactions).map_err(Stop::Undecided)?;
-        let reads = Reads::resolve(&self.transactions, &writes, budget)?;
+        if writes.has_conditions && !self.isolation.has_snapshots() {
+            return Err(Stop::Undecided(format!("{} says nothing of conditional writes", self.isolation)));
+        }
+        let reads = Reads::resolve(self.isolation, &self.transactions, &writes, budget)?;
+        if registers::has_blind_writes(&self.transactions) {
+            return Ok(registers::decide(self, &writes, &reads, budget)?);
+        }
         let versions = match VersionOrder::infer(&writes, &reads) {
             Ok(versions) => versions,
             Err(Fork(pair)) => return self.report_cycle(pair.into(), &reads, budget),
@@ -190,6 +198,10 @@ impl Group<'_> {
     /// Cuts `suspects`, which show a cycle, down to those that its explanation needs.
     fn report_cycle(&self, suspects: Vec<TxnId>, reads: &Reads, budget: Budget) -> Result<CheckResult, Stop> {
         let mut witness = self.witness(suspects, &reads.observers);
+        // Without `rw`, a read of a transaction's own append can only contradict another list directly.
+        if let Some(bad_read) = self.diverging_lists(&witness).filter(|_| !self.isolation.has_snapshots()) {
+            return Err(Stop::BadRead(bad_read, reads.observers.clone()));
+        }
         loop {
             let members: Vec<Transaction> =
                 witness.iter().map(|&txn| self.transactions[txn as usize]).collect();

@@ -4,7 +4,7 @@
 //! the longest one read from its key so far; the rest of it is compared with that list.
 
 use history::Value;
-use history::transaction::{Reply, Step, StepResult};
+use history::transaction::{Isolation, Reply, Step, StepResult};
 
 use super::bad_read::{BadRead, Problem};
 use super::writes::{Place, VersionId, Writes};
@@ -15,7 +15,7 @@ use crate::budget::Budget;
 const BYTES_PER_READ: usize = 64;
 
 pub(super) struct Reads<'a> {
-    /// At most one for a transaction and a key.
+    /// At a level with snapshots, at most one for a transaction and a key.
     pub external: Vec<Read>,
     /// For each transaction, whether it is known to have committed.
     pub committed: Vec<bool>,
@@ -53,10 +53,13 @@ impl LongestRead<'_> {
 struct Access<'a> {
     is_touched: bool,
     read: Option<&'a [Value]>,
+    /// Without snapshots, its reads before its first write, which need not agree with each other or with `read`.
+    loose_reads: Vec<&'a [Value]>,
     written: Vec<&'a Value>,
 }
 
 struct Resolver<'a, 'w> {
+    isolation: Isolation,
     transactions: &'w [Transaction<'a>],
     writes: &'w Writes<'a>,
     reads: Reads<'a>,
@@ -73,6 +76,7 @@ struct Resolver<'a, 'w> {
 
 impl<'a> Reads<'a> {
     pub fn resolve(
+        isolation: Isolation,
         transactions: &[Transaction<'a>],
         writes: &Writes<'a>,
         budget: Budget,
@@ -81,6 +85,7 @@ impl<'a> Reads<'a> {
         let acknowledged =
             (0..transactions.len() as TxnId).filter(|&id| transactions[id as usize].reply.is_some());
         let mut resolver = Resolver {
+            isolation,
             transactions,
             writes,
             reads: Reads {
@@ -125,7 +130,7 @@ impl<'a> Resolver<'a, '_> {
                     self.read_named(key, expect.as_slice())?;
                     self.write(key, value);
                 }
-                (Step::Append { key, value }, _) => self.write(key, value),
+                (Step::Append { key, value } | Step::Write { key, value }, _) => self.write(key, value),
                 // The reads of an `unknown` transaction.
                 (Step::Read { .. } | Step::Range { .. }, _) => {}
             }
@@ -149,6 +154,9 @@ impl<'a> Resolver<'a, '_> {
 
     fn write(&mut self, name: &Value, value: &'a Value) {
         let key = self.writes.key(name).expect("every written key is indexed");
+        if !self.writes.appends {
+            self.access(key).written.clear();
+        }
         self.access(key).written.push(value);
     }
 
@@ -182,8 +190,12 @@ impl<'a> Resolver<'a, '_> {
 
     /// Checks a read against its own transaction, and keeps the part of it that others wrote.
     fn read(&mut self, key: KeyId, list: &'a [Value]) -> Result<(), Problem> {
-        let appends = self.writes.appends;
+        let (appends, has_snapshots) = (self.writes.appends, self.isolation.has_snapshots());
         let access = self.access(key);
+        if !has_snapshots && access.written.is_empty() {
+            access.loose_reads.push(list);
+            return Ok(());
+        }
         let (external, own) = list.split_at(list.len().saturating_sub(access.written.len()));
         let is_consistent = own.iter().eq(access.written.iter().copied())
             && if appends || own.is_empty() {
@@ -199,20 +211,36 @@ impl<'a> Resolver<'a, '_> {
         let (read, written) = (access.read.take(), access.written.first().copied());
         access.is_touched = false;
         access.written.clear();
-        let Some(list) = read else { return Ok(()) };
+        for list in std::mem::take(&mut access.loose_reads) {
+            let read = Read { replaced_by: None, ..self.external_read(key, list, written)? };
+            self.reads.external.push(read);
+        }
+        let read = read.map(|list| self.external_read(key, list, written)).transpose()?;
+        self.reads.external.extend(read);
+        Ok(())
+    }
 
+    /// `written` is a value that the reader itself then wrote to the key.
+    fn external_read(
+        &mut self,
+        key: KeyId,
+        list: &'a [Value],
+        written: Option<&Value>,
+    ) -> Result<Read, Problem> {
         let own = written.and_then(|value| self.writes.place(key, value)).map(|place| place.version);
         let version = match list {
             [] => self.writes.keys[key as usize].initial,
             _ if self.writes.appends => self.version_of_list(key, list, written)?,
-            [value] => self.observe(key, value)?.version,
+            [value] => match self.observe(key, value)? {
+                place if self.is_last(place) || Some(place.version) == own => place.version,
+                place => return Err(self.intermediate(place)),
+            },
             _ => return Err(Problem::SeveralValues { key: self.name(key), list: list.into() }),
         };
         if Some(version) == own {
             return Err(Problem::Internal { key: self.name(key), list: list.into() });
         }
-        self.reads.external.push(Read { txn: self.txn, version, replaced_by: own });
-        Ok(())
+        Ok(Read { txn: self.txn, version, replaced_by: own })
     }
 
     fn version_of_list(

@@ -12,8 +12,9 @@ use super::{KeyId, Transaction, TxnId};
 pub(super) type VersionId = u32;
 
 pub(super) struct Writes<'a> {
-    /// Whether the group is written by appends, and not by conditional writes.
+    /// Whether the group is written by appends, or by conditional writes. With neither, its writes are blind.
     pub appends: bool,
+    pub has_conditions: bool,
     pub keys: Vec<Key<'a>>,
     pub versions: Vec<Version>,
     key_ids: FxHashMap<&'a Value, KeyId>,
@@ -48,6 +49,7 @@ impl<'a> Writes<'a> {
             || (0..).zip(transactions).flat_map(|(id, txn)| txn.steps.iter().map(move |step| (id, step)));
         let mut writes = Writes {
             appends: steps().any(|(_, step)| matches!(step, Step::Append { .. })),
+            has_conditions: steps().any(|(_, step)| matches!(step, Step::Cas { .. })),
             keys: Vec::new(),
             versions: Vec::with_capacity(2 * transactions.len()),
             key_ids: FxHashMap::default(),
@@ -70,6 +72,9 @@ impl<'a> Writes<'a> {
             *count += 1;
             if matches!(step, Step::Cas { .. }) && (writes.appends || place.index > 0) {
                 return Err(format!("key {name} has a cas beside an append, or two in one transaction"));
+            }
+            if matches!(step, Step::Write { .. }) && (writes.appends || writes.has_conditions) {
+                return Err(format!("key {name} has a blind write, in a group with writes of another kind"));
             }
             if writes.values.insert((key, value), place).is_some() {
                 return Err(format!("{value} is written to key {name} twice"));

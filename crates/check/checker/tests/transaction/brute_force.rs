@@ -17,6 +17,9 @@ enum Phase {
 }
 
 pub fn is_legal(isolation: Isolation, ops: &[Op]) -> bool {
+    if isolation == Isolation::ReadCommitted {
+        return crate::read_committed::is_legal(ops);
+    }
     let phase = |op: &Op| if op.outcome == Outcome::Failed { Phase::Done } else { Phase::Waiting };
     search(
         isolation,
@@ -93,7 +96,7 @@ fn run(op: &Op, snapshot: &State) -> Option<State> {
                 let entries = (*from..*to).map(|key| (key, held(&state, &key.into())));
                 StepResult::Entries(entries.filter(|(_, list)| !list.is_empty()).collect())
             }
-            Step::Cas { key, value, .. } | Step::Append { key, value } => {
+            Step::Cas { key, value, .. } | Step::Append { key, value } | Step::Write { key, value } => {
                 let mut list =
                     if matches!(step, Step::Append { .. }) { held(&state, key) } else { Vec::new() };
                 list.push(value.clone());

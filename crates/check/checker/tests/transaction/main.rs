@@ -4,7 +4,9 @@
 //! transaction -- --nocapture`.
 
 mod anomalies;
+mod blind_writes;
 mod brute_force;
+mod read_committed;
 mod unread_appends;
 
 use std::collections::BTreeMap;
@@ -70,8 +72,12 @@ fn sessions_agree_with_brute_force() {
 }
 
 fn agree(isolation: Isolation, is_conditional: bool) {
+    agree_on(isolation, |seed| small_case(seed, is_conditional));
+}
+
+fn agree_on(isolation: Isolation, case: impl Fn(u64) -> Vec<Op> + Sync) {
     let verdict = |seed| {
-        let mut ops = small_case(seed, is_conditional);
+        let mut ops = case(seed);
         if isolation.respects_sessions() {
             let rng = &mut ChaCha8Rng::seed_from_u64(seed);
             ops.iter_mut().for_each(|op| op.id.worker = rng.random_range(0..2));
@@ -90,7 +96,7 @@ fn agree(isolation: Isolation, is_conditional: bool) {
     for verdict in (0..cases()).into_par_iter().map(verdict).collect::<Vec<_>>() {
         *counts.entry(verdict).or_default() += 1;
     }
-    println!("{isolation}, conditional writes: {is_conditional}: {counts:?}");
+    println!("{isolation}: {counts:?}");
     assert!(
         (cases() / 5..cases() * 9 / 10).contains(&counts["legal"]),
         "the cases are too lopsided to test much"

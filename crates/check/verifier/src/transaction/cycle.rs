@@ -3,6 +3,7 @@
 //!
 //! Every legal sequence also has one of any two committed writers of a key commit before the other begins. So a
 //! witness is illegal too if both orders of such a pair lead to a cycle, at once or after more such pairs.
+//! Likewise, a blind write commits before the writer of a value that was read begins, or after the reader begins.
 
 use std::collections::BTreeSet;
 
@@ -22,6 +23,8 @@ struct Graph {
     nodes: usize,
     visits: usize,
     edges: BTreeSet<Edge>,
+    /// Pairs of edges, one of which must hold, from reads and the blind writes that they did not see.
+    choices: Vec<[Edge; 2]>,
 }
 
 type Edge = (usize, usize);
@@ -41,6 +44,7 @@ pub(super) fn is_inevitable(isolation: Isolation, witness: &Witness) -> Result<b
         nodes: 2 * members.len(),
         visits: 0,
         edges: BTreeSet::new(),
+        choices: Vec::new(),
     };
     let mut writes: FxHashMap<&Value, Vec<Write>> = FxHashMap::default();
     for (member, op) in members.iter().enumerate().filter(|(member, op)| op.is_ok() || is_committed[*member])
@@ -69,18 +73,27 @@ pub(super) fn is_inevitable(isolation: Isolation, witness: &Witness) -> Result<b
         let position = |write: &Write| read.list.iter().position(|value| value == write.value);
         let positions: Vec<Option<usize>> = writes.iter().map(position).collect();
         let is_writer = writes.iter().any(|write| write.member == read.member);
+        let source = writes.iter().find(|write| read.own_writes.is_empty() && position(write).is_some());
         for (write, position) in writes.iter().zip(&positions) {
             let follows_read = match write.step {
                 Step::Cas { expect, .. } => read.own_writes.is_empty() && read.list == expect.as_slice(),
+                Step::Write { .. } => read.list.is_empty(),
                 _ => position.is_none(),
             };
             match (position, follows_read) {
                 _ if write.member == read.member => {}
                 (Some(_), _) => graph.commit_before_begin(write.member, read.member),
+                (None, _) if !isolation.has_snapshots() => {}
                 // Two transactions that write one key don't overlap.
                 (None, true) if is_writer => graph.commit_before_begin(read.member, write.member),
                 (None, true) => graph.begin_before_commit(read.member, write.member),
-                (None, false) => {}
+                (None, false) => {
+                    let is_blind = matches!(write.step, Step::Write { .. });
+                    if let Some(source) = source.filter(|source| is_blind && source.member != write.member) {
+                        let commit = 2 * write.member + graph.commit_offset;
+                        graph.choices.push([(commit, 2 * source.member), (2 * read.member, commit)]);
+                    }
+                }
             }
             for (later, later_position) in writes.iter().zip(&positions).filter(|_| witness.has_appends) {
                 if position.is_some_and(|position| later_position.is_none_or(|later| position < later)) {
@@ -127,14 +140,15 @@ impl Graph {
         }
     }
 
-    /// The two orders of some pair of writers that overlap at `places`. Neither is an edge yet, since `places` breaks
-    /// both. A pair with an order that is refuted at once is preferred, because it does not double the cases.
+    /// Some choice, or the two orders of some pair of writers, of which `places` breaks both. So neither is an edge
+    /// yet. A pair with an order that is refuted at once is preferred, because it does not double the cases.
     fn split(
         &mut self,
         writers: &[BTreeSet<usize>],
         places: &[usize],
     ) -> Result<Option<[Edge; 2]>, Rejection> {
-        let mut splits = Vec::new();
+        let is_broken = |edges: &[Edge; 2]| edges.iter().all(|&(from, to)| places[to] < places[from]);
+        let mut splits = Vec::from_iter(self.choices.iter().copied().filter(is_broken));
         for members in writers {
             let mut begins: Vec<usize> = members.iter().map(|member| 2 * member).collect();
             begins.sort_by_key(|&begin| places[begin]);

@@ -7,8 +7,10 @@ mod cycle;
 mod reads;
 mod replay;
 
+use std::mem::discriminant;
+
 use history::Value;
-use history::transaction::{Call, Reply, Settings, Step};
+use history::transaction::{Call, Isolation, Reply, Settings, Step};
 
 use self::reads::Witness;
 use crate::Rejection;
@@ -18,42 +20,45 @@ type Transaction<'a> = Typed<'a, Call, Reply>;
 
 impl Rules<Call, Reply> for Settings {
     fn confirm_certificate(&self, ops: &[Transaction], certificate: &[u32]) -> Result<(), Rejection> {
-        has_appends(ops)?;
+        has_appends(self.isolation, ops)?;
         replay::replay(self.isolation, ops, certificate)
     }
 
     fn confirm_witness(&self, ops: &[Transaction], witness: &[Transaction]) -> Result<(), Rejection> {
-        let witness = Witness::new(ops, witness)?;
+        let witness = Witness::new(self.isolation, ops, witness)?;
         let is_illegal = witness.has_anomalous_read() || cycle::is_inevitable(self.isolation, &witness)?;
         if is_illegal { Ok(()) } else { Err(Rejection::Legal) }
     }
 }
 
-/// Fails if the group has conditional writes as well, or a transaction has two for one key.
-fn has_appends(ops: &[Transaction]) -> Result<bool, Rejection> {
-    let (mut appends, mut conditions) = (false, false);
+/// Fails if the group has writes of two kinds, or conditions at a level without snapshots, or if a transaction has two
+/// conditions for one key.
+fn has_appends(isolation: Isolation, ops: &[Transaction]) -> Result<bool, Rejection> {
+    let mut first_write = None;
     for op in ops {
         for (index, step) in op.call.steps().iter().enumerate() {
-            let mut is_repeated = false;
-            match step {
-                Step::Append { .. } => appends = true,
-                Step::Cas { key, .. } => {
-                    conditions = true;
-                    is_repeated = writes_to(key, &op.call.steps()[..index]).next().is_some();
-                }
-                Step::Read { .. } | Step::Range { .. } => {}
-            }
-            if is_repeated || (appends && conditions) {
+            let Some((key, _)) = step.written() else { continue };
+            let is_allowed = !matches!(step, Step::Cas { .. })
+                || isolation.has_snapshots() && writes_to(key, &op.call.steps()[..index]).is_empty();
+            if !is_allowed || discriminant(*first_write.get_or_insert(step)) != discriminant(step) {
                 return Err(Rejection::Malformed(op.id));
             }
         }
     }
-    Ok(appends)
+    Ok(matches!(first_write, Some(Step::Append { .. })))
 }
 
-/// The values that `steps` write to `key`, in order.
-fn writes_to<'a>(key: &Value, steps: &'a [Step]) -> impl Iterator<Item = &'a Value> {
-    steps.iter().filter_map(Step::written).filter(move |(to, _)| *to == key).map(|(_, value)| value)
+/// The values that `steps` leave in `key`, in order.
+fn writes_to(key: &Value, steps: &[Step]) -> Vec<Value> {
+    let mut values = Vec::new();
+    for step in steps {
+        let Some((_, value)) = step.written().filter(|(to, _)| *to == key) else { continue };
+        if !matches!(step, Step::Append { .. }) {
+            values.clear();
+        }
+        values.push(value.clone());
+    }
+    values
 }
 
 fn is_refused(op: &Transaction) -> bool {

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use history::Value;
-use history::transaction::{Step, StepResult};
+use history::transaction::{Isolation, Step, StepResult};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Transaction, has_appends, is_refused, writes_to};
 use crate::Rejection;
 
 pub(super) struct Witness<'a> {
+    isolation: Isolation,
     pub members: &'a [Transaction<'a>],
     /// For each member, whether the witness shows its writes to have taken effect.
     pub is_committed: Vec<bool>,
@@ -28,7 +29,11 @@ pub(super) struct Read<'a> {
 }
 
 impl<'a> Witness<'a> {
-    pub fn new(group: &'a [Transaction], members: &'a [Transaction]) -> Result<Witness<'a>, Rejection> {
+    pub fn new(
+        isolation: Isolation,
+        group: &'a [Transaction],
+        members: &'a [Transaction],
+    ) -> Result<Witness<'a>, Rejection> {
         let mut writers = FxHashMap::default();
         for op in group {
             for (key, value) in op.call.steps().iter().filter_map(Step::written) {
@@ -37,8 +42,9 @@ impl<'a> Witness<'a> {
                 }
             }
         }
-        let (is_committed, has_appends) = (vec![false; members.len()], has_appends(group)?);
-        let mut witness = Witness { members, is_committed, reads: Vec::new(), has_appends, writers };
+        let (is_committed, has_appends) = (vec![false; members.len()], has_appends(isolation, group)?);
+        let mut witness =
+            Witness { isolation, members, is_committed, reads: Vec::new(), has_appends, writers };
         witness.add_results();
         witness.add_conditions();
         Ok(witness)
@@ -47,7 +53,7 @@ impl<'a> Witness<'a> {
     fn add_read(&mut self, member: usize, step: usize, key: Value, list: &'a [Value]) {
         let op = &self.members[member];
         let earlier = if is_refused(op) { &[] } else { &op.call.steps()[..step] };
-        let own_writes = writes_to(&key, earlier).cloned().collect();
+        let own_writes = writes_to(&key, earlier);
         self.reads.push(Read { member, key, list, own_writes });
     }
 
@@ -55,7 +61,10 @@ impl<'a> Witness<'a> {
     fn add_results(&mut self) {
         let mut keys = BTreeSet::new();
         for (step, result) in self.members.iter().flat_map(steps_and_results) {
-            if let Step::Read { key } | Step::Append { key, .. } | Step::Cas { key, .. } = step
+            if let Step::Read { key }
+            | Step::Append { key, .. }
+            | Step::Cas { key, .. }
+            | Step::Write { key, .. } = step
                 && let Value::Int(key) = key
             {
                 keys.insert(*key);
@@ -125,7 +134,7 @@ impl<'a> Witness<'a> {
         // The list must consist of all the writes to the key of one other transaction after another.
         while let Some(value) = rest.first() {
             let Some(writer) = self.writers.get(&(&read.key, value)) else { return false };
-            let writes: Vec<Value> = writes_to(&read.key, writer.call.steps()).cloned().collect();
+            let writes: Vec<Value> = writes_to(&read.key, writer.call.steps());
             match rest.strip_prefix(&writes[..]) {
                 Some(after) if seen.insert(writer.id) && !writer.has_failed() && !is_refused(writer) => {
                     rest = after
@@ -141,13 +150,16 @@ impl<'a> Witness<'a> {
         if one.key != other.key {
             return false;
         }
+        let follow_own_writes = !one.own_writes.is_empty() && !other.own_writes.is_empty();
+        let are_of_one_state =
+            one.member == other.member && (self.isolation.has_snapshots() || follow_own_writes);
         if !self.has_appends {
             let are_external = one.own_writes.is_empty() && other.own_writes.is_empty();
-            return one.member == other.member && are_external && one.list != other.list;
+            return are_of_one_state && are_external && one.list != other.list;
         }
         let external_length = |read: &Read| read.list.len() - read.own_writes.len();
         !(one.list.starts_with(other.list) || other.list.starts_with(one.list))
-            || (one.member == other.member && external_length(one) != external_length(other))
+            || (are_of_one_state && external_length(one) != external_length(other))
     }
 }
 

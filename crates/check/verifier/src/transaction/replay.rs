@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use history::transaction::{Isolation, Step, StepResult};
 use history::{Moment, Value};
+use rustc_hash::FxHashSet;
 
 use super::{Transaction, is_refused};
 use crate::Rejection;
 
-#[derive(Default)]
 struct Store<'a> {
     keys: BTreeMap<&'a Value, KeyState>,
+    /// At a level without snapshots, each key's earlier states, by their last values and their lengths.
+    past: Option<FxHashSet<(&'a Value, Value, usize)>>,
 }
 
 #[derive(Default)]
@@ -35,7 +37,8 @@ pub(super) fn replay(isolation: Isolation, ops: &[Transaction], sequence: &[u32]
         return Err(Rejection::Omitted(op.id));
     }
 
-    let (mut store, mut last_begun) = (Store::default(), Moment::BEGINNING);
+    let past = (!isolation.has_snapshots()).then(FxHashSet::default);
+    let (mut store, mut last_begun) = (Store { keys: BTreeMap::new(), past }, Moment::BEGINNING);
     // The highest sequence number that each worker has begun.
     let mut sessions: BTreeMap<i64, u64> = BTreeMap::new();
     for (place, &index) in (1..).zip(sequence) {
@@ -92,17 +95,26 @@ impl<'a> Store<'a> {
         conditions_hold != is_refused(op)
     }
 
-    /// Whether `key` holds `list` after the writes among `steps`.
+    /// Whether `key` holds `list` after the writes among `steps`. With no snapshots and no such write, whether it ever did.
     fn holds(&self, key: &Value, steps: &[Step], mut list: &[Value]) -> bool {
+        let whole_length = list.len();
         for step in steps.iter().rev() {
             match (step, list.split_last()) {
                 _ if step.written().is_none_or(|(to, _)| to != key) => {}
-                (Step::Cas { value, .. }, Some((last, []))) => return last == value,
+                (Step::Cas { value, .. } | Step::Write { value, .. }, Some((last, []))) => {
+                    return last == value;
+                }
                 (Step::Append { value, .. }, Some((last, before))) if last == value => list = before,
                 _ => return false,
             }
         }
-        self.keys.get(key).map_or(&[][..], |state| &state.list) == list
+        let held = self.keys.get(key).map_or(&[][..], |state| &state.list);
+        let Some(past) = self.past.as_ref().filter(|_| list.len() == whole_length) else {
+            return held == list;
+        };
+        list.split_last().is_none_or(|(last, rest)| {
+            held.starts_with(rest) && past.contains(&(key, last.clone(), list.len()))
+        })
     }
 
     /// Whether `entries` are the keys in `range` that are present after the writes among `steps`, each once.
@@ -113,7 +125,7 @@ impl<'a> Store<'a> {
         entries: &[(i64, Vec<Value>)],
     ) -> bool {
         let committed = self.keys.range::<Value, _>(Value::Int(range.start)..).map(|(key, _)| *key);
-        let committed = committed.take_while(|key| **key < Value::Int(range.end));
+        let committed = committed.take_while(|key| self.past.is_none() && **key < Value::Int(range.end));
         let own = steps.iter().filter_map(Step::written).map(|(key, _)| key);
         let in_range =
             |key: &Value| if let Value::Int(key) = key { range.contains(key).then_some(*key) } else { None };
@@ -124,20 +136,29 @@ impl<'a> Store<'a> {
         let entries = || entries.iter().filter(|(key, list)| !(list.is_empty() && range.contains(key)));
         let mut returned: Vec<i64> = entries().map(|(key, _)| *key).collect();
         returned.sort_unstable();
-        returned == present && entries().all(|(key, list)| self.holds(&Value::Int(*key), steps, list))
+        let has_all = present.iter().all(|key| returned.binary_search(key).is_ok());
+        has_all
+            && returned.is_sorted_by(|one, next| one < next)
+            && entries().all(|(key, list)| range.contains(key) && self.holds(&Value::Int(*key), steps, list))
     }
 
     /// Applies the transaction's writes, and tells whether no other transaction has written their keys since its
     /// begin.
     fn commit(&mut self, op: &Transaction<'a>, begin: usize, commit: usize) -> bool {
-        op.call.steps().iter().all(|step| {
+        let has_no_conflict = op.call.steps().iter().all(|step| {
             let Some((key, value)) = step.written() else { return true };
             let state = self.keys.entry(key).or_default();
-            if matches!(step, Step::Cas { .. }) {
+            if !matches!(step, Step::Append { .. }) {
                 state.list.clear();
             }
             state.list.push(value.clone());
             !(begin..commit).contains(&std::mem::replace(&mut state.committed_at, commit))
-        })
+        });
+        if let Some(past) = &mut self.past {
+            let lists =
+                op.call.steps().iter().filter_map(Step::written).map(|(key, _)| (key, &self.keys[key].list));
+            past.extend(lists.filter_map(|(key, list)| Some((key, list.last()?.clone(), list.len()))));
+        }
+        has_no_conflict
     }
 }

@@ -26,7 +26,7 @@ fn run(steps: &[Step], state: &State) -> (Reply, State) {
                 (*from..*to).filter_map(|key| Some((key, state.get(&key.into())?.clone()))).collect(),
             ),
             Step::Cas { key, .. } if refused => StepResult::List(list(&state, key)),
-            Step::Cas { key, value, .. } => {
+            Step::Cas { key, value, .. } | Step::Write { key, value } => {
                 state.insert(key.clone(), vec![value.clone()]);
                 StepResult::Written
             }
@@ -96,7 +96,7 @@ fn generate(count: i64, rng: &mut impl Rng) -> Case<Call, Reply> {
             steps.push(match rng.random_range(0..5) {
                 0 => Step::Range { from: rng.random_range(0..KEYS), to: rng.random_range(0..=KEYS) },
                 1 | 2 if appends => Step::Append { key, value },
-                1 | 2 if writes_to(&key, &steps).next().is_none() => {
+                1 | 2 if writes_to(&key, &steps).is_empty() => {
                     let basis = if rng.random_bool(0.8) { snapshot } else { &states[0] };
                     Step::Cas { expect: basis.get(&key).map(|list| list[0].clone()), key, value }
                 }

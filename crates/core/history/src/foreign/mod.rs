@@ -63,7 +63,7 @@ pub(crate) fn read(
     let mut summary = match shape {
         Shape::Register => pairing.run(Registers::new(options, is_assumed)),
         Shape::Append => pairing.run(Lists),
-        Shape::Transaction => pairing.run(Transactions),
+        Shape::Transaction => pairing.run(Transactions::default()),
         Shape::FifoQueue => pairing.run(Queues::fifo(options, is_assumed)),
         Shape::AtLeastOnceQueue => pairing.run(Queues::at_least_once(export.is_none())),
         Shape::UnorderedQueue => pairing.run(UnorderedQueues::default()),

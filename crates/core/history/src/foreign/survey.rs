@@ -37,8 +37,7 @@ struct Signs {
     queues: bool,
     /// Both a set and a counter have `:add`.
     adds: bool,
-    /// The line of the first `:w` step.
-    write_step: Option<u64>,
+    write_step: bool,
     append_step: bool,
     /// Whether a transaction can't be checked as an operation of one key.
     needs_transactions: bool,
@@ -53,7 +52,7 @@ impl Survey {
         };
         let mut shape = None;
         while shape.is_none()
-            && let Some((line, entry)) = source.next()?
+            && let Some((_, entry)) = source.next()?
         {
             export = export.or_else(|| Export::declared_in(&entry));
             // The second pass reports a malformed entry.
@@ -63,7 +62,7 @@ impl Survey {
             }
             shape = match options.model.or(export.map(|export| export.shape)) {
                 Some(given) => (event.kind == Kind::Invoke).then_some(given),
-                None => signs.learn(event, layout, line)?,
+                None => signs.learn(event, layout),
             };
             if level.is_some() && signs.append_step {
                 shape = Some(Shape::Transaction);
@@ -74,7 +73,7 @@ impl Survey {
             None => {
                 // Only strict serializability is a property of each key by itself.
                 signs.needs_transactions |= level.is_some_and(|level| level != Default::default());
-                signs.conclusion()?
+                signs.conclusion()
             }
         };
         if matches!(shape, Shape::Transaction | Shape::Log) {
@@ -86,23 +85,23 @@ impl Survey {
 
 impl Signs {
     /// The model, if no later entry could change it.
-    fn learn(&mut self, event: Event, layout: Layout, line: u64) -> Result<Option<Shape>, Error> {
+    fn learn(&mut self, event: Event, layout: Layout) -> Option<Shape> {
         if let Some(steps) = event.steps() {
-            return self.learn_steps(steps, event, line);
+            return self.learn_steps(steps, event);
         }
         let Ok(parts) = layout.parts(event).or_else(|_| Layout::default().parts(event)) else {
-            return Ok(None);
+            return None;
         };
         let result = if event.kind == Kind::Ok { &*parts.value } else { &Edn::Nil };
         match (parts.f, result) {
-            ("write" | "cas" | "delete", _) => return Ok(Some(Shape::Register)),
-            ("acquire" | "release", _) => return Ok(Some(Shape::Mutex)),
-            ("send" | "poll" | "assign" | "subscribe", _) => return Ok(Some(Shape::Log)),
+            ("write" | "cas" | "delete", _) => return Some(Shape::Register),
+            ("acquire" | "release", _) => return Some(Shape::Mutex),
+            ("send" | "poll" | "assign" | "subscribe", _) => return Some(Shape::Log),
             // Jepsen drains a queue in order to count what was lost, and then ignores order.
-            ("drain", _) => return Ok(Some(Shape::AtLeastOnceQueue)),
-            ("generate", _) => return Ok(Some(Shape::UniqueIds)),
-            ("transfer", _) | ("read", Edn::Map(_)) => return Ok(Some(Shape::Bank)),
-            ("read" | "final-read", Edn::Set(_)) => return Ok(Some(Shape::Set)),
+            ("drain", _) => return Some(Shape::AtLeastOnceQueue),
+            ("generate", _) => return Some(Shape::UniqueIds),
+            ("transfer", _) | ("read", Edn::Map(_)) => return Some(Shape::Bank),
+            ("read" | "final-read", Edn::Set(_)) => return Some(Shape::Set),
             ("read" | "final-read", Edn::Int(_)) => (self.reads, self.reads_a_number) = (true, true),
             ("add", _) => self.adds = true,
             ("enqueue" | "dequeue", _) => self.queues = true,
@@ -112,41 +111,33 @@ impl Signs {
             ("read", _) => self.reads = true,
             _ => {}
         }
-        Ok(match self {
+        match self {
             Signs { appends: true, reads_a_list: true, .. } => Some(Shape::Append),
             Signs { adds: true, reads_a_list: true, .. } => Some(Shape::Set),
             Signs { adds: true, reads_a_number: true, .. } => Some(Shape::Counter),
             _ => None,
-        })
+        }
     }
 
-    fn learn_steps(&mut self, steps: &[Edn], event: Event, line: u64) -> Result<Option<Shape>, Error> {
+    fn learn_steps(&mut self, steps: &[Edn], event: Event) -> Option<Shape> {
         self.needs_transactions |= steps.len() != 1;
         for step in steps.iter().filter_map(step_of) {
             match step {
-                ("send" | "poll", _) => return Ok(Some(Shape::Log)),
-                ("w", _) => self.write_step = self.write_step.or(Some(line)),
+                ("send" | "poll", _) => return Some(Shape::Log),
+                ("w", _) => self.write_step = true,
                 ("append", _) => self.append_step = true,
                 ("r", [_, Edn::List(_)]) => self.reads_a_list = true,
                 _ => {}
             }
         }
-        match self.write_step {
-            Some(line) if self.needs_transactions => Err(unsupported(line, "rw-register")),
-            _ if self.append_step && (self.needs_transactions || event.f().is_none()) => {
-                Ok(Some(Shape::Transaction))
-            }
-            _ => Ok(None),
-        }
+        let is_certain = (self.append_step || self.write_step) && self.needs_transactions;
+        (is_certain || self.append_step && event.f().is_none()).then_some(Shape::Transaction)
     }
 
-    fn conclusion(&self) -> Result<Shape, Error> {
-        Ok(match *self {
+    fn conclusion(&self) -> Shape {
+        match *self {
             // With no read, a counter would be just as legal.
             Signs { adds: true, .. } => Shape::Set,
-            Signs { write_step: Some(line), needs_transactions: true, .. } => {
-                return Err(unsupported(line, "rw-register"));
-            }
             Signs { queues: true, .. } => Shape::FifoQueue,
             Signs { appends: true, gets_or_puts: true, .. } => Shape::Kv,
             Signs { appends: true, .. } => Shape::Append,
@@ -154,7 +145,7 @@ impl Signs {
             Signs { needs_transactions: true, reads: false, .. } => Shape::Transaction,
             Signs { append_step: true, .. } | Signs { reads_a_list: true, .. } => Shape::Append,
             _ => Shape::Register,
-        })
+        }
     }
 }
 
@@ -163,13 +154,4 @@ impl Export {
         let shape = entry.get("faultline/model")?.name()?.parse().ok()?;
         Some(Export { shape, drained: entry.get("faultline/drained") == Some(&Edn::True) })
     }
-}
-
-fn unsupported(line: u64, model: &str) -> Error {
-    Error::at(
-        line,
-        format!(
-            "this is a history of the `{model}` model, which Faultline can't check; use elle-cli or Jepsen"
-        ),
-    )
 }

@@ -71,10 +71,7 @@ fn lists_come_plain_or_as_transactions_of_one_step() {
     let (model, ops) = digest(&sequence(&[("txn", two_keys, two_keys)]));
     assert_eq!((model, ops.len()), (history::transaction::Settings::default().into(), 1));
     let registers = "[[:w 1 1] [:r 2 nil]]";
-    assert!(
-        classification(sequence(&[("txn", registers, registers)]))
-            .starts_with("line 1: this is a history of the `rw-register` model")
-    );
+    assert_eq!(digest(&sequence(&[("txn", registers, registers)])).0, model);
 }
 
 #[test]

@@ -61,9 +61,10 @@ pub(super) fn draw(settings: Settings, violation: &Violation, witness: &[Op]) ->
 
 fn key(dependency: &Dependency) -> Option<&Value> {
     match &dependency.reason {
-        Reason::WriteRead { key, .. } | Reason::WriteWrite { key, .. } | Reason::ReadWrite { key, .. } => {
-            Some(key)
-        }
+        Reason::WriteRead { key, .. }
+        | Reason::WriteWrite { key, .. }
+        | Reason::ReadWrite { key, .. }
+        | Reason::Overwrite { key, .. } => Some(key),
         Reason::RealTime | Reason::Session => None,
     }
 }

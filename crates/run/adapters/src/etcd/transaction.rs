@@ -25,9 +25,10 @@ impl Member {
         for (index, step) in steps.iter().enumerate() {
             let (from, to) = match step {
                 Step::Range { from, to } => (*from, *to),
-                Step::Read { key } | Step::Append { key, .. } | Step::Cas { key, .. } => {
-                    key_number(key).map(|number| (number, number + 1))?
-                }
+                Step::Read { key }
+                | Step::Append { key, .. }
+                | Step::Cas { key, .. }
+                | Step::Write { key, .. } => key_number(key).map(|number| (number, number + 1))?,
             };
             let name = prefix(group, from);
             let request = match step {
@@ -36,6 +37,7 @@ impl Member {
                     format!("{name}{index:03}-{:x}", hash(value)).as_bytes(),
                     value.as_bytes(),
                 )),
+                Step::Write { value, .. } => Request::Put(put(name.as_bytes(), value.as_bytes())),
                 Step::Cas { expect, value, .. } => {
                     txn.compare.push(match expect {
                         Some(expect) => Compare::holds(name.as_str(), expect.as_bytes()),

@@ -16,6 +16,7 @@ impl Connection {
                 Step::Read { key } => ("GET", &[key_number(key)?], &[]),
                 Step::Range { from, to } => ("RANGE", &[*from, *to], &[]),
                 Step::Append { key, value } => ("APPEND", &[key_number(key)?], &[value]),
+                Step::Write { key, value } => ("SET", &[key_number(key)?], &[value]),
                 Step::Cas { key, expect: Some(expect), value } => {
                     ("CAS", &[key_number(key)?], &[expect, value])
                 }
@@ -30,7 +31,7 @@ impl Connection {
         let refused = number::<u8>(refused)? != 0;
         let result = |(step, entries): (&Step, Vec<_>)| match step {
             Step::Range { .. } => StepResult::Entries(entries),
-            Step::Append { .. } | Step::Cas { .. } if !refused => StepResult::Written,
+            Step::Append { .. } | Step::Cas { .. } | Step::Write { .. } if !refused => StepResult::Written,
             _ => StepResult::List(entries.into_iter().flat_map(|(_, list)| list).collect()),
         };
         let results = list(results, |rows| list(rows, entry))?;

@@ -2,14 +2,17 @@
 //!
 //! Most go to a few *hot* groups, where they conflict. The rest go to many *cold* groups, which live long enough to
 //! carry acknowledged writes through faults before their final reads.
+//!
+//! Each group has one [`Shape`] of transactions, since some anomalies need a shape that random steps seldom have.
 
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
 use anyhow::Result;
-use history::transaction::{Call, Reply, Settings, Step, StepResult, Writes};
+use history::transaction::{Call, Mix, Reply, Settings, Step, StepResult, Writes};
 use history::{NodeId, Value};
 use rand::Rng;
+use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
 use crate::session::{ActiveGroups, Part, Session, SessionWorkload, To};
@@ -18,7 +21,8 @@ const WORKERS_PER_HOT_GROUP: u32 = 32;
 /// The checkers hold every group that is in use, so the cold groups are at most this many, or one for each worker.
 const COLD_GROUPS: u32 = 128;
 const HOT_SHARE: f64 = 0.7;
-const READ_ONLY_SHARE: f64 = 0.3;
+const RANDOM_MIX: Mix = Mix { read_only: 3, write_only: 0, read_write: 7 };
+const SEPARATE_MIX: Mix = Mix { read_only: 3, write_only: 2, read_write: 0 };
 /// The share of writes among the steps of a transaction that may write.
 const WRITE_SHARE: f64 = 0.5;
 /// The share of range reads among the steps that read.
@@ -31,6 +35,17 @@ pub(super) struct Transactions {
     settings: Settings,
     hot: ActiveGroups<LastSeen>,
     cold: ActiveGroups<LastSeen>,
+    varies: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Shape {
+    /// Any steps, on any of the keys.
+    Random,
+    /// Writes of one key, and reads of all that are written. Two replicas that order such writes differently make a long fork.
+    SingleWrites,
+    /// Writes of all of a few keys, and reads of them all. Any read that overlaps a write may see a part of it.
+    Batches,
 }
 
 /// The value that each key of a group was last seen to hold, which is what a conditional write expects.
@@ -45,28 +60,62 @@ impl Transactions {
         let (hot, cold) = groups_in_use(workload);
         let writes = u64::from(workload.list_length) * u64::from(settings.group_keys) / 2;
         let groups = |count: u64| ActiveGroups::new((count / drivers) as usize, writes.max(1));
-        Transactions { settings, hot: groups(hot), cold: groups(cold) }
+        Transactions { settings, hot: groups(hot), cold: groups(cold), varies: workload.vary }
     }
 
-    fn is_conditional(&self, group: Key) -> bool {
-        match self.settings.writes {
-            Writes::Append => false,
-            Writes::Conditional => true,
-            Writes::Both => group.0.count_ones() % 2 == 1,
+    /// Half of the groups are random. The pattern is apart from that of the kinds of write.
+    fn shape(&self, group: Key) -> Shape {
+        match group.0 % 4 {
+            1 if self.varies => Shape::SingleWrites,
+            3 if self.varies => Shape::Batches,
+            _ => Shape::Random,
         }
     }
 
     fn draw(&self, session: &mut TransactionSession, group: Key, seen: &LastSeen) -> Vec<Step> {
+        let shape = self.shape(group);
+        let mix = self.settings.mix.unwrap_or(if shape == Shape::Random { RANDOM_MIX } else { SEPARATE_MIX });
+        let [reads, writes, both] = [mix.read_only, mix.write_only, mix.read_write].map(u32::from);
+        let is_write = match session.rng().random_range(0..reads + writes + both) {
+            drawn if drawn < both => return self.random_steps(session, group, seen, WRITE_SHARE),
+            drawn => drawn < both + writes,
+        };
+        if shape == Shape::Random {
+            return self.random_steps(session, group, seen, is_write.into());
+        }
+        let mut keys = Vec::from_iter(0..i64::from(self.settings.group_keys.min(self.settings.max_steps)));
+        if !is_write && self.settings.ranges && session.rng().random() {
+            return vec![Step::Range { from: 0, to: keys.len() as i64 }];
+        }
+        // Batches that lock their keys in different orders would mostly deadlock.
+        if !is_write || shape == Shape::SingleWrites {
+            keys.shuffle(session.rng());
+            keys.truncate(if is_write { 1 } else { keys.len() });
+        }
+        let step = |key| if is_write { self.write(session, group, key, seen) } else { Step::Read { key } };
+        keys.into_iter().map(Value::Int).map(step).collect()
+    }
+
+    fn random_steps(
+        &self,
+        session: &mut TransactionSession,
+        group: Key,
+        seen: &LastSeen,
+        write_share: f64,
+    ) -> Vec<Step> {
         let keys = i64::from(self.settings.group_keys);
-        let may_write = !session.rng().random_bool(READ_ONLY_SHARE);
         let mut steps: Vec<Step> = Vec::new();
         for _ in 0..session.rng().random_range(1..=self.settings.max_steps) {
             let number = session.rng().random_range(0..keys);
             let key = Value::Int(number);
-            let has_condition =
-                steps.iter().any(|step| matches!(step, Step::Cas { key: other, .. } if *other == key));
-            steps.push(if may_write && !has_condition && session.rng().random_bool(WRITE_SHARE) {
+            // Only appends may write one key twice.
+            let is_replaced = steps
+                .iter()
+                .any(|step| matches!(step, Step::Cas { .. } | Step::Write { .. }) && step.uses(&key));
+            steps.push(if !is_replaced && session.rng().random_bool(write_share) {
                 self.write(session, group, key, seen)
+            } else if write_share == 1.0 {
+                continue;
             } else if self.settings.ranges && session.rng().random_bool(RANGE_SHARE) {
                 let other = session.rng().random_range(0..keys);
                 Step::Range { from: number.min(other), to: number.max(other) + 1 }
@@ -79,10 +128,11 @@ impl Transactions {
 
     fn write(&self, session: &mut TransactionSession, group: Key, key: Value, seen: &LastSeen) -> Step {
         let value = session.fresh_value();
-        if self.is_conditional(group) {
-            Step::Cas { expect: seen.0.get(&key).cloned(), key, value }
-        } else {
-            Step::Append { key, value }
+        match self.settings.writes {
+            Writes::Blind => Step::Write { key, value },
+            Writes::Append => Step::Append { key, value },
+            Writes::Both if group.0.count_ones().is_multiple_of(2) => Step::Append { key, value },
+            Writes::Conditional | Writes::Both => Step::Cas { expect: seen.0.get(&key).cloned(), key, value },
         }
     }
 }

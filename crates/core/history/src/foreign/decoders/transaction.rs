@@ -1,8 +1,9 @@
-//! Elle's list-append transactions, whose `:value` is a vector of `[:append key value]` and `[:r key list]`.
+//! Elle's transactions. A `:value` is a vector of `[:append key value]` and `[:r key list]` in a `list-append` history, and
+//! of `[:w key value]` and `[:r key value]` in an `rw-register` one.
 //!
 //! Any transaction may use any keys, so a whole file is one group.
 
-use super::{Completion, Decoder, Operation, list, written};
+use super::{Completion, Decoder, Operation, list, seen, written};
 use crate::foreign::event::step_of;
 use crate::foreign::layout::Parts;
 use crate::foreign::output::Output;
@@ -13,7 +14,11 @@ use crate::{Model, Value};
 /// The name of a file's one group.
 const GROUP: &str = "transactions";
 
-pub(in crate::foreign) struct Transactions;
+#[derive(Default)]
+pub(in crate::foreign) struct Transactions {
+    /// Whether the keys hold lists or single values, once a step has shown that.
+    has_lists: Option<bool>,
+}
 
 impl Decoder for Transactions {
     type Call = Call;
@@ -29,12 +34,27 @@ impl Decoder for Transactions {
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {
+        let results = if let Completion::Ok(parts) = &completion { steps(&parts.value)? } else { Vec::new() };
+        let asked = call.steps().iter().map(|step| (step, &Edn::Nil));
+        for (step, value) in asked.chain(results.iter().map(|(step, value)| (step, *value))) {
+            let is_of_list = match (step, value) {
+                (Step::Read { .. }, Edn::Nil) => continue,
+                (Step::Append { .. }, _) | (_, Edn::List(_)) => true,
+                _ => false,
+            };
+            if *self.has_lists.get_or_insert(is_of_list) != is_of_list {
+                return Err(
+                    "this file has both lists and registers; use either :append or :w throughout".into()
+                );
+            }
+        }
         let result = |(step, value): (Step, &Edn)| match step {
-            Step::Read { .. } => list(value).map(StepResult::List),
+            Step::Read { .. } if value.items().is_some() => list(value).map(StepResult::List),
+            Step::Read { .. } => seen(value).map(|value| StepResult::List(Vec::from_iter(value))),
             _ => Ok(StepResult::Written),
         };
-        let outcome = completion.outcome(origin, |value| {
-            let results = steps(value)?.into_iter().map(result).collect::<Result<_, _>>()?;
+        let outcome = completion.outcome(origin, |_| {
+            let results = results.into_iter().map(result).collect::<Result<_, _>>()?;
             Ok(Reply { refused: false, results }.into())
         })?;
         output.add(origin, GROUP, call, outcome);
@@ -61,9 +81,11 @@ fn step(step: &Edn) -> Result<(Step, &Edn), String> {
         Some(("append", [name, value])) => {
             Ok((Step::Append { key: key(name)?, value: written(value)? }, value))
         }
-        _ => Err("a transaction of several steps can only read and append; write each as [:r key list] or \
-                  [:append key value]"
-            .into()),
+        Some(("w", [name, value])) => Ok((Step::Write { key: key(name)?, value: written(value)? }, value)),
+        _ => {
+            Err("this is not a step; write each as [:r key value], [:append key value] or [:w key value]"
+                .into())
+        }
     }
 }
 
