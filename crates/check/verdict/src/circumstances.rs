@@ -55,10 +55,10 @@ impl Circumstances {
 /// The last episode is rewritten as it goes on.
 fn add_episodes(own: &mut Vec<Episode>, other: Vec<Episode>) {
     let progress = |episodes: &[Episode]| {
-        let faults = episodes.last().into_iter().flat_map(|last| &last.faults);
+        let faults = episodes.iter().flat_map(|episode| &episode.faults);
         let stages = faults.flat_map(|it| [it.begun.is_some(), it.window.is_some(), it.healed.is_some()]);
-        let has_ended = episodes.last().is_some_and(|last| last.ending.is_some());
-        (episodes.len(), has_ended, stages.filter(|is_reached| *is_reached).count())
+        let ended = episodes.iter().filter(|episode| episode.ending.is_some()).count();
+        (episodes.len(), ended, stages.filter(|is_reached| *is_reached).count())
     };
     if progress(&other) > progress(own) {
         *own = other;
@@ -110,6 +110,7 @@ mod tests {
     fn the_end_of_an_episode_is_not_lost_to_an_earlier_copy() {
         let copy = |ending| {
             let episode = Episode {
+                joins_batch: false,
                 turn: 0,
                 name: "kill".into(),
                 script: Default::default(),

@@ -27,6 +27,11 @@ pub struct Faults {
     pub hold: Between,
     /// How long the store is left alone once it is ready again. By default, only until all of it has served.
     pub quiet: Between,
+    /// The longest that the search keeps one node away, so that the store's state ages. `"0s"` is never. By default it is
+    /// a tenth of the load and at most `store.ready.heal`, or never if the plan sets `hold`.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub absence: Option<Duration>,
     /// The chance that a single fault is joined by one of another kind, from 0 to 1.
     // Above 0, single faults are also tried together, a gain that was not measured alone. Off because the search draws
     // overlaps of its own. Raise it with `scheduler = "rounds"`, or to lay other faults over the plan's actions and
@@ -136,6 +141,7 @@ impl Default for Faults {
             require_every_kind: true,
             hold: Between::millis(1000, 4000),
             quiet: Between::millis(0, 0),
+            absence: None,
             overlap: 0.0,
             shapes: None,
             tune: BTreeMap::new(),

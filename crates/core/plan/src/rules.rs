@@ -229,6 +229,7 @@ fn drawn_faults(plan: &Plan) -> Checked {
     let no_shapes = faults.shapes.as_ref().is_some_and(Vec::is_empty);
     require!(!no_shapes, "faults.shapes", "give at least one shape, or leave this out");
     require!(faults.quiet.most <= LONGEST, "faults.quiet", "give at most 30 days");
+    require!(faults.absence.unwrap_or_default() <= LONGEST, "faults.absence", "give at most 30 days");
     for (index, &kind) in faults.kinds.iter().enumerate() {
         possible(plan, kind, format!("faults.kinds.{index}"))?;
         let tuned = faults.tune.get(&kind).is_some_and(|tuning| tuning.hold.is_some());

@@ -1,12 +1,13 @@
 //! The nemesis: it draws faults from the seed, injects them, and gathers the evidence that they took effect.
 //!
-//! A [`Scheduler`] proposes scripts. The [`Nemesis`] runs one at a time against a [`Cluster`], waits for the store to
-//! serve again, and goes on to the next. Each run of a script is an episode in the [journal](read_journal), from which
+//! A [`Scheduler`] proposes scripts. The [`Nemesis`] runs them against a [`Cluster`], one at a time on each shard, and
+//! waits for the store to serve again. Each run of a script is an episode in the [journal](read_journal), from which
 //! the verdict learns whether the run tested what its plan asked for.
 //!
-//! Each module imports only from those after it in this list: `nemesis`, `episode`, `deadlines`, `schedule`, `faults`,
-//! `executor`, `windows`, `wait_pace`, `observe`, `requests`, `supervise`, `journal`, `cluster`.
+//! Each module imports only from those after it in this list: `nemesis`, `batch`, `schedule_state`, `episode`, `deadlines`,
+//! `schedule`, `faults`, `executor`, `windows`, `wait_pace`, `observe`, `requests`, `supervise`, `journal`, `cluster`.
 
+mod batch;
 mod cluster;
 mod deadlines;
 mod executor;
@@ -16,7 +17,9 @@ mod journal;
 mod nemesis;
 mod requests;
 mod schedule;
+mod schedule_state;
 mod stalls;
+mod suspension;
 mod wait_pace;
 mod windows;
 
@@ -68,7 +71,7 @@ pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{
     AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, ExamineCluster, Examined, Finish,
-    FlushEvents, FoundCluster, PollExits, Progress, Settings,
+    FlushEvents, FoundCluster, Hold, PollExits, Progress, Settings,
 };
 pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
 
@@ -115,6 +118,7 @@ pub async fn serve_in<W: World + 'static>(
             Ok(())
         })
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
+        .on(|nemesis, Hold { is_held }| async move { Ok(nemesis.hold(is_held)) })
         .on(|nemesis, _: PollExits| async move { Ok(nemesis.poll_exits().await) })
         .on(|nemesis, CollectExits { within }| async move { Ok(nemesis.collect_exits(within).await) })
         .on(|nemesis, ExamineCluster { since }| async move { nemesis.examine_cluster(since).await })

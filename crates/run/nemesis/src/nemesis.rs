@@ -1,6 +1,5 @@
 //! The nemesis's own loop: take over from any predecessor, run the schedule, and heal everything.
 
-use std::iter::repeat;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,26 +8,24 @@ use futures::future::join_all;
 use history::Time;
 use plan::Plan;
 use results::event_log::{EventLog, Hazard, ServiceEvent};
-use results::journal::{Covers, Ending, Episode, Injection};
+use results::journal::{Ending, Episode, Journal};
 use sandbox::Evidence;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
+use crate::batch::run_batch;
 use crate::cluster::Cluster;
-use crate::deadlines::{MAX_RETRIES, min_fault_free};
-use crate::episode::action_trials::FirstActions;
-use crate::episode::binding::PastRoles;
 use crate::episode::load_end::LoadEnd;
 use crate::executor::Executor;
 use crate::fault_budget::FaultBudget;
 use crate::journal;
-use crate::observe::events::EventTally;
 use crate::requests::{Begin, CollectedExits, DriverReport, Examined, FailureSummary, Progress};
-use crate::schedule::{Scheduler, Situation, Turn, scheduler};
+use crate::schedule::Situation;
+use crate::schedule_state::ScheduleState;
 
 pub struct Nemesis {
-    /// The episodes that predecessors journalled.
-    inherited: Vec<Episode>,
+    /// What predecessors journalled.
+    inherited: Journal,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
     load_end: LoadEnd,
@@ -47,7 +44,7 @@ impl Nemesis {
         let journal = journal::read_journal(&store).await?;
         Ok(Nemesis {
             executor: Executor::new(plan, cluster, store, log, &journal).await?,
-            inherited: journal.episodes,
+            inherited: journal,
             taken_over: SetOnce::new(),
             load: SetOnce::new(),
             load_end: LoadEnd::default(),
@@ -74,6 +71,11 @@ impl Nemesis {
             is_load_paused: self.executor.windows.is_load_paused(),
             stopped_waiting: self.executor.windows.stopped_waiting(),
         }
+    }
+
+    /// Answers [`Hold`](crate::Hold).
+    pub fn hold(&self, is_held: bool) -> bool {
+        self.executor.suspension.set(is_held)
     }
 
     /// Answers [`PollExits`](crate::PollExits).
@@ -180,24 +182,19 @@ impl Nemesis {
         }
     }
 
-    /// Heals what a predecessor may have left in force. How much of its episode happened is unknown, so none of it
-    /// counts, and its turn is repeated.
+    /// Heals what a predecessor may have left in force. How much of its open episodes happened is unknown, so none of
+    /// them counts, and their turns are repeated.
     async fn take_over(&self) -> Result<ScheduleState<'_>> {
         let mut past = ScheduleState::new(&self.executor.plan);
-        for episode in &self.inherited {
-            let mut episode = episode.clone();
-            self.open(&episode, &mut past);
-            if episode.ending.is_none() {
-                tracing::warn!("taking over in the middle of \"{}\"", episode.name);
-                past.fault_budget.add(FaultBudget::read(&self.executor.store).await?);
-                // The journal may not name the current leader that a step damaged.
-                past.fault_budget.damaged.extend(self.executor.failures.nodes_with(Hazard::is_damage));
-                self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
-                let restored = self.executor.recover(&episode.faults, &mut past.fault_budget).await?;
-                episode.ending = Some(self.executor.ending(restored, Ending::Abandoned));
-                journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
-            }
-            self.conclude(&episode, &mut past);
+        for batch in self.inherited.batches() {
+            let (first, mut episodes) = (past.episodes(), batch.episodes().to_vec());
+            episodes.iter().for_each(|episode| self.executor.open(episode, &mut past));
+            let ending = match batch.last_to_end().ending.clone() {
+                Some(ending) => ending,
+                None => self.abandon(&mut episodes, first, &mut past).await?,
+            };
+            episodes.iter().for_each(|episode| self.executor.conclude(episode, &mut past));
+            self.executor.conclude_batch(Some(&ending), &mut past);
         }
         let unplanned = FaultBudget::read(&self.executor.store).await?;
         past.stuck |= unplanned.is_fresh();
@@ -207,35 +204,55 @@ impl Nemesis {
         Ok(past)
     }
 
+    /// Ends those `episodes` that a predecessor left open. They begin at the place `first` in the journal.
+    async fn abandon(
+        &self,
+        episodes: &mut [Episode],
+        first: usize,
+        past: &mut ScheduleState<'_>,
+    ) -> Result<Ending> {
+        let Executor { store, failures, .. } = &self.executor;
+        let mut faults = Vec::new();
+        for episode in episodes.iter().filter(|episode| episode.ending.is_none()) {
+            tracing::warn!("taking over in the middle of \"{}\"", episode.name);
+            faults.extend(episode.faults.clone());
+        }
+        past.fault_budget.add(FaultBudget::read(store).await?);
+        // The journal may not name the current leader that a step damaged.
+        past.fault_budget.damaged.extend(failures.nodes_with(Hazard::is_damage));
+        failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
+        let restored = self.executor.recover(&faults, &mut past.fault_budget).await?;
+        let ending = self.executor.ending(restored, Ending::Abandoned);
+        for (number, episode) in (first..).zip(episodes) {
+            if episode.ending.is_none() {
+                episode.ending = Some(ending.clone());
+                journal::write_episode(store, number, episode).await?;
+            }
+        }
+        Ok(ending)
+    }
+
     async fn follow_schedule(&self, load: Begin, past: &mut ScheduleState<'_>) -> Result<()> {
-        let (end, quiet) = (self.instant(load.end), self.executor.plan.faults.quiet);
-        let mut turn: Option<Turn> = None;
+        let end = self.instant(load.end);
         if !self.executor.plan.faults.kinds.is_empty() {
             self.executor.finishing.run_until_cancelled(self.executor.shards()).await;
         }
         past.events.begin(&*self.executor.cluster, &self.executor.all()).await;
         while self.can_inject_more(end, past).await? {
-            // A retry runs the same script, whatever time is left.
-            let is_retry = past.retries > 0;
-            let time_left = end
-                .saturating_duration_since(Instant::now())
-                .saturating_sub(past.recovery.unwrap_or_default());
+            let time_left = past.time_for_faults(end.saturating_duration_since(Instant::now()));
             let shards = self.executor.leaders.last_known();
-            let situation = Situation::alone(if is_retry { Duration::MAX } else { time_left }, &shards);
-            turn = turn.filter(|_| is_retry).or_else(|| past.scheduler.propose(&situation));
-            let Some(turn) = &turn else { break };
+            let Some(turn) = past.propose(&Situation::alone(time_left, &shards)) else { break };
             let earliest = self.instant(load.start) + turn.script.start.unwrap_or_default();
-            let begins = earliest.max(Instant::now() + if is_retry { quiet.least } else { turn.quiet });
+            let begins = earliest.max(Instant::now() + turn.quiet);
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
-                Some(true) => self.perform(turn, past).await?,
+                Some(true) => Box::pin(run_batch(&self.executor, past, turn, end)).await?,
                 Some(false) => break,
                 None => {}
             }
         }
         // A recovery window that an outage interrupted may show no service, so it is repeated.
         while self.executor.given_up.get().is_none() {
-            let lacking = min_fault_free(&self.executor.plan).saturating_sub(past.fault_free);
-            let until = end.max(Instant::now() + quiet.least.max(lacking));
+            let until = end.max(Instant::now() + past.last_window());
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(until, past)).await {
                 Some(_) => break,
                 None => self.await_recovery(past).await?,
@@ -247,7 +264,7 @@ impl Nemesis {
     /// Returns once the run is finishing, or can no longer pass.
     async fn guard_end_of_load(&self, past: &mut ScheduleState<'_>) -> Result<()> {
         while !past.stuck && self.executor.given_up.get().is_none() {
-            let guard = self.load_end.guard(&self.executor);
+            let guard = self.unless_suspended(|| self.load_end.guard(&self.executor));
             let guard = self.executor.machine_monitor.unless_outage(guard);
             match self.executor.finishing.run_until_cancelled(guard).await {
                 Some(Some(())) => break,
@@ -265,10 +282,14 @@ impl Nemesis {
             return self.executor.sleep_unless_finishing(until).await;
         }
         let hold = async {
-            self.executor.hold_window(until).await;
+            self.unless_suspended(|| self.executor.hold_window(until)).await;
             self.executor.run_checks().await;
         };
         self.executor.finishing.run_until_cancelled(hold).await.is_some()
+    }
+
+    async fn unless_suspended<W: Future<Output = ()>>(&self, work: impl Fn() -> W) {
+        Box::pin(self.executor.suspension.around(|| self.executor.hold_window(Instant::now()), work)).await
     }
 
     /// Waits out any outage, and returns whether more faults are worth injecting. A store that missed its recovery
@@ -306,176 +327,9 @@ impl Nemesis {
         Ok(())
     }
 
-    async fn perform(&self, turn: &Turn, past: &mut ScheduleState<'_>) -> Result<()> {
-        Box::pin(self.executor.await_ready_after_outside_stop()).await;
-        let shards = if turn.needs_leader() {
-            self.executor.shards().await
-        } else {
-            self.executor.leaders.last_known()
-        };
-        let binding = turn.bind(&self.executor.plan, &shards, &past.roles, &past.fault_budget.damaged);
-        let covers = turn.covers.iter().copied().chain(repeat(Covers::default()));
-        let mut episode = Episode {
-            turn: past.turns,
-            name: turn.script.name.clone(),
-            script: turn.script.clone(),
-            origin: turn.origin,
-            waits: Vec::new(),
-            leader_changes: Vec::new(),
-            rare_events: Vec::new(),
-            routine_events: Vec::new(),
-            trace: None,
-            began: self.executor.cluster.now().earliest,
-            faults: binding
-                .faults
-                .iter()
-                .cloned()
-                .zip(covers)
-                .map(|(fault, covers)| Injection::intended(fault, covers))
-                .collect(),
-            // If an outage is what hid the leader, the episode is spoiled before its first step.
-            ending: binding
-                .refusal
-                .clone()
-                .filter(|_| !self.executor.machine_monitor.is_alarmed())
-                .map(Ending::Skipped),
-        };
-        if let (Some(Ending::Skipped(why)), true) = (episode.ending.clone(), turn.script.optional) {
-            episode.faults.iter_mut().for_each(|fault| fault.forgo(&why));
-        }
-        self.executor.windows.close(ServiceEvent::Disturbed, Some(episode.began));
-        journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
-        self.open(&episode, past);
-        self.executor.failures.note_episode().await?;
-        if episode.ending.is_none() {
-            episode =
-                self.executor.run_script(turn, binding, episode, past.episodes, past.retries > 0).await?;
-            past.fault_budget.add(FaultBudget::of_episode(&self.executor.plan, &episode));
-            episode.ending = Some(self.executor.recover_from(&episode, &mut past.fault_budget).await?);
-            if matches!(episode.ending, Some(Ending::Recovered(_))) {
-                self.check_overlap(&mut episode).await;
-            }
-            if episode.needs_retry() && past.retries < MAX_RETRIES && !self.executor.finishing.is_cancelled()
-            {
-                episode.ending = Some(Ending::Retried(self.executor.cluster.now().latest));
-            } else if episode.script.optional {
-                forgo_missed(&mut episode);
-            }
-            episode.leader_changes = self.executor.leaders.take_changes();
-            past.events.describe(&*self.executor.cluster, &self.executor.all(), &mut episode).await;
-            journal::write_episode(&self.executor.store, past.episodes, &episode).await?;
-        }
-        for injection in &episode.faults {
-            tracing::info!(confirmed = episode.stands() && injection.is_confirmed(), "{injection}");
-        }
-        self.conclude(&episode, past);
-        self.executor.failures.note_repairs().await;
-        Ok(())
-    }
-
-    /// Marks the faults that no request overlapped. In a drawn optional script such a fault just counts for nothing, so
-    /// it is not worth a retry, or waiting for the requests that are still outstanding. A saved schedule's scripts are
-    /// optional too, but are the plan's own, and must be tried again.
-    async fn check_overlap(&self, episode: &mut Episode) {
-        let is_dispensable = episode.is_dispensable(&self.executor.plan);
-        let wait = if is_dispensable { Duration::ZERO } else { self.executor.plan.workload.timeout };
-        let check = async |fault: &mut Injection| {
-            let Some(window) = fault.window.filter(|_| fault.is_confirmed()) else { return };
-            fault.missed_the_load = !self.executor.traffic.overlapped(window, wait).await;
-        };
-        self.executor.finishing.run_until_cancelled(join_all(episode.faults.iter_mut().map(check))).await;
-        if is_dispensable {
-            forgo_missed(episode);
-        }
-    }
-
-    fn open(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
-        past.begin(&self.executor.plan, episode);
-        self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
-    }
-
-    fn conclude(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
-        if let Some(why) = episode.invalid_reasons().into_iter().next().filter(|_| episode.stands()) {
-            self.executor.invalid_reason.set(why).ok();
-        }
-        past.end(&self.executor.plan, episode);
-        self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
-    }
-
     fn instant(&self, time: Time) -> Instant {
         let ahead = time.0.saturating_sub(self.executor.cluster.now().latest.0);
         let (now, gap) = (Instant::now(), Duration::from_nanos(ahead.unsigned_abs()));
         if ahead >= 0 { now + gap } else { now.checked_sub(gap).unwrap_or(now) }
-    }
-}
-
-/// Counts each fault of an optional script that overlapped no request as not reached.
-fn forgo_missed(episode: &mut Episode) {
-    let missed = episode.faults.iter_mut().filter(|fault| fault.missed_the_load);
-    missed.for_each(Injection::forgo_for_lack_of_load);
-}
-
-/// What the episodes so far imply for the next one.
-struct ScheduleState<'a> {
-    scheduler: Box<dyn Scheduler + 'a>,
-    roles: PastRoles,
-    actions: FirstActions,
-    events: EventTally,
-    /// The shortest recovery so far, which is the best estimate of the next.
-    recovery: Option<Duration>,
-    /// The time between the episodes so far, and when the last of them ended.
-    fault_free: Duration,
-    recovered: Option<Time>,
-    episodes: usize,
-    turns: usize,
-    /// How many times the current turn has been retried.
-    retries: u32,
-    fault_budget: FaultBudget,
-    /// Whether the store has not recovered from the last episode. No fault is injected until it has.
-    stuck: bool,
-}
-
-impl<'a> ScheduleState<'a> {
-    fn new(plan: &'a Plan) -> ScheduleState<'a> {
-        let (roles, events, recovery, episodes, turns, retries, fault_budget, stuck) = Default::default();
-        ScheduleState {
-            scheduler: scheduler(plan),
-            roles,
-            actions: FirstActions::default(),
-            events,
-            recovery,
-            fault_free: Duration::ZERO,
-            recovered: None,
-            episodes,
-            turns,
-            retries,
-            fault_budget,
-            stuck,
-        }
-    }
-
-    fn begin(&mut self, plan: &Plan, episode: &Episode) {
-        if !matches!(episode.ending, Some(Ending::Skipped(_))) {
-            self.fault_budget.add(FaultBudget::of_episode(plan, episode));
-        }
-    }
-
-    fn end(&mut self, plan: &Plan, episode: &Episode) {
-        self.scheduler.observe(episode);
-        self.roles.observe(episode);
-        self.actions.observe(plan, self.episodes, episode);
-        self.recovery = self.recovery.into_iter().chain(episode.recovery_time()).min();
-        self.fault_free += self.recovered.take().map_or(Duration::ZERO, |at| episode.began.since(at));
-        if let Some(Ending::Recovered(at)) = episode.ending {
-            self.recovered = Some(at);
-        }
-        self.episodes += 1;
-        self.turns = episode.turn + usize::from(episode.stands());
-        let is_retried = matches!(episode.ending, Some(Ending::Retried(_)));
-        self.retries = if episode.stands() { 0 } else { self.retries + u32::from(is_retried) };
-        self.stuck = matches!(episode.ending, Some(Ending::Stuck(_) | Ending::NoRecovery));
-        if !self.stuck {
-            self.fault_budget.note_recovery(plan);
-        }
     }
 }

@@ -75,6 +75,13 @@ pub struct AwaitsReport {
     pub within: Duration,
 }
 
+/// Suspends the faults, or resumes them. Drawn episodes are cut short, and the plan's own are only put off. The answer is
+/// true once every fault is healed and the store has served. From then on the drivers need send nothing.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub is_held: bool,
+}
+
 /// Cuts short whatever is in force, heals everything and waits for the store to be ready. Once it
 /// is answered the journal is complete.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -146,6 +153,7 @@ rpc::requests! {
     Finish => Evidence;
     ExamineCluster => Examined;
     CollectExits => CollectedExits;
+    Hold => bool;
     PollExits => FailureSummary;
     FlushEvents => ();
 }

@@ -7,6 +7,7 @@ mod excuses;
 mod model;
 mod reach;
 mod recoveries;
+mod side_by_side;
 mod tolerance;
 mod unplanned_kills;
 

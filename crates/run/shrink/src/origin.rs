@@ -50,6 +50,11 @@ impl Origin {
                 schedules.push(schedule);
             }
         }
+        // Those run one episode at a time, and the failure may need two to overlap.
+        let batch = facts.journal.batches().rfind(|batch| batch.began().0 <= first.until.0);
+        if let Some(script) = batch.filter(|it| it.episodes().len() > 1).and_then(|it| it.script(start)) {
+            schedules.insert(schedules.len().min(2), Schedule::of([(episodes.len(), &script)]));
+        }
         Origin { schedules, shown_after: first.until.since(start) }
     }
 }

@@ -227,16 +227,14 @@ impl Judge<'_> {
         self.found
     }
 
-    /// The load's start, and each episode that the store recovered from, must be followed by a window in which the whole
+    /// The load's start, and each batch that the store recovered from, must be followed by a window in which the whole
     /// store served. An interruption can't waive that, and neither can a lost event.
     fn unconfirmed_recoveries(&self) -> Vec<String> {
         let Some(load) = self.facts.load else { return Vec::new() };
-        let journal = &self.facts.journal;
-        let begun = journal.episodes.iter().filter(|it| !matches!(it.ending, Some(Ending::Skipped(_))));
-        let owed_from = begun.clone().map(|episode| {
-            matches!(episode.ending, Some(Ending::Recovered(_) | Ending::Retried(_))).then_some(episode.began)
-        });
-        let untils = begun.map(|episode| episode.began).chain([Time(i64::MAX)]);
+        let batches = self.facts.journal.batches();
+        let begun = batches.filter(|batch| !matches!(batch.last_to_end().ending, Some(Ending::Skipped(_))));
+        let owed_from = begun.clone().map(|batch| batch.owes_a_window().then_some(batch.began()));
+        let untils = begun.map(|batch| batch.began()).chain([Time(i64::MAX)]);
         let lacks_window = |(from, until): (Option<Time>, Time)| {
             let from = from?;
             let next = self.accounted_for.get(self.accounted_for.partition_point(|at| at.0 < from.0));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use history::Interval;
 use record::UnrecordedValue;
 use results::event_log::{Arrival, LoggedEvent, ReplyEvent, RunEvent};
-use results::journal::{Ending, Episode};
+use results::journal::Episode;
 use results::{StoreFailure, StoreFailureKind};
 
 use crate::{Analysis, Facts};
@@ -106,12 +106,9 @@ pub(crate) fn misplaced_value(facts: &Facts, analysis: &Analysis) -> Option<Stri
 fn could_hold_reply(facts: &Facts, wait: Interval) -> bool {
     let timed_out = wait.from + facts.plan.workload.timeout;
     let middle = wait.from + wait.until.since(wait.from) / 2;
-    let ended = |episode: &Episode| match episode.ending {
-        Some(Ending::Recovered(at)) => Some(at),
-        Some(Ending::Skipped(_)) => Some(episode.began),
-        _ => episode.voided_at(),
+    let spans = |episode: &Episode| {
+        episode.ended().is_none_or(|at| at.0 >= middle.0) && episode.began.0 <= timed_out.0
     };
-    let spans = |episode| ended(episode).is_none_or(|at| at.0 >= middle.0) && episode.began.0 <= timed_out.0;
     // The loss of a node's machine is no episode, and is noticed late.
     let is_during = |at: history::Time| (wait.from.0..=(wait.until + INCIDENT_LAG).0).contains(&at.0);
     facts.journal.episodes.iter().any(spans)

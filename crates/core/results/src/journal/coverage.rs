@@ -50,7 +50,7 @@ impl Coverage {
         };
         let mut elections: Vec<Duration> = episodes().flat_map(Episode::elections).collect();
         elections.sort();
-        let under_fault: Duration = episodes().map(time_under_fault).sum();
+        let under_fault = time_under_fault(&journal.episodes);
         let changes = episodes().flat_map(|episode| &episode.leader_changes);
         Coverage {
             episodes: episodes().filter(|episode| episode.stands()).count() as u64,
@@ -127,8 +127,8 @@ fn combinations(episode: &Episode) -> Vec<String> {
         .collect()
 }
 
-fn time_under_fault(episode: &Episode) -> Duration {
-    let mut windows: Vec<Interval> = confirmed(episode).map(|(_, window)| window).collect();
+fn time_under_fault(episodes: &[Episode]) -> Duration {
+    let mut windows: Vec<Interval> = episodes.iter().flat_map(confirmed).map(|(_, window)| window).collect();
     windows.sort_by_key(|window| window.from.0);
     let (mut total, mut covered) = (Duration::ZERO, i64::MIN);
     for Interval { from, until } in windows {

@@ -4,6 +4,7 @@
 //! step and rewritten as evidence comes in, so no fault is ever in force that the journal does not name, and no step
 //! waits for a write.
 
+mod batch;
 mod coverage;
 mod reach;
 mod summary;
@@ -18,6 +19,7 @@ use plan::{CrashEffect, DiskOperation, EventSide, Fault, Plan, Script, Shape, Ta
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+pub use self::batch::Batch;
 pub use self::coverage::Coverage;
 pub use self::summary::{Attempt, FaultReport, RecoveryWindow, last_quarter};
 use crate::Evidence;
@@ -37,7 +39,7 @@ pub struct Journal {
     pub given_up: Option<String>,
 }
 
-/// One run of one script, from a healthy store to a healthy store.
+/// One run of one script, on nodes that are healthy before it and after it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Episode {
     /// The episode's index in the schedule. An episode that does not count has the same index as its retry.
@@ -49,6 +51,9 @@ pub struct Episode {
     #[serde(default)]
     pub origin: Origin,
     pub began: Time,
+    /// Whether it began while another episode was running, and so is of that one's [`Batch`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joins_batch: bool,
     /// One injection for each step of the script.
     pub faults: Vec<Injection>,
     /// One for each event that was waited for, in the order that the waits ended.
@@ -87,7 +92,8 @@ pub struct Wait {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ending {
-    /// Everything was healed, and the adapter found the store ready at this time.
+    /// Everything was healed, and the adapter found the store ready at this time. If others of its batch went on, only
+    /// its own faults were healed, and its own nodes and shard served again.
     Recovered(Time),
     /// Everything was healed, and the store missed its recovery limit. That is among the journal's failures.
     NoRecovery,
@@ -175,6 +181,8 @@ pub enum Origin {
     Search,
     /// One fault of a kind that the search had not confirmed, as the load's end came near.
     MissingKind,
+    /// One fault that lasts for long, so that the store's state ages.
+    Ageing,
 }
 
 /// Something that happened without being planned.
@@ -189,6 +197,12 @@ impl Episode {
     /// Whether the scheduler drew it, and the plan asks for none of its steps.
     pub fn is_dispensable(&self, plan: &Plan) -> bool {
         self.script.optional && self.turn >= plan.faults.scripts.len()
+    }
+
+    /// Records that it is never begun.
+    pub fn skip(&mut self, why: &str) {
+        self.ending = Some(Ending::Skipped(why.to_owned()));
+        self.faults.iter_mut().filter(|_| self.script.optional).for_each(|fault| fault.forgo(why));
     }
 
     /// A fault that took effect and whose heal was not confirmed is not retried: it may have outlasted its window.
@@ -225,6 +239,15 @@ impl Episode {
     pub fn elections(&self) -> impl Iterator<Item = Duration> {
         let waits = self.waits.iter().filter(|wait| wait.is_for_a_leader && wait.occurred);
         waits.map(|wait| wait.lasted).filter(|lasted| *lasted >= SHORTEST_ELECTION)
+    }
+
+    /// When its faults had been healed and the store had recovered, if that is known.
+    pub fn ended(&self) -> Option<Time> {
+        match self.ending {
+            Some(Ending::Recovered(at)) => Some(at),
+            Some(Ending::Skipped(_)) => Some(self.began),
+            _ => self.voided_at(),
+        }
     }
 
     pub fn voided_at(&self) -> Option<Time> {

@@ -5,14 +5,13 @@
 //! the run invalid like any other that lacks a planned fault.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use history::{Interval, Time, count};
-use plan::{Fault, FaultKind, Names, Plan, Script, Step};
+use plan::{Fault, FaultKind, Plan};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::journal::{Covers, Ending, Episode, Incident, Injection, Journal, names};
+use crate::journal::{Batch, Covers, Ending, Episode, Incident, Injection, Journal, names};
 
 /// One fault, as a run's result lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -103,10 +102,11 @@ impl Journal {
             .collect()
     }
 
-    /// The faults that had begun by `time`, of the last episode that had any.
+    /// The faults that had begun by `time`, of the last episodes that had any.
     pub fn faults_before(&self, time: Time) -> Option<String> {
-        self.episodes.iter().rev().find_map(|episode| {
-            let begun = episode.faults.iter().filter(|fault| fault.begun.is_some_and(|at| at.0 <= time.0));
+        self.batches().rev().find_map(|batch| {
+            let faults = batch.latest(time).flat_map(|episode| &episode.faults);
+            let begun = faults.filter(|fault| fault.begun.is_some_and(|at| at.0 <= time.0));
             begun.map(Injection::to_string).reduce(|list, next| format!("{list} and {next}"))
         })
     }
@@ -251,26 +251,25 @@ impl Journal {
         targets.chain(fell_short).chain(shapes).filter(|_| !covered.is_empty()).collect()
     }
 
-    /// The recovery window after each episode that the store recovered from.
+    /// The recovery window after each batch that the store recovered from.
     pub fn recovery_windows(&self) -> Vec<RecoveryWindow> {
-        let next_began = self.episodes.iter().skip(1).map(|next| Some(next.began)).chain([None]);
-        let recovery_window = |(episode, until): (&Episode, Option<Time>)| {
-            let from = episode.last_heal()?;
-            matches!(episode.ending, Some(Ending::Recovered(_) | Ending::Retried(_)))
-                .then(|| RecoveryWindow { after: list(episode), from, until })
-        };
-        self.episodes.iter().zip(next_began).filter_map(recovery_window).collect()
+        let next_began = self.batches().skip(1).map(|next| Some(next.began())).chain([None]);
+        let recovery_window =
+            |(batch, until): (Batch, Option<Time>)| {
+                let from =
+                    batch.episodes().iter().filter_map(Episode::last_heal).max_by_key(|time| time.0)?;
+                let last = batch.last_to_end();
+                matches!(last.ending, Some(Ending::Recovered(_) | Ending::Retried(_)))
+                    .then(|| RecoveryWindow { after: list(last), from, until })
+            };
+        self.batches().zip(next_began).filter_map(recovery_window).collect()
     }
 
     /// The parts of the `load` in which no fault was in force, the store was ready, and no unplanned event affected
     /// it.
     pub fn fault_free(&self, load: Interval) -> Vec<Interval> {
-        let recoveries = self.episodes.iter().map(|episode| match episode.ending {
-            Some(Ending::Recovered(at)) => Some(at),
-            Some(Ending::Skipped(_)) => Some(episode.began),
-            _ => episode.voided_at(),
-        });
-        let ends = self.episodes.iter().map(|episode| episode.began).chain([load.until]);
+        let recoveries = self.batches().map(|batch| batch.last_to_end().ended());
+        let ends = self.batches().map(Batch::began).chain([load.until]);
         let interval = |(from, until): (Option<Time>, Time)| {
             let from = from?;
             let incidents = self.incidents.iter().map(|incident| incident.at.0).filter(|&at| at >= from.0);
@@ -282,7 +281,7 @@ impl Journal {
     /// `plan` with its faults replaced by those that really ran, on the same nodes at the same times.
     /// `start` is when the load began.
     pub fn replay(&self, plan: &Plan, start: Time) -> Plan {
-        let scripts = self.standing().filter_map(|episode| script(episode, start)).collect();
+        let scripts = self.batches().filter_map(|batch| batch.script(start)).collect();
         let mut replay = plan.with_scripts(scripts);
         replay.workload.duration = plan.workload.duration.max(replay.faults.least_duration());
         replay
@@ -290,12 +289,14 @@ impl Journal {
 
     /// Each turn's last episode, with those before it. A turn that misfired is included even if the run ended before
     /// its retry. One that only the tester's own trouble interrupted is not.
-    fn turns(&self) -> impl Iterator<Item = (&Episode, &[Episode])> {
-        self.episodes.chunk_by(|one, next| one.turn == next.turn).filter_map(|attempts| {
+    fn turns(&self) -> impl Iterator<Item = (&Episode, Vec<&Episode>)> {
+        let mut turns = BTreeMap::<usize, Vec<&Episode>>::new();
+        self.episodes.iter().for_each(|episode| turns.entry(episode.turn).or_default().push(episode));
+        turns.into_values().filter_map(|mut attempts| {
             let counts =
-                |episode: &Episode| episode.stands() || matches!(episode.ending, Some(Ending::Retried(_)));
-            let last = attempts.iter().rposition(counts)?;
-            Some((&attempts[last], &attempts[..last]))
+                |episode: &&Episode| episode.stands() || matches!(episode.ending, Some(Ending::Retried(_)));
+            attempts.truncate(attempts.iter().rposition(counts)? + 1);
+            Some((attempts.pop()?, attempts))
         })
     }
 
@@ -386,25 +387,6 @@ fn attempt(episode: &Episode, step: usize) -> Option<Attempt> {
 
 fn list(episode: &Episode) -> String {
     episode.faults.iter().map(Injection::to_string).collect::<Vec<_>>().join(" and ")
-}
-
-fn script(episode: &Episode, start: Time) -> Option<Script> {
-    let millis = |from: Time, to: Time| Duration::from_millis(to.since(from).as_millis() as u64);
-    let step = |injection: &Injection| {
-        let at = millis(episode.began, injection.begun?);
-        let until = millis(episode.began, injection.window?.until).max(at + Step::SHORTEST);
-        Some(Step::new(at, until, injection.fault.map(|nodes| Names(names(nodes)))))
-    };
-    let steps: Vec<Step> =
-        episode.faults.iter().filter(|each| !each.not_reached || each.is_forgone).filter_map(step).collect();
-    let start = Some(millis(start, episode.began));
-    (!steps.is_empty()).then(|| Script {
-        name: episode.name.clone(),
-        start,
-        optional: episode.script.optional,
-        steps,
-        ..Script::default()
-    })
 }
 
 /// The part of the load in which a store must have served. Otherwise it could have stopped early in the run.

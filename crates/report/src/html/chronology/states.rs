@@ -39,7 +39,10 @@ impl States {
         });
         let changes = run.facts.journal.episodes.iter().flat_map(|episode| &episode.leader_changes);
         let leaders = changes.filter(|change| change.shard == 0).map(|change| (change.at.exact(), change.to));
-        States { faults: faults.collect(), leaders: leaders.collect() }
+        // Episodes that run side by side may end in any order.
+        let mut leaders = Vec::from_iter(leaders);
+        leaders.sort_by_key(|&(since, _)| since);
+        States { faults: faults.collect(), leaders }
     }
 
     /// A letter for each of `nodes`.

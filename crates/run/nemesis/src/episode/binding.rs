@@ -8,7 +8,7 @@ use plan::{Fault, Names, Plan, Role, Store};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use results::journal::{Episode, Nodes, names};
+use results::journal::{Episode, Nodes, Origin, names};
 
 use crate::fault_budget::damaged_by;
 use crate::schedule::Turn;
@@ -16,6 +16,8 @@ use crate::schedule::Turn;
 /// A turn's roles and faults, bound to nodes.
 pub(crate) struct Binding {
     pub shard: usize,
+    /// The nodes that no other episode may use meanwhile.
+    pub nodes: Nodes,
     /// Every role except a current leader, which is bound when its step begins.
     pub roles: BTreeMap<String, NodeId>,
     /// One fault for each step. Until a step begins, its current leader is the leader at the start of the episode,
@@ -97,7 +99,10 @@ impl Turn {
         } else {
             None
         };
-        Binding { shard, roles, faults, refusal }
+        // A store may move its replicas off a node that is long absent, and that node's shards are then free again.
+        let replicas = shards[shard].nodes.iter().filter(|_| self.origin != Origin::Ageing);
+        let nodes = replicas.chain(roles.values()).copied().collect();
+        Binding { shard, nodes, roles, faults, refusal }
     }
 
     /// Gives each role the node that suits it best among those that are still `free`.

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use history::{Interval, Time};
 use results::event_log::ServiceEvent;
+use results::journal::Nodes;
 use sandbox::Evidence;
 use tokio::time::{sleep, timeout};
 
-use crate::executor::Executor;
+use crate::executor::{Executor, retry_for};
 use crate::wait_pace::{self, Health, Pace, later};
 
 /// The timeout for the one attempt after the limit, on which a verdict against the store rests.
@@ -46,6 +47,23 @@ impl Executor {
             }
         }
         self.windows.open(ServiceEvent::Healed);
+    }
+
+    /// Waits for a script's `ready`, and says what ended the wait. The whole store may never be ready while other
+    /// episodes run, and then it is enough that the script's own `nodes` answer the load.
+    pub(crate) async fn await_ready_for_step(&self, nodes: &Nodes, limit: Duration) -> Option<String> {
+        let since = self.cluster.now().latest;
+        let answered = async {
+            while self.running.count() == 1 {
+                sleep(WATCH_INTERVAL).await;
+            }
+            self.traffic.await_answers(nodes, since).await
+        };
+        tokio::select! {
+            biased;
+            ready = retry_for(limit, || self.cluster.ready()) => ready.ok().map(|()| "the store was ready".to_owned()),
+            () = answered => Some("the episode's nodes answered, while other episodes ran".to_owned()),
+        }
     }
 
     /// Call it once the cluster is healed.

@@ -12,7 +12,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use history::{NodeId, Time};
 use results::event_log::{Hazard, ServiceEvent};
-use results::journal::{Ending, Episode, Injection, Nodes, names};
+use results::journal::{Ending, Injection, Nodes, names};
 use sandbox::{Action, Condition, Evidence, State};
 use tokio::time::{sleep, timeout};
 
@@ -27,20 +27,20 @@ const PARTIAL_HEAL_TIMEOUT: Duration = Duration::from_secs(5);
 const OUTAGE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl Executor {
-    /// Recovers from an episode whose steps have run or were cut short by an outage, and returns its ending.
+    /// Recovers from the `faults` of episodes whose steps have run or were cut short by an outage, and returns their ending.
     pub(crate) async fn recover_from(
         &self,
-        episode: &Episode,
+        faults: &[Injection],
         fault_budget: &mut FaultBudget,
     ) -> Result<Ending> {
         let healed = self.cluster.now().latest;
         let recover = async {
-            if !episode.faults.iter().all(Injection::is_settled) {
-                self.heal_all(&episode.faults).await
+            if !faults.iter().all(Injection::is_settled) {
+                self.heal_all(faults).await
             } else if self.pending_change().is_some() {
-                self.restore_cluster(&episode.faults).await
+                self.restore_cluster(faults).await
             } else {
-                match self.restart_unless_serving(&episode.faults).await {
+                match self.restart_unless_serving(faults).await {
                     Some(ready) => ready,
                     None => self.await_ready().await,
                 }
@@ -49,9 +49,7 @@ impl Executor {
         Ok(match self.machine_monitor.unless_outage(recover).await {
             Some(recovered) if self.log_if_unready(healed, &recovered).await => Ending::NoRecovery,
             Some(recovered) => self.ending(recovered, Ending::Recovered),
-            None => {
-                self.ending(self.recover_with_retries(&episode.faults, fault_budget).await?, Ending::Spoiled)
-            }
+            None => self.ending(self.recover_with_retries(faults, fault_budget).await?, Ending::Spoiled),
         })
     }
 

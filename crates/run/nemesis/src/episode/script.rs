@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::episode::binding::Binding;
 use crate::episode::node_event::{Armed, Found, shard_change};
 use crate::episode::step::RunningStep;
-use crate::executor::{Executor, RunningEpisode, StepContext, retry_for};
+use crate::executor::{Executor, RunningEpisode, StepContext};
 use crate::journal;
 use crate::schedule::Turn;
 
@@ -42,6 +42,7 @@ struct ScriptRun<'a> {
     running: &'a RunningEpisode,
     turn: &'a Turn,
     shard: usize,
+    nodes: Nodes,
     /// Whether the episode counts only with the script's overlaps. The plan asks for none in a script that was drawn.
     owes_overlaps: bool,
     is_retry: bool,
@@ -80,12 +81,13 @@ impl Executor {
         is_retry: bool,
     ) -> Result<Episode> {
         let reached = watch::Sender::new([(Anchor::Begin, Instant::now())].into());
-        let running = self.running.add(episode);
+        let running = self.running.add(episode, self.finishing.child_token());
         let script = ScriptRun {
             executor: self,
             running: &running,
             turn,
             shard: binding.shard,
+            nodes: binding.nodes,
             owes_overlaps: !turn.script.optional && self.plan.faults.scripts.contains(&turn.script),
             is_retry,
             began: self.cluster.now().latest,
@@ -305,7 +307,10 @@ impl ScriptRun<'_> {
 
     async fn run_step(&self, index: usize, step: &Step) {
         let executor = self.executor;
-        if executor.finishing.run_until_cancelled(self.await_turn(step)).await.is_none() {
+        if self.running.cut_short.run_until_cancelled(self.await_turn(step)).await.is_none() {
+            if !executor.finishing.is_cancelled() {
+                self.forgo(index, "the episode was cut short");
+            }
             return;
         }
         let leader = async {
@@ -463,7 +468,7 @@ impl ScriptRun<'_> {
     }
 
     async fn await_event(&self, name: &str, event: &Event) {
-        let finishing = &self.executor.finishing;
+        let finishing = &self.running.cut_short;
         if finishing.run_until_cancelled(self.wait_for(&event.from)).await.is_none() {
             return;
         }
@@ -544,10 +549,7 @@ impl ScriptRun<'_> {
                 "a write succeeded".to_owned()
             }
             Occurrence::Ready => {
-                retry_for(self.turn.script.events[name].within, || self.executor.cluster.ready())
-                    .await
-                    .ok()?;
-                "the store was ready".to_owned()
+                self.executor.await_ready_for_step(&self.nodes, self.turn.script.events[name].within).await?
             }
             Occurrence::Node { .. } => occurred(armed?.first_firing(nodes).await),
             Occurrence::LeaderChange | Occurrence::PlacementChange => {

@@ -60,7 +60,7 @@ impl<'a> RunningStep<'a> {
         // A fault whose injection was delayed still holds for half its length, so that its confirmation means
         // something.
         let until = until.max(Instant::now() + length / 2);
-        let end = step.executor.finishing.run_until_cancelled(end).map(drop);
+        let end = step.running.cut_short.run_until_cancelled(end).map(drop);
         match has_nothing_to_do {
             true => drop(tokio::time::timeout_at(until, end).await),
             false => self.hold(until, end).await,

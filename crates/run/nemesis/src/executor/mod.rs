@@ -14,7 +14,7 @@ use history::{Interval, Time};
 use parking_lot::Mutex;
 use plan::Plan;
 use results::event_log::EventLog;
-use results::journal::{Ending, Injection, Journal, Nodes};
+use results::journal::{Batch, Ending, Injection, Journal, Nodes};
 use sandbox::{Evidence, State};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep_until};
@@ -32,6 +32,7 @@ use crate::supervise::failed_checks::FailedChecks;
 use crate::supervise::failures::Failures;
 use crate::supervise::machine_monitor::MachineMonitor;
 use crate::supervise::watchdog::Watchdog;
+use crate::suspension::Suspension;
 use crate::windows::Windows;
 
 const RETRIES: Retries = Retries { pause: Duration::from_millis(10), first_wait: Duration::from_secs(1) };
@@ -58,6 +59,7 @@ pub(crate) struct Executor {
     pub unhealed: Mutex<Vec<Injection>>,
     /// Set once a recovery of this nemesis has undone every fault.
     pub has_undone_faults: SetOnce<()>,
+    pub suspension: Suspension,
     pub finishing: CancellationToken,
 }
 
@@ -77,11 +79,12 @@ impl Executor {
         let (failures, desired) =
             (Arc::new(failures.await?), Arc::new(Desired::read(&plan, store.clone()).await?));
         cluster.set_topology(desired.topology());
-        let stuck = episodes.last().filter(|last| matches!(last.ending, Some(Ending::Stuck(_))));
-        let unhealed = stuck.map(|episode| episode.faults.clone()).unwrap_or_default();
+        let last = journal.batches().next_back().into_iter().flat_map(Batch::episodes);
+        let stuck = last.filter(|episode| matches!(episode.ending, Some(Ending::Stuck(_))));
+        let unhealed = stuck.flat_map(|episode| episode.faults.clone()).collect();
         let nodes = plan.store.provisioned();
         // A recovery ends only with every node there.
-        let last_seen = episodes.iter().rev().find_map(|episode| match episode.ending {
+        let last_seen = journal.batches().rev().find_map(|batch| match batch.last_to_end().ending {
             Some(Ending::Recovered(at)) => Some(at),
             _ => None,
         });
@@ -111,6 +114,7 @@ impl Executor {
             in_force: watch::Sender::default(),
             unhealed: Mutex::new(unhealed),
             has_undone_faults: SetOnce::new(),
+            suspension: Suspension::default(),
             finishing: CancellationToken::new(),
         })
     }

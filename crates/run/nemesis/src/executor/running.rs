@@ -9,6 +9,7 @@ use history::Interval;
 use parking_lot::Mutex;
 use results::journal::{Episode, Injection};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use crate::cluster::Cluster;
 use crate::executor::Executor;
@@ -30,24 +31,39 @@ pub(crate) struct RunningEpisode {
     pub episode: watch::Sender<Episode>,
     /// The [`StepContext::index`] of its first step.
     pub first_step: usize,
+    /// Once this is cancelled, each step is healed without waiting for its end.
+    pub cut_short: CancellationToken,
 }
 
 impl RunningEpisodes {
     /// The `episode` is listed until the result is dropped.
-    pub fn add(&self, episode: Episode) -> Arc<RunningEpisode> {
+    pub fn add(&self, episode: Episode, cut_short: CancellationToken) -> Arc<RunningEpisode> {
         let mut registry = self.0.lock();
         let first_step = registry.steps;
         registry.steps += episode.faults.len();
-        let running = Arc::new(RunningEpisode { episode: watch::Sender::new(episode), first_step });
+        let running =
+            Arc::new(RunningEpisode { episode: watch::Sender::new(episode), first_step, cut_short });
         registry.episodes.retain(|earlier| earlier.strong_count() > 0);
         registry.episodes.push(Arc::downgrade(&running));
         running
     }
 
+    pub fn count(&self) -> usize {
+        self.all().len()
+    }
+
+    pub fn cut_short(&self, is_wanted: impl Fn(&Episode) -> bool) {
+        self.all().iter().filter(|it| is_wanted(&it.episode.borrow())).for_each(|it| it.cut_short.cancel());
+    }
+
+    fn all(&self) -> Vec<Arc<RunningEpisode>> {
+        self.0.lock().episodes.iter().filter_map(Weak::upgrade).collect()
+    }
+
     /// Describes each fault that has taken effect and has not been healed.
     pub fn faults_in_force(&self) -> Vec<String> {
         let mut faults = Vec::new();
-        for running in self.0.lock().episodes.iter().filter_map(Weak::upgrade) {
+        for running in self.all() {
             let is_in_force = |fault: &&Injection| fault.window.is_some() && fault.healed.is_none();
             faults
                 .extend(running.episode.borrow().faults.iter().filter(is_in_force).map(Injection::to_string));

@@ -32,6 +32,8 @@ const RESOLUTION: Duration = Duration::from_millis(1);
 /// Maximum spans that are kept: at least 65 s of them. A fault is checked as soon as the store has recovered from it.
 const MAX_OUTSTANDING_SPANS: usize = 1 << 16;
 
+/// A node that has served nothing for this long may hang.
+const ANSWER_LIFETIME: Duration = Duration::from_millis(300);
 /// How long a driver that has returned, or has replaced another, must run until its waiting keys are a sample.
 const RESAMPLE_TIME: Duration = Duration::from_millis(250);
 
@@ -149,6 +151,27 @@ impl Traffic {
         self.subscribe().wait_for(|reports| reports.has_written(shard, since)).await.ok();
     }
 
+    /// Returns once each of these `nodes` has served a request that was sent after `since`.
+    pub async fn await_answers(&self, nodes: &Nodes, since: Time) {
+        self.subscribe().wait_for(|reports| reports.have_answered(nodes, since)).await.ok();
+    }
+
+    /// Whether these `nodes` and their `shard` have served `since` then. Nothing says which shard a key is in, so no key
+    /// at all may have been waiting for that long.
+    pub fn has_recovered(&self, nodes: &Nodes, shard: usize, since: Time) -> bool {
+        let (reports, since) = (self.reports.borrow(), since + MARGIN);
+        reports.have_answered(nodes, since)
+            && reports.has_written(Some(shard), since)
+            && reports.keys.first().is_none_or(|(_, tried)| tried.0 > since.0)
+    }
+
+    /// The nodes that had served a request shortly before the latest report.
+    pub fn answering(&self) -> Nodes {
+        let reports = self.reports.borrow();
+        let is_recent = |last: Time| reports.as_of.is_none_or(|as_of| as_of.since(last) < ANSWER_LIFETIME);
+        reports.nodes.iter().filter(|(_, last)| last.is_some_and(is_recent)).map(|(node, _)| *node).collect()
+    }
+
     /// Whether the store has served a write, and a read if `plan` has any, that were sent after `since`.
     pub fn has_served(&self, plan: &Plan, since: Time) -> bool {
         !matches!(self.unserved(plan, since, false), Some((Unserved::Writes | Unserved::Reads, _)))
@@ -228,6 +251,14 @@ impl Reports {
         }
         merge(&mut self.stretches, stretches, MARGIN, MAX_STRETCHES);
         merge(&mut self.outstanding, outstanding, RESOLUTION, MAX_OUTSTANDING_SPANS);
+    }
+
+    /// A node from which the store has moved all of its data is sent nothing, and owes nothing.
+    fn have_answered(&self, nodes: &Nodes, since: Time) -> bool {
+        nodes
+            .iter()
+            .filter_map(|node| self.nodes.get(node))
+            .all(|last| last.is_some_and(|sent| sent.0 > since.0))
     }
 
     fn has_written(&self, shard: Option<usize>, since: Time) -> bool {

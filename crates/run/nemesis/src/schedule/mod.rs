@@ -5,6 +5,7 @@
 //! new nemesis continues a search by showing them to a new scheduler.
 
 mod absence;
+mod ageing;
 mod aim;
 mod background;
 mod choices;
@@ -26,12 +27,14 @@ use std::time::Duration;
 use plan::{Plan, Script, Strategy};
 use results::journal::{Covers, Episode, Origin};
 
+use self::ageing::Ageing;
 use self::owed::Owed;
 use self::rounds::Rounds;
 use self::search::Search;
 
 pub use self::rounds::Schedule;
 pub use self::situation::Situation;
+pub(crate) use self::situation::{damages_a_disk, keeps_to_its_shard};
 
 pub trait Scheduler: Send + Sync {
     /// Returns `None` if there is nothing more to do. A turn is proposed again until one of its episodes counts.
@@ -59,10 +62,19 @@ pub struct Turn {
     pub seed: u64,
 }
 
+impl Turn {
+    /// Whether the search drew it, so that the run is valid whatever the store reaches of it.
+    pub(crate) fn is_dispensable(&self) -> bool {
+        self.script.optional
+            && !self.is_required
+            && !matches!(self.origin, Origin::Rounds | Origin::MissingKind)
+    }
+}
+
 /// The scheduler that `plan` asks for.
 pub fn scheduler(plan: &Plan) -> Box<dyn Scheduler + '_> {
     match plan.faults.scheduler {
-        Strategy::Search => Box::new(Owed::after(Search::new(plan), plan)),
+        Strategy::Search => Box::new(Owed::after(Ageing::among(Search::new(plan), plan), plan)),
         Strategy::Rounds => Box::new(Owed::after(Rounds::new(Schedule::new(plan)), plan)),
     }
 }

@@ -20,8 +20,8 @@ pub struct Situation<'a> {
     pub under_way: &'a [Episode],
     /// The nodes that belong to other episodes.
     pub busy: &'a [NodeId],
-    /// Whether one of those has damaged a disk. The limit on damage holds for the whole cluster, since a store may have
-    /// moved its replicas unseen.
+    /// Whether no more disks may be damaged for now. The limit holds for the whole cluster, since a store may have moved
+    /// its replicas unseen.
     pub has_damage: bool,
 }
 
@@ -39,18 +39,24 @@ impl<'a> Situation<'a> {
 
     /// Whether `script` may begin now.
     pub fn admits(&self, plan: &Plan, script: &Script) -> bool {
-        let keeps_to_its_shard = |Step { fault, .. }: &Step| {
-            // To cut a node off from the rest leaves their own links alone.
-            let is_own = |name: &String| {
-                script.roles.contains_key(name) || name == Names::REST && fault.groups().len() > 1
-            };
-            fault.kind() != FaultKind::Action
-                && !(self.has_damage && plan.store.is_damaged_by_fault(fault))
-                && fault.groups().iter().all(|names| names.0.iter().all(is_own))
-        };
         self.under_way.is_empty()
-            || script.optional
+            || keeps_to_its_shard(script)
                 && script.shard.is_some_and(|shard| self.free_shards().contains(&shard))
-                && script.steps.iter().all(keeps_to_its_shard)
+                && !(self.has_damage && damages_a_disk(plan, script))
     }
+}
+
+/// Whether all of the script's faults fall on its roles.
+pub(crate) fn keeps_to_its_shard(script: &Script) -> bool {
+    script.steps.iter().all(|Step { fault, .. }| {
+        // To cut a node off from the rest leaves their own links alone.
+        let is_own = |name: &String| {
+            script.roles.contains_key(name) || name == Names::REST && fault.groups().len() > 1
+        };
+        fault.kind() != FaultKind::Action && fault.groups().iter().all(|names| names.0.iter().all(is_own))
+    })
+}
+
+pub(crate) fn damages_a_disk(plan: &Plan, script: &Script) -> bool {
+    script.steps.iter().any(|step| plan.store.is_damaged_by_fault(&step.fault))
 }

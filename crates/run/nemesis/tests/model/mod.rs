@@ -58,6 +58,8 @@ pub struct Facts {
     pub exiting: Option<ExitStatus>,
     pub leaders: Vec<NodeId>,
     pub in_no_shard: Nodes,
+    /// If there are none, all nodes are one shard.
+    pub shards: Vec<Shard>,
     /// Everything that was done to a node, in order.
     pub actions_done: Vec<(Action, Nodes)>,
     /// Probes of the network hang until a node has been paused.
@@ -392,6 +394,9 @@ impl Cluster for Model {
 
     async fn shards(&self) -> Result<Vec<Shard>> {
         let facts = self.facts();
+        if !facts.shards.is_empty() {
+            return Ok(facts.shards.clone());
+        }
         Ok(vec![Shard {
             nodes: facts.states.keys().copied().filter(|node| !facts.in_no_shard.contains(node)).collect(),
             leader: facts.leaders.first().copied(),

@@ -1,0 +1,177 @@
+//! What the episodes so far imply for the next one: its turn, its nodes, and whether it is a retry.
+//!
+//! This follows from the journal, so a successor rebuilds it by replaying that. Nothing here waits or does I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::repeat;
+use std::time::Duration;
+
+use adapters::Shard;
+use history::Time;
+use plan::Plan;
+use results::journal::{Covers, Ending, Episode, Injection};
+
+use crate::deadlines::{MAX_RETRIES, min_fault_free};
+use crate::episode::action_trials::FirstActions;
+use crate::episode::binding::{Binding, PastRoles};
+use crate::fault_budget::FaultBudget;
+use crate::observe::events::EventTally;
+use crate::schedule::{Scheduler, Situation, Turn, scheduler};
+
+pub(crate) struct ScheduleState<'a> {
+    plan: &'a Plan,
+    scheduler: Box<dyn Scheduler + 'a>,
+    roles: PastRoles,
+    turns: Turns,
+    /// The shortest recovery so far, which is the best estimate of the next.
+    recovery: Option<Duration>,
+    /// The time between the batches so far, and when the last of them ended.
+    fault_free: Duration,
+    recovered: Option<Time>,
+    pub actions: FirstActions,
+    pub events: EventTally,
+    pub fault_budget: FaultBudget,
+    /// Whether the store has not recovered from the last batch. No fault is injected until it has.
+    pub stuck: bool,
+}
+
+#[derive(Default)]
+struct Turns {
+    /// How many episodes have begun, and for how many different turns.
+    episodes: usize,
+    count: usize,
+    /// The turns whose last episodes did not count. The next episodes take these, the earliest first.
+    void: BTreeSet<usize>,
+    /// How many times each turn has misfired, until it counts.
+    retries: BTreeMap<usize, u32>,
+    /// What those turns ran. A successor does not know, and asks the scheduler.
+    retried: BTreeMap<usize, Turn>,
+}
+
+impl Turns {
+    fn next(&self) -> usize {
+        self.void.first().copied().unwrap_or(self.count)
+    }
+}
+
+impl<'a> ScheduleState<'a> {
+    pub fn new(plan: &'a Plan) -> ScheduleState<'a> {
+        let (roles, turns, recovery, fault_free, recovered, actions, events, fault_budget, stuck) =
+            Default::default();
+        let scheduler = scheduler(plan);
+        ScheduleState {
+            plan,
+            scheduler,
+            roles,
+            turns,
+            recovery,
+            fault_free,
+            recovered,
+            actions,
+            events,
+            fault_budget,
+            stuck,
+        }
+    }
+
+    /// How many have begun, which is the next one's place in the journal.
+    pub fn episodes(&self) -> usize {
+        self.turns.episodes
+    }
+
+    /// How much of the time that is `left` of the load leaves room for a recovery.
+    pub fn time_for_faults(&self, left: Duration) -> Duration {
+        left.saturating_sub(self.recovery.unwrap_or_default())
+    }
+
+    /// The least length of the load's last recovery window.
+    pub fn last_window(&self) -> Duration {
+        min_fault_free(self.plan).saturating_sub(self.fault_free).max(self.plan.faults.quiet.least)
+    }
+
+    /// A retry runs the same script, whatever time is left.
+    pub fn propose(&self, situation: &Situation) -> Option<Turn> {
+        let next = self.turns.next();
+        if !self.turns.retries.contains_key(&next) {
+            return self.scheduler.propose(situation);
+        }
+        let again = || self.scheduler.propose(&Situation { time_left: Duration::MAX, ..*situation });
+        let turn = self.turns.retried.get(&next).cloned().or_else(again)?;
+        Some(Turn { quiet: self.plan.faults.quiet.least, ..turn })
+    }
+
+    pub fn owes_a_retry(&self) -> bool {
+        !self.turns.retries.is_empty()
+    }
+
+    pub fn retries_of(&self, episode: &Episode) -> u32 {
+        self.turns.retries.get(&episode.turn).copied().unwrap_or_default()
+    }
+
+    /// Whether `turn` is to be run again, after this `episode` of it.
+    pub fn plan_retry(&mut self, episode: &Episode, turn: Turn) -> bool {
+        let is_retried = episode.needs_retry() && self.retries_of(episode) < MAX_RETRIES;
+        self.turns.retried.extend(is_retried.then_some((episode.turn, turn)));
+        is_retried
+    }
+
+    /// The episode that `turn` makes, if it `began` then.
+    pub fn bind(&self, turn: &Turn, shards: &[Shard], began: Time) -> (Episode, Binding) {
+        let binding = turn.bind(self.plan, shards, &self.roles, &self.fault_budget.damaged);
+        let covers = turn.covers.iter().copied().chain(repeat(Covers::default()));
+        let faults = binding.faults.iter().cloned().zip(covers);
+        let episode = Episode {
+            turn: self.turns.next(),
+            name: turn.script.name.clone(),
+            script: turn.script.clone(),
+            origin: turn.origin,
+            began,
+            faults: faults.map(|(fault, covers)| Injection::intended(fault, covers)).collect(),
+            ..Episode::default()
+        };
+        (episode, binding)
+    }
+
+    pub fn begin(&mut self, episode: &Episode) {
+        self.turns.episodes += 1;
+        self.turns.count = self.turns.count.max(episode.turn + 1);
+        self.turns.void.remove(&episode.turn);
+        self.fault_free += self.recovered.take().map_or(Duration::ZERO, |at| episode.began.since(at));
+        if !matches!(episode.ending, Some(Ending::Skipped(_))) {
+            self.note_faults(episode);
+        }
+    }
+
+    /// Counts what the `episode` kills and damages, as far as its victims are known.
+    pub fn note_faults(&mut self, episode: &Episode) {
+        self.fault_budget.add(FaultBudget::of_episode(self.plan, episode));
+    }
+
+    pub fn end(&mut self, episode: &Episode) {
+        self.scheduler.observe(episode);
+        self.roles.observe(episode);
+        // An episode with an action runs alone.
+        self.actions.observe(self.plan, self.turns.episodes - 1, episode);
+        self.recovery = self.recovery.into_iter().chain(episode.recovery_time()).min();
+        if episode.stands() {
+            self.turns.retries.remove(&episode.turn);
+            self.turns.retried.remove(&episode.turn);
+        } else {
+            self.turns.void.insert(episode.turn);
+        }
+        if matches!(episode.ending, Some(Ending::Retried(_))) {
+            *self.turns.retries.entry(episode.turn).or_default() += 1;
+        }
+    }
+
+    /// `ending` is that of the batch's last episodes.
+    pub fn end_batch(&mut self, ending: Option<&Ending>) {
+        if let Some(Ending::Recovered(at)) = ending {
+            self.recovered = Some(*at);
+        }
+        self.stuck = matches!(ending, Some(Ending::Stuck(_) | Ending::NoRecovery));
+        if !self.stuck {
+            self.fault_budget.note_recovery(self.plan);
+        }
+    }
+}
