@@ -150,7 +150,7 @@ class Threads:
     async def wait(self, futures: Iterable, **options: Any) -> tuple:
         return concurrent.futures.wait(futures, **options)
 
-    async def result(self, returned: Any, timeout: "float | None") -> Any:
+    async def result(self, returned: Any) -> Any:
         return returned
 
     @contextlib.asynccontextmanager
@@ -207,18 +207,9 @@ class Tasks:
     async def wait(self, tasks: Iterable, **options: Any) -> tuple:
         return await asyncio.wait(tasks, **options) if tasks else (set(), set())
 
-    async def result(self, returned: Any, timeout: "float | None") -> Any:
-        """`asyncio.wait_for` would cost a second task."""
-        if not inspect.isawaitable(returned):
-            return returned
-        expiry = timeout and asyncio.get_running_loop().call_later(timeout, asyncio.current_task().cancel)
-        try:
-            return await returned
-        except asyncio.CancelledError:
-            raise TimeoutError("the call was cancelled") from None
-        finally:
-            if expiry:
-                expiry.cancel()
+    async def result(self, returned: Any) -> Any:
+        """Nothing is cancelled, since a client that hangs at a damaged reply must not look like a silent store."""
+        return await returned if inspect.isawaitable(returned) else returned
 
     def holding(self, lock: asyncio.Lock) -> asyncio.Lock:
         return lock
@@ -304,7 +295,7 @@ class Adapter:
             return await getattr(self, f)(timeout=timeout, **fields)
         if f in ("action", "probe"):
             # These get no connection, since the node may be down, as one is that has yet to be added.
-            return await self.runtime.result(getattr(self.client_class, f)(timeout=timeout, **fields), None)
+            return await self.runtime.result(getattr(self.client_class, f)(timeout=timeout, **fields))
         raise Failed(f"{f} is not supported")
 
     async def hello(self, protocol, timeout):
@@ -316,7 +307,7 @@ class Adapter:
             if session.is_closed:
                 raise Failed("the session has been closed")
             session.client = session.client or await self.connect(node, timeout)
-            return detach(await self.runtime.result(getattr(session.client, method)(key, args, settings), timeout))
+            return detach(await self.runtime.result(getattr(session.client, method)(key, args, settings)))
 
     async def disconnect(self, session, timeout):
         """It does not wait, since the session's last call may still be under way."""
@@ -333,8 +324,8 @@ class Adapter:
             client = await self.connect(node, timeout)
             try:
                 if node == nodes[0] and hasattr(client, "prepare"):
-                    await self.runtime.result(client.prepare(**workload), None)
-                await self.runtime.result(client.ready(), timeout)
+                    await self.runtime.result(client.prepare(**workload))
+                await self.runtime.result(client.ready())
             finally:
                 self.discard(client)
 
@@ -362,7 +353,7 @@ class Adapter:
         except KeyError:
             raise Failed("the consumer has been closed") from None
         try:
-            await self.runtime.result(client.ack(key=key, receipt=own_receipt), timeout)
+            await self.runtime.result(client.ack(key=key, receipt=own_receipt))
         except Exception:
             self.discard(client)
             raise
@@ -383,7 +374,7 @@ class Adapter:
         except IndexError:
             client = await self.connect(node, timeout)
         try:
-            answer = await self.runtime.result(getattr(client, method)(**fields), timeout)
+            answer = await self.runtime.result(getattr(client, method)(**fields))
             receipt = answer.get("receipt") if method == "dequeue" else None
             answer = detach(answer if receipt is None else {**answer, "receipt": None})
         except Exception:
@@ -410,7 +401,7 @@ class Adapter:
 
     async def close_client(self, client: Any) -> None:
         with contextlib.suppress(Exception):
-            await self.runtime.result(client.close(), None)
+            await self.runtime.result(client.close())
 
     def pool(self, node):
         """A client that finds the nodes for itself can take any node's request."""
@@ -424,7 +415,7 @@ class Adapter:
         try:
             client = self.client_class(host, int(port), timeout)
             if isinstance(self.runtime, Tasks) and hasattr(client, "connect"):
-                await self.runtime.result(client.connect(), timeout)
+                await self.runtime.result(client.connect())
             return client
         except Exception as error:
             raise Failed(f"connecting: {error}") from error

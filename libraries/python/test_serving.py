@@ -80,6 +80,9 @@ class Threads(unittest.TestCase):
                 self.send("read", id=number, node="a:1", key="0")
             self.assertEqual([(it["id"], it["outcome"]) for it in self.answers(100)], [(n, "ok") for n in range(100)])
 
+    def test_a_reply_that_comes_after_the_timeout_is_passed_on(self):
+        self.assertEqual(self.ask("read", node="a:1", key="0.1", timeout_ms=10)["value"], "1")
+
     def test_a_frozen_node_does_not_hide_the_leader(self):
         self.assertEqual(self.ask("leader", nodes=["frozen:1", "b:1"])["leaders"], ["b"])
 
@@ -98,10 +101,6 @@ class Threads(unittest.TestCase):
 
 class Tasks(Threads):
     source = PROGRAM
-
-    def test_a_call_that_times_out_is_unknown_and_its_client_is_not_used_again(self):
-        self.assertEqual(self.ask("read", node="a:1", key="1000", timeout_ms=10)["outcome"], "unknown")
-        self.assertEqual(self.ask("read", node="a:1", key="0")["value"], "1")
 
     def test_a_reply_that_was_cut_off_excuses_no_other_requests_error(self):
         for number, reply in enumerate(["damaged\n", "cut", "damaged\n"]):
