@@ -5,7 +5,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use checker::CheckResult;
-use history::{Anomaly, Header, KeyHistory, Moment, Op, evidence, jsonl};
+use history::{Anomaly, Call, Header, KeyHistory, Moment, Op, Outcome, Time, evidence, jsonl};
 use verdict::{Tally, UnknownKey, Violation};
 use verifier::{Certified, Confirmed, Rejection};
 
@@ -77,6 +77,15 @@ impl KeyVerdict {
             KeyVerdict::Unknown { reason } => tally.give_up(UnknownKey { key: key.to_owned(), reason }),
         }
     }
+}
+
+/// A queue's `ops`, in which an enqueue is unknown unless it was acknowledged before the `drain` began.
+pub(crate) fn owed_to_a_drain(ops: &[Op], drain: Time) -> Vec<Op> {
+    let excuse_if_later = |op: &Op| match (&op.call, op.end()) {
+        (Call::Enqueue(_), Some(end)) if end.0 >= drain.0 => Op { outcome: Outcome::Unknown, ..op.clone() },
+        _ => op.clone(),
+    };
+    ops.iter().map(excuse_if_later).collect()
 }
 
 fn confirm(history: KeyHistory, limit: Duration, check_result: CheckResult) -> Result<KeyVerdict, Rejection> {

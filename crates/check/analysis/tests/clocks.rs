@@ -161,7 +161,13 @@ impl Run {
         let (mut analysis, others) = shard.conclude(&Questions::default()).unwrap();
         analysis.streams = reading.streams;
         let header = record.header(check_config.model);
-        let ending = Ending { watermark: Moment::NEVER, drained: false, operations: 864_000_000, header };
+        let ending = Ending {
+            watermark: Moment::NEVER,
+            drained: false,
+            drained_at: Default::default(),
+            operations: 864_000_000,
+            header,
+        };
         recheck.close(others, &ending, &record, &mut analysis, &mut io::sink()).unwrap();
         analysis.tally
     }

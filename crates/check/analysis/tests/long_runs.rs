@@ -82,7 +82,13 @@ impl InMemory {
         let (mut analysis, others) = shard.conclude(&Questions::default()).unwrap();
         analysis.merge(traffic.conclude(&Questions::default()));
         let header = Header { model, hosts: None };
-        let ending = Ending { watermark: gap, drained: true, operations: 864_000_000, header };
+        let ending = Ending {
+            watermark: gap,
+            drained: true,
+            drained_at: Default::default(),
+            operations: 864_000_000,
+            header,
+        };
         recheck.close(others, &ending, self, &mut analysis, &mut io::sink()).unwrap();
         analysis
     }

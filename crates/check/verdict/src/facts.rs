@@ -1,6 +1,6 @@
 //! What the controller observed of a run, and the record does not show.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
@@ -51,6 +51,10 @@ pub struct Facts {
     /// Failed nodes that the drain did not ask.
     #[serde(default)]
     pub drained_without: Vec<NodeId>,
+    /// The queues that still lacked a message after a drain during the load, with when that drain began. It covers the
+    /// messages that had been acknowledged by then.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub drained_at: BTreeMap<u64, Time>,
     /// Why the run did not go as planned. Each makes it invalid.
     pub problems: Vec<String>,
     /// The health of each machine.
@@ -167,6 +171,7 @@ impl Facts {
             exits_collected: false,
             drained: false,
             drained_without: Vec::new(),
+            drained_at: BTreeMap::new(),
             problems: Vec::new(),
             hosts: Hosts::default(),
             events: Vec::new(),

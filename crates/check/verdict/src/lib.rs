@@ -40,7 +40,10 @@ pub use result::{
     RunResult, Timing,
 };
 pub use results::health::HostProblem;
-pub use rules::{clock_faults_outlasted_at, conclude, lost_reply, questions, unrecorded_values};
+pub use rules::{
+    DELIVERED_AFTER_A_DRAIN, clock_faults_outlasted_at, conclude, hidden_until, lost_reply, questions,
+    unrecorded_values,
+};
 pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
 pub use signatures::Failure;
 pub use store_failures::unrecovered_nodes;

@@ -53,12 +53,25 @@ pub fn read_record(
     Ok(Source {
         header: record.header(settings.model),
         drained: settings.drained,
-        last_drains: BTreeMap::new(),
+        last_drains: early_drains(dir)?,
         has_doubtful_clocks: reading.streams.iter().any(|stream| stream.contradictions > 0),
         has_unique_values: true,
         caveats: Caveats::default(),
         gaps,
     })
+}
+
+/// When each queue that was drained during the load had that drain begin. A missing file is reported elsewhere.
+fn early_drains(dir: &Path) -> anyhow::Result<BTreeMap<String, Time>> {
+    #[derive(serde::Deserialize)]
+    struct Facts {
+        #[serde(default)]
+        drained_at: BTreeMap<u64, Time>,
+    }
+    let path = dir.join("facts.json");
+    let Ok(json) = std::fs::read(&path) else { return Ok(BTreeMap::new()) };
+    let Facts { drained_at } = serde_json::from_slice(&json).with_context(|| path.display().to_string())?;
+    Ok(drained_at.into_iter().map(|(key, at)| (record::key_name(key), at)).collect())
 }
 
 /// A run whose clocks broke the drift limit shows its witnesses widened. This gives each operation that was widened

@@ -36,8 +36,8 @@ pub struct Workload {
     pub min_rate: f64,
     /// How many registers, lists or queues are in use at a time.
     pub keys: u64,
-    /// For `fifo-queue`: how many queues beyond `keys` a run may use, to hold messages where no unknown
-    /// dequeue can explain their loss. By default, as many as the duration calls for and the adapter can
+    /// For queues: how many queues beyond `keys` a run may use, to hold messages where no unknown
+    /// dequeue can explain their absence. By default, as many as the duration calls for and the adapter can
     /// afford.
     pub audit_queues: Option<u64>,
     pub distribution: Distribution,
@@ -168,13 +168,17 @@ impl Plan {
     /// How many audit queues the run may use. They are numbered on from `workload.keys`.
     pub fn audit_queues(&self) -> u64 {
         let workload = &self.workload;
-        if !workload.model.properties().needs_audit || workload.mix().dequeue == 0 {
+        if !workload.model.properties().needs_drain || workload.mix().dequeue == 0 {
             return 0;
         }
         let (seconds, (least, most)) = (workload.duration.as_secs().max(1), PREPARED_AUDIT_QUEUES);
         workload.audit_queues.unwrap_or(match self.store.adapter {
             Adapter::Refstore { .. } | Adapter::RedisSentinel { .. } => seconds * AUDIT_QUEUES_A_SECOND,
-            _ => seconds.clamp(least, most),
+            _ if workload.model.properties().needs_audit || !self.span_of_jumps().is_zero() => {
+                seconds.clamp(least, most)
+            }
+            // With no clock jump, an at-least-once queue of the plan's shows a loss as soon.
+            _ => 0,
         })
     }
 }

@@ -32,6 +32,8 @@ fn settings_of(folder: &Path) -> io::Result<CheckSettings> {
 /// The history in a run's folder.
 pub struct Source {
     settings: CheckSettings,
+    /// As [`verdict::Facts::drained_at`].
+    drained_at: std::collections::BTreeMap<u64, history::Time>,
     record: Record,
     clocks: Option<SuspectClocks>,
     /// The most that `clocks` moves any operation's start back.
@@ -51,7 +53,8 @@ impl Source {
             }
         });
         let widened_by_ns = if clocks.is_some() { widest } else { 0 };
-        Ok(Source { settings, record, clocks, widened_by_ns })
+        let drained_at = RunDir::at(folder).facts().map(|facts| facts.drained_at).unwrap_or_default();
+        Ok(Source { settings, drained_at, record, clocks, widened_by_ns })
     }
 
     /// Whether the operations are exported with their causal bounds, since a clock broke the drift limit.
@@ -61,6 +64,7 @@ impl Source {
 
     pub fn to_jsonl(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = jsonl::Writer::new(out, self.record.header(self.settings.model))?;
+        self.drained_at.iter().for_each(|(&key, &at)| writer.note_drain(record::key_name(key), at));
         let reading = self.record.with_gaps_in_events(
             self.record.each(|timed| writer.push(&timed.key_name(), &self.exported(timed).op))?,
         );

@@ -13,18 +13,26 @@ use driver::{Drained, Search, Searched};
 use futures::future::try_join_all;
 use history::{Time, count};
 use rpc::Request;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::info;
 
 use crate::placement::{RoleInstance, Slot};
 use crate::roles::UNLIMITED;
 use crate::run::Run;
 
-const DRIVER: Slot = Slot { kind: RoleKind::Driver, index: 0 };
+pub(crate) const DRIVER: Slot = Slot { kind: RoleKind::Driver, index: 0 };
 /// How long a driver waits for its timed-out requests to arrive. It exceeds the kernel's longest retransmission
 /// timeout, 120 s.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(150);
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a search looks for.
+pub(crate) struct Scope {
+    /// The queues of an [early drain](crate::early_drain). The last drain is of all.
+    pub only: Option<Vec<u64>>,
+    /// Until when a clock jump may hide a message.
+    pub hidden_until: Option<Time>,
+}
 
 impl Run {
     pub(crate) async fn drain(&self) -> Result<()> {
@@ -34,11 +42,15 @@ impl Run {
         }
         let plan = &self.run_spec.plan;
         let redelivers = plan.workload.model.properties().redelivers;
+        let mut drain = driver::Drain::default();
         if redelivers {
-            try_join_all(Slot::all(RoleKind::Driver, plan).map(|driver| self.hang_up(driver))).await?;
+            let question = live_check::UsedQueues { as_of: self.stamp().await? };
+            let shares = Slot::all(RoleKind::Checker, plan)
+                .map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
+            drain.keys.extend(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share));
+            self.hang_up(false).await?;
         }
         // A failed node is left out only if it has to be, since it may have recovered with the only copy of a message.
-        let mut drain = driver::Drain::default();
         while let Drained::No { why } = self.ask_while_busy(DRIVER, &drain).await?.1 {
             ensure!(drain.down.is_empty(), "the drain failed: {why}");
             drain.down = verdict::unrecovered_nodes(plan, self.missed_recoveries().await?);
@@ -46,47 +58,50 @@ impl Run {
         }
         // Without a node no message can be called lost, however long the search.
         if redelivers && drain.down.is_empty() {
-            self.search().await?;
+            let hidden_until = verdict::clock_faults_outlasted_at(&self.facts_without_events().await?);
+            // The drain ended with one `redelivery` in which nothing came.
+            self.search(&Scope { only: None, hidden_until }, driver::redelivery_time(&plan.workload)).await?;
         }
         self.update_state(|state| (state.drained, state.drained_without) = (true, drain.down)).await?;
         info!("the queues are drained");
         Ok(())
     }
 
-    /// Closes the driver's consumers. A dequeue that arrived during the drain could hide a message, which would then be
+    /// Closes every driver's consumers. A dequeue that arrived during the drain could hide a message, which would then be
     /// reported as lost.
-    async fn hang_up(&self, driver: Slot) -> Result<()> {
-        // The driver may first have to finish a drain that an earlier controller asked for.
-        let (instance, left) =
-            self.ask_while_busy(driver, &driver::HangUp { within: HANG_UP_TIMEOUT }).await?;
-        ensure!(
-            left == 0,
-            "the drain failed: {} is still sending on {}",
-            instance.name(),
-            count(left, "connection")
-        );
+    pub(crate) async fn hang_up(&self, is_early: bool) -> Result<()> {
+        let request = driver::HangUp { within: HANG_UP_TIMEOUT, is_early };
+        // A driver may first have to finish a drain that an earlier controller asked for.
+        let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan);
+        for (driver, left) in try_join_all(drivers.map(|slot| self.ask_while_busy(slot, &request))).await? {
+            let connections = count(left, "connection");
+            ensure!(left == 0, "the drain failed: {} is still sending on {connections}", driver.name());
+        }
         Ok(())
     }
 
-    /// Returns once no message is missing, or none of them has come for the plan's limit, and for its `redelivery` after
-    /// anything that could hide one. Time is counted in finished searches, so a stall of the tester shortens nothing.
-    async fn search(&self) -> Result<()> {
+    /// Follows a drain, which has `searched_for` so long in vain. Returns once no message is missing, or none has come for
+    /// the plan's limit, and for its `redelivery` after anything that could hide one.
+    /// The result is how many each queue still lacks.
+    ///
+    /// Each step counts for no more than about the time that it should take, so a stall of the tester shortens little.
+    pub(crate) async fn search(&self, scope: &Scope, searched_for: Duration) -> Result<BTreeMap<u64, u64>> {
         let plan = &self.run_spec.plan;
         let redelivery = driver::redelivery_time(&plan.workload);
         let limit = plan.tester.final_reads_timeout + redelivery;
-        let outlasted_at = verdict::clock_faults_outlasted_at(&self.facts().await?);
-        let (mut fewest, mut in_vain, mut undisturbed) = (u64::MAX, Duration::ZERO, Duration::ZERO);
-        let mut last_driver = None;
+        let mut in_vain =
+            if scope.hidden_until.is_none() { searched_for.min(limit / 2) } else { Duration::ZERO };
+        let (mut fewest, mut undisturbed, mut last_driver) = (None, Duration::ZERO, None);
         loop {
-            let as_of = self.stamp().await?;
-            let queues = self.undelivered(as_of).await?;
+            let (round_began, as_of) = (Instant::now(), self.stamp().await?);
+            let queues = self.sought(scope, as_of).await?;
             let missing = queues.values().sum();
-            let clocks_ahead = outlasted_at.map(|at| at.since(as_of)).unwrap_or_default();
-            if missing < fewest || !clocks_ahead.is_zero() {
-                (fewest, in_vain) = (missing, Duration::ZERO);
+            let clocks_ahead = scope.hidden_until.map(|at| at.since(as_of)).unwrap_or_default();
+            if missing < *fewest.get_or_insert(missing) || !clocks_ahead.is_zero() {
+                (fewest, in_vain) = (Some(missing), Duration::ZERO);
             }
             if missing == 0 || in_vain >= limit && undisturbed >= redelivery {
-                return Ok(());
+                return Ok(queues);
             }
             ensure!(
                 in_vain < 2 * limit,
@@ -94,7 +109,8 @@ impl Run {
             );
             let left = (clocks_ahead + limit.saturating_sub(in_vain)).as_secs();
             let waiting = format!("{} (gives up in {left}s)", count(missing, "missing message"));
-            let search = Search { keys: queues.into_keys().collect(), waiting };
+            let search =
+                Search { keys: queues.into_keys().collect(), waiting, is_early: scope.only.is_some() };
             let (driver, searched) = self.ask_while_busy(DRIVER, &search).await?;
             let had_unknown_dequeue = match searched {
                 Searched::Yes { had_unknown_dequeue } => had_unknown_dequeue,
@@ -103,9 +119,18 @@ impl Run {
             // A driver that was lost may have had a dequeue in flight.
             let is_disturbed =
                 had_unknown_dequeue || last_driver.replace(driver.name()) != Some(driver.name());
-            in_vain += Search::TIME;
+            in_vain += round_began.elapsed().clamp(Search::TIME, 2 * Search::TIME);
             undisturbed = if is_disturbed { Duration::ZERO } else { undisturbed + Search::TIME };
         }
+    }
+
+    /// As [`undelivered`](Self::undelivered), without the queues that lack only what an early drain has searched for.
+    pub(crate) async fn sought(&self, scope: &Scope, as_of: Time) -> Result<BTreeMap<u64, u64>> {
+        let (mut queues, known) = (self.undelivered(as_of).await?, self.state().known_losses);
+        queues.retain(|key, missing| {
+            known.get(key) != Some(missing) && scope.only.as_ref().is_none_or(|only| only.contains(key))
+        });
+        Ok(queues)
     }
 
     /// For each queue that has yet to deliver an acknowledged message, how many.
@@ -146,8 +171,6 @@ async fn unchanged_for(limit: Duration, counter: impl Fn() -> u64) {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -15,6 +15,7 @@ mod availability;
 mod checking;
 mod disk_room;
 mod drain;
+mod early_drain;
 mod fallback;
 mod final_reads;
 mod last_retries;

@@ -42,7 +42,7 @@ impl Run {
             let phase = self.phase();
             let (outcome, next) = match phase {
                 Phase::Starting => (self.unless_stopped(self.start()).await, Phase::Loading),
-                Phase::Loading => (self.unless_stopped(self.load()).await, Phase::Healing),
+                Phase::Loading => (self.unless_stopped(self.load_with_early_drains()).await, Phase::Healing),
                 Phase::Healing => (self.heal().await, Phase::Reading),
                 Phase::Reading => {
                     (self.unless_stopped(self.read_back_while_checked()).await, Phase::Checking)
@@ -81,7 +81,7 @@ impl Run {
     }
 
     /// Sends `Begin` in every round, so a replacement driver or nemesis needs no other message.
-    async fn load(&self) -> Result<()> {
+    pub(crate) async fn load(&self) -> Result<()> {
         let plan = &self.run_spec.plan;
         let start = self.state().load.context("the load has no start")?.start;
         let end = start + plan.workload.duration;
@@ -135,13 +135,17 @@ impl Run {
             if nemesis.has_given_up || has_seen_enough {
                 return Ok(());
             }
-            let is_due = nemesis.done && now.0 >= end.0;
+            let (is_draining, suspended_for) = (self.reports().is_draining_early, self.state().suspended_for);
+            let is_due = nemesis.done && !is_draining && now.0 >= (end + suspended_for).0;
             if is_due
                 && !self.has_load_to_make_up(now.since(start), now.since(*first_due.get_or_insert(now))).await
             {
                 return self.update_state(|state| state.load = Some(Load { start, end: Some(now) })).await;
             }
-            ensure!(now.0 < overdue.0, "the nemesis never finished its schedule");
+            ensure!(
+                is_draining || now.0 < (overdue + suspended_for).0,
+                "the nemesis never finished its schedule"
+            );
             self.await_next_round().await;
         }
     }

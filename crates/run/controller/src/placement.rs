@@ -186,6 +186,7 @@ impl RoleInstance {
                     check_config: CheckConfig::of(plan),
                     share,
                     workers_per_driver,
+                    redelivery: driver::redelivery_time(&plan.workload),
                 })
             }
             RoleKind::Nemesis => {

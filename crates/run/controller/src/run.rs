@@ -46,6 +46,12 @@ pub(crate) struct State {
     pub exits_collected: bool,
     pub drained: bool,
     pub drained_without: Vec<NodeId>,
+    /// As [`Facts::drained_at`].
+    pub drained_at: BTreeMap<u64, Time>,
+    /// How many messages each of those queues lacked.
+    pub known_losses: BTreeMap<u64, u64>,
+    /// For how long early drains have suspended the load.
+    pub suspended_for: Duration,
     /// Why the run is invalid. The first problem ends the load.
     pub problems: Vec<String>,
     pub hosts: Hosts,
@@ -65,6 +71,7 @@ impl State {
             exits_collected: self.exits_collected,
             drained: self.drained,
             drained_without: self.drained_without,
+            drained_at: self.drained_at,
             problems: [self.problems, driver_crashes(store).await?].concat(),
             hosts: self.hosts,
             events: set_ups.chain(self.events).collect(),
@@ -273,6 +280,7 @@ pub(crate) struct Reports {
     pub health_checked: BTreeMap<MachineName, Time>,
     pub invalid_reason: Option<String>,
     pub gap_since: Option<Instant>,
+    pub is_draining_early: bool,
 }
 
 impl Reports {

@@ -43,6 +43,7 @@ pub mod session;
 mod settings;
 mod starts;
 mod stragglers;
+mod suspension;
 mod unacknowledged;
 mod wait_log;
 mod wait_time;
@@ -59,7 +60,7 @@ pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, ReadFinally, Reconnect,
-    RetryUnserved, RetryWrites, Search, Shares, Stop, Undelivered,
+    RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend, Undelivered,
 };
 pub use served::Served;
 pub use service::{serve, serve_with};

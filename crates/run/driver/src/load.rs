@@ -111,6 +111,12 @@ impl Load {
         Ok(load)
     }
 
+    /// The time for which the load was suspended offers nothing, and misses nothing.
+    pub fn resumed(mut self, stop: CancellationToken) -> Load {
+        self.pace.skip(Instant::now());
+        Load { stop, ..self }
+    }
+
     fn read_clock(&mut self) {
         if self.worker_context.follower.is_fresh() {
             self.elapsed = self.worker_context.follower.now().middle().since(self.since);
@@ -335,7 +341,7 @@ impl Source for Load {
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant) {
         let Job { key, intent, permit, .. } = *job;
         match answer {
-            _ if self.audit.has(key) => self.audit.settle(job, answer, now),
+            _ if self.audit.has(key) => self.audit.settle(job, id, answer, now),
             Answer::Ok(reply) => self.generator.learn(key, intent, id, reply, now),
             Answer::Failed | Answer::Unknown if !intent.observes() => {
                 self.generator.unacknowledged(key);

@@ -49,6 +49,13 @@ pub struct Pacing {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shares(pub Vec<f64>);
 
+/// Suspends the load for an early drain, or resumes it and ends that drain. Unlike a pause, a suspension sends no probes.
+/// The reply is how often the load has been suspended.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Suspend {
+    pub is_suspended: bool,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Poll;
 
@@ -89,13 +96,19 @@ pub struct ReadFinally {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HangUp {
     pub within: Duration,
+    /// Whether the load is only [suspended](Suspend), and is not to be stopped. If it has resumed, the request fails.
+    pub is_early: bool,
 }
 
-/// Empties every queue. Ask one driver, and only once all the others have stopped.
+/// Empties queues. Ask one driver, and only once all the others have stopped.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Drain {
     /// Nodes that need not answer.
     pub down: Vec<NodeId>,
+    /// The queues to drain. The last drain adds all of the plan's.
+    pub keys: Vec<u64>,
+    /// As in [`HangUp`].
+    pub is_early: bool,
 }
 
 /// After a drain, sweeps the queues that still lack a message, for at least [`Search::TIME`].
@@ -104,6 +117,8 @@ pub struct Search {
     pub keys: Vec<u64>,
     /// Completes "waiting for …".
     pub waiting: String,
+    /// As in [`HangUp`].
+    pub is_early: bool,
 }
 
 impl Search {
@@ -130,6 +145,7 @@ rpc::requests! {
     Begin => RecentActivity;
     Pacing => ();
     Shares => f64;
+    Suspend => u64;
     Poll => Progress;
     Undelivered => Option<u64>;
     Stop => Progress, within Duration::from_secs(120);

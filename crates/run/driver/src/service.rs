@@ -33,6 +33,7 @@ use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::replies::Replies;
 use crate::served::Served;
+use crate::suspension::Suspension;
 use crate::unacknowledged::Unacknowledged;
 use crate::wait_log::WaitLog;
 use crate::wait_time::WaitTime;
@@ -42,7 +43,7 @@ use crate::workload::{Resources, Workload};
 use crate::workloads::{self, Compactions};
 use crate::{
     Begin, Close, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Progress,
-    ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Shares, Stop,
+    ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Shares, Stop, Suspend,
     Undelivered, stragglers,
 };
 
@@ -93,6 +94,7 @@ async fn serve_as_given(
         .on(Driver::begin)
         .on(Driver::pace)
         .on(Driver::take_share)
+        .on(Driver::suspend)
         .on(Driver::poll)
         .on(Driver::undelivered)
         .on(Driver::stop)
@@ -164,6 +166,7 @@ struct Driver {
     polled: Notify,
     begun: AtomicBool,
     has_hung_up: AtomicBool,
+    suspension: Suspension,
     stopping: CancellationToken,
     closing: CancellationToken,
     closed: CancellationToken,
@@ -253,6 +256,7 @@ impl Driver {
             polled,
             begun,
             has_hung_up: AtomicBool::new(false),
+            suspension: Suspension::new(&stopping),
             stopping,
             closing,
             closed,
@@ -368,11 +372,25 @@ impl Driver {
 
     async fn load(&self, since: Time) -> anyhow::Result<()> {
         self.barrier().await?;
-        let Some(workload) = &mut *self.workload.lock().await else { return Ok(()) };
-        workload.load(since, self.stopping.clone()).await?;
-        self.worker_context.pause.set(false, Instant::now());
-        *self.last_writes.lock() = self.worker_context.waits.lock().release_all(Instant::now());
+        while let Some(over) = self.suspension.turn_of_the_load().await {
+            let Some(workload) = &mut *self.workload.lock().await else { return Ok(()) };
+            workload.load(since, over).await?;
+            self.worker_context.pause.set(false, Instant::now());
+            self.last_writes.lock().extend(self.worker_context.waits.lock().release_all(Instant::now()));
+        }
         Ok(())
+    }
+
+    async fn suspend(self: Arc<Self>, Suspend { is_suspended }: Suspend) -> anyhow::Result<u64> {
+        Ok(self.suspension.set(is_suspended))
+    }
+
+    /// Stops the load for the last drain. For one that `is_early`, returns what ends that drain instead.
+    fn begin_draining(&self, is_early: bool) -> anyhow::Result<Option<CancellationToken>> {
+        if !is_early {
+            self.stopping.cancel();
+        }
+        is_early.then(|| self.suspension.turn_of_a_drain()).transpose()
     }
 
     /// Separates two clocks' use of the home keys. Whatever this driver or its predecessors have finished
@@ -455,28 +473,33 @@ impl Driver {
         Ok(silent)
     }
 
-    async fn hang_up(self: Arc<Self>, HangUp { within }: HangUp) -> anyhow::Result<u64> {
-        let _idle = self.stop_load().await;
-        self.has_hung_up.store(true, Ordering::Relaxed);
+    async fn hang_up(self: Arc<Self>, HangUp { within, is_early }: HangUp) -> anyhow::Result<u64> {
+        let resumed = self.begin_draining(is_early)?.unwrap_or_default();
+        let _idle = self.workload.lock().await;
+        self.has_hung_up.fetch_or(!is_early, Ordering::Relaxed);
         let what = format!("consumers to close and timed-out requests to arrive (gives up after {within:?})");
         self.scoreboard.set_waiting(Some(what));
         self.worker_context.adapter.close_consumers().await;
-        let left = stragglers::wait_until_sent(&self.settings.target.nodes, within).await;
+        let left = resumed
+            .run_until_cancelled(stragglers::wait_until_sent(&self.settings.target.nodes, within))
+            .await;
         self.scoreboard.set_waiting(None);
-        left
+        left.context("the load has resumed")?
     }
 
-    async fn drain(self: Arc<Self>, Drain { down }: Drain) -> anyhow::Result<Drained> {
-        let mut idle = self.stop_load().await;
+    async fn drain(self: Arc<Self>, drain: Drain) -> anyhow::Result<Drained> {
+        let resumed = self.begin_draining(drain.is_early)?;
+        let mut idle = self.workload.lock().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        let drained = self.or_die(workload.drain(&down).await)?;
+        let drained = self.or_die(workload.drain(drain, resumed).await)?;
         self.flush().await.map(|()| drained)
     }
 
     async fn search(self: Arc<Self>, search: Search) -> anyhow::Result<Searched> {
-        let mut idle = self.stop_load().await;
+        let resumed = self.begin_draining(search.is_early)?;
+        let mut idle = self.workload.lock().await;
         let workload = idle.as_mut().context("the stream is closed")?;
-        let searched = self.or_die(workload.search(search).await)?;
+        let searched = self.or_die(workload.search(search, resumed).await)?;
         self.flush().await.map(|()| searched)
     }
 

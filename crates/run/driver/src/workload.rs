@@ -12,7 +12,7 @@ use crate::lanes::Lanes;
 use crate::progress::Scoreboard;
 use crate::waits::Retry;
 use crate::worker::WorkerContext;
-use crate::{Drained, Search, Searched, Settings};
+use crate::{Drain, Drained, Search, Searched, Settings};
 
 /// The phases of a run, for one model. Each fails only if the record does, and leaves nothing in flight.
 #[async_trait]
@@ -26,13 +26,17 @@ pub trait Workload: Send {
     /// Retries the writes that wait after the load, until each is served or has had its limit.
     async fn retry_last_writes(&mut self) -> anyhow::Result<()>;
 
-    /// Removes what a final read could not see past, without asking the nodes that are `down`.
-    async fn drain(&mut self, _down: &[NodeId]) -> anyhow::Result<Drained> {
+    /// Removes what a final read could not see past. An early drain is given up once the load has `resumed`.
+    async fn drain(&mut self, _drain: Drain, _resumed: Option<CancellationToken>) -> anyhow::Result<Drained> {
         Ok(Drained::Yes)
     }
 
     /// Looks again for messages that the drain did not find.
-    async fn search(&mut self, _search: Search) -> anyhow::Result<Searched> {
+    async fn search(
+        &mut self,
+        _search: Search,
+        _resumed: Option<CancellationToken>,
+    ) -> anyhow::Result<Searched> {
         Ok(Searched::No { why: "the model has no queues".into() })
     }
 

@@ -13,7 +13,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use analysis::streaming::{
-    Arrivals, Batch, Ending, Frontier, LiveCheck, Lookup, Recheck, Share, Suspect, Traffic,
+    Arrivals, Batch, Ending, Frontier, LiveCheck, Lookup, Recheck, Share, Suspect, Traffic, lost_messages,
 };
 use anyhow::{Context, Result};
 use clock::Clock;
@@ -25,7 +25,7 @@ use recorder::{Fetcher, Tail};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, SetOnce, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use verdict::{CheckConfig, Questions, ServiceAnswers, Violation};
 
@@ -52,6 +52,8 @@ pub struct Settings {
     pub share: Share,
     /// Tells from a worker's number which driver it was in.
     pub workers_per_driver: u32,
+    /// How long a queue may hide a message that was delivered and not acknowledged.
+    pub redelivery: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,6 +86,27 @@ pub struct Undelivered {
     pub as_of: Time,
 }
 
+/// The at-least-once queues that any operation had named, as of `as_of` or later.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UsedQueues {
+    pub as_of: Time,
+}
+
+/// The at-least-once queues that have an overdue message, as of `as_of` or later. Each has the intervals in which a
+/// clock jump could have hidden one of its undelivered messages.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Overdue {
+    pub as_of: Option<Time>,
+}
+
+/// Begins to look for the witnesses of the losses that an early drain, which had ended by `as_of`, has shown.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ConfirmLosses {
+    /// As [`verdict::Facts::drained_at`].
+    pub drained_at: BTreeMap<u64, Time>,
+    pub as_of: Time,
+}
+
 /// The latest writes of lost drivers that, as of `as_of` or later, had neither succeeded nor been followed by one that did.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LostDriversWrites {
@@ -106,6 +129,9 @@ rpc::requests! {
     Poll => Progress;
     Unread => Vec<u64>, within CATCH_UP_TIMEOUT;
     Undelivered => BTreeMap<u64, u64>, within CATCH_UP_TIMEOUT;
+    UsedQueues => Vec<u64>, within CATCH_UP_TIMEOUT;
+    Overdue => BTreeMap<u64, Vec<Interval>>, within CATCH_UP_TIMEOUT;
+    ConfirmLosses => (), within CATCH_UP_TIMEOUT;
     LostDriversWrites => Vec<FailedWrite>, within CATCH_UP_TIMEOUT;
     Served => ServiceAnswers, within CATCH_UP_TIMEOUT;
     Conclude => Option<usize>, within CATCH_UP_TIMEOUT;
@@ -119,6 +145,7 @@ struct Checker {
     /// The statistics that do not depend on keys. `None` once the checker has concluded.
     traffic: Mutex<Option<Traffic>>,
     undelivered: Mutex<UndeliveredMessages>,
+    early_drain: SetOnce<ConfirmLosses>,
     failed_writes: Mutex<FailedWrites>,
     progress: watch::Sender<Progress>,
     pieces: Mutex<Pieces>,
@@ -146,8 +173,9 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         ))),
         failed_writes: Mutex::new(FailedWrites::new(settings.workers_per_driver)),
         traffic: Mutex::new(Some(Traffic::new(&settings.check_config))),
+        undelivered: Mutex::new(UndeliveredMessages::new(settings.redelivery)),
+        early_drain: SetOnce::new(),
         settings,
-        undelivered: Mutex::default(),
         progress: watch::Sender::new(progress),
         pieces: Mutex::default(),
         questions: watch::Sender::new(None),
@@ -157,6 +185,9 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         .on(Checker::poll)
         .on(Checker::unread)
         .on(Checker::undelivered)
+        .on(Checker::used_queues)
+        .on(Checker::overdue)
+        .on(Checker::confirm_losses)
         .on(Checker::lost_drivers_writes)
         .on(Checker::served)
         .on(Checker::conclude);
@@ -179,8 +210,13 @@ impl Checker {
             let (checker, record) = (self.clone(), record.clone());
             move || checker.recheck_suspects(&suspects, &record, &time)
         });
-        let (streams, recheck) =
-            tokio::try_join!(self.follow(tail, suspect_sender), async { recheck_suspects.await? })?;
+        let follow = async {
+            tokio::select! {
+                Err(error) = self.find_lost_messages(&record, suspect_sender.clone()) => Err(error),
+                streams = self.follow(tail, suspect_sender) => streams,
+            }
+        };
+        let (streams, recheck) = tokio::try_join!(follow, async { recheck_suspects.await? })?;
 
         let questions =
             self.questions.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default();
@@ -208,14 +244,14 @@ impl Checker {
             let traffic = traffic.as_mut().context("the checker concluded before the record ended")?;
             traffic.note(&ops);
             self.failed_writes.lock().await.note(&ops);
-            if self.settings.check_config.model.properties().redelivers {
-                self.undelivered.lock().await.note(&ops, watermark);
-            }
             arrivals.add(Batch::new(1).fill(|own| own.append(&mut ops)));
 
             let mut shard = self.shard.lock().await;
             let shard = shard.as_mut().context("the checker concluded before the record ended")?;
             let frontier = Frontier { watermark, gap };
+            if self.settings.check_config.model.properties().redelivers {
+                self.undelivered.lock().await.note(arrivals.due(0, frontier).map(|due| due.timed), watermark);
+            }
             for suspect in shard.advance(frontier, arrivals.due(0, frontier))? {
                 suspect_sender.send(suspect).ok().context("the recheck of suspect keys has stopped")?;
             }
@@ -226,6 +262,23 @@ impl Checker {
             });
         }
         Ok(streams)
+    }
+
+    /// Passes on the violations of a run's one early drain that ended with a message missing.
+    async fn find_lost_messages(&self, record: &Recorders, found: mpsc::Sender<Suspect>) -> Result<()> {
+        let ConfirmLosses { drained_at, as_of } = self.early_drain.wait().await;
+        let mut drained = BTreeMap::new();
+        for (&key, &at) in drained_at.iter().filter(|(key, _)| self.settings.share.has(**key)) {
+            drained.insert(key, (at, self.undelivered.lock().await.operations(key)));
+        }
+        if !drained.is_empty() {
+            let (config, until, record) = (self.settings.check_config, as_of.exact(), record.clone());
+            let find = move || lost_messages(&config, |key| drained.get(&key).copied(), until, &record);
+            for violated in spawn_blocking(find).await?? {
+                found.send(violated).ok().context("the recheck of suspect keys has stopped")?;
+            }
+        }
+        Ok(())
     }
 
     /// Rechecks suspects as they arrive, until the channel closes.
@@ -291,6 +344,7 @@ impl Checker {
         let ending = Ending {
             watermark: self.progress.borrow().watermark,
             drained: questions.drained,
+            drained_at: questions.drained_at.clone(),
             operations: streams.iter().map(|summary| summary.recorded).sum(),
             header: Header::of_run(self.settings.check_config.model, streams.len() as u32),
         };
@@ -328,6 +382,23 @@ impl Checker {
     async fn undelivered(self: Arc<Self>, Undelivered { as_of }: Undelivered) -> Result<BTreeMap<u64, u64>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
         Ok(self.undelivered.lock().await.by_queue())
+    }
+
+    async fn used_queues(self: Arc<Self>, UsedQueues { as_of }: UsedQueues) -> Result<Vec<u64>> {
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        Ok(self.undelivered.lock().await.used_queues())
+    }
+
+    async fn overdue(self: Arc<Self>, Overdue { as_of }: Overdue) -> Result<BTreeMap<u64, Vec<Interval>>> {
+        let as_of = as_of.map_or(Moment::BEGINNING, Time::exact);
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of).await?;
+        Ok(self.undelivered.lock().await.overdue())
+    }
+
+    async fn confirm_losses(self: Arc<Self>, drain: ConfirmLosses) -> Result<()> {
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= drain.as_of.exact()).await?;
+        self.early_drain.set(drain).ok();
+        Ok(())
     }
 
     async fn lost_drivers_writes(

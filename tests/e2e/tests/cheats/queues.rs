@@ -1,14 +1,18 @@
 //! At-least-once queues that hold a message back, and queues that stop serving.
 
-use e2e::Outcome;
+use e2e::{Outcome, Setup};
 use verdict::Verdict::{StoreFailure, Violation};
 
 use crate::clients::KILL;
 use crate::plans::one_node;
 
 fn run(mode: &str, workload: &str, rest: &str) -> Outcome {
+    setup(mode, workload, rest).finish()
+}
+
+fn setup(mode: &str, workload: &str, rest: &str) -> Setup {
     let workload = format!("model = 'at-least-once-queue', rate = 100, redelivery = '500ms', {workload}");
-    one_node(mode, None, &format!("workload = {{ {workload} }}\n{rest}")).finish()
+    one_node(mode, None, &format!("workload = {{ {workload} }}\n{rest}"))
 }
 
 #[test]
@@ -31,6 +35,22 @@ fn as_root_a_message_that_a_clock_jump_hides_for_longer_than_the_plans_limit_was
     let jump = "{ at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+20s' } }";
     let faults = format!("faults.scripts = [{{ name = 'jump', start = '1s', steps = [{jump}] }}]");
     run("goes-astray", "keys = 1, duration = '3s'", &faults).assert_pass();
+}
+
+#[test]
+fn as_root_a_lost_message_is_proved_during_the_load() {
+    let outcome = setup("loses", "keys = 1, duration = '1h'", "").flags(&["--fail-fast"]).finish();
+    outcome.assert_verdict(Violation);
+    assert!(outcome.verify());
+    assert_eq!(e2e::check(&outcome.export("jsonl").unwrap()).verdict(), Violation);
+}
+
+/// The message is overdue within 3 s, and comes after 14 s, which is longer than the drain's limit.
+#[test]
+fn as_root_the_load_resumes_once_an_early_drain_has_outlasted_a_clock_jump() {
+    let jump = "{ at = '0s', until = '1s', fault.clock-jump = { nodes = 'n1', by = '+9s' } }";
+    let faults = format!("faults.scripts = [{{ name = 'jump', start = '1s', steps = [{jump}] }}]");
+    setup("goes-astray", "keys = 1, duration = '5s'", &faults).flags(&["--fail-fast"]).finish().assert_pass();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 
 use anyhow::Context;
 use checker::ToleratedAnomalies;
-use history::{Bucket, Call, Counts, Groups, Header, KeyHistory, Moment, Op, Outcome, Skew, Time, evidence};
+use history::{Bucket, Counts, Groups, Header, KeyHistory, Moment, Op, Skew, Time, evidence};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use verdict::{Tally, UnknownKey};
@@ -141,13 +141,7 @@ impl Workers<'_> {
         let may_hide_a_loss = history.model.properties().redelivers && !history.drained;
         let drain = self.context.last_drains.get(key).filter(|_| may_hide_a_loss);
         let (KeyVerdict::Passed { .. }, Some(drain)) = (&key_verdict, drain) else { return key_verdict };
-        let excuse_if_later = |op: &Op| match (&op.call, op.end()) {
-            (Call::Enqueue(_), Some(end)) if end.0 >= drain.0 => {
-                Op { outcome: Outcome::Unknown, ..op.clone() }
-            }
-            _ => op.clone(),
-        };
-        let ops: Vec<Op> = history.ops.iter().map(excuse_if_later).collect();
+        let ops = crate::key_verdict::owed_to_a_drain(history.ops, *drain);
         self.attempts.decide(KeyHistory { drained: true, ops: &ops, ..history })
     }
 }

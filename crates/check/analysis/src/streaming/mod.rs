@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use self::arrivals::{Arrivals, Batch, Frontier};
 pub use self::finished::check_record;
 pub use self::live::LiveCheck;
-pub use self::recheck::{Ending, Lookup, Recheck, Suspect};
+pub use self::recheck::{Ending, Lookup, Recheck, Suspect, lost_messages};
 pub use self::traffic::Traffic;
 
 /// One of several equal parts of a run's keys.

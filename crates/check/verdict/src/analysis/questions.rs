@@ -12,6 +12,8 @@ use super::Compactions;
 pub struct Questions {
     /// Whether the queues were shown to be empty.
     pub drained: bool,
+    /// As [`Facts::drained_at`](crate::Facts::drained_at).
+    pub drained_at: BTreeMap<u64, Time>,
     /// A final read counts only if it began after this, when the last fault had been healed.
     pub healed: Option<Time>,
     /// The intervals for [`had_request`](super::Analysis::had_request).

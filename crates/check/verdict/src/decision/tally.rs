@@ -156,12 +156,16 @@ impl Tally {
         extend_to(self.limit, &mut self.some_unchecked, withdrawn.into_iter().map(unknown));
     }
 
-    /// As [`withdraw_violations`](Self::withdraw_violations), for one kind only.
-    pub fn withdraw(&mut self, kind: Anomaly, reason: &str) {
-        self.unchecked += self.violated.remove(&kind).unwrap_or(0);
+    /// As [`withdraw_violations`](Self::withdraw_violations), for one kind only, and not for the `spared` keys.
+    pub fn withdraw(&mut self, kind: Anomaly, spared: &[String], reason: &str) {
         let unknown = |violation: Violation| UnknownKey { key: violation.key, reason: reason.to_owned() };
         let (mut first, mut further) = split_first_and_further(std::mem::take(&mut self.violations));
-        let withdrawn: Vec<_> = first.extract_if(.., |violation| violation.kind == kind).collect();
+        let withdrawn: Vec<_> = first
+            .extract_if(.., |violation| violation.kind == kind && !spared.contains(&violation.key))
+            .collect();
+        let kept = first.iter().filter(|violation| violation.kind == kind).count() as u64;
+        self.unchecked += self.violated.remove(&kind).unwrap_or(0).saturating_sub(kept);
+        self.violated.extend((kept > 0).then_some((kind, kept)));
         // A key that may have had this kind too has not been searched to any conclusion.
         self.searched = self.searched.saturating_sub(self.further.remove(&kind).unwrap_or(0));
         further.retain(|violation| violation.kind != kind);

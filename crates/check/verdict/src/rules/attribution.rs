@@ -79,9 +79,9 @@ impl Attribution {
             );
         }
         if let Some(doubt) = hidden_messages::doubt(facts) {
-            attribution
-                .tally
-                .withdraw(Anomaly::LostWrite, &format!("a message was never delivered, but {doubt}"));
+            let proved = Vec::from_iter(facts.drained_at.keys().map(|&key| record::key_name(key)));
+            let why = format!("a message was never delivered, but {doubt}");
+            attribution.tally.withdraw(Anomaly::LostWrite, &proved, &why);
         }
         attribution
     }

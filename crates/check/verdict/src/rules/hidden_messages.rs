@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use history::{NodeId, Time};
+use history::{Interval, NodeId, Time};
 use plan::Fault;
+use results::journal::Journal;
 
-use crate::Facts;
+use crate::{Facts, clock_jumps};
 
 /// The drain waits for the true time to catch up with a clock jump for at most this long after the last heal. It is
 /// twice the largest jump that is drawn by default.
@@ -15,6 +16,15 @@ const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// was no such fault, or if that time is too far off.
 pub fn clock_faults_outlasted_at(facts: &Facts) -> Option<Time> {
     latest_time_shown(facts).filter(|&shown| !is_too_far_off(facts, shown))
+}
+
+/// As of `now`, the latest time that a node's wall clock showed while it was ahead during one of the intervals of a
+/// message's `exposure`. A drain during the load must look for that message until then.
+pub fn hidden_until(journal: &Journal, exposure: &[Interval], now: Time) -> Option<Time> {
+    let ahead = clock_jumps::jumps(journal, now).filter(|jump| {
+        jump.by > 0 && exposure.iter().any(|it| it.from.0 <= jump.until.0 && jump.from.0 <= it.until.0)
+    });
+    ahead.map(|jump| jump.until.0.saturating_add(jump.by)).max().map(Time)
 }
 
 /// Why a message that was never delivered need not have been lost.

@@ -17,7 +17,8 @@ use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
 
 pub use self::clients::{lost_reply, unrecorded_values};
-pub use self::hidden_messages::clock_faults_outlasted_at;
+pub use self::hidden_messages::{clock_faults_outlasted_at, hidden_until};
+pub use self::restored::DELIVERED_AFTER_A_DRAIN;
 use crate::checks::Checks;
 use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;
@@ -39,6 +40,7 @@ pub fn questions(facts: &Facts) -> Questions {
     let faults = masked_losses::fault_windows(facts).into_iter().map(|(_, window)| window).collect();
     Questions {
         drained: facts.drained,
+        drained_at: facts.drained_at.clone(),
         healed: facts.healed,
         intervals,
         faults,
@@ -89,7 +91,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .stopped_by(stop_at_violation(facts).as_deref());
     let mut result = RunResult::new(run_verdict, facts, record, failures, analysis);
     if hidden_messages::doubt(facts).is_some() {
-        result.writes.lost = 0;
+        result.writes.lost = result.writes.lost.min(facts.drained_at.len() as u64);
     }
     result.failures = signatures::group(&result, &facts.plan.known_failures);
     let of_hosts = listed(survived.iter().map(|problem| format!("During the run, {problem}."))).chain(note);

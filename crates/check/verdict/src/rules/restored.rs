@@ -8,6 +8,10 @@ use history::count;
 
 use crate::{ClockReport, Facts, Tally};
 
+/// Why a queue neither passes nor is violated.
+pub const DELIVERED_AFTER_A_DRAIN: &str = "delivered a message that an earlier drain had searched for in vain; if the \
+     store may hide one for so long, raise tester.final_reads_timeout";
+
 pub(crate) struct Restored {
     /// A reason against a pass for each key that has a witness, and passed all the same, and one for the violations that
     /// the clocks put in doubt.
@@ -25,7 +29,11 @@ impl Restored {
             let contradicted = facts.confirmed.iter().filter(|violation| !tally.restore(violation, is_whole));
             contradicted
                 .map(|found| {
-                    format!("a bug in Faultline: {} has both a witness and a legal order", found.key)
+                    let key = &found.key;
+                    match facts.drained_at.keys().any(|&drained| record::key_name(drained) == *key) {
+                        true => format!("{key} {DELIVERED_AFTER_A_DRAIN}"),
+                        false => format!("a bug in Faultline: {key} has both a witness and a legal order"),
+                    }
                 })
                 .collect()
         } else {

@@ -28,6 +28,9 @@ pub(super) struct Trailer {
     pub issued: BTreeMap<i64, u64>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drained: bool,
+    /// As [`Summary::last_drains`](crate::Summary::last_drains).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub drained_at: BTreeMap<String, crate::Time>,
 }
 
 pub(super) fn header(line: &[u8]) -> Result<Header, BadLine> {

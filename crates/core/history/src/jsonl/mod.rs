@@ -162,12 +162,12 @@ impl Reading {
         gaps.extend(self.partial.map(|(line, number)| {
             format!("{} with no start or no outcome, the first on line {line}", count(number, "operation"))
         }));
-        let drained = self.trailer.is_some_and(|trailer| trailer.drained);
+        let envelope::Trailer { drained, drained_at, .. } = self.trailer.unwrap_or_default();
         Ok(Summary {
             format: Format::JsonLines,
             header,
             drained,
-            last_drains: Default::default(),
+            last_drains: if gaps.is_empty() { drained_at } else { Default::default() },
             gaps,
             caveats: Default::default(),
         })

@@ -31,6 +31,11 @@ impl<W: Write> Writer<W> {
         write_line(&mut self.out, &OpLine::new(&self.header, key, op))
     }
 
+    /// Records a complete drain of one queue, which began `at` that time.
+    pub fn note_drain(&mut self, key: String, at: crate::Time) {
+        self.trailer.drained_at.insert(key, at);
+    }
+
     pub fn finish(mut self, drained: bool) -> io::Result<W> {
         write_line(&mut self.out, &Trailer { drained, ..self.trailer })?;
         self.out.flush()?;

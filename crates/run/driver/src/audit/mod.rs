@@ -13,6 +13,10 @@
 //! Then it is filled again, unless one of its dequeues ended unknown, in which case an unused queue replaces
 //! it. Nothing here knows of the faults, so it works however they are scheduled. Nor is it trusted: the
 //! checker decides from the record whether a loss can be explained.
+//!
+//! An at-least-once load has them too. There an unknown dequeue excuses nothing, but it may hide a message for as long as
+//! any clock has been ahead, so only a queue without one can show a loss soon. Such a queue may also answer "empty" early.
+//! So it goes back to step 2 for as long as it owes a message.
 
 mod emptying;
 mod pool;
@@ -21,7 +25,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use adapters::Key;
-use history::{NodeId, Reply};
+use history::{NodeId, OpId, Reply, Value};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use record::Answer;
@@ -75,6 +79,10 @@ struct Kept {
 struct Queue {
     step: Step,
     has_unknown_dequeue: bool,
+    /// The acknowledged messages that have not been delivered, if the queue may deliver them after answering "empty".
+    owed: VecDeque<i64>,
+    /// How often it has answered so.
+    early_answers: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -119,9 +127,16 @@ impl AuditQueues {
     }
 
     /// Handles the answer to one of the audit's jobs.
-    pub fn settle(&mut self, job: &Job, answer: &Answer, now: Instant) {
+    pub fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant) {
         let key = job.key;
         let queue = self.in_use.get_mut(&key).expect("a queue with a job in flight is in use");
+        match answer {
+            Answer::Ok(Reply::Done) if self.pool.redelivers => queue.owed.push_back(id.value()),
+            Answer::Ok(Reply::Saw(Some(Value::Int(value)))) => {
+                queue.owed.iter().position(|owed| owed == value).map(|place| queue.owed.remove(place));
+            }
+            _ => {}
+        }
         match (queue.step, answer) {
             (Step::Fill { missing: 1 }, Answer::Ok(_)) => {
                 queue.step = Step::FindNode;
@@ -130,6 +145,10 @@ impl AuditQueues {
             (Step::Fill { missing }, Answer::Ok(_)) => {
                 queue.step = Step::Fill { missing: missing - 1 };
                 self.ready.push_back(key);
+            }
+            (Step::Read { .. }, Answer::Ok(Reply::Saw(None))) if !queue.owed.is_empty() => {
+                (queue.step, queue.early_answers) = (Step::FindNode, queue.early_answers + 1);
+                self.waiting.insert((now + SHORTEST_WAIT * queue.early_answers, key.0));
             }
             (Step::Read { .. }, Answer::Ok(Reply::Saw(None))) => {
                 if !queue.has_unknown_dequeue {
@@ -175,7 +194,15 @@ impl AuditQueues {
         let active = self.in_use.len() - self.waiting.len() - usize::from(self.kept_to_the_end.is_some());
         let key = (active < self.max_active).then(|| self.pool.take(elapsed))??;
         let missing = LENGTH << (self.rng.random::<u32>().trailing_zeros() / 2).min(MAX_DOUBLINGS);
-        self.in_use.insert(key, Queue { step: Step::Fill { missing }, has_unknown_dequeue: false });
+        self.in_use.insert(
+            key,
+            Queue {
+                step: Step::Fill { missing },
+                has_unknown_dequeue: false,
+                owed: VecDeque::new(),
+                early_answers: 0,
+            },
+        );
         self.ready.push_front(key);
         Some(())
     }

@@ -12,6 +12,8 @@ use plan::Plan;
 const RELEASED_AT_THE_START: f64 = 0.25;
 
 pub struct QueuePool {
+    /// Whether the queues are at-least-once.
+    pub redelivers: bool,
     first: u64,
     /// Keys are assigned to drivers round-robin, so this many lie between one queue and the next.
     stride: u64,
@@ -29,6 +31,7 @@ impl QueuePool {
         let (drivers, number) = (u64::from(plan.role_counts().drivers), u64::from(number));
         let slot = number % drivers;
         QueuePool {
+            redelivers: plan.workload.model.properties().redelivers,
             first: plan.workload.keys + slot,
             stride: drivers,
             size: plan.audit_queues().saturating_sub(slot).div_ceil(drivers),

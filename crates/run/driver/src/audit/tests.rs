@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use adapters::Target;
-use history::Value;
 use plan::{Overrides, Plan};
 use rand::SeedableRng;
 use rustc_hash::FxHashSet;
@@ -78,7 +77,7 @@ fn simulate(plan: &Plan) -> Store {
             in_flight.extract_if(.., |(_, _, due): &mut (Job, Answer, Instant)| *due <= now)
         {
             lanes.release(job.permit, matches!(answer, Answer::Ok(_)), now);
-            audit.settle(&job, &answer, now);
+            audit.settle(&job, OpId { worker: 0, seq: 0 }, &answer, now);
         }
         lanes.review(now);
         let Some(job) = audit.next(&mut lanes, now, elapsed) else { continue };

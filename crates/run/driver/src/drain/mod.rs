@@ -14,9 +14,11 @@
 //! No probe can show that an unordered queue holds nothing back. So if the record still lacks a message after the drain,
 //! the controller has its queue [searched](search) for as long as the plan allows.
 
+mod early;
 mod probes;
 mod sweep;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use adapters::Key;
@@ -24,10 +26,13 @@ use history::{NodeId, count};
 use plan::{Plan, Workload};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
+use self::early::Early;
 use self::probes::{Kind, Probes};
 use self::sweep::{Deliveries, Sweep};
 use crate::Search;
+use crate::job::Source;
 use crate::worker_pool::WorkerPool;
 
 /// A store's timer may fire late.
@@ -68,9 +73,15 @@ pub fn redelivery_time(workload: &Workload) -> Duration {
 
 /// Asks every node but those that are `down`. Each step gives up when it has made no progress for the plan's
 /// `final_reads_timeout`, not counting its `redelivery`.
-pub async fn drain(worker_pool: &mut WorkerPool, plan: &Plan, down: &[NodeId]) -> anyhow::Result<Drained> {
-    let mut drain = Drain::new(worker_pool, plan, down);
-    let keys: Vec<Key> = (0..plan.workload.keys).map(Key).collect();
+pub async fn drain(
+    worker_pool: &mut WorkerPool,
+    plan: &Plan,
+    request: crate::Drain,
+    resumed: Option<CancellationToken>,
+) -> anyhow::Result<Drained> {
+    let mut drain = Drain::new(worker_pool, plan, &request.down, resumed);
+    let of_the_plan = 0..if request.is_early { 0 } else { plan.workload.keys };
+    let keys = Vec::from_iter(BTreeSet::from_iter(of_the_plan.chain(request.keys)).into_iter().map(Key));
     let outcome = match plan.workload.model.properties().redelivers {
         true => drain.prove_empty(keys).await,
         false => drain.sweep_until_clean(&keys).await,
@@ -82,8 +93,13 @@ pub async fn drain(worker_pool: &mut WorkerPool, plan: &Plan, down: &[NodeId]) -
     }
 }
 
-pub async fn search(worker_pool: &mut WorkerPool, plan: &Plan, search: Search) -> anyhow::Result<Searched> {
-    let (mut drain, began) = (Drain::new(worker_pool, plan, &[]), Instant::now());
+pub async fn search(
+    worker_pool: &mut WorkerPool,
+    plan: &Plan,
+    search: Search,
+    resumed: Option<CancellationToken>,
+) -> anyhow::Result<Searched> {
+    let (mut drain, began) = (Drain::new(worker_pool, plan, &[], resumed), Instant::now());
     let keys: Vec<Key> = search.keys.into_iter().map(Key).collect();
     keys.iter().for_each(|&key| drain.deliveries.distrust_empty_answers(key));
     let outcome = async {
@@ -108,17 +124,25 @@ struct NotDrained(String);
 struct Drain<'a> {
     worker_pool: &'a mut WorkerPool,
     down: &'a [NodeId],
+    /// `None` for the last drain.
+    resumed: Option<CancellationToken>,
     redelivery: Duration,
     limit: Duration,
     deliveries: Deliveries,
 }
 
 impl<'a> Drain<'a> {
-    fn new(worker_pool: &'a mut WorkerPool, plan: &Plan, down: &'a [NodeId]) -> Drain<'a> {
+    fn new(
+        worker_pool: &'a mut WorkerPool,
+        plan: &Plan,
+        down: &'a [NodeId],
+        resumed: Option<CancellationToken>,
+    ) -> Drain<'a> {
         let (redelivery, deliveries) = (redelivery_time(&plan.workload), Deliveries::new(plan.serves()));
         Drain {
             worker_pool,
             down,
+            resumed,
             redelivery,
             limit: plan.tester.final_reads_timeout + redelivery,
             deliveries,
@@ -191,7 +215,7 @@ impl<'a> Drain<'a> {
             if is_clean {
                 let text = format!("the plan's redelivery to pass ({:?})", self.redelivery);
                 self.worker_pool.scoreboard().set_waiting(Some(text));
-                sleep(self.redelivery).await;
+                self.resumed.clone().unwrap_or_default().run_until_cancelled(sleep(self.redelivery)).await;
             } else if self.deliveries.last_progress().max(began).elapsed() > self.limit {
                 let why = "dequeues kept delivering the same messages, or kept having an unknown outcome";
                 return Err(NotDrained(format!("for {:?}, {why}", self.limit)).into());
@@ -214,9 +238,20 @@ impl<'a> Drain<'a> {
         let display = (self.worker_pool.scoreboard().clone(), waiting);
         let lanes = self.worker_pool.survey().await;
         let mut sweep = Sweep::new(keys, lanes, self.down, &mut self.deliveries, self.limit, display)?;
-        self.worker_pool.run(&mut sweep).await?;
+        run(self.worker_pool, &mut sweep, self.resumed.as_ref()).await?;
         Ok(sweep.is_clean()?)
     }
+}
+
+async fn run(
+    worker_pool: &mut WorkerPool,
+    source: &mut impl Source,
+    resumed: Option<&CancellationToken>,
+) -> anyhow::Result<()> {
+    let Some(resumed) = resumed else { return worker_pool.run(source).await };
+    worker_pool.run(&mut Early { source, resumed }).await?;
+    anyhow::ensure!(!resumed.is_cancelled(), NotDrained("the load has resumed".into()));
+    Ok(())
 }
 
 fn queues(keys: &[Key]) -> String {

@@ -16,7 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use super::sweep::Deliveries;
-use super::{Drain, NotDrained, queues};
+use super::{Drain, NotDrained, queues, run};
 use crate::job::{Intent, Job, Source};
 use crate::lanes::Lanes;
 use crate::unacknowledged::Unacknowledged;
@@ -155,7 +155,7 @@ impl Probes {
         loop {
             let (accepted, since) = (Vec::new(), Instant::now());
             let mut source = Enqueues { intent, to_send, in_flight: 0, accepted, since, patience: limit };
-            drain.worker_pool.run(&mut source).await?;
+            run(drain.worker_pool, &mut source, drain.resumed.as_ref()).await?;
             for &(key, value) in &source.accepted {
                 self.expect(key, intent, value, &mut drain.deliveries);
                 last_accepted = source.since;

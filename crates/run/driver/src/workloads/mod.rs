@@ -30,7 +30,7 @@ use crate::waits::{Part, Retry};
 use crate::worker::WorkerContext;
 use crate::worker_pool::WorkerPool;
 use crate::workload::{Resources, Workload};
-use crate::{Drained, Search, Searched, Settings};
+use crate::{Drain, Drained, Search, Searched, Settings};
 
 pub use self::watch::Compactions;
 
@@ -83,12 +83,13 @@ struct SingleKey {
     settings: Settings,
     worker_context: Arc<WorkerContext>,
     worker_pool: WorkerPool,
+    load: Option<Load>,
 }
 
 impl From<Resources> for SingleKey {
     fn from(resources: Resources) -> SingleKey {
         let (settings, worker_context) = (resources.settings.clone(), resources.worker_context.clone());
-        SingleKey { settings, worker_context, worker_pool: WorkerPool::new(resources) }
+        SingleKey { settings, worker_context, worker_pool: WorkerPool::new(resources), load: None }
     }
 }
 
@@ -98,8 +99,11 @@ impl SingleKey {
         stop.run_until_cancelled(self.worker_context.follower.fresh()).await;
         let (worker_context, scoreboard) =
             (self.worker_context.clone(), self.worker_pool.scoreboard().clone());
-        let mut load = Load::new(&self.settings, worker_context, scoreboard, since, stop)?;
-        self.worker_pool.run(&mut load).await
+        let load = match self.load.take() {
+            Some(suspended) => suspended.resumed(stop),
+            None => Load::new(&self.settings, worker_context, scoreboard, since, stop)?,
+        };
+        self.worker_pool.run(self.load.insert(load)).await
     }
 
     fn retries(&self) -> Retries {
@@ -130,12 +134,16 @@ impl Workload for Queues {
         self.0.retry_last_writes().await
     }
 
-    async fn drain(&mut self, down: &[NodeId]) -> anyhow::Result<Drained> {
-        drain::drain(&mut self.0.worker_pool, &self.0.settings.plan, down).await
+    async fn drain(&mut self, request: Drain, resumed: Option<CancellationToken>) -> anyhow::Result<Drained> {
+        drain::drain(&mut self.0.worker_pool, &self.0.settings.plan, request, resumed).await
     }
 
-    async fn search(&mut self, search: Search) -> anyhow::Result<Searched> {
-        drain::search(&mut self.0.worker_pool, &self.0.settings.plan, search).await
+    async fn search(
+        &mut self,
+        search: Search,
+        resumed: Option<CancellationToken>,
+    ) -> anyhow::Result<Searched> {
+        drain::search(&mut self.0.worker_pool, &self.0.settings.plan, search, resumed).await
     }
 
     /// The drain leaves only audit queues unread.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use checker::{CheckResult, Limits};
-use driver::{Drain, Drained, Poll, Stop};
+use driver::{Drain, Drained, Poll, Stop, Suspend};
 use history::{KeyHistory, Model, NodeId};
 use results::event_log::ServiceEvent;
 use tokio::time::sleep;
@@ -149,7 +149,7 @@ async fn a_store_that_skips_the_canaries_and_many_messages_after_them_is_caught(
 #[tokio::test]
 async fn a_node_that_is_down_is_not_waited_for() {
     let rig = loaded(|store| store.frozen = Some(NodeId(2))).await;
-    assert_eq!(rig.ask(Drain { down: vec![NodeId(2)] }).await, Drained::Yes);
+    assert_eq!(rig.ask(Drain { down: vec![NodeId(2)], ..Drain::default() }).await, Drained::Yes);
 }
 
 #[tokio::test]
@@ -184,4 +184,22 @@ async fn await_waiting(rig: &Rig, what: &str) {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), polling).await.expect(what);
+}
+
+#[tokio::test]
+async fn the_load_resumes_after_an_early_drain_and_ends_one_that_is_under_way() {
+    let rig = Rig::start(QUEUES).await;
+    let early = || Drain { keys: vec![1], is_early: true, ..Drain::default() };
+    rig.load_until(|progress| progress.counts.ok > 100).await;
+    assert_eq!(rig.ask(Suspend { is_suspended: true }).await, 1);
+    assert_eq!(rig.ask(early()).await, Drained::Yes);
+
+    rig.store.state().redelivery = NEVER;
+    let resume = async {
+        await_waiting(&rig, "1 queue to redeliver").await;
+        rig.ask(Suspend { is_suspended: false }).await
+    };
+    assert_ne!(tokio::join!(rig.ask(early()), resume).0, Drained::Yes);
+    let offered = rig.ask(Poll).await.counts.offered;
+    rig.load_until(|progress| progress.counts.offered > offered + 100).await;
 }

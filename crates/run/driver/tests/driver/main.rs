@@ -26,6 +26,7 @@ use crate::rig::{Rig, by_key};
 
 const QUEUES: &str = r#"
     model = "at-least-once-queue"
+    audit_queues = 0
     mix = { enqueue = 2, dequeue = 1 }
     keys = 3
     timeout = "200ms"
@@ -111,10 +112,10 @@ async fn a_driver_has_not_hung_up_while_a_closed_socket_is_still_sending() {
     consumer.set_nonblocking(true).unwrap();
     while consumer.write(&[0; 1 << 16]).is_ok() {}
     drop(consumer);
-    assert_eq!(rig.ask(HangUp { within: Duration::from_millis(200) }).await, 1);
+    assert_eq!(rig.ask(HangUp { within: Duration::from_millis(200), is_early: false }).await, 1);
 
     io::copy(&mut node.accept().unwrap().0, &mut io::sink()).unwrap();
-    assert_eq!(rig.ask(HangUp { within: Duration::from_secs(30) }).await, 0);
+    assert_eq!(rig.ask(HangUp { within: Duration::from_secs(30), is_early: false }).await, 0);
 }
 
 #[tokio::test]
@@ -308,7 +309,7 @@ async fn a_request_for_retries_that_arrives_after_the_drain_has_begun_writes_not
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let rig = Rig::with_limit("50s", listener.local_addr().unwrap(), QUEUES).await;
     rig.ask(Stop).await;
-    rig.ask(HangUp { within: Duration::ZERO }).await;
+    rig.ask(HangUp { within: Duration::ZERO, is_early: false }).await;
     assert!(rig.ask(RetryWrites { parts: vec![(0, 0)] }).await);
     assert_eq!(rig.store.state().requests, 0);
 }

@@ -65,7 +65,13 @@ pub fn check_record(
         others.extend(keys);
     }
     let (operations, header) = (analysis.tally.operations(), record.header(check_config.model));
-    let ending = Ending { watermark, drained: questions.drained, operations, header };
+    let ending = Ending {
+        watermark,
+        drained: questions.drained,
+        drained_at: questions.drained_at.clone(),
+        operations,
+        header,
+    };
     // This file's name sorts after the shares' files, since its entries for a key must follow theirs.
     recheck.close(others, &ending, record, &mut analysis, &mut create(evidence, "whole.bin")?)?;
     Ok(analysis)

@@ -36,7 +36,7 @@ impl Recheck {
                 continue;
             }
             let violation = std::mem::replace(key_verdict, withdrawal(clocks));
-            if *fits {
+            if *fits && !ending.drained_at.contains_key(key) {
                 // A group is drained by its own final read, and a queue only by the run's whole drain.
                 is_drained.insert(*key, if is_group { *has_final_read } else { ending.drained });
             } else if let Some(violation) = self.untimed(violation) {

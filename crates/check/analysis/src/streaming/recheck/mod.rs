@@ -6,6 +6,7 @@
 //! is read again for the key's whole history, and the key is checked as in a file.
 
 mod clocks;
+mod early_drains;
 mod excerpt;
 mod further;
 mod lookup;
@@ -18,7 +19,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use checker::CheckResult;
-use history::{Anomaly, Found, Groups, Header, KeyHistory, Moment, Op, Reply, evidence};
+use history::{Anomaly, Found, Groups, Header, KeyHistory, Moment, Op, Reply, Time, evidence};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use record::{SuspectClocks, Timed, key_name};
@@ -32,6 +33,7 @@ use crate::KeyVerdict;
 use crate::streaming::follow::{StuckWindow, known_before};
 use crate::streaming::later_ops::LaterOps;
 
+pub use early_drains::lost_messages;
 pub use lookup::Lookup;
 
 pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
@@ -81,6 +83,8 @@ pub struct Ending {
     /// [`Moment::NEVER`], unless there is a gap.
     pub watermark: Moment,
     pub drained: bool,
+    /// As [`verdict::Facts::drained_at`].
+    pub drained_at: BTreeMap<u64, Time>,
     /// The number of operations in the whole record, over all shares.
     pub operations: u64,
     pub header: Header,
@@ -206,7 +210,12 @@ impl Recheck {
             let violation = self.violated.remove(key).map(|found| self.reconsider(found, later_ops));
             let (whole, lost) = checked.remove(key).unzip();
             losses.extend(lost.map(|lost| (*key, lost)));
-            let key_verdict = combine(violation, whole, *operations);
+            let key_verdict = match whole {
+                Some(KeyVerdict::Passed { .. }) if ending.drained_at.contains_key(key) => {
+                    KeyVerdict::Unknown { reason: format!("the queue {}", verdict::DELIVERED_AFTER_A_DRAIN) }
+                }
+                whole => combine(violation, whole, *operations),
+            };
             decided.push((unresolved_key, key_verdict));
         }
         let clocks = SuspectClocks::of(&analysis.streams, check_config.model);
@@ -291,8 +300,13 @@ impl Recheck {
             Mutex::new((FxHashMap::default(), tolerated_anomalies, evidence::Writer::new(evidence)));
         let check_one = |part: &str, ops: &[Op]| {
             let key = number(part);
-            let (mut key_verdict, tolerated) =
-                (self.decide(ending.watermark, ending.drained, ops), self.tolerated_anomalies(ops));
+            let mut key_verdict = match ending.drained_at.get(&key) {
+                Some(&at) if !ending.drained && ending.watermark == Moment::NEVER => {
+                    early_drains::decide(&self.check_config, at, ops)
+                }
+                _ => self.decide(ending.watermark, ending.drained, ops),
+            };
+            let tolerated = self.tolerated_anomalies(ops);
             let lost = if matches!(key_verdict, KeyVerdict::Violated { .. }) {
                 losses::count(self.check_config.model, ops)
             } else {

@@ -94,8 +94,13 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
     assert_eq!(taken, ops.len());
 
     let (mut analysis, others) = shard.conclude(&Questions::default()).unwrap();
-    let ending =
-        Ending { watermark: gap, drained: true, operations: u64::MAX, header: Header::of_run(model, 0) };
+    let ending = Ending {
+        watermark: gap,
+        drained: true,
+        drained_at: Default::default(),
+        operations: u64::MAX,
+        header: Header::of_run(model, 0),
+    };
     recheck.close(others, &ending, &bucket, &mut analysis, &mut evidence).unwrap();
     let keys = analysis.tally.keys();
     if keys.passed == 1 {

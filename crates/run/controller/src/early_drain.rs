@@ -1,0 +1,222 @@
+//! Drains an at-least-once queue during the load, as soon as one of its messages is overdue.
+//!
+//! Only a drain can show that a message is lost, and a drain proves nothing while a fault is in force or another consumer
+//! is open. So the controller holds the nemesis, suspends the load, and makes the [same drain](crate::drain) as at the
+//! end, of those queues alone. A correct store soon delivers the message. The load then resumes, and is extended by the
+//! time that it lost. Holding the faults also keeps a damaged replica in the place where it showed the damage.
+//!
+//! The hold and the suspension are repeated, or else lifted, in every round, so a new controller needs no state for them.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use coordination::RoleKind;
+use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
+use driver::{Drain, Drained, Search};
+use futures::future::try_join_all;
+use history::{Interval, Time, count};
+use results::journal::Journal;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::info;
+
+use crate::OnFailure;
+use crate::drain::{DRIVER, Scope};
+use crate::placement::{RoleInstance, Slot};
+use crate::run::Run;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(150);
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
+/// A queue is left for later if a clock jump may hide its message for longer than this from now.
+const LONGEST_CLOCK_WAIT: Duration = Duration::from_secs(10);
+/// The fault journal is read for such queues during at most one part in so many of the time.
+const JOURNAL_READING_SHARE: u32 = 20;
+/// After this many early drains have been given up, the rest is left to the last drain.
+const MAX_FAILURES: usize = 2;
+
+/// What must stay the same throughout a drain, for it to count.
+#[derive(PartialEq)]
+struct Suspension {
+    nemesis: RoleInstance,
+    /// With how often each one's load has been suspended.
+    drivers: Vec<(RoleInstance, u64)>,
+}
+
+impl Run {
+    pub(crate) async fn load_with_early_drains(&self) -> Result<()> {
+        tokio::select! {
+            biased;
+            done = self.load() => done,
+            Err(error) = self.drain_early() => Err(error),
+        }
+    }
+
+    /// One loss is enough for the verdict, so any others are left to the last drain.
+    async fn drain_early(&self) -> Result<Infallible> {
+        let mut failures = 0;
+        while self.run_spec.plan.workload.model.properties().redelivers {
+            tokio::join!(
+                self.roles.poll(RoleKind::Driver, &driver::Suspend { is_suspended: false }, POLL_TIMEOUT),
+                self.roles.poll(RoleKind::Nemesis, &nemesis::Hold { is_held: false }, POLL_TIMEOUT),
+                sleep(POLL_INTERVAL)
+            );
+            self.reports().is_draining_early = false;
+            if failures < MAX_FAILURES
+                && self.state().drained_at.is_empty()
+                && let Err(error) = self.drain_overdue_queues().await
+            {
+                failures += 1;
+                self.note_event(format!("a drain during the load was given up: {error:#}")).await?;
+            }
+        }
+        std::future::pending().await
+    }
+
+    async fn drain_overdue_queues(&self) -> Result<()> {
+        let held_by = Instant::now() + nemesis::finish_timeout(&self.run_spec.plan);
+        loop {
+            if self.overdue(None).await?.is_none() {
+                return Ok(());
+            }
+            self.reports().is_draining_early = true;
+            if self.hold_nemesis().await?.1 {
+                break;
+            }
+            ensure!(Instant::now() < held_by, "the faults were not healed in time");
+            sleep(POLL_INTERVAL).await;
+        }
+        let began = Instant::now();
+        let outcome = self.drain_while_suspended().await;
+        let lost = outcome.as_ref().cloned().unwrap_or_default();
+        self.update_state(|state| {
+            state.suspended_for += began.elapsed();
+            state.drained_at = lost.iter().map(|(&key, &(at, _))| (key, at)).collect();
+            state.known_losses = lost.iter().map(|(&key, &(_, messages))| (key, messages)).collect();
+        })
+        .await?;
+        info!(
+            "the load was suspended for {:.1?}, and {} lost a message",
+            began.elapsed(),
+            queues(lost.len())
+        );
+        if !outcome?.is_empty() {
+            let request =
+                live_check::ConfirmLosses { drained_at: self.state().drained_at, as_of: self.stamp().await? };
+            let checkers = Slot::all(RoleKind::Checker, &self.run_spec.plan);
+            try_join_all(checkers.map(|slot| self.roles.ask(slot, &request, LONG_CALL_TIMEOUT))).await?;
+            // With `--fail-fast`, an episode that began now would only be cut short.
+            timeout(CONFIRMATION_WAIT, self.until(|state| state.first_violation.is_some())).await.ok();
+        }
+        Ok(())
+    }
+
+    /// For each queue that still lacks messages, returns when its drain began, and how many it lacks.
+    async fn drain_while_suspended(&self) -> Result<BTreeMap<u64, (Time, u64)>> {
+        let (suspension, episodes) = (self.suspend().await?, self.ended_episodes().await?);
+        let check = async || {
+            ensure!(self.suspend().await? == suspension, "a driver or the nemesis was replaced or resumed");
+            Ok(())
+        };
+        let keep_checking = async {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                check().await?;
+            }
+        };
+        let lost = tokio::select! {
+            biased;
+            lost = self.find_losses() => lost,
+            broken = keep_checking => broken,
+        }?;
+        check().await?;
+        ensure!(self.ended_episodes().await? == episodes, "an episode began");
+        Ok(lost)
+    }
+
+    async fn find_losses(&self) -> Result<BTreeMap<u64, (Time, u64)>> {
+        self.hang_up(true).await?;
+        let at = self.stamp().await?;
+        let Some(scope) = self.overdue(Some(at)).await? else { return Ok(BTreeMap::new()) };
+        let keys = scope.only.clone().unwrap_or_default();
+        let clock_wait = scope.hidden_until.map(|until| until.since(at)).unwrap_or_default();
+        info!(?clock_wait, "the load is suspended, to drain {} with an overdue message", queues(keys.len()));
+
+        // Most late messages come at once, and then need no probes.
+        let search = Search { keys: keys.clone(), waiting: "an overdue message".into(), is_early: true };
+        self.ask_while_busy(DRIVER, &search).await?;
+        let (began, missing) = (Instant::now(), self.sought(&scope, self.stamp().await?).await?);
+        if missing.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        let drain = Drain { keys, is_early: true, ..Drain::default() };
+        if let Drained::No { why } = self.ask_while_busy(DRIVER, &drain).await?.1 {
+            bail!(why);
+        }
+        let is_unchanged = self.sought(&scope, self.stamp().await?).await? == missing;
+        let missing =
+            self.search(&scope, if is_unchanged { began.elapsed() } else { Duration::ZERO }).await?;
+        Ok(missing.into_iter().map(|(key, messages)| (key, (at, messages))).collect())
+    }
+
+    /// The queues with an overdue message that can be drained soonest, if there are any.
+    async fn overdue(&self, as_of: Option<Time>) -> Result<Option<Scope>> {
+        let shares =
+            self.roles.poll(RoleKind::Checker, &live_check::Overdue { as_of }, ROLE_FAILOVER_TIMEOUT).await;
+        let queues = Vec::from_iter(shares.into_iter().flat_map(|(_, share)| share));
+        if queues.is_empty() {
+            return Ok(None);
+        }
+        let (now, began) = (self.stamp().await?, Instant::now());
+        let journal = nemesis::read_journal(&self.store).await?;
+        let reading_time = began.elapsed();
+        let wait = |exposure| {
+            verdict::hidden_until(&journal, exposure, now).map_or(Duration::ZERO, |it| it.since(now))
+        };
+        let waits = Vec::from_iter(queues.iter().map(|(key, exposure)| (*key, wait(exposure))));
+        let shortest = waits.iter().map(|&(_, wait)| wait).min().unwrap_or_default();
+        if shortest > LONGEST_CLOCK_WAIT || !self.is_last_drain_far_off(&journal, now) {
+            sleep(reading_time * JOURNAL_READING_SHARE).await;
+            return Ok(None);
+        }
+        let keys = waits.iter().filter(|(_, wait)| *wait == shortest).map(|&(key, _)| key).collect();
+        Ok(Some(Scope { only: Some(keys), hidden_until: (!shortest.is_zero()).then(|| now + shortest) }))
+    }
+
+    /// A run that goes on after a violation makes both drains, so the first must bring the news much sooner.
+    fn is_last_drain_far_off(&self, journal: &Journal, now: Time) -> bool {
+        let plan = &self.run_spec.plan;
+        let Some(start) = self.state().load.map(|load| load.start) else { return false };
+        let clocks = verdict::hidden_until(journal, &[Interval { from: start, until: now }], now);
+        let is_far_off = |at: Time| at.since(now) > plan.tester.final_reads_timeout;
+        self.run_spec.on_failure == OnFailure::Stop
+            || is_far_off(start + plan.workload.duration)
+            || clocks.is_some_and(is_far_off)
+    }
+
+    /// Also returns whether every fault is healed, and the store has served since.
+    async fn hold_nemesis(&self) -> Result<(RoleInstance, bool)> {
+        self.roles.ask(Slot::NEMESIS, &nemesis::Hold { is_held: true }, ROLE_FAILOVER_TIMEOUT).await
+    }
+
+    async fn suspend(&self) -> Result<Suspension> {
+        let (nemesis, is_idle) = self.hold_nemesis().await?;
+        ensure!(is_idle, "the store stopped serving");
+        let request = driver::Suspend { is_suspended: true };
+        let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan)
+            .map(|slot| self.roles.ask(slot, &request, ROLE_FAILOVER_TIMEOUT));
+        Ok(Suspension { nemesis, drivers: try_join_all(drivers).await? })
+    }
+
+    /// Fails unless all have ended. No fault is ever in force that the journal does not name.
+    async fn ended_episodes(&self) -> Result<usize> {
+        let episodes = nemesis::read_journal(&self.store).await?.episodes;
+        ensure!(episodes.iter().all(|episode| episode.ending.is_some()), "an episode has not ended");
+        Ok(episodes.len())
+    }
+}
+
+fn queues(number: usize) -> String {
+    count(number as u64, "queue")
+}
