@@ -31,6 +31,8 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const PACING_INTERVAL: Duration = Duration::from_millis(200);
 /// With `--fail-fast`, how long the load goes on after a store failure. A crash often precedes a violation.
 const FAIL_FAST_GRACE: Duration = Duration::from_secs(60);
+/// With `--fail-fast`, how long the store may take to recover after a witness, so that the run ends within 5 s of it.
+const FAIL_FAST_HEAL_LIMIT: Duration = Duration::from_millis(2500);
 /// A load may be extended by a quarter to make up for the tester's shortfall, and a short one by this much.
 const MIN_EXTENSION_LIMIT: Duration = Duration::from_secs(5);
 /// The drivers may miss this much more before they hear that the load has ended.
@@ -247,8 +249,11 @@ impl Run {
         let stop = |slot| {
             self.roles.ask(slot, &driver::Stop, plan.workload.timeout * 3 + failover.max(POLL_INTERVAL * 8))
         };
-        let heal_limit =
-            if failover.is_zero() { POLL_INTERVAL * 20 } else { nemesis::finish_timeout(plan) + failover };
+        let heal_limit = match (has_its_answer, is_hurried) {
+            (true, _) => FAIL_FAST_HEAL_LIMIT,
+            (false, true) => POLL_INTERVAL * 20,
+            (false, false) => nemesis::finish_timeout(plan) + failover,
+        };
         let has_finished = SetOnce::new();
         let stop_all = try_join_all(Slot::all(RoleKind::Driver, plan).map(stop));
         // A driver stops only once its requests have ended, which a pause does not wait for.
