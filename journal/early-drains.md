@@ -26,17 +26,14 @@ reorders. So the time is 1.5 times the longest delay that the store has shown. E
 
 ## Clock jumps
 
-The last drain waits for every forward jump. With that rule, one jump of minutes would put off every early drain. So we asked when a store can have read a wrong clock for a given message.
+The last drain waits for every forward jump, and one jump of minutes would put off every early drain.
 
-| Moment | Counts | Why |
-| --- | --- | --- |
-| At its enqueue | Yes | A queue in a table makes a message visible from "now" |
-| At any later dequeue of its queue, even one that succeeded or failed | Yes | A prefetch or an internal retry can hide a second message |
-| While it rests, and no dequeue is sent | No | |
-| Before its enqueue | No | This is the one case that the last drain excuses and an early one does not. It takes a node that keeps a wrong time after the heal, and stamps new messages with it |
-| At any time, if the queue has had an unknown dequeue | Yes | That request may arrive much later, and is the usual way for a message to be hidden |
+We first built a rule for each message. A jump counted only if it was in force at the enqueue or at a later dequeue, or if the queue had had an unknown dequeue. **That was wrong.** A node may keep a time after the heal,
+as a hybrid logical clock does, and stamp a new message as visible from then. After a failover that message is hidden for the length of the jump, and the rule would have called it lost. We found no rule that is narrower than the last drain's and safe.
 
-The plan's own queues have an unknown dequeue from the first fault on. So at-least-once loads now have [audit queues](audit-queues.md) too. Those also hold a backlog of all ages, and are read to their end within a second or so.
+So both drains use the one rule, and the search gives way. In the first half of an at-least-once load it draws no forward jump of over 3 s. A bug that needs a long jump is still provoked, in the second half, and is proved as late as before.
+
+At-least-once loads also got [audit queues](audit-queues.md), where the store creates a queue on first use. Those hold a backlog of all ages, and most are read to their end within a second, so a skip shows soon.
 
 ## Results
 
@@ -44,6 +41,6 @@ RESULTS
 
 ## What is left
 
-- A loss that needs an unknown dequeue, in a run that has had a long forward jump, still waits for the last drain.
+- A loss that follows a long forward jump still waits until the true time has caught up.
 - The limit of 32.5 s is nearly all of the time. A plan that sets a lower `tester.final_reads_timeout` gets its witness that much sooner.
 - A run that goes on after the loss makes the last drain too, and searches again if other queues lack messages.

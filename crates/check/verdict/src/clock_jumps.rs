@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use history::{ClockJump, ClockJumps, GroupModel, Model, Time, log};
 use plan::Fault;
-use results::journal::{Ending, Episode, Injection, Journal};
+use results::journal::{Ending, Episode, Injection};
 
 use crate::Facts;
 
@@ -18,7 +18,10 @@ impl Facts {
         let model = self.plan.checked_model();
         match (model.group(), self.healed) {
             (Some(GroupModel::Log(settings)), Some(healed)) if settings.jumps_span_retention => {
-                let clock_jumps = ClockJumps::new(jumps(&self.journal, healed).collect());
+                let jumps = self.journal.episodes.iter().flat_map(|episode| {
+                    episode.faults.iter().filter_map(move |injection| jump(episode, injection, healed))
+                });
+                let clock_jumps = ClockJumps::new(jumps.collect());
                 log::Settings { jumps_span_retention: false, clock_jumps, ..settings }.into()
             }
             _ => model,
@@ -36,13 +39,6 @@ pub(crate) fn note(facts: &Facts) -> Option<String> {
              have gone unseen. To test those messages, make the jumps shorter than `retention`.",
             history::count(jumps, "clock jump")
         )
-    })
-}
-
-/// One that the `journal` does not show as healed lasts until the `last_heal`.
-pub(crate) fn jumps(journal: &Journal, last_heal: Time) -> impl Iterator<Item = ClockJump> {
-    journal.episodes.iter().flat_map(move |episode| {
-        episode.faults.iter().filter_map(move |injection| jump(episode, injection, last_heal))
     })
 }
 

@@ -64,16 +64,3 @@ fn a_loss_that_an_early_drain_proved_stands_whatever_the_last_drain_lacks() {
     assert_eq!(keys(&Facts { drained_at: [(0, at(1))].into(), ..jumped("+1h") }), (1, 0));
     assert_eq!(keys(&Facts { drained_at: [(1, at(1))].into(), ..jumped("+1h") }), (0, 1));
 }
-
-#[test]
-fn an_early_drain_outlasts_only_the_jumps_forward_that_its_messages_were_exposed_to() {
-    let hidden_until = |by, from, until| {
-        let exposure = [history::Interval { from: at(from), until: at(until) }];
-        verdict::hidden_until(&jumped(by).journal, &exposure, at(10))
-    };
-    assert_eq!([hidden_until("+5m", 0, 5), hidden_until("+5m", 11, 20)], [Some(at(311)); 2]);
-    assert_eq!(
-        [hidden_until("+5m", 0, 4), hidden_until("+5m", 12, 20), hidden_until("-5m", 0, 20)],
-        [None; 3]
-    );
-}

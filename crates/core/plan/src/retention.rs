@@ -37,7 +37,7 @@ impl Plan {
     }
 
     /// From the largest jump back to the largest jump forward.
-    pub(crate) fn span_of_jumps(&self) -> Duration {
+    fn span_of_jumps(&self) -> Duration {
         let faults = &self.faults;
         let scripted =
             faults.scripts.iter().flat_map(|script| &script.steps).filter_map(|step| match step.fault {

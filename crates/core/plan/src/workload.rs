@@ -174,10 +174,7 @@ impl Plan {
         let (seconds, (least, most)) = (workload.duration.as_secs().max(1), PREPARED_AUDIT_QUEUES);
         workload.audit_queues.unwrap_or(match self.store.adapter {
             Adapter::Refstore { .. } | Adapter::RedisSentinel { .. } => seconds * AUDIT_QUEUES_A_SECOND,
-            _ if workload.model.properties().needs_audit || !self.span_of_jumps().is_zero() => {
-                seconds.clamp(least, most)
-            }
-            // With no clock jump, an at-least-once queue of the plan's shows a loss as soon.
+            _ if workload.model.properties().needs_audit => seconds.clamp(least, most),
             _ => 0,
         })
     }

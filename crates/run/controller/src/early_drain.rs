@@ -16,8 +16,7 @@ use coordination::RoleKind;
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use driver::{Drain, Drained, Search};
 use futures::future::try_join_all;
-use history::{Interval, Time, count};
-use results::journal::Journal;
+use history::{Time, count};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
@@ -29,7 +28,7 @@ use crate::run::Run;
 const POLL_INTERVAL: Duration = Duration::from_millis(150);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
-/// A queue is left for later if a clock jump may hide its message for longer than this from now.
+/// The drain is put off if a clock jump may hide a message for longer than this from now.
 const LONGEST_CLOCK_WAIT: Duration = Duration::from_secs(10);
 /// The fault journal is read for such queues during at most one part in so many of the time.
 const JOURNAL_READING_SHARE: u32 = 20;
@@ -160,7 +159,7 @@ impl Run {
         Ok(missing.into_iter().map(|(key, messages)| (key, (at, messages))).collect())
     }
 
-    /// The queues with an overdue message that can be drained soonest, if there are any.
+    /// The queues with an overdue message, if there are any, and now is the time to drain them.
     async fn overdue(&self, as_of: Option<Time>) -> Result<Option<Scope>> {
         let shares =
             self.roles.poll(RoleKind::Checker, &live_check::Overdue { as_of }, ROLE_FAILOVER_TIMEOUT).await;
@@ -171,28 +170,20 @@ impl Run {
         let (now, began) = (self.stamp().await?, Instant::now());
         let journal = nemesis::read_journal(&self.store).await?;
         let reading_time = began.elapsed();
-        let wait = |exposure| {
-            verdict::hidden_until(&journal, exposure, now).map_or(Duration::ZERO, |it| it.since(now))
-        };
-        let waits = Vec::from_iter(queues.iter().map(|(key, exposure)| (*key, wait(exposure))));
-        let shortest = waits.iter().map(|&(_, wait)| wait).min().unwrap_or_default();
-        if shortest > LONGEST_CLOCK_WAIT || !self.is_last_drain_far_off(&journal, now) {
+        let hidden_until = verdict::hidden_until(&journal, Some(now)).filter(|until| until.0 > now.0);
+        let clock_wait = hidden_until.map_or(Duration::ZERO, |until| until.since(now));
+        if clock_wait > LONGEST_CLOCK_WAIT {
             sleep(reading_time * JOURNAL_READING_SHARE).await;
             return Ok(None);
         }
-        let keys = waits.iter().filter(|(_, wait)| *wait == shortest).map(|&(key, _)| key).collect();
-        Ok(Some(Scope { only: Some(keys), hidden_until: (!shortest.is_zero()).then(|| now + shortest) }))
+        Ok(self.is_worth_draining(now).then_some(Scope { only: Some(queues), hidden_until }))
     }
 
     /// A run that goes on after a violation makes both drains, so the first must bring the news much sooner.
-    fn is_last_drain_far_off(&self, journal: &Journal, now: Time) -> bool {
+    fn is_worth_draining(&self, now: Time) -> bool {
         let plan = &self.run_spec.plan;
-        let Some(start) = self.state().load.map(|load| load.start) else { return false };
-        let clocks = verdict::hidden_until(journal, &[Interval { from: start, until: now }], now);
-        let is_far_off = |at: Time| at.since(now) > plan.tester.final_reads_timeout;
-        self.run_spec.on_failure == OnFailure::Stop
-            || is_far_off(start + plan.workload.duration)
-            || clocks.is_some_and(is_far_off)
+        let left = self.state().load.map(|load| (load.start + plan.workload.duration).since(now));
+        self.run_spec.on_failure == OnFailure::Stop || left > Some(plan.tester.final_reads_timeout)
     }
 
     /// Also returns whether every fault is healed, and the store has served since.

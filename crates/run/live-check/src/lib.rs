@@ -92,8 +92,7 @@ pub struct UsedQueues {
     pub as_of: Time,
 }
 
-/// The at-least-once queues that have an overdue message, as of `as_of` or later. Each has the intervals in which a
-/// clock jump could have hidden one of its undelivered messages.
+/// The at-least-once queues that have an overdue message, as of `as_of` or later.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Overdue {
     pub as_of: Option<Time>,
@@ -130,7 +129,7 @@ rpc::requests! {
     Unread => Vec<u64>, within CATCH_UP_TIMEOUT;
     Undelivered => BTreeMap<u64, u64>, within CATCH_UP_TIMEOUT;
     UsedQueues => Vec<u64>, within CATCH_UP_TIMEOUT;
-    Overdue => BTreeMap<u64, Vec<Interval>>, within CATCH_UP_TIMEOUT;
+    Overdue => Vec<u64>, within CATCH_UP_TIMEOUT;
     ConfirmLosses => (), within CATCH_UP_TIMEOUT;
     LostDriversWrites => Vec<FailedWrite>, within CATCH_UP_TIMEOUT;
     Served => ServiceAnswers, within CATCH_UP_TIMEOUT;
@@ -389,7 +388,7 @@ impl Checker {
         Ok(self.undelivered.lock().await.used_queues())
     }
 
-    async fn overdue(self: Arc<Self>, Overdue { as_of }: Overdue) -> Result<BTreeMap<u64, Vec<Interval>>> {
+    async fn overdue(self: Arc<Self>, Overdue { as_of }: Overdue) -> Result<Vec<u64>> {
         let as_of = as_of.map_or(Moment::BEGINNING, Time::exact);
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of).await?;
         Ok(self.undelivered.lock().await.overdue())

@@ -20,7 +20,6 @@ use record::Timed;
 const BATCH_BITS: u32 = 26;
 /// A message is overdue after this many times the longest delay so far.
 const MARGIN: f64 = 1.5;
-const ALWAYS: Interval = Interval { from: Time(i64::MIN), until: Time(i64::MAX) };
 
 /// A queue and a value.
 type Message = (u64, i64);
@@ -45,15 +44,12 @@ struct Queue {
     first_unskipped: Option<i64>,
     /// The end of the last dequeue that skipped the oldest batch.
     last_skip: Option<Time>,
-    last_dequeue_end: Option<i64>,
     has_unknown_dequeue: bool,
 }
 
 struct Batch {
     messages: u64,
     enqueued: Interval,
-    /// When a dequeue could first have taken one of the messages.
-    first_dequeue: Option<Time>,
     first_skip: Option<Time>,
 }
 
@@ -100,21 +96,21 @@ impl UndeliveredMessages {
         self.queues.get(&key).map_or(0, |queue| queue.operations)
     }
 
-    /// The queues whose oldest message is overdue, each with its [exposure](Queue::exposure).
-    pub fn overdue(&self) -> BTreeMap<u64, Vec<Interval>> {
+    /// The queues whose oldest message is overdue.
+    pub fn overdue(&self) -> Vec<u64> {
         let if_overdue = |(&key, queue): (&u64, &Queue)| {
             let first_skip = queue.batches.values().next()?.first_skip?;
             let allowed = self.longest_delays[usize::from(queue.has_unknown_dequeue)].mul_f64(MARGIN);
             // A dequeue that overlapped the skip may have delivered the message.
             (first_skip.exact() < self.watermark && queue.last_skip?.since(first_skip) >= allowed)
-                .then(|| (key, queue.exposure()))
+                .then_some(key)
         };
         self.queues.iter().filter_map(if_overdue).collect()
     }
 
     fn note_dequeue(&mut self, key: u64, op: &Op) {
         let (queue, during) = (self.queues.entry(key).or_default(), span(op));
-        queue.dequeued(during, op.outcome == Outcome::Unknown);
+        queue.has_unknown_dequeue |= op.outcome == Outcome::Unknown;
         match op.reply() {
             Some(Reply::Saw(None)) => queue.skip(during.from, during.until),
             Some(&Reply::Saw(Some(Value::Int(value)))) => match self.waiting.remove(&(key, value)) {
@@ -136,23 +132,12 @@ impl Queue {
     /// Returns the number of the message's batch.
     fn enqueued(&mut self, during: Interval) -> i64 {
         let number = during.from.0 >> BATCH_BITS;
-        let new = Batch { messages: 0, enqueued: during, first_dequeue: None, first_skip: None };
+        let new = Batch { messages: 0, enqueued: during, first_skip: None };
         let batch = self.batches.entry(number).or_insert(new);
         (batch.messages, batch.first_skip) = (batch.messages + 1, None);
         batch.enqueued.until.0 = batch.enqueued.until.0.max(during.until.0);
-        if self.last_dequeue_end >= Some(during.from.0) {
-            batch.first_dequeue.get_or_insert(during.from);
-        }
         self.first_unskipped = self.first_unskipped.min(Some(number));
         number
-    }
-
-    fn dequeued(&mut self, during: Interval, is_unknown: bool) {
-        self.has_unknown_dequeue |= is_unknown;
-        self.last_dequeue_end = self.last_dequeue_end.max(Some(during.until.0));
-        for batch in self.batches.values_mut().rev().take_while(|batch| batch.first_dequeue.is_none()) {
-            batch.first_dequeue = Some(during.from);
-        }
     }
 
     /// Returns for how long the message had been skipped.
@@ -178,20 +163,6 @@ impl Queue {
             batch.first_skip.get_or_insert(ended);
             self.first_unskipped = Some(number + 1);
         }
-    }
-
-    /// When the store may have read a clock to decide for how long to hide one of the undelivered messages: as they were
-    /// enqueued, and from the first dequeue on. An unknown dequeue may arrive at any time, at a node that has kept any time
-    /// that it ever read.
-    fn exposure(&self) -> Vec<Interval> {
-        if self.has_unknown_dequeue {
-            return vec![ALWAYS];
-        }
-        let hull =
-            |all: Interval, next: Interval| Interval { until: Time(all.until.0.max(next.until.0)), ..all };
-        let enqueued = self.batches.values().map(|batch| batch.enqueued).reduce(hull);
-        let first_dequeue = self.batches.values().find_map(|batch| batch.first_dequeue);
-        enqueued.into_iter().chain(first_dequeue.map(|from| Interval { from, ..ALWAYS })).collect()
     }
 }
 

@@ -16,6 +16,7 @@ use crate::episode::action_trials::FirstActions;
 use crate::episode::binding::{Binding, PastRoles};
 use crate::fault_budget::FaultBudget;
 use crate::observe::events::EventTally;
+use crate::schedule::early_jumps::shorten_early_jumps;
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
 
 pub(crate) struct ScheduleState<'a> {
@@ -89,8 +90,14 @@ impl<'a> ScheduleState<'a> {
         min_fault_free(self.plan).saturating_sub(self.fault_free).max(self.plan.faults.quiet.least)
     }
 
-    /// A retry runs the same script, whatever time is left.
     pub fn propose(&self, situation: &Situation) -> Option<Turn> {
+        let mut turn = self.next_turn(situation)?;
+        shorten_early_jumps(&mut turn.script, self.plan, situation.time_left);
+        Some(turn)
+    }
+
+    /// A retry runs the same script, whatever time is left.
+    fn next_turn(&self, situation: &Situation) -> Option<Turn> {
         let next = self.turns.next();
         if !self.turns.retries.contains_key(&next) {
             return self.scheduler.propose(situation);

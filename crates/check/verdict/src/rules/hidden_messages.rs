@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use history::{Interval, NodeId, Time};
+use history::{NodeId, Time};
 use plan::Fault;
 use results::journal::Journal;
 
-use crate::{Facts, clock_jumps};
+use crate::Facts;
 
 /// The drain waits for the true time to catch up with a clock jump for at most this long after the last heal. It is
 /// twice the largest jump that is drawn by default.
@@ -16,15 +16,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(600);
 /// was no such fault, or if that time is too far off.
 pub fn clock_faults_outlasted_at(facts: &Facts) -> Option<Time> {
     latest_time_shown(facts).filter(|&shown| !is_too_far_off(facts, shown))
-}
-
-/// As of `now`, the latest time that a node's wall clock showed while it was ahead during one of the intervals of a
-/// message's `exposure`. A drain during the load must look for that message until then.
-pub fn hidden_until(journal: &Journal, exposure: &[Interval], now: Time) -> Option<Time> {
-    let ahead = clock_jumps::jumps(journal, now).filter(|jump| {
-        jump.by > 0 && exposure.iter().any(|it| it.from.0 <= jump.until.0 && jump.from.0 <= it.until.0)
-    });
-    ahead.map(|jump| jump.until.0.saturating_add(jump.by)).max().map(Time)
 }
 
 /// Why a message that was never delivered need not have been lost.
@@ -43,14 +34,18 @@ pub(crate) fn doubt(facts: &Facts) -> Option<String> {
     })
 }
 
+fn latest_time_shown(facts: &Facts) -> Option<Time> {
+    hidden_until(&facts.journal, facts.healed)
+}
+
 /// The latest time that a node's wall clock showed while it was ahead. A store that timed a redelivery by that clock
 /// hides the message until the true time gets there.
-fn latest_time_shown(facts: &Facts) -> Option<Time> {
-    let shown = facts.journal.injections().filter_map(|injection| {
+pub fn hidden_until(journal: &Journal, last_heal: Option<Time>) -> Option<Time> {
+    let shown = journal.injections().filter_map(|injection| {
         let (Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. }) = injection.fault else {
             return None;
         };
-        let ended = injection.healed_at.or(facts.healed)?;
+        let ended = injection.healed_at.or(last_heal)?;
         (by.nanos > 0).then(|| Time(ended.0.saturating_add(by.nanos)))
     });
     shown.max_by_key(|time| time.0)

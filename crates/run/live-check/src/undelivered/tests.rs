@@ -61,15 +61,8 @@ fn a_store_that_has_been_late_before_gets_longer() {
 }
 
 #[test]
-fn an_unknown_dequeue_gets_its_redelivery_and_exposes_the_queue_to_every_clock_jump() {
+fn an_unknown_dequeue_gets_its_redelivery() {
     let overdue =
         |last| after(&[timed(0, Call::Dequeue, None), enqueue(50, 1), empty(100), empty(last)]).overdue();
-    assert_eq!((overdue(3000), overdue(3200)), ([].into(), [(KEY, vec![ALWAYS])].into()));
-}
-
-#[test]
-fn a_message_is_not_exposed_between_its_enqueue_and_the_next_dequeue() {
-    let ops = [enqueue(0, 1), enqueue(100, 2), enqueue(200, 3), deliver(5000, 1), empty(6000)];
-    let exposure = vec![Interval { from: ms(100), until: ms(201) }, Interval { from: ms(5000), ..ALWAYS }];
-    assert_eq!(after(&ops).overdue(), [(KEY, exposure)].into());
+    assert_eq!((overdue(3000), overdue(3200)), (vec![], vec![KEY]));
 }

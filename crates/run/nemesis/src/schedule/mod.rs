@@ -13,6 +13,7 @@ mod crashes;
 mod disk_failures;
 mod draft;
 mod draw;
+pub(crate) mod early_jumps;
 mod families;
 mod interruptions;
 mod knowledge;
