@@ -92,11 +92,17 @@ pub enum Party {
     Peer,
     /// The other replicas of the node's shard.
     Replicas,
+    /// The leaders of all shards, but for the node.
+    Leaders,
 }
 
 impl Party {
-    const SUFFIXES: [(Party, &str); 3] =
-        [(Party::Node, "node"), (Party::Peer, "peer"), (Party::Replicas, "replicas")];
+    const SUFFIXES: [(Party, &str); 4] = [
+        (Party::Node, "node"),
+        (Party::Peer, "peer"),
+        (Party::Replicas, "replicas"),
+        (Party::Leaders, "leaders"),
+    ];
 
     /// The event and the party that `name` stands for.
     pub fn parse(name: &str) -> Option<(&str, Party)> {

@@ -48,8 +48,9 @@ pub const LEADER_CHANGE: &str = "leader change";
 pub const PLACEMENT_CHANGE: &str = "placement change";
 pub const DURING_START: &str = " (during a start)";
 
-/// A node's repeats of one kind of event within this time are one entry of a [`Trace`].
+/// Within this time a node's events of one kind have at most [`ENTRIES_A_WINDOW`] entries of a [`Trace`].
 pub const REPEAT_WINDOW: Duration = Duration::from_millis(100);
+pub const ENTRIES_A_WINDOW: usize = 4;
 
 /// What all the nodes did in an interval, less the routine kinds of event.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ mod node_files;
 mod payload;
 mod progress;
 mod store_failure;
+pub mod transitions;
 
 pub use deviation::DeviationKind;
 pub use evidence::Evidence;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::events::{DURING_START, crash_point, is_file_operation};
 use crate::journal::{Episode, Injection, Journal};
+use crate::transitions::Transition;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Coverage {
@@ -21,6 +22,9 @@ pub struct Coverage {
     /// Each kind of file operation that was seen under load, and each event that a node was crashed at, with the
     /// number of crashes there.
     pub crash_points: BTreeMap<String, u32>,
+    /// What the store was seen to do, and the faults that were timed by each step of that.
+    #[serde(default)]
+    pub transitions: Vec<Transition>,
     /// The pairs of kinds that were in force together, as in `kill + partition`.
     pub combinations: BTreeSet<String>,
     /// The share of the load's time in which any fault was in force.
@@ -57,6 +61,7 @@ impl Coverage {
             leader_changes: changes.filter(|change| change.from.is_some()).count() as u64,
             restarts: faults().map(restarts).sum::<usize>() as u64,
             crash_points,
+            transitions: Transition::all_in(&journal.episodes),
             combinations: episodes().flat_map(combinations).collect(),
             share_under_fault: under_fault
                 .div_duration_f64(load.max(under_fault).max(Duration::from_nanos(1))),

@@ -15,7 +15,7 @@ use std::fmt;
 use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
-use plan::{CrashEffect, DiskOperation, EventSide, Fault, Plan, Script, Shape, Target};
+use plan::{Anchor, CrashEffect, DiskOperation, EventSide, Fault, Plan, Script, Shape, Target};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -248,6 +248,10 @@ impl Episode {
             Some(Ending::Skipped(_)) => Some(self.began),
             _ => self.voided_at(),
         }
+    }
+
+    pub fn wait_for(&self, anchor: &Anchor) -> Option<&Wait> {
+        self.waits.iter().find(|wait| matches!(anchor, Anchor::Event(event) if *event == wait.event))
     }
 
     pub fn voided_at(&self) -> Option<Time> {

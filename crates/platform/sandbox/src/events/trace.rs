@@ -1,19 +1,19 @@
 //! The recent events of one source, in order, from which the nemesis learns what the store does.
 //!
-//! A store writes its log thousands of times a second, so repeats of a kind share an entry.
+//! A store writes its log thousands of times a second, so immediate and frequent repeats of a kind share an entry.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use results::events::REPEAT_WINDOW;
+use results::events::{ENTRIES_A_WINDOW, REPEAT_WINDOW};
 use serde::{Deserialize, Serialize};
 
 /// The oldest entries are dropped beyond this many.
-const MAX_ENTRIES: usize = 1024;
+const MAX_ENTRIES: usize = 4096;
 /// How far back a repeat is looked for. This bounds the cost of an event when a store floods its log with distinct lines.
 const MAX_OPEN_ENTRIES: usize = 64;
 
-/// An event, with its repeats in the next [`REPEAT_WINDOW`].
+/// An event, with the repeats that share its entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traced {
     pub kind: String,
@@ -27,8 +27,11 @@ pub(super) struct Trace(VecDeque<(Instant, String, u32)>);
 impl Trace {
     pub fn add(&mut self, kind: &str, now: Instant) {
         let recent = self.0.iter_mut().rev().take(MAX_OPEN_ENTRIES);
-        let mut open = recent.take_while(|(at, ..)| now < *at + REPEAT_WINDOW);
-        if let Some((.., count)) = open.find(|(_, other, _)| other == kind) {
+        let open = recent.take_while(|(at, ..)| now < *at + REPEAT_WINDOW).enumerate();
+        let mut alike = open.filter(|(_, (_, other, _))| other == kind);
+        if let Some((later_entries, (.., count))) = alike.next()
+            && (later_entries == 0 || 1 + alike.count() >= ENTRIES_A_WINDOW)
+        {
             return *count += 1;
         }
         if self.0.len() == MAX_ENTRIES {
@@ -47,17 +50,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn repeats_share_an_entry_for_a_while_and_the_order_of_first_occurrences_is_kept() {
+    fn the_order_of_events_is_kept_until_a_kind_has_repeated_often() {
         let (mut trace, began) = (Trace::default(), Instant::now());
-        for (kind, quarters) in [("a", 0), ("b", 1), ("a", 3), ("a", 4), ("b", 4)] {
-            trace.add(kind, began + REPEAT_WINDOW * quarters / 4);
-        }
-        let entry = |kind: &str, quarters, count| Traced {
-            kind: kind.into(),
-            age: REPEAT_WINDOW * quarters / 4,
-            count,
-        };
-        assert_eq!(trace.take(began + REPEAT_WINDOW), [entry("a", 4, 2), entry("b", 3, 2), entry("a", 0, 1)]);
+        "aababababab".chars().for_each(|kind| trace.add(&kind.to_string(), began));
+        trace.add("b", began + REPEAT_WINDOW);
+        let taken = trace.take(began + REPEAT_WINDOW);
+        let entries: String = taken.iter().map(|entry| format!("{}{} ", entry.kind, entry.count)).collect();
+        assert_eq!(entries, "a2 b1 a1 b1 a1 b1 a2 b2 b1 ");
+        assert_eq!((taken[0].age, taken[8].age), (REPEAT_WINDOW, Duration::ZERO));
         assert_eq!(trace.take(began + REPEAT_WINDOW), []);
     }
 

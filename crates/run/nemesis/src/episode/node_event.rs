@@ -17,6 +17,8 @@ const FIRING_WAIT: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(3);
 /// Each survey asks every node.
 const SURVEY_PAUSE: Duration = Duration::from_millis(10);
+const WORDS_FOR_A_NODE: [&str; 10] =
+    ["node", "peer", "member", "server", "broker", "store", "leader", "follower", "learner", "to"];
 
 /// An event that has occurred.
 #[derive(Clone)]
@@ -27,6 +29,7 @@ pub(super) struct Found {
     pub text: String,
     peer: Option<NodeId>,
     replicas: Nodes,
+    leaders: Nodes,
 }
 
 impl Found {
@@ -48,7 +51,9 @@ impl Found {
         replicas.remove(&node);
         let candidates =
             named.into_iter().chain(shard.and_then(|shard| shard.leader)).chain(replicas.first().copied());
-        Found { node, kind, text, peer: candidates.into_iter().find(|peer| *peer != node), replicas }
+        let leaders =
+            shards.iter().filter_map(|shard| shard.leader).filter(|leader| *leader != node).collect();
+        Found { node, kind, text, peer: candidates.into_iter().find(|peer| *peer != node), replicas, leaders }
     }
 
     pub fn nodes(&self, party: Party) -> Nodes {
@@ -56,6 +61,7 @@ impl Found {
             Party::Node => [self.node].into(),
             Party::Peer => self.peer.into_iter().collect(),
             Party::Replicas => self.replicas.clone(),
+            Party::Leaders => self.leaders.clone(),
         }
     }
 }
@@ -108,13 +114,18 @@ impl<'a> Armed<'a> {
     }
 }
 
-/// The nodes whose names or addresses are in `text`, in its order.
+/// The nodes that `text` names, in its order: by host name, by address, or by a number after a word such as "node".
 fn named_in<'a>(text: &'a str, all: &'a Nodes) -> impl Iterator<Item = NodeId> + 'a {
     let words =
         text.split(|it: char| !it.is_ascii_alphanumeric() && it != '.').map(|word| word.trim_matches('.'));
-    words.filter_map(|word| {
-        let has_address = |node: &NodeId| word.parse() == Ok(sandbox::node_address(*node));
-        all.iter().copied().find(|node| NodeId::named(word) == Some(*node) || has_address(node))
+    let words = words.filter(|word| !word.is_empty() && *word != "id");
+    [""].into_iter().chain(words.clone()).zip(words).filter_map(|(before, word)| {
+        let is_numbered = WORDS_FOR_A_NODE.iter().any(|known| before.eq_ignore_ascii_case(known));
+        all.iter().copied().find(|&node| {
+            NodeId::named(word) == Some(node)
+                || word.parse() == Ok(sandbox::node_address(node))
+                || is_numbered && word.parse() == Ok(node.0 + 1)
+        })
     })
 }
 
@@ -127,7 +138,8 @@ pub(super) async fn shard_change(executor: &Executor, on: &Occurrence) -> Found 
         executor.leaders.survey().await.ok();
         let now = executor.leaders.last_known();
         if let Some(found) = before.iter().zip(&now).find_map(|(old, new)| change(on, old, new)) {
-            return found;
+            let leaders = now.iter().filter_map(|shard| shard.leader).filter(|leader| *leader != found.node);
+            return Found { leaders: leaders.collect(), ..found };
         }
         before = now;
     }
@@ -163,6 +175,7 @@ mod tests {
         let address = format!("sent to {}:7000.", sandbox::node_address(NodeId(10)));
         for (text, expected) in [
             ("n1 sends to n11.", [vec![0], vec![10], vec![10, 11]]),
+            ("replica 3 is on Node_id=11", [vec![0], vec![10], vec![10, 11]]),
             (&address, [vec![0], vec![10], vec![10, 11]]),
             ("saved 11 entries in conn11", [vec![0], vec![1], vec![1, 2]]),
         ] {

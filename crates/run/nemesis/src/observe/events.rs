@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
-use results::events::{REPEAT_WINDOW, Sighting, Trace};
+use results::events::{Sighting, Trace};
 use results::journal::{Episode, Nodes};
 use sandbox::Traced;
 use tokio::time::timeout;
@@ -17,9 +17,8 @@ use crate::cluster::Cluster;
 
 /// A kind is rare until it has occurred in this many episodes. The journal lists only the rare ones, which bounds it.
 const RARE_EPISODES: u32 = 8;
-/// A kind is routine if some node has it in one [`REPEAT_WINDOW`] of this many, and at least this many times a second.
-const ROUTINE_SHARE: u32 = 5;
-const ROUTINE_RATE: f64 = 8.0;
+/// A kind is routine if some node's traces have this many entries of it a second.
+const ROUTINE_RATE: f64 = 9.0;
 /// Further kinds are ignored. A store may print data, and so have no end of them.
 const MAX_KINDS: usize = 1024;
 /// The first so many episodes keep their traces, and after that one in [`TRACED_SHARE`] and those with a new kind.
@@ -41,8 +40,8 @@ pub(crate) struct EventTally {
 #[derive(Default)]
 struct Tally {
     episodes: u32,
-    /// By node, the entries of its traces and the events in them.
-    seen: BTreeMap<NodeId, (u32, u64)>,
+    /// By node, the entries of its traces.
+    entries: BTreeMap<NodeId, u32>,
 }
 
 impl EventTally {
@@ -62,12 +61,11 @@ impl EventTally {
         self.episodes += 1;
 
         let (known, mut kinds) = (self.kinds.len(), BTreeSet::new());
-        for (_, node, Traced { kind, count, .. }) in &events {
+        for (_, node, Traced { kind, .. }) in &events {
             if self.kinds.len() < MAX_KINDS || self.kinds.contains_key(kind) {
                 let tally = self.kinds.entry(kind.clone()).or_default();
                 tally.episodes += u32::from(kinds.insert(kind));
-                let (entries, events) = tally.seen.entry(*node).or_default();
-                (*entries, *events) = (*entries + 1, *events + u64::from(*count));
+                *tally.entries.entry(*node).or_default() += 1;
             }
         }
         let rare = kinds.iter().filter(|kind| self.kinds[**kind].episodes <= RARE_EPISODES);
@@ -96,10 +94,7 @@ impl EventTally {
 
 impl Tally {
     fn is_routine(&self, watched: Duration) -> bool {
-        self.seen.values().any(|&(entries, events)| {
-            REPEAT_WINDOW * entries * ROUTINE_SHARE >= watched
-                && events as f64 >= ROUTINE_RATE * watched.as_secs_f64()
-        })
+        self.entries.values().any(|&entries| f64::from(entries) >= ROUTINE_RATE * watched.as_secs_f64())
     }
 }
 

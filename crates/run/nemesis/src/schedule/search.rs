@@ -16,6 +16,7 @@ use super::draw::duration;
 use super::families::Family;
 use super::knowledge::Knowledge;
 use super::rounds::{Rounds, Schedule};
+use super::transitions::{Setting, Transitions};
 use super::{Scheduler, Situation, Turn};
 
 /// The plan's repeating scripts and named targets get one turn in this many.
@@ -35,6 +36,7 @@ pub(super) struct Search<'a> {
     plan: &'a Plan,
     rounds: Rounds<'a>,
     knowledge: Knowledge,
+    transitions: Transitions,
     turns: u64,
     /// One entry for each turn that was spent on a missing kind.
     missing_kinds_tried: Vec<FaultKind>,
@@ -55,6 +57,7 @@ impl<'a> Search<'a> {
             plan,
             rounds,
             knowledge: Knowledge::new(&plan.faults.prior),
+            transitions: Transitions::default(),
             turns: 0,
             missing_kinds_tried: Vec::new(),
             failed_kinds: BTreeSet::new(),
@@ -65,6 +68,21 @@ impl<'a> Search<'a> {
         let mut rng = ChaCha8Rng::seed_from_u64(self.plan.seed);
         rng.set_stream((stream as u64) << 56 | number);
         rng
+    }
+
+    /// `turn`, aimed at the store's transitions, or replaced by an episode of faults in those.
+    fn aimed(&self, mut turn: Turn, situation: &Situation) -> Turn {
+        let mut rng = ChaCha8Rng::seed_from_u64(turn.seed);
+        let kinds: Vec<_> =
+            self.plan.faults.kinds.iter().copied().filter(|&kind| self.is_unrestricted(kind)).collect();
+        let (plan, shards, election) = (self.plan, situation.shards, self.knowledge.election_time());
+        let time_left = situation.time_left.saturating_sub(turn.quiet + plan.faults.quiet.least);
+        match self.transitions.script(&Setting { plan, kinds: &kinds, shards, election }, time_left, &mut rng)
+        {
+            Some(script) => turn.script = script,
+            None => self.transitions.aim(&mut turn.script, &mut rng),
+        }
+        turn
     }
 
     /// A kind that has yet to be confirmed, once what is left of the load is needed for such kinds.
@@ -176,7 +194,7 @@ impl Scheduler for Search<'_> {
         (round.clone().filter(|turn| turn.is_required))
             .or_else(|| self.missing_kind(situation.time_left).filter(|_| owes_kinds))
             .or_else(|| round.clone().filter(|_| is_rounds_turn))
-            .or_else(|| self.sequence(situation))
+            .or_else(|| self.sequence(situation).map(|turn| self.aimed(turn, situation)))
             .or_else(|| self.missing_kind(Duration::ZERO).filter(|turn| owes_kinds || fits(turn)))
             .or(round)
     }
@@ -184,6 +202,7 @@ impl Scheduler for Search<'_> {
     fn observe(&mut self, episode: &Episode) {
         self.rounds.observe(episode);
         self.knowledge.observe(episode);
+        self.transitions.observe(episode);
         if episode.stands() {
             self.turns += 1;
             let failed = episode

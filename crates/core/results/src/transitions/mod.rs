@@ -1,0 +1,116 @@
+//! What a store does, as learned from the traces in a journal: which events it has, what provokes each, and in what order
+//! they come.
+//!
+//! Nothing here reads an event's words, so it holds for any store. The search aims by it and the result reports it, and
+//! neither takes part in a verdict.
+
+mod cause;
+mod report;
+mod sequence;
+mod task;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use history::NodeId;
+use serde::{Deserialize, Serialize};
+
+pub use self::cause::Cause;
+use self::cause::Disturbances;
+pub use self::report::{Transition, TransitionStep};
+use self::sequence::Links;
+pub use self::task::Task;
+use self::task::Tasks;
+use crate::journal::Episode;
+
+/// The rate of a kind in all of the load counts for this much calm time.
+const PRIOR_CALM: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Behaviour {
+    pub kinds: BTreeMap<String, Occurrences>,
+    /// The kinds that occur all the time, such as the write and the sync of a log.
+    pub routine: Vec<String>,
+    watched: Duration,
+    /// The part of that time in which no fault was in force or had just been.
+    calm: Duration,
+    links: Links,
+    tasks: Tasks,
+    #[serde(skip)]
+    disturbances: Disturbances,
+    #[serde(skip)]
+    leaders: BTreeMap<usize, NodeId>,
+}
+
+/// How often one kind of event has occurred.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Occurrences {
+    pub by_cause: BTreeMap<Cause, u64>,
+    pub on_leaders: u64,
+    in_calm: u64,
+}
+
+impl Occurrences {
+    pub fn total(&self) -> u64 {
+        self.by_cause.values().fold(0, |total, count| total.saturating_add(*count))
+    }
+
+    pub fn by(&self, cause: Cause) -> u64 {
+        self.by_cause.get(&cause).copied().unwrap_or_default()
+    }
+}
+
+impl Behaviour {
+    pub fn observe(&mut self, episode: &Episode) {
+        if !episode.routine_events.is_empty() {
+            self.routine.clone_from(&episode.routine_events);
+        }
+        self.disturbances.add(episode);
+        let mut changes = episode.leader_changes.iter().peekable();
+        if let Some(trace) = &episode.trace {
+            let sightings: Vec<_> = trace.sightings().collect();
+            for sighting in &sightings {
+                while let Some(change) = changes.next_if(|change| change.at.0 <= sighting.at.0) {
+                    self.leaders.insert(change.shard, change.to);
+                }
+                let seen = self.kinds.entry(sighting.kind.to_owned()).or_default();
+                *seen.by_cause.entry(self.disturbances.cause_of(sighting)).or_default() += 1;
+                seen.on_leaders += u64::from(self.leaders.values().any(|leader| *leader == sighting.node));
+                seen.in_calm += u64::from(self.disturbances.is_calm_at(sighting.at));
+            }
+            self.watched += trace.during.until.since(trace.during.from);
+            self.calm += self.disturbances.calm_in(trace.during);
+            self.links.observe(&sightings);
+            self.tasks.observe(trace.during, &sightings, &self.disturbances);
+        }
+        self.leaders.extend(changes.map(|change| (change.shard, change.to)));
+    }
+
+    /// Keeps whichever has watched the store for longer. Two runs that began from one corpus share most of their counts.
+    pub fn merge(&mut self, other: &Behaviour) {
+        if other.watched > self.watched {
+            *self = other.clone();
+        }
+    }
+
+    /// How many times a second the store, left alone under load, has this kind of event on any of its nodes.
+    ///
+    /// A run has little calm time, so this begins as the rate in all of it. That overrates what faults provoke on other
+    /// nodes, such as elections. But a wait for those in vain is calm time, and so corrects the rate.
+    pub fn rate_of(&self, kind: &str) -> f64 {
+        let Some(seen) = self.kinds.get(kind) else { return 0.0 };
+        let prior = seen.by(Cause::Load) as f64 * PRIOR_CALM.div_duration_f64(self.watched.max(PRIOR_CALM));
+        (seen.in_calm as f64 + prior) / (self.calm + PRIOR_CALM).as_secs_f64()
+    }
+
+    /// The kinds that are not routine, grouped into transitions. Each has its mean time since the first of its group.
+    pub fn sequences(&self) -> Vec<Vec<(&str, Duration)>> {
+        let kinds = self.kinds.iter().filter(|(kind, _)| !self.routine.contains(kind));
+        self.links.sequences(&kinds.map(|(kind, seen)| (kind.as_str(), seen.total())).collect())
+    }
+
+    /// The latest tasks with this cause, oldest first.
+    pub fn tasks(&self, cause: Cause) -> impl Iterator<Item = &Task> {
+        self.tasks.of(cause)
+    }
+}

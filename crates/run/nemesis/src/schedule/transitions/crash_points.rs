@@ -1,0 +1,207 @@
+//! Aims the crash points and disk errors of a script at the steps of the tasks that it provokes.
+//!
+//! The script leaves a placeholder, `at = ["*"]`, whose name says what its node will be doing. Earlier tasks of that cause show
+//! which operations are likely to come, and in what order. A node that is crashed before it has finished begins again, so a chain of
+//! crash points tries several steps for one provocation.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use plan::{Anchor, DiskOperation, EventSide, Fault, Names, Script};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use results::events::is_file_operation;
+use results::journal::Episode;
+use results::transitions::{Cause, Task};
+
+use super::Transitions;
+
+/// A step is aimed at if this share of the earlier tasks had it.
+const LIKELY: f64 = 0.6;
+/// Or this share, while at least [`FIRING_GOAL`] of the crash points have fired.
+const POSSIBLE: f64 = 0.15;
+const FIRING_GOAL: f64 = 0.85;
+
+/// The `nth` operation of its kind in a task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Point<'a> {
+    kind: &'a str,
+    nth: u32,
+    side: EventSide,
+}
+
+impl Point<'_> {
+    /// What is done at the kind, for the count of tries.
+    fn effect(&self, cause: Cause, fault: &Fault<Names>) -> String {
+        match fault {
+            Fault::DiskError { .. } => format!("disk-error {cause:?}"),
+            _ => format!("crash {:?} {} {cause:?}", self.side, self.nth),
+        }
+    }
+}
+
+impl Transitions {
+    pub(super) fn count_crash_points(&mut self, episode: &Episode) {
+        for (index, (step, injection)) in episode.script.steps.iter().zip(&episode.faults).enumerate() {
+            let (kinds, nth, side) = match &step.fault {
+                _ if injection.begun.is_none() => continue,
+                Fault::CrashPoint { nth, when, .. } => {
+                    self.crash_points.0 += 1;
+                    self.crash_points.1 += u32::from(!injection.fired.is_empty());
+                    (episode.events_that_timed(index), *nth, *when)
+                }
+                Fault::DiskError { .. } if !injection.not_reached => {
+                    (episode.events_that_timed(index), 1, EventSide::Before)
+                }
+                _ => continue,
+            };
+            let Some((cause, _)) = cause_of(&episode.script, index) else { continue };
+            for kind in kinds {
+                self.tries.add(kind, &Point { kind, nth, side }.effect(cause, &step.fault), 1.0);
+            }
+        }
+    }
+
+    /// Narrows each placeholder of `script` to the least tried step that is likely to occur there.
+    pub(in crate::schedule) fn aim(&self, script: &mut Script, rng: &mut ChaCha8Rng) {
+        let mut tries = self.tries.clone();
+        for chain in chains(script) {
+            let Some((cause, is_long)) = cause_of(script, chain[0]) else { continue };
+            let tasks = self.tasks_like(cause, is_long);
+            let fault = script.steps[chain[0]].fault.clone();
+            let rank = |(point, (likelihood, place)): (Point<'_>, (f64, usize))| {
+                let uses = tries.of(point.kind, &point.effect(cause, &fault));
+                ((uses + rng.random_range(0.1..1.0)) / likelihood, place)
+            };
+            let points: Vec<_> = self
+                .likely_points(&tasks)
+                .into_iter()
+                .filter(|(point, _)| can_fail_at(&fault, point))
+                .collect();
+            let mut ranked: Vec<_> =
+                points.iter().copied().map(rank).zip(points.iter().map(|(point, _)| *point)).collect();
+            ranked.sort_by(|((one, _), _), ((other, _), _)| one.total_cmp(other));
+            ranked.truncate(chain.len());
+            ranked.sort_by_key(|((_, place), _)| *place);
+            let mut points = ranked.into_iter().map(|(_, point)| point);
+            for index in chain {
+                match points.next() {
+                    Some(point) => {
+                        tries.add(point.kind, &point.effect(cause, &fault), 1.0);
+                        narrow(&mut script.steps[index].fault, point);
+                    }
+                    None if tasks.is_empty() => {}
+                    None => self.widen(&mut script.steps[index].fault, rng),
+                }
+            }
+        }
+    }
+
+    /// A long absence may need a snapshot where a short one does not, so each is judged by its own half of the tasks.
+    fn tasks_like(&self, cause: Cause, is_long: bool) -> Vec<&Task> {
+        let mut tasks: Vec<&Task> = self.behaviour.tasks(cause).collect();
+        if cause == Cause::Absence {
+            let longest = tasks.iter().map(|task| task.absence).max().unwrap_or(Duration::ZERO);
+            tasks.retain(|task| (task.absence >= longest / 2) == is_long);
+        }
+        tasks
+    }
+
+    /// Each with the share of `tasks` that had it, and its latest place in one.
+    fn likely_points<'a>(&self, tasks: &[&'a Task]) -> BTreeMap<Point<'a>, (f64, usize)> {
+        let mut points = BTreeMap::<Point, (f64, usize)>::new();
+        for (place, point) in tasks.iter().flat_map(|task| points_of(task).into_iter().enumerate()) {
+            let (likelihood, latest) = points.entry(point).or_default();
+            (*likelihood, *latest) = (*likelihood + 1.0 / tasks.len() as f64, place.max(*latest));
+        }
+        let (armed, fired) = self.crash_points;
+        let least = if f64::from(fired) >= FIRING_GOAL * f64::from(armed) { POSSIBLE } else { LIKELY };
+        // A runtime keeps files in /tmp and the like, and a store that has a data directory seldom recovers from them.
+        let is_data = |point: &Point| !point.kind.contains(" /");
+        let has_data = points.keys().any(is_data);
+        points.retain(|point, (likelihood, _)| *likelihood >= least && is_data(point) == has_data);
+        points
+    }
+
+    /// Lets a crash point fire at a routine operation too, since the node is unlikely to make any other.
+    fn widen(&self, fault: &mut Fault<Names>, rng: &mut ChaCha8Rng) {
+        if let Fault::CrashPoint { except, nth, .. } = fault {
+            except.retain(|kind| !(is_file_operation(kind) && self.behaviour.routine.contains(kind)));
+            *nth = rng.random_range(1..=4);
+        }
+    }
+}
+
+/// The moment before each operation, and after the last. Of a run of writes, only the first and the last differ much.
+fn points_of(task: &Task) -> Vec<Point<'_>> {
+    let (mut points, mut counts) = (Vec::new(), BTreeMap::<&str, u32>::new());
+    for (kind, repeats) in &task.operations {
+        let count = counts.entry(kind).or_default();
+        let nths = [count.saturating_add(1), count.saturating_add(*repeats)];
+        points.extend(nths.map(|nth| Point { kind, nth, side: EventSide::Before }));
+        *count = nths[1];
+    }
+    points.dedup();
+    points.extend(points.last().map(|&last| Point { side: EventSide::After, ..last }));
+    points
+}
+
+fn operation_of(kind: &str) -> Option<DiskOperation> {
+    let verbs = [("write", DiskOperation::Write), ("fsync", DiskOperation::Sync)];
+    verbs.into_iter().find(|(verb, _)| kind.starts_with(verb)).map(|(_, operation)| operation)
+}
+
+fn can_fail_at(fault: &Fault<Names>, point: &Point) -> bool {
+    let is_first_request =
+        point.nth == 1 && point.side == EventSide::Before && operation_of(point.kind).is_some();
+    is_first_request || matches!(fault, Fault::CrashPoint { .. })
+}
+
+fn narrow(fault: &mut Fault<Names>, point: Point) {
+    let only = vec![point.kind.to_owned()];
+    match fault {
+        Fault::CrashPoint { at, except, nth, when, .. } => {
+            (*at, *except, *nth, *when) = (only, Vec::new(), point.nth, point.side)
+        }
+        Fault::DiskError { at, operation, .. } => {
+            (*at, *operation) = (only, operation_of(point.kind).unwrap_or(*operation))
+        }
+        _ => {}
+    }
+}
+
+/// The indices of the placeholders. Those of a chain are alike, and each begins as the last one ends.
+fn chains(script: &Script) -> Vec<Vec<usize>> {
+    let mut chains: Vec<Vec<usize>> = Vec::new();
+    for (index, step) in script.steps.iter().enumerate() {
+        let (Fault::CrashPoint { at, .. } | Fault::DiskError { at, .. }) = &step.fault else { continue };
+        let follows = |&last: &usize| {
+            let earlier = &script.steps[last];
+            earlier.name.clone().map(Anchor::End).as_ref() == Some(&step.at.after)
+                && (earlier.fault.kind(), earlier.fault.groups()) == (step.fault.kind(), step.fault.groups())
+                && cause_of(script, last) == cause_of(script, index)
+        };
+        match chains.iter_mut().find(|chain| chain.last().is_some_and(follows)) {
+            _ if at != &["*"] => {}
+            Some(chain) => chain.push(index),
+            None => chains.push(vec![index]),
+        }
+    }
+    chains
+}
+
+/// What will have provoked the task of the step of this index, and whether that is a long absence.
+fn cause_of(script: &Script, index: usize) -> Option<(Cause, bool)> {
+    let step = &script.steps[index];
+    let is_damaged = script.steps[..index]
+        .iter()
+        .any(|earlier| earlier.fault.kind().damages_disk() && earlier.fault.groups() == step.fault.groups());
+    match step.name.as_ref()?.rsplit_once('-')?.0 {
+        "task" => Some((Cause::Load, false)),
+        "action" => Some((Cause::Action, false)),
+        "start" => Some((Cause::Restart, false)),
+        "catch-up" => Some((Cause::Absence, false)),
+        "rebuild" => Some((if is_damaged { Cause::Damage } else { Cause::Absence }, true)),
+        _ => None,
+    }
+}

@@ -1,0 +1,100 @@
+//! Aims faults at what the store does.
+//!
+//! Most bugs that survive a store's own tests lie between two steps of a transition, in a window of some milliseconds that a
+//! fault on a timer all but never meets. [`Behaviour`] learns the transitions from the journal. This module counts which of
+//! their steps have met which faults, and aims at the pairs that are missing: by [crash points](crash_points) in the tasks that
+//! another script provokes, and by [chains of event-timed faults](chains) in whatever the store begins by itself.
+//!
+//! See journal/transitions.md for what each part gains.
+
+mod chains;
+mod crash_points;
+mod effects;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use adapters::Shard;
+use history::Interval;
+use plan::{FaultKind, Plan, Script};
+use rand_chacha::ChaCha8Rng;
+use results::journal::{Ending, Episode};
+use results::transitions::Behaviour;
+use serde::{Deserialize, Serialize};
+
+use self::chains::Chains;
+
+const SCRIPT_NAME: &str = "disturbed transitions";
+
+/// What a script may use, and how quick the store is.
+pub(super) struct Setting<'a> {
+    pub plan: &'a Plan,
+    /// The kinds that may fall on any nodes, for any time.
+    pub kinds: &'a [FaultKind],
+    pub shards: &'a [Shard],
+    pub election: Duration,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Transitions {
+    behaviour: Behaviour,
+    tries: Tries,
+    /// From this run's first episode to its last.
+    #[serde(skip)]
+    run: Option<Interval>,
+    /// The part of that in this module's own episodes.
+    #[serde(skip)]
+    spent: Duration,
+    /// How many crash points this run has armed, and how many of them fired.
+    #[serde(skip)]
+    crash_points: (u32, u32),
+}
+
+/// By step and then by what was done there, how often that was confirmed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Tries(BTreeMap<String, BTreeMap<String, f64>>);
+
+impl Tries {
+    fn of(&self, step: &str, effect: &str) -> f64 {
+        self.0.get(step).and_then(|effects| effects.get(effect)).copied().unwrap_or_default()
+    }
+
+    fn add(&mut self, step: &str, effect: &str, tries: f64) {
+        *self.0.entry(step.to_owned()).or_default().entry(effect.to_owned()).or_default() += tries;
+    }
+}
+
+impl Transitions {
+    pub fn observe(&mut self, episode: &Episode) {
+        self.behaviour.observe(episode);
+        chains::count_tries(episode, &mut self.tries);
+        self.count_crash_points(episode);
+        if let Some(Ending::Recovered(at)) = episode.ending {
+            self.run = Some(Interval { from: self.run.map_or(episode.began, |run| run.from), until: at });
+            self.spent += if episode.name == SCRIPT_NAME { at.since(episode.began) } else { Duration::ZERO };
+        }
+    }
+
+    /// Adds what another run has learned and tried. Both may have begun from the same counts, so the greater one is kept.
+    pub fn merge(&mut self, other: &Transitions) {
+        self.behaviour.merge(&other.behaviour);
+        for (step, effects) in &other.tries.0 {
+            for (effect, tries) in effects {
+                self.tries.add(step, effect, (tries - self.tries.of(step, effect)).max(0.0));
+            }
+        }
+    }
+
+    /// An episode of faults in the transitions that the store begins by itself, if those are behind their share of the time.
+    pub(super) fn script(
+        &self,
+        setting: &Setting,
+        time_left: Duration,
+        rng: &mut ChaCha8Rng,
+    ) -> Option<Script> {
+        let chains = Chains::new(self, setting);
+        let (run, advance) = (self.run?, chains.length() / 4);
+        let is_due = self.spent + advance < (run.until.since(run.from) + advance).mul_f64(chains.share());
+        is_due.then(|| chains.script(time_left, rng)).flatten()
+    }
+}
