@@ -34,6 +34,7 @@ mod sighting;
 mod source;
 mod tables;
 mod timeline;
+mod transitions;
 mod trends;
 mod words;
 

@@ -17,6 +17,7 @@ use crate::html::overview::{Overview, Sign};
 use crate::html::promises::{Promise, Standing, promises};
 use crate::html::sighting::Sighting;
 use crate::html::source::{Run, Source, Subject};
+use crate::html::transitions::Transitions;
 use crate::html::tables::{Table, hosts};
 use crate::html::words::{self, clip};
 
@@ -49,6 +50,7 @@ struct RunDetails<'a> {
     hosts: Shortlist,
     faults: BTreeMap<FaultKind, Family>,
     incidents: Table,
+    transitions: Transitions,
     events: Table,
 }
 
@@ -64,6 +66,7 @@ impl<'a> Page<'a> {
             hosts: hosts(run),
             faults: families(run, &groups.cited),
             incidents: Table::incidents(run),
+            transitions: Transitions::of(&run.result.coverage.transitions),
             events: Table::events(run),
         };
         let gaps = source.run().map(Table::gaps).into_iter().chain([Table::unknown_keys(run_verdict)]);

@@ -7,6 +7,7 @@
 mod batch;
 mod coverage;
 mod reach;
+mod replay;
 mod summary;
 mod upgrades;
 

@@ -59,9 +59,9 @@ pub(super) fn count_tries(episode: &Episode, tries: &mut Tries) {
     }
 }
 
-/// A line such as "lost the connection" only reports a fault, and a start has its own crash points.
+/// A line such as "lost the connection" only reports a fault, and other episodes aim at a node's recovery.
 fn is_a_step(kind: &str, seen: &Occurrences) -> bool {
-    3 * (seen.by(Cause::Fault) + seen.by(Cause::Restart)) <= 2 * seen.total()
+    3 * seen.by(Cause::Load) >= seen.total()
         && !may_announce_a_crash(kind, false)
 }
 
