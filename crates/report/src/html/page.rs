@@ -17,8 +17,8 @@ use crate::html::overview::{Overview, Sign};
 use crate::html::promises::{Promise, Standing, promises};
 use crate::html::sighting::Sighting;
 use crate::html::source::{Run, Source, Subject};
-use crate::html::transitions::Transitions;
 use crate::html::tables::{Table, hosts};
+use crate::html::transitions::Transitions;
 use crate::html::words::{self, clip};
 
 const ENDINGS_BUDGET: Budget = Budget(100_000);

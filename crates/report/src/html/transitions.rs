@@ -45,7 +45,8 @@ impl Transitions {
 }
 
 fn rows(Transition { cause, seen, duration_s, steps }: &Transition) -> impl Iterator<Item = Row> {
-    let length = if steps.len() > 1 { format!(", and lasts {:.0} ms", duration_s * 1e3) } else { String::new() };
+    let length =
+        if steps.len() > 1 { format!(", and lasts {:.0} ms", duration_s * 1e3) } else { String::new() };
     let mut heading = Some(format!("Seen {}, mostly after {cause}{length}", count(*seen, "time")));
     steps.iter().map(move |TransitionStep { event, share_on_leaders, faults }| Row {
         heading: heading.take(),
@@ -64,11 +65,18 @@ mod tests {
 
     #[test]
     fn each_step_shows_its_faults_or_that_it_had_none_and_a_stores_text_stays_text() {
-        let step = |event: &str, faults| TransitionStep { event: event.into(), share_on_leaders: 1.0, faults };
-        let steps = vec![step("log: <b>freeze", [(FaultKind::Kill, 2)].into()), step("log: commit", [].into())];
+        let step =
+            |event: &str, faults| TransitionStep { event: event.into(), share_on_leaders: 1.0, faults };
+        let steps =
+            vec![step("log: <b>freeze", [(FaultKind::Kill, 2)].into()), step("log: commit", [].into())];
         let transition = Transition { cause: Cause::Load, seen: 7, duration_s: 0.25, steps };
         let html = Transitions::of(&[transition]).render().unwrap();
-        for expected in ["1 of 2 steps", "7 times, mostly after load and time, and lasts 250 ms", "100%<td>2 kill", ">none<"] {
+        for expected in [
+            "1 of 2 steps",
+            "7 times, mostly after load and time, and lasts 250 ms",
+            "100%<td>2 kill",
+            ">none<",
+        ] {
             assert!(html.contains(expected), "{expected} in {html}");
         }
         assert!(!html.contains("<b>freeze"));

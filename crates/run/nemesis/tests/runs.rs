@@ -3,6 +3,7 @@
 mod actions;
 mod concurrent_reports;
 mod drivers;
+mod event_timing;
 mod excuses;
 mod model;
 mod reach;

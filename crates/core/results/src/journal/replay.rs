@@ -22,8 +22,11 @@ impl Journal {
 
 fn script(episode: &Episode, start: Time) -> Option<Script> {
     let (name, optional) = (episode.name.clone(), episode.script.optional);
-    let mut script = Script { name, start: Some(millis(start, episode.began)), optional, ..Script::default() };
-    for (index, injection) in episode.faults.iter().enumerate().filter(|(_, each)| !each.not_reached || each.is_forgone) {
+    let mut script =
+        Script { name, start: Some(millis(start, episode.began)), optional, ..Script::default() };
+    for (index, injection) in
+        episode.faults.iter().enumerate().filter(|(_, each)| !each.not_reached || each.is_forgone)
+    {
         let Some((begun, window)) = injection.begun.zip(injection.window) else { continue };
         let at = millis(episode.began, begun);
         let length = millis(episode.began, window.until).saturating_sub(at).max(Step::SHORTEST);
@@ -31,7 +34,9 @@ fn script(episode: &Episode, start: Time) -> Option<Script> {
         if let Some(step) = episode.script.steps.get(index)
             && let Some((name, event)) = event(episode, &step.at.after)
         {
-            let is_kept = |other: &String| other == Names::REST || episode.script.party(other).is_some_and(|(of, _)| of == name);
+            let is_kept = |other: &String| {
+                other == Names::REST || episode.script.party(other).is_some_and(|(of, _)| of == name)
+            };
             if step.fault.groups().iter().all(|names| names.0.iter().all(is_kept)) {
                 fault = step.fault.clone();
             }

@@ -47,7 +47,8 @@ pub struct Behaviour {
 pub struct Occurrences {
     pub by_cause: BTreeMap<Cause, u64>,
     pub on_leaders: u64,
-    in_calm: u64,
+    /// While no fault was in force or had just been.
+    pub in_calm: u64,
 }
 
 impl Occurrences {

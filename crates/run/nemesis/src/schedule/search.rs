@@ -77,11 +77,8 @@ impl<'a> Search<'a> {
             self.plan.faults.kinds.iter().copied().filter(|&kind| self.is_unrestricted(kind)).collect();
         let (plan, shards, election) = (self.plan, situation.shards, self.knowledge.election_time());
         let time_left = situation.time_left.saturating_sub(turn.quiet + plan.faults.quiet.least);
-        match self.transitions.script(&Setting { plan, kinds: &kinds, shards, election }, time_left, &mut rng)
-        {
-            Some(script) => turn.script = script,
-            None => self.transitions.aim(&mut turn.script, &mut rng),
-        }
+        let setting = Setting { plan, kinds: &kinds, shards, election };
+        self.transitions.aim(&mut turn.script, &setting, time_left, &mut rng);
         turn
     }
 

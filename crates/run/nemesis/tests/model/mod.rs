@@ -45,6 +45,8 @@ pub struct Facts {
     pub armed: BTreeSet<(NodeId, u64)>,
     /// The triggers that cut the power when they fire.
     pub power_cuts: BTreeSet<u64>,
+    /// The triggers that leave the store running.
+    pub harmless_triggers: BTreeSet<u64>,
     pub fired: BTreeSet<(NodeId, u64)>,
     pub disk_faults: BTreeSet<(NodeId, DiskFaultKind)>,
     pub disk_faults_met: BTreeSet<(NodeId, DiskFaultKind)>,
@@ -175,7 +177,9 @@ impl Facts {
                 if self.power_cuts.contains(&trigger.1) {
                     self.booted.insert(node, Instant::now());
                 }
-                self.states.insert(node, State::Stopped);
+                if !self.harmless_triggers.contains(&trigger.1) {
+                    self.states.insert(node, State::Stopped);
+                }
             } else if self.exits_on_disk_errors && self.disk_faults.contains(&(node, DiskFaultKind::Error)) {
                 self.exit(node, ExitStatus::Code(1));
             }
@@ -224,6 +228,7 @@ impl Facts {
             }
             Action::Arm { id, trigger } => {
                 self.power_cuts.extend(matches!(trigger.reaction, Reaction::PowerLoss { .. }).then_some(*id));
+                self.harmless_triggers.extend((trigger.reaction == Reaction::Hold).then_some(*id));
                 self.armed.insert((node, *id));
                 unchanged
             }

@@ -63,7 +63,7 @@ impl Transitions {
     }
 
     /// Narrows each placeholder of `script` to the least tried step that is likely to occur there.
-    pub(in crate::schedule) fn aim(&self, script: &mut Script, rng: &mut ChaCha8Rng) {
+    pub(super) fn narrow_placeholders(&self, script: &mut Script, rng: &mut ChaCha8Rng) {
         let mut tries = self.tries.clone();
         for chain in chains(script) {
             let Some((cause, is_long)) = cause_of(script, chain[0]) else { continue };

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use history::NodeId;
 use plan::FaultKind::{
-    self, ClockJump, ConnectionReset, Delay, DiskError, Kill, Partition, Pause, PowerLoss, SlowDisk,
+    self, ClockJump, ConnectionReset, CrashPoint, Delay, DiskError, Kill, Partition, Pause, PowerLoss,
+    SlowDisk,
 };
 use plan::{Connections, Cut, Fault, Names, Party, Shape};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
+use results::events::LOG_LINES;
 
 use super::Setting;
 use crate::faults::log_uniform;
@@ -25,6 +27,8 @@ pub(super) enum Class {
     OthersFail,
     MessageLost,
     Stall,
+    /// The only class for file operations.
+    Crash,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,6 +58,9 @@ pub(super) struct Effect {
     pub ends_in_a_reset: bool,
 }
 
+/// About how many file operations it takes to replace a few files safely.
+const LONGEST_TASK: u32 = 12;
+
 const INSTANT: [f64; 2] = [0.0, 0.0];
 const ROUND_TRIP: [f64; 2] = [0.15, 0.3];
 /// Too short for the node to be replaced, and long enough for it.
@@ -71,13 +78,14 @@ const fn effect(
     Effect { name, class, weight, kind, victims, length, ends_in_a_reset: false }
 }
 
-pub(super) static EFFECTS: [Effect; 20] = {
+pub(super) static EFFECTS: [Effect; 23] = {
     use Class::*;
     use Victims::*;
     [
         effect("kill", NodeFails, 1.0, Kill, Node, INSTANT),
         effect("power-loss", NodeFails, 3.0, PowerLoss, Node, INSTANT),
         effect("power-loss-of-all", NodeFails, 1.5, PowerLoss, All, INSTANT),
+        effect("crash-soon-after", NodeFails, 1.5, CrashPoint, Node, INSTANT),
         effect("long-pause", NodeFails, 2.0, Pause, Node, LONG),
         effect("isolation", NodeFails, 2.0, Partition, Node, LONG),
         effect("disk-error", NodeFails, 0.7, DiskError, Node, INSTANT),
@@ -98,6 +106,8 @@ pub(super) static EFFECTS: [Effect; 20] = {
         effect("delay", Stall, 2.0, Delay, Node, LONG),
         effect("short-pause", Stall, 1.0, Pause, Node, BRIEF),
         effect("clock-jump", Stall, 0.5, ClockJump, Node, BRIEF),
+        effect("kill-in-a-task", Crash, 1.0, Kill, Node, INSTANT),
+        effect("power-loss-in-a-task", Crash, 2.0, PowerLoss, Node, INSTANT),
     ]
 };
 
@@ -173,6 +183,10 @@ pub(super) fn sized(
     let mut fault = draw::fault(plan, kind, [NodeId(0)].into(), Shape::Isolate, rng).map(|_| victims.clone());
     match &mut fault {
         _ if plan.faults.tuned_size(kind).is_some() => {}
+        Fault::CrashPoint { at, except, nth, .. } => {
+            (*at, *except) = (vec!["*".to_owned()], vec![format!("{LOG_LINES}*")]);
+            *nth = rng.random_range(1..=LONGEST_TASK);
+        }
         Fault::SlowDisk { by, .. } => *by = Duration::from_secs(3600),
         Fault::Delay { by, .. } => {
             *by = log_uniform(rng, election / 5, election / 2).min(Duration::from_secs(2))

@@ -10,6 +10,9 @@
 mod chains;
 mod crash_points;
 mod effects;
+mod targets;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use self::chains::Chains;
 
 const SCRIPT_NAME: &str = "disturbed transitions";
+const LARGEST_GROUP: u16 = 5;
 
 /// What a script may use, and how quick the store is.
 pub(super) struct Setting<'a> {
@@ -33,6 +37,13 @@ pub(super) struct Setting<'a> {
     pub kinds: &'a [FaultKind],
     pub shards: &'a [Shard],
     pub election: Duration,
+}
+
+impl Setting<'_> {
+    /// Whether the store has more nodes than one group of replicas needs. Others have little to coordinate without a fault.
+    fn can_move_data(&self) -> bool {
+        self.shards.len() > 1 || self.plan.store.nodes > LARGEST_GROUP
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -85,16 +96,25 @@ impl Transitions {
         }
     }
 
-    /// An episode of faults in the transitions that the store begins by itself, if those are behind their share of the time.
-    pub(super) fn script(
+    /// Aims `script` at the store's transitions. If those that the store begins by itself are behind their share of the time, it
+    /// is replaced by an episode of faults in them.
+    pub(super) fn aim(
         &self,
+        script: &mut Script,
         setting: &Setting,
         time_left: Duration,
         rng: &mut ChaCha8Rng,
-    ) -> Option<Script> {
+    ) {
         let chains = Chains::new(self, setting);
-        let (run, advance) = (self.run?, chains.length() / 4);
-        let is_due = self.spent + advance < (run.until.since(run.from) + advance).mul_f64(chains.share());
-        is_due.then(|| chains.script(time_left, rng)).flatten()
+        let (run, advance) =
+            (self.run.map_or(Duration::ZERO, |run| run.until.since(run.from)), chains.length() / 4);
+        let is_due = self.spent + advance < (run + advance).mul_f64(chains.share());
+        match is_due.then(|| chains.clone().script(time_left, rng)).flatten() {
+            Some(own) => *script = own,
+            None => {
+                self.narrow_placeholders(script, rng);
+                chains.add_to(script, rng);
+            }
+        }
     }
 }
