@@ -87,13 +87,6 @@ impl Behaviour {
         self.leaders.extend(changes.map(|change| (change.shard, change.to)));
     }
 
-    /// Keeps whichever has watched the store for longer. Two runs that began from one corpus share most of their counts.
-    pub fn merge(&mut self, other: &Behaviour) {
-        if other.watched > self.watched {
-            *self = other.clone();
-        }
-    }
-
     /// How many times a second the store, left alone under load, has this kind of event on any of its nodes.
     ///
     /// A run has little calm time, so this begins as the rate in all of it. That overrates what faults provoke on other

@@ -52,7 +52,12 @@ impl PastRoles {
 }
 
 impl Turn {
-    pub(crate) fn needs_leader(&self) -> bool {
+    /// Whether the shards must be surveyed first. When an event occurs, that would take too long.
+    pub(crate) fn needs_survey(&self) -> bool {
+        self.needs_leader() || self.script.has_late_victims()
+    }
+
+    fn needs_leader(&self) -> bool {
         self.script.roles.values().any(|role| *role != Role::Any)
     }
 

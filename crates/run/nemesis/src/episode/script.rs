@@ -597,8 +597,10 @@ impl ScriptRun<'_> {
             return Some(fault);
         }
         // Two events may have occurred at one node.
-        if let Fault::Partition(cuts) = &mut fault {
-            cuts.iter_mut().for_each(|cut| cut.to = &cut.to - &cut.from);
+        match &mut fault {
+            Fault::Partition(cuts) => cuts.iter_mut().for_each(|cut| cut.to = &cut.to - &cut.from),
+            Fault::LinkHold { from, to, .. } => *to = &*to - from,
+            _ => {}
         }
         Some(fault).filter(|fault| fault.groups().iter().all(|nodes| !nodes.is_empty()))
     }

@@ -37,7 +37,6 @@ use self::search::Search;
 pub use self::rounds::Schedule;
 pub use self::situation::Situation;
 pub(crate) use self::situation::{damages_a_disk, keeps_to_its_shard};
-pub use self::transitions::Transitions;
 
 pub trait Scheduler: Send + Sync {
     /// Returns `None` if there is nothing more to do. A turn is proposed again until one of its episodes counts.

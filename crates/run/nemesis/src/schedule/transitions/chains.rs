@@ -11,7 +11,7 @@ use plan::{Anchor, Cue, Event, FaultKind, Names, Occurrence, Party, Role, Script
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use results::journal::Episode;
+use results::journal::{Episode, Injection};
 
 use super::effects::{Class, EFFECTS, Effect, sized};
 use super::targets::{self, Target};
@@ -44,7 +44,7 @@ const STEPS_A_WAIT: usize = 12;
 const LENGTH: u32 = 12;
 const LONGEST_EPISODE: Duration = Duration::from_secs(20);
 /// Steps that have been tried more are added to a wait until it is likely to end within this many elections.
-const LIKELY_WAIT: f64 = 4.0;
+const LIKELY_WAIT: f64 = 10.0;
 /// A step that finds no room within this time has missed its event.
 const PROMPT: Duration = Duration::from_millis(100);
 
@@ -57,14 +57,23 @@ pub(super) struct Chains<'a> {
     effects: Vec<&'static Effect>,
 }
 
+/// An effect that the store never met counts for less, and so does one that a failure at the same event may have hidden.
 pub(super) fn count_tries(episode: &Episode, tries: &mut Tries) {
-    let steps = episode.script.steps.iter().zip(&episode.faults).enumerate();
-    for (index, (step, _)) in steps.filter(|(_, (_, injection))| injection.begun.is_some()) {
-        let Anchor::Event(event) = &step.at.after else { continue };
-        let name = event.rsplit_once('-').map(|(effect, _)| effect);
-        if let Some(effect) = EFFECTS.iter().find(|effect| Some(effect.name) == name) {
-            episode.events_that_timed(index).into_iter().for_each(|kind| tries.add(kind, effect.name, 1.0));
-        }
+    let hit = |(step, injection): (&Step, &Injection)| {
+        let wait = episode.wait_for(&step.at.after).filter(|_| injection.begun.is_some())?;
+        let name = wait.event.rsplit_once('-')?.0;
+        let effect = EFFECTS.iter().find(|effect| effect.name == name)?;
+        Some((effect, wait.found.as_ref()?, wait.ended, injection.not_reached))
+    };
+    let hits: Vec<_> = episode.script.steps.iter().zip(&episode.faults).filter_map(hit).collect();
+    for &(effect, (node, kind), at, is_unmet) in &hits {
+        let is_hidden = !FAILURES.contains(&effect.class)
+            && hits.iter().any(|(other, (victim, _), then, _)| {
+                other.class == Class::NodeFails
+                    && victim == node
+                    && at.since(*then).max(then.since(at)) < PROMPT
+            });
+        tries.add(kind, effect.name, if is_unmet || is_hidden { 0.25 } else { 1.0 });
     }
 }
 

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use history::NodeId;
 use plan::FaultKind::{
-    self, ClockJump, ConnectionReset, CrashPoint, Delay, DiskError, Kill, Partition, Pause, PowerLoss,
-    SlowDisk,
+    self, ClockJump, ConnectionReset, CrashPoint, Delay, DiskError, Kill, LinkHold, Partition, Pause,
+    PowerLoss, SlowDisk,
 };
-use plan::{Connections, Cut, Fault, Names, Party, Shape};
+use plan::{Connections, Cut, Fault, HoldScope, Names, Party, Shape};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -38,8 +38,9 @@ enum Victims {
     NodeAndPeer,
     Leaders,
     All,
-    /// For a partition: only what is sent to the node is dropped.
+    /// For a fault on links: only what is sent to the node, or only what it sends.
     Inbound,
+    Outbound,
     /// For a partition: the node is cut off from the leaders alone, or from a few other nodes.
     FromLeaders,
     FromSome,
@@ -78,18 +79,19 @@ const fn effect(
     Effect { name, class, weight, kind, victims, length, ends_in_a_reset: false }
 }
 
-pub(super) static EFFECTS: [Effect; 23] = {
+pub(super) static EFFECTS: [Effect; 25] = {
     use Class::*;
     use Victims::*;
     [
         effect("kill", NodeFails, 1.0, Kill, Node, INSTANT),
-        effect("power-loss", NodeFails, 3.0, PowerLoss, Node, INSTANT),
-        effect("power-loss-of-all", NodeFails, 1.5, PowerLoss, All, INSTANT),
+        effect("power-loss", NodeFails, 2.5, PowerLoss, Node, INSTANT),
+        effect("power-loss-of-all", NodeFails, 3.0, PowerLoss, All, INSTANT),
         effect("crash-soon-after", NodeFails, 1.5, CrashPoint, Node, INSTANT),
         effect("long-pause", NodeFails, 2.0, Pause, Node, LONG),
         effect("isolation", NodeFails, 2.0, Partition, Node, LONG),
+        effect("late-requests", NodeFails, 1.5, LinkHold, Outbound, LONG),
         effect("disk-error", NodeFails, 0.7, DiskError, Node, INSTANT),
-        effect("isolation-with-peer", OthersFail, 2.0, Partition, NodeAndPeer, LONG),
+        effect("isolation-with-peer", OthersFail, 4.0, Partition, NodeAndPeer, LONG),
         effect("kill-of-leaders", OthersFail, 0.7, Kill, Leaders, INSTANT),
         effect("power-loss-of-leaders", OthersFail, 2.0, PowerLoss, Leaders, INSTANT),
         effect("pause-of-leaders", OthersFail, 1.0, Pause, Leaders, [0.5, 2.0]),
@@ -101,11 +103,12 @@ pub(super) static EFFECTS: [Effect; 23] = {
             ..effect("lost-reply", MessageLost, 3.0, Partition, Inbound, ROUND_TRIP)
         },
         effect("reset", MessageLost, 1.0, ConnectionReset, Node, INSTANT),
-        effect("stalled-disk", Stall, 2.0, SlowDisk, Node, [0.7, 1.6]),
-        effect("stalled-disks", Stall, 2.0, SlowDisk, All, [0.7, 1.6]),
-        effect("delay", Stall, 2.0, Delay, Node, LONG),
+        effect("stalled-disk", Stall, 2.0, SlowDisk, Node, [1.0, 2.5]),
+        effect("stalled-disks", Stall, 2.0, SlowDisk, All, [1.0, 2.5]),
+        effect("late-replies", Stall, 1.5, LinkHold, Inbound, [0.7, 1.8]),
+        effect("delay", Stall, 0.7, Delay, Node, BRIEF),
         effect("short-pause", Stall, 1.0, Pause, Node, BRIEF),
-        effect("clock-jump", Stall, 0.5, ClockJump, Node, BRIEF),
+        effect("clock-jump", Stall, 0.3, ClockJump, Node, BRIEF),
         effect("kill-in-a-task", Crash, 1.0, Kill, Node, INSTANT),
         effect("power-loss-in-a-task", Crash, 2.0, PowerLoss, Node, INSTANT),
     ]
@@ -117,14 +120,14 @@ impl Effect {
             Victims::Node | Victims::Peer => (1, Shape::Isolate),
             Victims::NodeAndPeer => (2, Shape::Isolate),
             Victims::Leaders | Victims::All => (plan.store.nodes, Shape::Isolate),
-            Victims::Inbound => (1, Shape::OneWay),
+            Victims::Inbound | Victims::Outbound => (1, Shape::OneWay),
             Victims::FromLeaders | Victims::FromSome => (2, Shape::Bridge),
         };
         let needs_leaders = matches!(self.victims, Victims::Leaders | Victims::FromLeaders);
         kinds.contains(&self.kind)
             && victims <= plan.store.max_victims(self.kind)
             && !plan.store.is_damaged_by(self.kind)
-            && (self.kind != Partition
+            && (!matches!(self.kind, Partition | LinkHold)
                 || plan.faults.shapes.as_ref().is_none_or(|shapes| shapes.contains(&shape)))
             && (!self.ends_in_a_reset || kinds.contains(&ConnectionReset))
             && (!needs_leaders || shards.iter().any(|shard| shard.leader.is_some()))
@@ -148,7 +151,7 @@ impl Effect {
         let of = |parties: &[Party]| Names(parties.iter().map(|party| party.of(event)).collect());
         let (node, rest) = (of(&[Party::Node]), Names(vec![Names::REST.to_owned()]));
         let (victims, others) = match self.victims {
-            Victims::Node => (node, rest),
+            Victims::Node | Victims::Outbound => (node, rest),
             Victims::Peer => (of(&[Party::Peer]), rest),
             Victims::NodeAndPeer => (of(&[Party::Node, Party::Peer]), rest),
             Victims::Leaders => (of(&[Party::Leaders]), rest),
@@ -157,18 +160,19 @@ impl Effect {
             Victims::Inbound => (rest, node),
             Victims::FromLeaders => (node, of(&[Party::Leaders])),
             Victims::FromSome => {
-                let count = rng.random_range(1..=roles.len().div_ceil(3));
-                (node, Names(roles.iter().cloned().choose_multiple(rng, count)))
+                let count = rng.random_range(1..=1 + roles.len() / 4);
+                (
+                    node,
+                    Names(roles.iter().cloned().chain([Party::Peer.of(event)]).choose_multiple(rng, count)),
+                )
             }
         };
-        if self.kind == Partition {
-            return Fault::Partition(vec![Cut {
-                from: victims,
-                to: others,
-                one_way: self.victims == Victims::Inbound,
-            }]);
+        let one_way = matches!(self.victims, Victims::Inbound | Victims::Outbound);
+        match self.kind {
+            Partition => Fault::Partition(vec![Cut { from: victims, to: others, one_way }]),
+            LinkHold => Fault::LinkHold { from: victims, to: others, one_way, of: HoldScope::Link },
+            kind => sized(kind, &victims, setting, rng),
         }
-        sized(self.kind, &victims, setting, rng)
     }
 }
 

@@ -47,7 +47,7 @@ impl Setting<'_> {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Transitions {
+pub(super) struct Transitions {
     behaviour: Behaviour,
     tries: Tries,
     /// From this run's first episode to its last.
@@ -83,16 +83,6 @@ impl Transitions {
         if let Some(Ending::Recovered(at)) = episode.ending {
             self.run = Some(Interval { from: self.run.map_or(episode.began, |run| run.from), until: at });
             self.spent += if episode.name == SCRIPT_NAME { at.since(episode.began) } else { Duration::ZERO };
-        }
-    }
-
-    /// Adds what another run has learned and tried. Both may have begun from the same counts, so the greater one is kept.
-    pub fn merge(&mut self, other: &Transitions) {
-        self.behaviour.merge(&other.behaviour);
-        for (step, effects) in &other.tries.0 {
-            for (effect, tries) in effects {
-                self.tries.add(step, effect, (tries - self.tries.of(step, effect)).max(0.0));
-            }
         }
     }
 

@@ -28,9 +28,11 @@ impl<'a> Target<'a> {
     pub fn all_of(behaviour: &'a Behaviour) -> Vec<Target<'a>> {
         let is_a_step = |kind: &&str| {
             let seen = &behaviour.kinds[*kind];
-            3 * seen.by(Cause::Load) >= seen.total() && !may_announce_a_crash(kind, false)
+            3 * seen.by(Cause::Load) >= seen.total()
         };
-        let target = |sequence: Vec<(&'a str, Duration)>| {
+        let target = |mut sequence: Vec<(&'a str, Duration)>| {
+            // A kill at a store's last words would hide its crash. A line that other steps follow is not those.
+            while sequence.pop_if(|(kind, _)| may_announce_a_crash(kind, false)).is_some() {}
             let steps = sequence.iter().map(|(kind, _)| *kind).filter(is_a_step);
             Some(Target {
                 rate: steps.clone().map(|kind| behaviour.rate_of(kind)).reduce(f64::max)?,
@@ -54,7 +56,8 @@ impl<'a> Target<'a> {
         match self.lines.len() {
             _ if class == Class::Crash => (&self.file_operations, 0.0),
             0 => (&self.file_operations[..self.file_operations.len().min(1)], 0.7),
-            1 => (&self.lines, 0.7),
+            1 if !self.file_operations.is_empty() => (&self.lines, 2.0),
+            1 => (&self.lines, 1.0),
             _ => (&self.lines, 0.0),
         }
     }
@@ -77,5 +80,5 @@ fn coordination(targets: &[Target], tries: &Tries) -> f64 {
 /// The share of a run's time for episodes that only disturb these `targets`.
 pub(super) fn share(targets: &[Target], tries: &Tries, setting: &Setting) -> f64 {
     let steps = coordination(targets, tries);
-    if setting.can_move_data() { (steps / (steps + 3.0)).min(0.8) } else { (steps / (steps + 25.0)).min(0.3) }
+    if setting.can_move_data() { (steps / (steps + 3.0)).min(0.8) } else { (steps / (steps + 25.0)).min(0.1) }
 }

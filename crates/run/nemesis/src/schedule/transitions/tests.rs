@@ -260,14 +260,12 @@ fn the_scripts_are_valid_whatever_step_is_removed_and_keep_within_the_plan() {
 }
 
 #[test]
-fn what_was_learned_survives_being_saved_and_merging_it_again_changes_nothing() {
+fn what_was_learned_survives_being_saved() {
     let learned = Simulation::new(1, 1009, "faults.kinds = 'all'").run_for(30).transitions;
-    let saved = serde_json::to_string(&learned).unwrap();
-    let (read_back, mut merged): (Transitions, _) =
-        (serde_json::from_str(&saved).unwrap(), Transitions::default());
-    for _ in 0..2 {
-        merged.merge(&read_back);
-        assert_eq!(serde_json::to_string(&merged).unwrap(), saved);
-    }
-    assert!(merged.behaviour.rate_of(MOVE[0]) > 0.5);
+    let read_back: Transitions = serde_json::from_str(&serde_json::to_string(&learned).unwrap()).unwrap();
+    assert_eq!(read_back.tries, learned.tries);
+    assert_eq!(read_back.behaviour.sequences(), learned.behaviour.sequences());
+    assert!(
+        read_back.behaviour.rate_of(MOVE[0]) > 0.5 && read_back.behaviour.tasks(Cause::Damage).count() > 0
+    );
 }
