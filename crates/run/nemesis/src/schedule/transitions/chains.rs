@@ -5,6 +5,8 @@
 //! earlier fault provokes it. Several chains of such waits run side by side, since a transition that survives a lost message can
 //! still meet a crash at a later step.
 
+use std::cmp::Reverse;
+use std::iter::repeat;
 use std::time::Duration;
 
 use plan::{Anchor, Cue, Event, FaultKind, Names, Occurrence, Party, Role, Script, Step, Waits};
@@ -22,20 +24,23 @@ struct Chain {
     faults: usize,
     /// How many elections pass between one fault and the wait for the next.
     gap: u32,
+    /// The transitions are dealt out to this many such chains, so that a frequent one does not use up the faults.
+    copies: usize,
 }
 
 /// A failure ends the transition, so those take turns. Checkpoints are so frequent that crashes in them need gaps.
 const CHAINS: [Chain; 4] = [
-    Chain { classes: FAILURES, faults: 8, gap: 0 },
-    Chain { classes: &[Class::MessageLost], faults: 8, gap: 0 },
-    Chain { classes: &[Class::Stall], faults: 5, gap: 0 },
-    Chain { classes: &[Class::Crash], faults: 2, gap: 4 },
+    Chain { classes: FAILURES, faults: 5, gap: 0, copies: 2 },
+    Chain { classes: &[Class::MessageLost], faults: 8, gap: 0, copies: 1 },
+    Chain { classes: &[Class::Stall], faults: 5, gap: 0, copies: 1 },
+    Chain { classes: &[Class::Crash], faults: 2, gap: 4, copies: 1 },
 ];
 const FAILURES: &[Class] = &[Class::NodeFails, Class::OthersFail];
 const BESIDE_ANOTHER_SCRIPT: Chain = Chain {
     classes: &[Class::NodeFails, Class::OthersFail, Class::MessageLost, Class::Stall],
     faults: 2,
     gap: 0,
+    copies: 1,
 };
 /// The earliest step that a wait names hides the others, but the transition may be past that one already.
 const STEPS_A_TRANSITION: usize = 2;
@@ -117,10 +122,11 @@ impl<'a> Chains<'a> {
     }
 
     fn add_chains(&mut self, script: &mut Script, chains: &[Chain], deadline: &Cue, rng: &mut ChaCha8Rng) {
-        for chain in chains {
+        self.targets.sort_by_key(|target| Reverse(target.steps_for(Class::NodeFails).0.len()));
+        for (chain, copy) in chains.iter().flat_map(|chain| repeat(chain).zip(0..chain.copies)) {
             let mut from = Cue::default();
             for _ in 0..chain.faults {
-                if let Some((effect, steps)) = self.choose(chain.classes, rng) {
+                if let Some((effect, steps)) = self.choose(chain, copy, rng) {
                     let gap = whole_milliseconds(self.setting.election * chain.gap);
                     from = self.add(script, effect, steps, [&from, deadline], rng).plus(gap);
                 }
@@ -135,12 +141,18 @@ impl<'a> Chains<'a> {
             + 2.0 * self.tries.of(step, effect.name)
     }
 
-    /// An effect of one of these `classes`, and the steps to wait for.
-    fn choose(&mut self, classes: &[Class], rng: &mut ChaCha8Rng) -> Option<(&'static Effect, Vec<String>)> {
-        let effects: Vec<_> = self.effects.iter().filter(|effect| classes.contains(&effect.class)).collect();
+    /// The next effect of this `copy` of `chain`, and the steps to wait for.
+    fn choose(
+        &mut self,
+        chain: &Chain,
+        copy: usize,
+        rng: &mut ChaCha8Rng,
+    ) -> Option<(&'static Effect, Vec<String>)> {
+        let effects: Vec<_> =
+            self.effects.iter().filter(|effect| chain.classes.contains(&effect.class)).collect();
         let effect = **effects.choose_weighted(rng, |effect| effect.weight).ok()?;
         let mut steps = Vec::new();
-        for target in &self.targets {
+        for target in self.targets.iter().skip(copy).step_by(chain.copies) {
             let (own, handicap) = target.steps_for(effect.class);
             let uses = |step| self.use_of(step, effect) + handicap + rng.random_range(0.0..0.3);
             let mut own: Vec<_> = own.iter().copied().map(uses).zip(own.iter().copied()).collect();
