@@ -67,6 +67,8 @@ const ROUND_TRIP: [f64; 2] = [0.15, 0.3];
 /// Too short for the node to be replaced, and long enough for it.
 const BRIEF: [f64; 2] = [0.5, 1.0];
 const LONG: [f64; 2] = [1.4, 2.4];
+/// The event's own step may be over before a disk is slow, so the next few are slowed too.
+const SEVERAL_STEPS: [f64; 2] = [2.0, 4.0];
 
 const fn effect(
     name: &'static str,
@@ -79,7 +81,7 @@ const fn effect(
     Effect { name, class, weight, kind, victims, length, ends_in_a_reset: false }
 }
 
-pub(super) static EFFECTS: [Effect; 25] = {
+pub(super) static EFFECTS: [Effect; 26] = {
     use Class::*;
     use Victims::*;
     [
@@ -100,11 +102,13 @@ pub(super) static EFFECTS: [Effect; 25] = {
         effect("cut-from-some", OthersFail, 1.5, Partition, FromSome, LONG),
         Effect {
             ends_in_a_reset: true,
-            ..effect("lost-reply", MessageLost, 3.0, Partition, Inbound, ROUND_TRIP)
+            ..effect("lost-reply", MessageLost, 1.5, Partition, Inbound, ROUND_TRIP)
         },
+        // A node has mostly sent its request by the time that it is held at a line, and a quick reply beats a cut.
+        Effect { ends_in_a_reset: true, ..effect("unread-reply", MessageLost, 3.0, Pause, Node, ROUND_TRIP) },
         effect("reset", MessageLost, 1.0, ConnectionReset, Node, INSTANT),
-        effect("stalled-disk", Stall, 2.0, SlowDisk, Node, [1.0, 2.5]),
-        effect("stalled-disks", Stall, 2.0, SlowDisk, All, [1.0, 2.5]),
+        effect("slow-disk", Stall, 3.0, SlowDisk, Node, SEVERAL_STEPS),
+        effect("slow-disks", Stall, 1.0, SlowDisk, All, [1.0, 2.5]),
         effect("late-replies", Stall, 1.5, LinkHold, Inbound, [0.7, 1.8]),
         effect("delay", Stall, 0.7, Delay, Node, BRIEF),
         effect("short-pause", Stall, 1.0, Pause, Node, BRIEF),
@@ -191,7 +195,7 @@ pub(super) fn sized(
             (*at, *except) = (vec!["*".to_owned()], vec![format!("{LOG_LINES}*")]);
             *nth = rng.random_range(1..=LONGEST_TASK);
         }
-        Fault::SlowDisk { by, .. } => *by = Duration::from_secs(3600),
+        Fault::SlowDisk { by, .. } => *by = log_uniform(rng, election, election * 2),
         Fault::Delay { by, .. } => {
             *by = log_uniform(rng, election / 5, election / 2).min(Duration::from_secs(2))
         }

@@ -72,7 +72,7 @@ fn coordination(targets: &[Target], tries: &Tries) -> f64 {
     let steps = |target: &Target| {
         let lines: f64 = target.lines.iter().map(|step| 1.0 / (1.0 + rounds(step)).sqrt().sqrt()).sum();
         let local = if target.file_operations.is_empty() { 0.5 } else { 1.0 };
-        (lines - local).max(0.0) * (target.rate * WORTH_WAITING.as_secs_f64()).min(1.0)
+        (lines - local).max(0.0) * (target.rate * WORTH_WAITING.as_secs_f64()).min(1.0).powi(2)
     };
     targets.iter().map(steps).sum()
 }
