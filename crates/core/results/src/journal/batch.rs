@@ -4,12 +4,9 @@
 //! concerns the whole store is derived from them: which recoveries are judged, which time is free of faults, and what a
 //! saved schedule runs as one script. Most stores have one shard, and then each batch is one episode.
 
-use std::time::Duration;
-
 use history::Time;
-use plan::{Names, Script, Step};
 
-use crate::journal::{Ending, Episode, Injection, Journal, names};
+use crate::journal::{Ending, Episode, Journal};
 
 /// At least one episode, in the order in which they began.
 #[derive(Clone, Copy)]
@@ -47,24 +44,5 @@ impl<'a> Batch<'a> {
         let begun = &self.0[..self.0.partition_point(|episode| episode.began.0 <= time.0)];
         let since = begun.last().map_or(time, |last| last.began);
         begun.iter().filter(move |episode| episode.ended().is_none_or(|at| at.0 >= since.0))
-    }
-
-    /// The faults that really ran, on the same nodes at the same times. The load began at `start`.
-    pub fn script(self, start: Time) -> Option<Script> {
-        let millis = |from: Time, to: Time| Duration::from_millis(to.since(from).as_millis() as u64);
-        let step = |injection: &Injection| {
-            let at = millis(self.began(), injection.begun?);
-            let until = millis(self.began(), injection.window?.until).max(at + Step::SHORTEST);
-            Some(Step::new(at, until, injection.fault.map(|nodes| Names(names(nodes)))))
-        };
-        let faults = self.0.iter().filter(|episode| episode.stands()).flat_map(|episode| &episode.faults);
-        let steps: Vec<Step> =
-            faults.filter(|each| !each.not_reached || each.is_forgone).filter_map(step).collect();
-        let name = match self.0 {
-            [only] => only.name.clone(),
-            all => format!("{} episodes side by side", all.len()),
-        };
-        let (start, optional) = (Some(millis(start, self.began())), self.0[0].script.optional);
-        (!steps.is_empty()).then(|| Script { name, start, optional, steps, ..Script::default() })
     }
 }

@@ -69,7 +69,7 @@ pub struct Episode {
     /// The kinds of event that some node has had nearly all the time, in the run so far.
     #[serde(default)]
     pub routine_events: Vec<String>,
-    /// The other events since the end of the previous episode. A long run keeps only a sample of these.
+    /// For the last episode of a batch, the other events since the previous batch. A long run keeps only a sample of these.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trace: Option<Trace>,
     /// `None` while the episode runs.

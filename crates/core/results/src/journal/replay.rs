@@ -8,48 +8,58 @@ use std::time::Duration;
 use history::Time;
 use plan::{Anchor, Cue, Event, Names, Occurrence, Plan, Script, Step};
 
-use crate::journal::{Episode, Journal, names};
+use crate::journal::{Batch, Episode, Journal, names};
 
 impl Journal {
     /// `plan` with its faults replaced by those that really ran. `start` is when the load began.
     pub fn replay(&self, plan: &Plan, start: Time) -> Plan {
-        let standing = self.episodes.iter().filter(|episode| episode.stands());
-        let mut replay = plan.with_scripts(standing.filter_map(|episode| script(episode, start)).collect());
+        let mut replay = plan.with_scripts(self.batches().filter_map(|batch| batch.script(start)).collect());
         replay.workload.duration = plan.workload.duration.max(replay.faults.least_duration());
         replay
     }
 }
 
-fn script(episode: &Episode, start: Time) -> Option<Script> {
-    let (name, optional) = (episode.name.clone(), episode.script.optional);
-    let mut script =
-        Script { name, start: Some(millis(start, episode.began)), optional, ..Script::default() };
-    for (index, injection) in
-        episode.faults.iter().enumerate().filter(|(_, each)| !each.not_reached || each.is_forgone)
-    {
-        let Some((begun, window)) = injection.begun.zip(injection.window) else { continue };
-        let at = millis(episode.began, begun);
-        let length = millis(episode.began, window.until).saturating_sub(at).max(Step::SHORTEST);
-        let (mut at, mut fault) = (Cue::from(at), injection.fault.map(|nodes| Names(names(nodes))));
-        if let Some(step) = episode.script.steps.get(index)
-            && let Some((name, event)) = event(episode, &step.at.after)
-        {
-            let is_kept = |other: &String| {
-                other == Names::REST || episode.script.party(other).is_some_and(|(of, _)| of == name)
-            };
-            if step.fault.groups().iter().all(|names| names.0.iter().all(is_kept)) {
-                fault = step.fault.clone();
-            }
-            at = step.at.clone();
-            script.events.insert(name, event);
+impl Batch<'_> {
+    /// The faults that really ran. The load began at `start`.
+    pub fn script(self, start: Time) -> Option<Script> {
+        let name = match self.episodes() {
+            [only] => only.name.clone(),
+            all => format!("{} episodes side by side", all.len()),
+        };
+        let (start, optional) = (Some(millis(start, self.began())), self.episodes()[0].script.optional);
+        let mut script = Script { name, start, optional, ..Script::default() };
+        for episode in self.episodes().iter().filter(|episode| episode.stands()) {
+            (0..episode.faults.len())
+                .for_each(|index| _ = add_step(&mut script, self.began(), episode, index));
         }
-        script.steps.push(Step::new(at.clone(), at.plus(length), fault));
+        Some(script).filter(|script| !script.steps.is_empty())
     }
-    Some(script).filter(|script| !script.steps.is_empty())
+}
+
+/// Adds the fault of this index, if it took effect, to a `script` that `began` then.
+fn add_step(script: &mut Script, began: Time, episode: &Episode, index: usize) -> Option<()> {
+    let injection = Some(&episode.faults[index]).filter(|each| !each.not_reached || each.is_forgone)?;
+    let at = millis(began, injection.begun?);
+    let length = millis(began, injection.window?.until).saturating_sub(at).max(Step::SHORTEST);
+    let (mut at, mut fault) = (Cue::from(at), injection.fault.map(|nodes| Names(names(nodes))));
+    if let Some(step) = episode.script.steps.get(index)
+        && let Some((name, event)) = event(episode, &step.at.after, began)
+    {
+        let is_kept = |other: &String| {
+            other == Names::REST || episode.script.party(other).is_some_and(|(of, _)| of == name)
+        };
+        if step.fault.groups().iter().all(|names| names.0.iter().all(is_kept)) {
+            fault = step.fault.clone();
+        }
+        at = step.at.clone();
+        script.events.insert(name, event);
+    }
+    script.steps.push(Step::new(at.clone(), at.plus(length), fault));
+    Some(())
 }
 
 /// A wait for the same kind of event as `anchor` found at a node, if it did.
-fn event(episode: &Episode, anchor: &Anchor) -> Option<(String, Event)> {
+fn event(episode: &Episode, anchor: &Anchor, script_began: Time) -> Option<(String, Event)> {
     let wait = episode.wait_for(anchor)?;
     let ((node, kind), mut event) = (wait.found.as_ref()?, episode.script.events.get(&wait.event)?.clone());
     if let Occurrence::Node { nodes, matches, nth, .. } = &mut event.on {
@@ -61,7 +71,7 @@ fn event(episode: &Episode, anchor: &Anchor) -> Option<(String, Event)> {
         }
     }
     let began = Time(wait.ended.0.saturating_sub(wait.lasted.as_nanos() as i64));
-    Some((wait.event.clone(), Event { from: millis(episode.began, began).into(), deadline: None, ..event }))
+    Some((wait.event.clone(), Event { from: millis(script_began, began).into(), deadline: None, ..event }))
 }
 
 fn millis(from: Time, to: Time) -> Duration {

@@ -278,15 +278,6 @@ impl Journal {
         [Some(load.from)].into_iter().chain(recoveries).zip(ends).filter_map(interval).collect()
     }
 
-    /// `plan` with its faults replaced by those that really ran, on the same nodes at the same times.
-    /// `start` is when the load began.
-    pub fn replay(&self, plan: &Plan, start: Time) -> Plan {
-        let scripts = self.batches().filter_map(|batch| batch.script(start)).collect();
-        let mut replay = plan.with_scripts(scripts);
-        replay.workload.duration = plan.workload.duration.max(replay.faults.least_duration());
-        replay
-    }
-
     /// Each turn's last episode, with those before it. A turn that misfired is included even if the run ended before
     /// its retry. One that only the tester's own trouble interrupted is not.
     fn turns(&self) -> impl Iterator<Item = (&Episode, Vec<&Episode>)> {

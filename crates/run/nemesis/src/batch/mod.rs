@@ -95,7 +95,7 @@ impl BatchRun<'_, '_> {
         let executor = self.executor;
         Box::pin(executor.await_ready_after_outside_stop()).await;
         let shards =
-            if first.needs_leader() { executor.shards().await } else { executor.leaders.last_known() };
+            if first.needs_survey() { executor.shards().await } else { executor.leaders.last_known() };
         let (mut member, binding) = self.bind(first, &shards);
         // If an outage is what hid the leader, the episode is spoiled before its first step.
         if let Some(why) = binding.refusal.as_ref().filter(|_| !executor.machine_monitor.is_alarmed()) {
@@ -143,7 +143,7 @@ impl BatchRun<'_, '_> {
             !is_disturbed && executor.traffic.has_recovered(&member.nodes, member.shard, healed)
         };
         while let Some((number, member)) = self.occupancy.take_recovered(now, serves) {
-            self.end(number, member, Ending::Recovered(now)).await?;
+            self.end(number, member, Ending::Recovered(now), false).await?;
             self.declined.clear();
         }
         if !self.occupancy.takes_more(now) {
@@ -223,8 +223,9 @@ impl BatchRun<'_, '_> {
         let members = self.occupancy.take_all();
         let faults = Vec::from_iter(members.values().flat_map(|member| member.episode.faults.clone()));
         let ending = self.executor.recover_from(&faults, &mut self.past.fault_budget).await?;
+        let last = members.keys().last().copied();
         for (number, member) in members {
-            self.end(number, member, ending.clone()).await?;
+            self.end(number, member, ending.clone(), Some(number) == last).await?;
         }
         self.executor.conclude_batch(Some(&ending), self.past);
         self.executor.failures.note_repairs().await;
@@ -236,6 +237,7 @@ impl BatchRun<'_, '_> {
         number: usize,
         Member { turn, mut episode, .. }: Member,
         ending: Ending,
+        is_last: bool,
     ) -> Result<()> {
         let executor = self.executor;
         if matches!(episode.ending.insert(ending), Ending::Recovered(_)) {
@@ -247,7 +249,10 @@ impl BatchRun<'_, '_> {
             forgo_missed(&mut episode);
         }
         episode.leader_changes = executor.leaders.take_changes();
-        self.past.events.describe(&*executor.cluster, &executor.all(), &mut episode).await;
+        // What provoked an event can be told only once every episode of the batch is known.
+        if is_last {
+            self.past.events.describe(&*executor.cluster, &executor.all(), &mut episode).await;
+        }
         journal::write_episode(&executor.store, number, &episode).await?;
         for injection in &episode.faults {
             tracing::info!(confirmed = episode.stands() && injection.is_confirmed(), "{injection}");
