@@ -47,6 +47,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | Problem | Decision |
 | --- | --- |
 | [Bugs that need a sequence of faults](search.md) | General patterns that are timed by the store; feedback was tried and removed |
+| [Bugs between two steps of a move](transitions.md) | Learn the store's transitions from its events, and freeze a node at a step until the fault is in force |
 | [Published bugs that plans with no script missed](published-bugs.md) | Match each by the faults around its witness, and keep to the shares in short runs |
 | [Reducing a failure that shows only sometimes](shrinking.md) | Probabilistic delta debugging |
 | [Every planned fault must occur](fault-schedule.md) | Shuffled rounds, and one script type for drawn, written and replayed faults |
