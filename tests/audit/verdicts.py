@@ -9,7 +9,7 @@ import files
 import group_rules
 import models
 import witness
-from case import by_key
+from case import Case, by_key
 from models import those, values_seen, writers
 
 EXITS = {"pass": 0, "violation": 1, "unknown": 3, "incomplete": 4, "invalid": 5, "store-failure": 6}
@@ -60,9 +60,18 @@ def porcupine(case, ops):
 def verdicts_fit_the_wire(case):
     """Another checker, on the wire's own history, finds each violation, and none behind a pass"""
     legal = second_opinion(case, case.observed)
-    invented = [key for key in case.violated if legal.get(key)]
+    invented = [key for key in case.violated - never_redelivered(case) if legal.get(key)]
     missed = [key for key, is_legal in legal.items() if case.passed and not is_legal]
     return len(legal), invented + missed
+
+
+def never_redelivered(case: Case) -> set[str]:
+    """The queues whose witness is a message that was sent to a consumer, which was lost before it acknowledged it."""
+    if case.model != "at-least-once-queue":
+        return set()
+    deliveries = those(case.requests, "dequeue")
+    owed = {it["value"] for it in deliveries} - {it["value"] for it in deliveries if it.get("acknowledged")}
+    return {it["key"] for it in case.result["violations"] if it["witness"][0]["value"] in owed}
 
 
 def verdicts_fit_the_record(case):
