@@ -224,6 +224,6 @@ fn no_other_crash_is_in_doubt_for_a_timer() {
 }
 
 #[test]
-fn known_bug_d_810_the_early_timer_of_a_child_that_ended_well_excuses_no_crash() {
+fn the_early_timer_of_a_child_that_ended_well_excuses_no_crash() {
     assert!(!is_crash_in_doubt("ended-child", &[SLOW]));
 }
