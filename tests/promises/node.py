@@ -89,7 +89,7 @@ def lines(sock):
 
 
 while True:
-    for fd, _ in poller.poll(max(0, (next_beat - now()) / 1e6)):
+    for fd, _ in poller.poll(0 if os.environ.get("SPINS") == name else max(0, (next_beat - now()) / 1e6)):
         if fd == server.fileno():
             client = server.accept()[0]
             client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -168,6 +168,7 @@ while True:
             wall=wall - after if after - before < 1e6 else None,
             heard=heard,
             counter=counter,
+            cpu=time.process_time_ns(),
             sync=took,
         )
         heard = []

@@ -82,6 +82,7 @@ OUTAGES = {
     "shard": dict(of="shard"),
 }
 WATCHERS = each("kill freeze pause_3s", ["nemesis", "driver", "leading-controller", "recorder", "checker"])
+SKEWED = 'clock_error = { offset = "50ms", drift_ppm = 200 }'
 CHECK = 'checks.hashes.run = ["/usr/bin/python3", "-SE", "/files/check_command.py"]'
 SETTLING_CHECK = CHECK + '\nchecks.hashes.settle = "2s"'
 
@@ -829,6 +830,40 @@ CASES = {
             ("-unseen", CHECK, each("kill pause freeze", ["nemesis"])),
             ("-unsettled", SETTLING_CHECK, each("kill pause", ["nemesis"])),
         ]
+    },
+    # One outage, which the next restart would end, so that only its own recovery window can show it.
+    **{
+        f"out-once-{name}": dict(
+            OUTAGE,
+            style="plant",
+            plant_at="running",
+            how=dict(bug="outage-stops", outage=dict(outage, seconds=15, once=True)),
+            catch="D88",
+            **case,
+        )
+        for name, outage, case in [
+            *((name, outage, {}) for name, outage in OUTAGES.items()),
+            ("shard-hangs", dict(of="shard", hangs=True), {}),
+            ("skewed", OUTAGES["node"], dict(tester=SKEWED)),
+            ("unwatched", OUTAGES["shard"], dict(disruptions=each("kill", ["nemesis", "every-driver"]))),
+        ]
+    },
+    # Holds, half-open connections and starvation: alone, and then together while the nemesis is lost.
+    **{
+        kind: dict(SHORT, seconds=8, faults=[kind], scripts='scheduler = "rounds"', store=store, survives="P12")
+        for kind, store in {"link-hold": "", "half-open": 'env.LINKS = "1"', "cpu-starvation": 'env.SPINS = "n1"'}.items()
+    },
+    "nemesis-holds": dict(
+        seconds=25,
+        faults=["link-hold", "half-open", "cpu-starvation", "pause"],
+        store='env.LINKS = "1"',
+        disruptions=each("kill kill freeze", ["nemesis"]),
+        survives="D53",
+    ),
+    "asyncio": dict(seconds=10, adapter="asyncio", survives="P12 D94"),
+    **{
+        f"{adapter}-at-damage": dict(SHORT, adapter=adapter, how=dict(bug="corrupt"), never_passes="D94 D41 P11")
+        for adapter in ("asyncio", "asyncio-hangs")
     },
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

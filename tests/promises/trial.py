@@ -23,6 +23,7 @@ from scenarios import SCENARIOS
 from truth import OPS, Truth, now
 
 HERE = os.path.dirname(os.path.abspath(__file__))
+CLIENTS = {"library": "client.py", "asyncio": "async_client.py", "asyncio-hangs": "async_client.py"}
 
 
 def host():
@@ -47,7 +48,7 @@ class Trial:
         shipped = {
             "node.py": "node.py",
             "check_command.py": "check_command.py",
-            "adapter.py": "client.py" if case["adapter"] == "library" else "adapter.py",
+            "adapter.py": CLIENTS.get(case["adapter"], "adapter.py"),
             "faultline_adapter.py": "../../libraries/python/faultline_adapter.py",
         }
         for name, source in shipped.items():

@@ -160,9 +160,14 @@ class Truth(threading.Thread):
             self.on_plant()
 
     def outage_left(self, m: dict, node: str) -> int:
-        """For how many more nanoseconds this request can't be served. An `outage` follows every restart of a node."""
+        """For how many more nanoseconds this request can't be served.
+
+        An `outage` follows every restart of a node, or only `once`, and the next restart then ends it.
+        """
         outage, since = self.how.get("outage"), now() - self.incarnations[-1]["t"]
         if not outage or not self.restarted or m["f"] not in OPS:
+            return 0
+        if outage.get("once") and self.incarnations[-1]["t"] > self.restarted + 300 * MS:
             return 0
         is_write = m["f"] not in ("read", "read-list")
         in_shard = int(m["key"][1:]) % 4 == 1

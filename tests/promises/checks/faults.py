@@ -34,6 +34,9 @@ class Nodes:
     def of(self, node):
         return [incarnation for incarnation in self.incarnations if incarnation["node"] == node]
 
+    def beats(self, node: str) -> list[dict]:
+        return [beat for incarnation in self.of(node) for beat in incarnation["beats"]]
+
 
 def between(times, a, b):
     return times[bisect.bisect(times, a) : bisect.bisect(times, b)]
@@ -55,7 +58,7 @@ def check(run):
     nodes = Nodes(run.log["incarnations"])
     confirmed_faults_took_effect(run, nodes)
     restarts_are_listed(run, nodes)
-    if "LINKS" in run.case["store"]:
+    if "LINKS" in run.case["store"] and "kill" in run.case["faults"]:
         only_a_kill_tells_the_peers(run, nodes)
     if run.passed and not hosts_were_disrupted(run) and "final reads" in run.log["phases"]:
         faults_ended_before_the_final_reads(run, nodes)
@@ -99,6 +102,12 @@ def confirmed_faults_took_effect(run, nodes):
                 for x, y in itertools.product(left.split(), right.split()):
                     for pair in [(x, y), (y, x)][: 1 + (sign == "|")]:
                         score("P7 D45", not between(nodes.heard[pair], a, b), f"{pair} crossed {text}")
+        elif kind == "link-hold" and "connection" not in text:
+            datagrams_were_held(run, nodes, text, a, b)
+        elif kind == "half-open":
+            peers_learned_at_the_heal(run, nodes, fault, a, b)
+        elif kind == "cpu-starvation":
+            nodes_were_starved(run, nodes, fault, a, b)
         elif kind == "client-cut":
             for r in run.requests:
                 if a < r["t"] < b and node_of(r) in fault["nodes"]:
@@ -118,6 +127,39 @@ def confirmed_faults_took_effect(run, nodes):
                 for op in run.ops
             )
             score("D28", any(was_open), f"no request during {text}")
+
+
+def datagrams_were_held(run: Any, nodes: Nodes, text: str, a: int, b: int) -> None:
+    """None arrives before the heal. If no other kind of fault can have dropped them, all arrive after it."""
+    left, sign, right = re.split(r" ([|>]) ", text.removeprefix("link-hold "))
+    for x, y in itertools.product(left.split(), right.split()):
+        for sender, receiver in [(x, y), (y, x)][: 1 + (sign == "|")]:
+            heard = [each for beat in nodes.beats(receiver) for each in beat["heard"]]
+            arrivals = [at for peer, sent, at in heard if peer == sender and a < sent < b]
+            run.score("P7 D89", all(at > b for at in arrivals), f"{sender} reached {receiver} during {text}")
+            if run.case["faults"] == ["link-hold"] and not run.disruptions:
+                sent = sum(a < beat["t"] < b for beat in nodes.beats(sender))
+                run.score("D89", len(arrivals) >= sent - 1, f"{len(arrivals)} of {sent} datagrams outlasted {text}")
+
+
+def peers_learned_at_the_heal(run: Any, nodes: Nodes, fault: dict, a: int, b: int) -> None:
+    if run.case["faults"] != ["half-open"]:
+        return
+    for peer in set(nodes.signs) - set(fault["nodes"]):
+        ends = [h["t"] for each in nodes.of(peer) for h in each.get("hangups", []) if h["peer"] in fault["nodes"]]
+        first = min((t for t in ends if t > a), default=NEVER)
+        run.score("P7 D90", b < first < b + S, f"{peer} saw the end {first - b} ns after {fault['description']}")
+
+
+def nodes_were_starved(run: Any, nodes: Nodes, fault: dict, a: int, b: int) -> None:
+    """One node spins, so its CPU time shows how long it was let run. The longest cycle adds up to 40 ms."""
+    if "SPINS" not in run.case["store"]:
+        return
+    share = int(fault["description"].split()[-1].rstrip("%")) / 100
+    for node in fault["nodes"]:
+        used = [beat["cpu"] for beat in nodes.beats(node) if a < beat["t"] < b] or [0]
+        spent = used[-1] - used[0]
+        run.score("P7 D91", spent < 2 * share * (b - a) + 40 * MS, f"{spent} ns of CPU in {fault['description']}")
 
 
 def only_a_kill_tells_the_peers(run: Any, nodes: Nodes) -> None:

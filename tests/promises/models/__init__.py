@@ -9,13 +9,13 @@ import json
 
 from rig import FAULTLINE, tool
 
-from . import lock, log, own, revisions, transaction, watch, weak_reads
+from . import linearizable, lock, log, own, revisions, timed, transaction, watch, weak_reads
 
 HISTORIES = 2000
 
 
 def check(folder, score, random):
-    for model in (lock, log, revisions, transaction, watch, weak_reads, own):
+    for model in (lock, log, revisions, transaction, watch, weak_reads, own, linearizable, timed):
         for settings in model.SETTINGS:
             histories = {f"k{n}": model.history(random, settings) for n in range(HISTORIES)}
             write(f"{folder}/model.jsonl", settings, histories)
@@ -27,7 +27,7 @@ def check(folder, score, random):
             verdicts |= {each["key"]: "illegal" for each in result["violations"]}
             for key, ops in histories.items():
                 ours, theirs = "legal" if model.is_legal(ops, settings) else "illegal", verdicts.get(key, "legal")
-                promise = "D78" if model is own else "D42"
+                promise = {own: "D78", linearizable: "D92", timed: "D93"}.get(model, "D42")
                 score(promise, ours == theirs, f"{settings}: {ours} by its page, and {theirs}: {json.dumps(ops)}")
             share = result["keys"]["violated"] / HISTORIES
             score("forged", 0.1 < share < 0.9, f"{settings}: {share:.0%} of the histories are illegal")

@@ -1,0 +1,82 @@
+"""docs/models/eventual.md and ttl.md, rule by rule."""
+
+import itertools
+from random import Random
+
+from operations import NEVER, hi, lo
+from truth import MS
+
+from .lines import line, misplace, ok, outcome, precedes
+
+TTL = {"name": "ttl", "ttl": "30ms", "max_lateness": "5ms"}
+SETTINGS = [
+    {"name": "eventual"},
+    {"name": "eventual", "max_staleness": "0ms"},
+    {"name": "eventual", "max_staleness": "10ms"},
+    {"name": "eventual", "max_staleness": "5ms", "max_loss": "5ms"},
+    {"name": "eventual", "max_loss": "5ms"},
+    TTL,
+    TTL | {"faults_extend": True},
+]
+
+
+def history(random: Random, settings: dict) -> list[dict]:
+    ops, values, steps = [], [None], random.randint(5, 9)
+    for step in range(steps):
+        told, applies = outcome(random)
+        if random.random() < (0.45 if step < steps - 2 else 0.1):
+            values += [step] * applies
+            ops.append(line(random, step, told, "write", {"value": step}, "done"))
+            continue
+        value = random.choice(values) if random.random() < 0.3 else values[-1]
+        if "ttl" in settings and value is not None and step - value >= random.choice([1, 3, 3, 3, 3, 6]):
+            value = None
+        is_settled = step >= steps - 2 and random.random() < (0.2 if "ttl" in settings else 0.9)
+        ops.append(line(random, step, told, "settled-read" if is_settled else "read", None, {"value": value}))
+    return misplace(random, ops)
+
+
+def is_legal(ops: list[dict], settings: dict) -> bool:
+    writes = {op["args"]["value"]: op for op in ops if op["f"] == "write" and op["outcome"] != "failed"}
+    reads = [(op, op["reply"]["value"]) for op in ok(ops, "read", "settled-read")]
+    if any(value is not None and (value not in writes or precedes(op, writes[value])) for op, value in reads):
+        return False
+    times = {name: int(text[:-2]) * MS for name, text in settings.items() if str(text).endswith("ms")}
+    if "ttl" in settings:
+        return expires(writes, reads, times["ttl"], NEVER if "faults_extend" in settings else times["max_lateness"])
+    return converges(writes, reads, times.get("max_staleness", NEVER), times.get("max_loss"))
+
+
+def converges(writes: dict, reads: list[tuple], staleness: int, loss: int | None) -> bool:
+    for read, value in reads:
+        bound = staleness * (read["f"] == "read")
+        later = [op for op in writes.values() if value is None or precedes(writes[value], op)]
+        missed = [op for op in later if hi(op) + bound < lo(read)]
+        if missed and (loss is None or max(map(lo, missed)) - min(map(hi, missed)) > loss):
+            return False
+    settled = sorted(((hi(read), value) for read, value in reads if read["f"] != "read"), key=lambda each: each[0])
+    return all(
+        x == y or any(a <= lo(op) <= b for op in writes.values()) for (a, x), (b, y) in itertools.pairwise(settled)
+    )
+
+
+def expires(writes: dict, reads: list[tuple], ttl: int, lateness: int) -> bool:
+    spans = {
+        value: (lo(op), min(hi(each) for each in [op, *(read for read, seen in reads if seen == value)]))
+        for value, op in writes.items()
+    }
+    nulls = [(lo(read), hi(read)) for read, value in reads if value is None]
+
+    def is_replaced(end: int, read: dict, others: list[tuple[int, int]]) -> bool:
+        return any(end < a and b < lo(read) for a, b in [*spans.values(), *others])
+
+    for read, value in reads:
+        if value is None:
+            may_expire = (a + ttl * 9 // 10 <= hi(read) and not is_replaced(b, read, []) for a, b in spans.values())
+            if is_replaced(-NEVER, read, []) and not any(may_expire):
+                return False
+            continue
+        end = spans[value][1]
+        if read["f"] != "read" or is_replaced(end, read, nulls) or lo(read) > end + ttl + lateness:
+            return False
+    return True
