@@ -19,17 +19,17 @@ def tell(**what: object) -> None:
 
 
 class Client:
-    def __init__(self, host: str, port: int, _timeout: float) -> None:
-        self.host, self.port = host, port
+    def __init__(self, host: str, port: int, timeout: float) -> None:
+        self.host, self.port, self.timeout = host, port, timeout
 
     async def connect(self) -> None:
-        self.reader, self.writer = await asyncio.open_connection(self.host, self.port)
+        self.reader, self.writer = await asyncio.wait_for(asyncio.open_connection(self.host, self.port), self.timeout)
 
     async def call(self, f: str, **fields: object) -> dict:
         request = dict(fields, f=f, node=f"{self.host}:{self.port}", uid=os.urandom(8).hex())
         tell(e="request", **request)
         self.writer.write(json.dumps(request).encode() + b"\n")
-        line, _ = (await self.reader.readline()).split(b"\n")
+        line, _ = (await asyncio.wait_for(self.reader.readline(), self.timeout)).split(b"\n")
         reply = json.loads(line)
         tell(e="answer", uid=request["uid"], outcome=reply["outcome"], fields=reply["fields"])
         if reply["outcome"] == "failed":

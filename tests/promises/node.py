@@ -131,7 +131,7 @@ while True:
                 clients.pop(fd).close()
             for request in requests or []:
                 waiting[request["uid"]] = clients[fd]
-                tell(e="serve", t=now(), **request)
+                tell(e="serve", t=now(), wall=time.time_ns(), **request)
     if now() >= next_beat:
         next_beat, beats = now() + 30_000_000, beats + 1
         for peer in peers:

@@ -34,7 +34,8 @@ REFSTORE = """
 nodes = {nodes}
 port = 6379
 ship = ["faultline-refstore"]
-command = ["faultline-refstore", "--node={{{{ node.number }}}}", "--peers={{{{ nodes | each('{{address}}') | join(',') }}}}", "--data=/data"]
+command = ["sh", "-c", '''{before}
+exec "$@"''', "sh", "faultline-refstore", "--replicas=3", "--node={{{{ node.number }}}}", "--peers={{{{ nodes | each('{{address}}') | join(',') }}}}", "--data=/data"]
 adapter = {{ kind = "refstore" }}
 """ + PLAN[PLAN.index("{store}") :]
 

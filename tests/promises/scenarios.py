@@ -8,6 +8,8 @@ style         single: one disruption at a time, with time to recover. double: tw
               once: one, at a drawn moment of the phase `at`. plant: one, as the bug shows. script: the `steps`
 survives      the promise that the verdict is still the right one. Without it, the verdict need only not be wrong
 never_passes  the promise that a pass would break. One of the result's reasons must then have the words `reason`
+limits        for some kinds of fault, the most nodes that may have them at once
+before        a shell command that each start of the reference store begins with
 expect        the right verdict, where the bug's name does not give it. The bug must then show
 delivers      the promise that a pass would break, once the adapter has passed the planted reply on
 blame, catch, orders, records
@@ -41,6 +43,8 @@ BASE = dict(
     machines=9,
     adapter="honest",
     how={},
+    limits={},
+    before="",
     store="",
     workload="",
     tester="",
@@ -85,6 +89,16 @@ WATCHERS = each("kill freeze pause_3s", ["nemesis", "driver", "leading-controlle
 SKEWED = 'clock_error = { offset = "50ms", drift_ppm = 200 }'
 CHECK = 'checks.hashes.run = ["/usr/bin/python3", "-SE", "/files/check_command.py"]'
 SETTLING_CHECK = CHECK + '\nchecks.hashes.settle = "2s"'
+AHEAD = dict(tester='record_ahead = "60ms"', records="D95")
+RECORDING = each("kill pause freeze cut", ["driver", "driver", "recorder"]) + each("kill freeze", ["clock"])
+# Without the flag, a load as short as this leaves every overdue message to the last drain.
+EARLY_DRAIN = dict(QUEUE, flags=["--fail-fast"], tester='final_reads_timeout = "10s"', blame="D35 D96")
+SHARDED = dict(refstore='"register"', nodes=9, seconds=25, rate=400, workers=60, keys=200, scripts='absence = "3s"')
+# For 12 s from its first restart, each start of this node hangs until the node is killed.
+N5_HANGS = """if [ {{ node.name }} = n5 ]; then
+    [ -e /data/ran ] && mkdir /data/hung; touch /data/ran
+    [ -e /data/hung ] && [ $(($(date +%s) - $(date -r /data/hung +%s))) -lt 12 ] && exec sleep 1000
+fi"""
 
 KILL_THEN_WIPE = """
 [[faults.scripts]]
@@ -865,5 +879,85 @@ CASES = {
         f"{adapter}-at-damage": dict(SHORT, adapter=adapter, how=dict(bug="corrupt"), never_passes="D94 D41 P11")
         for adapter in ("asyncio", "asyncio-hangs")
     },
+    # Starts that are recorded ahead.
+    "ahead-roles": dict(AHEAD, disruptions=RECORDING, how=dict(revisions=True), survives="D53"),
+    "ahead-lists": dict(AHEAD, disruptions=RECORDING, model="append", seconds=20, survives="D53"),
+    "ahead-double": dict(AHEAD, disruptions=RECORDING, style="double", seconds=20, how=dict(revisions=True)),
+    "ahead-lost": dict(
+        SHORT, **AHEAD, style="plant", seconds=6, disruptions=["kill every-driver"], how=dict(bug="lost")
+    ),
+    "ahead-frozen-recorders": dict(SCRIPT, **AHEAD, seconds=10, steps=[("running", 3, "freeze every-recorder")]),
+    "ahead-in-time": dict(OUTAGE, **AHEAD, how=dict(outage=dict(OUTAGES["hangs"], seconds=2.8)), survives="D72"),
+    "ahead-out-once": dict(
+        OUTAGE,
+        **AHEAD,
+        plant_at="running",
+        how=dict(bug="outage-stops", outage=dict(of="shard", hangs=True, seconds=15, once=True)),
+        catch="D88",
+    ),
+    # Queues that are drained during the load.
+    "early-drain-late": dict(
+        EARLY_DRAIN, seconds=20, how=dict(late=0.01, late_s=8), disruptions=WATCHERS, survives="D53"
+    ),
+    "early-drain-wall-clock": dict(
+        EARLY_DRAIN,
+        seconds=20,
+        faults=["clock-jump", "partition", "kill"],
+        how=dict(by_wall_clock=True),
+        disruptions=each("kill freeze", ["driver"]),
+        survives="D53",
+    ),
+    "early-drain-short-polls": dict(
+        EARLY_DRAIN, seconds=12, how=dict(partitions=32, drops=0), workload="mix = { enqueue = 10, dequeue = 90 }"
+    ),
+    # These messages outlast the whole drain, and come before the load ends.
+    "early-drain-refuted": dict(
+        QUEUE,
+        tester='final_reads_timeout = "5s"',
+        faults=["partition"],
+        how=dict(late=0.02, late_s=30, late_for_s=1, drops=0),
+        survives="D96",
+        blame="D35",
+    ),
+    "early-drain-loses": dict(
+        EARLY_DRAIN,
+        style="once",
+        plant_at="starting",
+        how=dict(bug="lost"),
+        workload="mix = { enqueue = 40, dequeue = 60 }",
+        disruptions=each("kill", ["driver", "nemesis", "checker", "leading-controller"]),
+        at=["running"],
+        late=15,
+        catch="D33",
+        survives="D96",
+    ),
+    # Episodes side by side.
+    "sharded": dict(
+        SHARDED,
+        faults="all",
+        store="tolerates = { damaged_disks = 1, repairs = true }",
+        limits={"wipe truncate bit-flip lost-write": 1},
+        disruptions=each("kill kill freeze", ["nemesis"]),
+        survives="D53 D97",
+    ),
+    "sharded-disks": dict(
+        SHARDED,
+        faults=["slow-disk", "disk-error", "disk-full", "kill"],
+        store="tolerates = { slow_disks = 1, failing_disks = 1, full_disks = 1 }",
+        scripts='tune.kill.targets = ["one"]',
+        limits={"slow-disk": 1, "disk-error": 1, "disk-full": 1, "kill": 1},
+        survives="P12",
+    ),
+    "sharded-unsynced": dict(
+        SHARDED,
+        faults=["power-loss", "partition"],
+        store="syncs = false\ntolerates = { damaged_disks = 1, repairs = true }",
+        limits={"power-loss": 1},
+        disruptions=["kill nemesis"],
+        survives="D53",
+    ),
+    "sharded-hang": dict(
+        SHARDED, faults=["kill"], before=N5_HANGS, store='ready.heal = "4s"', never_passes="D30 D97"
+    ),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

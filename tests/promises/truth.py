@@ -307,7 +307,8 @@ class Truth(threading.Thread):
             elif f == "append":
                 self.lists[key].append(m["value"])
             else:
-                late = self.how.get("late_s", 0) * S * (self.chance("late") and self.phase == "running")
+                may_be_late = self.phase == "running" and now() - (self.first_op or now()) < self.how.get("late_for_s", 1000) * S
+                late = self.how.get("late_s", 0) * S * (self.chance("late") and may_be_late)
                 self.queues[key].append(
                     {"value": m["value"], "due": now() + late, "part": self.any_partition(), "node": node}
                 )
@@ -320,10 +321,11 @@ class Truth(threading.Thread):
             return {"value": queue.pop(0)["value"] if queue else None}
         part = self.any_partition()  # Like a short poll of SQS, a dequeue may look at only some of the messages.
         down = self.wants("node-stops") and "n2"  # A node that is down keeps the messages that it took.
+        time_here = now() + (m["wall"] - time.time_ns()) * self.how.get("by_wall_clock", 0)
         message = next(
-            (each for each in queue if each["due"] <= now() and each["part"] == part and each["node"] != down), None
+            (each for each in queue if each["due"] <= time_here and each["part"] == part and each["node"] != down), None
         )
         if not message:
             return {"value": None}
-        message["due"] = now() + int(self.redelivery * 0.9)
+        message["due"] = time_here + int(self.redelivery * 0.9)
         return {"value": message["value"], "receipt": message["value"]}

@@ -6,7 +6,7 @@ import collections
 from operations import WRITES, hi, lo, number
 from truth import MS, OPS, S
 
-from . import check_commands, coverage, faults, record, timing, verdict, witnesses
+from . import check_commands, coverage, faults, limits, record, timing, verdict, witnesses
 
 
 class Score:
@@ -85,6 +85,7 @@ class Run:
 
     def check(self):
         verdict.check(self)
+        limits.check(self)
         if self.case.get("refstore") or self.case.get("only_verdict"):
             return
         if self.ops is None or not self.offsets:

@@ -119,7 +119,9 @@ def check(run):
     lost = sum(e["what"].startswith("driver") and "lost" in e["what"] for e in result["events"])
     if lost and run.case.get("survives"):
         count = result["record"]["in_flight_at_driver_loss"]
-        score("D6", count <= (lost + 2) * run.case["workers"] // 2, f"{count} unknown for {lost} lost drivers")
+        # A start that is recorded ahead waits for its lead of 60 ms, and up to 250 ms for a silent node.
+        held = run.case["workers"] + run.case["rate"] * 0.31 * ("record_ahead" in run.case["tester"])
+        score("D6", count <= (lost + 2) * held // 2, f"{count} unknown for {lost} lost drivers")
 
 
 def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict], bool]) -> None:

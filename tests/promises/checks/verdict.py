@@ -27,7 +27,9 @@ def check(run):
         f"{result['operations']} operations were checked, of {result['record']['recorded']} recorded",
     )
     score("P3", not run.gaps or verdict == "incomplete", f"gaps, and {verdict}")
-    if not plants:
+    if case["before"]:  # The reference store was made to hang, which no true log shows.
+        score("P12", not keys["violated"], f"a store that lost nothing has a violation: {why}")
+    elif not plants:
         promises = "P12 D36 " + case.get("blame", "")
         score(promises, not keys["violated"] and not result["store_failures"], f"a correct store was blamed: {why}")
     else:

@@ -3,7 +3,7 @@
 from .lines import line, misplace, outcome, precedes
 
 LEVELS = ("strict-serializable", "serializable", "strong-snapshot-isolation", "snapshot-isolation")
-LEVELS += ("strong-session-serializable", "strong-session-snapshot-isolation")
+LEVELS += ("strong-session-serializable", "strong-session-snapshot-isolation", "read-committed")
 SETTINGS = [dict(name="transaction", isolation=level) for level in LEVELS]
 KEYS = 3
 
@@ -27,8 +27,9 @@ def run(steps, state):
     return {"refused": is_refused, "results": results}, written
 
 
-def history(random, _settings):
-    ops, states, write = [], [{key: [] for key in range(KEYS)}], random.choice(["append", "cas"])
+def history(random, settings):
+    writes = ["append", "write"] + ["cas"] * (settings["isolation"] != "read-committed")
+    ops, states, write = [], [{key: [] for key in range(KEYS)}], random.choice(writes)
     for step in range(random.randint(2, 5)):
         (told, applies), steps, unwritten = outcome(random), [], random.sample(range(KEYS), KEYS)
         snapshot = random.choice(states[-3:] + states[-1:])
@@ -51,7 +52,32 @@ def history(random, _settings):
     return misplace(random, ops)
 
 
+def commits_in_turn(ops: list[dict], states: list[dict]) -> bool:
+    """Read committed. Until a transaction writes a key, it may read any of that key's `states` so far."""
+
+    def after(op: dict) -> dict | None:
+        written, steps = {}, [next(iter(step.items())) for step in op["args"]["steps"]]
+        for index, (f, args) in enumerate(steps):
+            if f in ("append", "write"):
+                written[args["key"]] = (states[-1] | written)[args["key"]] * (f == "append") + [args["value"]]
+            elif op["outcome"] == "ok":
+                result = op["reply"]["results"][index]
+                seen = {args["key"]: result["list"]} if f == "read" else dict(result["entries"])
+                for key in seen if f == "read" else range(args["from"], args["to"]):
+                    if seen.get(key, []) not in [state[key] for state in ([written] if key in written else states)]:
+                        return None
+        return states[-1] | written
+
+    return all(op["outcome"] != "ok" for op in ops) or any(
+        commits_in_turn([other for other in ops if other is not op], [*states, state])
+        for op in ops
+        if (state := after(op))
+    )
+
+
 def is_legal(ops, settings):
+    if settings["isolation"] == "read-committed":
+        return commits_in_turn([op for op in ops if op["outcome"] != "failed"], [{key: [] for key in range(KEYS)}])
     may_overlap, respects_time = "snapshot" in settings["isolation"], settings["isolation"].startswith("str")
 
     def is_before(first: int, second: int) -> bool:
