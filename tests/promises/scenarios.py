@@ -865,7 +865,11 @@ CASES = {
     # Holds, half-open connections and starvation: alone, and then together while the nemesis is lost.
     **{
         kind: dict(SHORT, seconds=8, faults=[kind], scripts='scheduler = "rounds"', store=store, survives="P12")
-        for kind, store in {"link-hold": "", "half-open": 'env.LINKS = "1"', "cpu-starvation": 'env.SPINS = "n1"'}.items()
+        for kind, store in {
+            "link-hold": "",
+            "half-open": 'env.LINKS = "1"',
+            "cpu-starvation": 'env.SPINS = "n1"',
+        }.items()
     },
     "nemesis-holds": dict(
         seconds=25,
@@ -956,8 +960,6 @@ CASES = {
         disruptions=["kill nemesis"],
         survives="D53",
     ),
-    "sharded-hang": dict(
-        SHARDED, faults=["kill"], before=N5_HANGS, store='ready.heal = "4s"', never_passes="D30 D97"
-    ),
+    "sharded-hang": dict(SHARDED, faults=["kill"], before=N5_HANGS, store='ready.heal = "4s"', never_passes="D30 D97"),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

@@ -307,7 +307,9 @@ class Truth(threading.Thread):
             elif f == "append":
                 self.lists[key].append(m["value"])
             else:
-                may_be_late = self.phase == "running" and now() - (self.first_op or now()) < self.how.get("late_for_s", 1000) * S
+                may_be_late = (
+                    self.phase == "running" and now() - (self.first_op or now()) < self.how.get("late_for_s", 1000) * S
+                )
                 late = self.how.get("late_s", 0) * S * (self.chance("late") and may_be_late)
                 self.queues[key].append(
                     {"value": m["value"], "due": now() + late, "part": self.any_partition(), "node": node}

@@ -56,7 +56,7 @@ def converges(writes: dict, reads: list[tuple], staleness: int, loss: int | None
             return False
     settled = sorted(((hi(read), value) for read, value in reads if read["f"] != "read"), key=lambda each: each[0])
     return all(
-        x == y or any(a <= lo(op) <= b for op in writes.values()) for (a, x), (b, y) in itertools.pairwise(settled)
+        x == y or any(a < lo(op) <= b for op in writes.values()) for (a, x), (b, y) in itertools.pairwise(settled)
     )
 
 

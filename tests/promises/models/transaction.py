@@ -33,8 +33,11 @@ def history(random, settings):
     for step in range(random.randint(2, 5)):
         (told, applies), steps, unwritten = outcome(random), [], random.sample(range(KEYS), KEYS)
         snapshot = random.choice(states[-3:] + states[-1:])
-        if random.random() < 0.15:
+        if random.random() < 0.3:
             snapshot = {key: random.choice(states)[key] for key in range(KEYS)}
+        if settings["isolation"] == "read-committed":  # Old snapshots are legal, so it takes aborted and partial ones.
+            told = "failed" if random.random() < 0.3 else told
+            snapshot = {key: values[: -(random.random() < 0.2) or None] for key, values in states[-1].items()}
         for index in range(random.randint(1, 3)):
             f, key, value = random.choice(["read", "read", "range", write, write]), random.randrange(KEYS), 10 * step
             if f == "cas":
