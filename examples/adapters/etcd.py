@@ -43,8 +43,8 @@ class Client:
         txn = {"compare": [], "success": [], "failure": []}
         steps = [next(iter(step.items())) for step in args["steps"]]
         for kind, step in steps:
-            if kind == "append":
-                raise Failed("this adapter can't append")
+            if kind in ("append", "write"):
+                raise Failed("this adapter has only conditional writes")
             first, end = (step["from"], step["to"]) if kind == "range" else (step["key"], step["key"] + 1)
             key = {"key": encode(f"{group}/{first:03}")}
             request = read = {"request_range": {**key, "range_end": encode(f"{group}/{end:03}")}}
