@@ -26,3 +26,7 @@ random certificates of illegal groups did, before the change landed.
 A long fork needs two writes of different keys that overlap, and reads of both keys at two replicas. A torn batch needs a read of the same keys that a write has. With 1 to 4 random steps on 8 keys both are rare, so
 half of the groups now get one of those two shapes. Sending their reads to a chosen node was dropped: such a call waits for its node, so one hung replica would soon hold every worker. The usual routing
 already sends 70% of reads to a node at random.
+
+**Not shown to help.** PostgreSQL 15 with a synchronous standby still passed twice with the new shapes, on two shared cores: 37,000 operations, and 22,000 on two groups. The script that saw one long fork made 97,000. NATS was not tried again.
+
+On one PostgreSQL server, one run each of 6 s: read committed passed at that level, and blind writes at repeatable read passed as snapshot isolation and showed write skew as serializable.

@@ -45,6 +45,11 @@ The wrong guess was that one score could rank both kinds of state. A level then 
 **Not met:** a file whose bank, or whose counter with varied amounts, has many pending writes that did take effect. That is a multiple subset sum, and such a key is `unknown`. Runs don't make such keys. The other five models take
 under 12 ms in every case.
 
+## Cost
+
+`bench/models --rate 4000 --seconds 8`, in a test build on two shared cores, gave the checkers 9 µs an operation for `unique-ids`, 12 for `eventual` and `ttl`, 14 for `counter`, 15 for `set`, 22 for `scan` and 25 for `bank`. No process
+passed 66 MiB. At that rate of new keys a night has at most 4.4 million, of which the checkers keep one entry each. No whole night has been run, and neither has 40,000 operations a second.
+
 ## Real stores
 
 One run each, of 5 to 20 s.

@@ -83,8 +83,8 @@ impl Store for eventual::Settings {
                 |first: &Span, last: &Span| self.max_loss.is_none_or(|it| last.lo - first.hi > nanos(it));
             let differs =
                 |other: &Span| other.is_settled && begun(other) == begun(read) && other.value != read.value;
-            !missed().any(|first| missed().any(|last| is_too_much(first, last)))
-                && !(read.is_settled && reads.iter().any(differs))
+            let diverges = read.is_settled && reads.iter().any(differs);
+            !diverges && !missed().any(|first| missed().any(|last| is_too_much(first, last)))
         })
     }
 }
