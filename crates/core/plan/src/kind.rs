@@ -150,9 +150,11 @@ impl FaultKind {
     /// Whether the two kinds can't both be in force and be confirmed on the same node or, if they act on
     /// packets, at all.
     pub fn conflicts_with(self, other: FaultKind) -> bool {
-        use Resource::{DiskErrors, DiskLatency, DiskSpace, Links, Process, SyncedData, Trigger};
+        use Resource::*;
         match (self.resource(), other.resource()) {
             (Links, Links) | (Trigger, Trigger) => false,
+            // Each jump of a strobe needs the store to run, which could leave no stop for a probe to see.
+            (Cpu, WallClock) | (WallClock, Cpu) => [self, other].contains(&FaultKind::ClockStrobe),
             // Damage is done through the disk, which must work meanwhile.
             (SyncedData, DiskLatency | DiskErrors | DiskSpace)
             | (DiskLatency | DiskErrors | DiskSpace, SyncedData) => true,

@@ -794,6 +794,7 @@ async fn a_successor_removes_each_fault_that_outlives_a_restart() {
     let others = [
         "clock-rate = { nodes = 'n1', percent = 10 }",
         "connection-reset = { nodes = 'n1', of = 'all', every = '50ms' }",
+        "cpu-starvation = { nodes = 'n1', percent = 10 }",
     ];
     for fault in DISK_FAULTS.into_iter().chain(others) {
         let run = Run::new(&script("", &step(0, 500, fault))).await;
@@ -811,6 +812,7 @@ async fn a_successor_removes_each_fault_that_outlives_a_restart() {
                     | Action::HealDiskFault(_)
                     | Action::SetClockRate { percent: 0 }
                     | Action::StopResets
+                    | Action::SetCpuShare { percent: 100 }
             ),
             "{actions_done:?}"
         );

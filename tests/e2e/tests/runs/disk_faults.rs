@@ -66,6 +66,24 @@ fn as_root_no_disk_fault_counts_if_clients_are_served_from_outside_the_node() {
 }
 
 #[test]
+fn as_root_no_lost_write_or_starvation_counts_if_clients_are_served_from_outside_the_node() {
+    let decoy =
+        "while :; do echo record | dd of=log oflag=append conv=notrunc,fsync; sleep 0.02; done 2>/dev/null";
+    let steps = script(&[
+        (0, 100, "lost-write = { nodes = 'n1' }"),
+        (0, 100, "cpu-starvation = { nodes = 'n2', percent = 10 }"),
+    ]);
+    let plan = format!(
+        "store.tolerates.lost_writes = true\nworkload.duration = '2s'\nfaults.quiet = '100ms'\n{steps}"
+    );
+    let outcome = with_stores_served_from_outside(decoy, &plan);
+    for kind in ["lost-write", "cpu-starvation"] {
+        outcome.assert_because(Verdict::Invalid, &[kind, "port 6379"]);
+    }
+    assert!(outcome.result.faults.iter().all(|fault| !fault.confirmed));
+}
+
+#[test]
 fn as_root_a_crash_point_that_a_script_names_and_the_store_never_reaches() {
     let outcome =
         Setup::new(&script(&[(0, 300, "crash-point = { nodes = 'n1', at = ['unlink no-such-file'] }")]))

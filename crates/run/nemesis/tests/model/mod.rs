@@ -41,6 +41,7 @@ pub struct Facts {
     pub clocks: BTreeMap<NodeId, Clock>,
     pub clock_rates: BTreeMap<NodeId, i32>,
     pub resetting: Nodes,
+    pub starved: Nodes,
     pub rules: Vec<Rule>,
     pub armed: BTreeSet<(NodeId, u64)>,
     /// The triggers that cut the power when they fire.
@@ -142,6 +143,7 @@ impl Facts {
             && self.disk_faults.is_empty()
             && self.states.values().all(|state| *state == State::Running)
             && self.resetting.is_empty()
+            && self.starved.is_empty()
             && self.clock_rates.values().all(|percent| *percent == 0)
             && self.clocks.values().all(|clock| *clock == Clock::True)
     }
@@ -249,8 +251,14 @@ impl Facts {
                 self.disk_faults.remove(&(node, *kind));
                 unchanged
             }
-            Action::SetCpuShare { percent: 100.. } => unchanged,
-            Action::SetCpuShare { .. } => (State::Running, State::Running),
+            Action::SetCpuShare { percent: 100.. } => {
+                self.starved.remove(&node);
+                unchanged
+            }
+            Action::SetCpuShare { .. } => {
+                self.starved.insert(node);
+                (State::Running, State::Running)
+            }
             Action::Start => (State::Stopped, State::Running),
             Action::Kill | Action::Terminate => (State::Running, State::Stopped),
             Action::PowerLoss { .. } => (self.states[&node].clone(), State::Stopped),
