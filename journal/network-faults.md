@@ -44,7 +44,7 @@ checks the ruleset's generation number, and that no node has gained a link. Both
 | netem | Some kernels are built without it |
 | nftables' `queue`, holding packets by id with no copy | Our first choice. Some kernels lack `CONFIG_NFT_QUEUE` too |
 | Two taps spliced into each node's link | Delays all of a node's traffic, and means rewiring during a run. Not built |
-| One tap on the bridge, with `fwd` rules that divert only delayed pairs | Chosen |
+| One tap on the bridge, with `fwd` rules that divert only delayed pairs | Chosen. A packet socket has since [replaced the tap](new-faults.md#no-tap) |
 
 The plan was netem where there is one and a relay where not. We kept only the relay, since it works everywhere, and a second mechanism would go untested on those kernels. Setting a delay takes 1.7 ms. The relay's throughput
 has not been measured: it is one thread for each machine, with no offloads.

@@ -1,8 +1,7 @@
 //! Starves a store of CPU, by stopping it for most of the time.
 //!
 //! That is what a container's CPU quota or a busy hypervisor does. A real quota needs root and a controller that the host may
-//! not delegate. Rival load would waste a core, and would leave the store's threads waiting on a run queue, which is how the
-//! tester recognises an overloaded host. A stopped thread waits on none.
+//! not delegate. Rival load would waste a core, and would stall the tester's own processes, which counts as a sick host.
 //!
 //! Init goes on serving a stopped store as it does a paused one. Whatever needs the store to run [lifts](Throttle::lift) the stop
 //! first, and the stop is imposed again before init sleeps.
