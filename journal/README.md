@@ -62,6 +62,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | --- | --- |
 | [Cleaning up after SIGKILL](sandbox.md) | Give nothing a name on the host, so that the kernel frees it |
 | [Network faults](network-faults.md) | nftables over netlink, and a probe with no timeout |
+| [Holds, half-open connections, starvation and lost writes](new-faults.md) | A queue of frames, the freezer on and off, and a separate tolerance for lost writes |
 | [Changing one node's clocks](node-clocks.md) | Redirect the vDSO at each `exec` |
 | [Power loss on ext4](power-loss.md) | Prove that the disk could have lost data |
 | [Torn writes and crash points](fuse-disk.md) | A FUSE disk with an undo log |
@@ -99,6 +100,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | Problem | Decision |
 | --- | --- |
 | [The tester's CPU](tester-cpu.md) | Fewer commits, and sends grouped by node |
+| [The nodes' CPU](node-cpu.md) | `sock_diag` and less polling. Traps and FUSE's wake-ups remain |
 | [Separate machines](real-machines.md) | More drivers and a shorter timeout, after five fixes |
 | [A billion operations](high-volume.md) | Larger batches in the store, and a smaller index in the recorder |
 
