@@ -316,6 +316,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.shard_writes.extend(shard_writes.filter_map(|(shard, sent)| Some((shard, (*sent)?))));
         report.shards = report.shards.max(served.shard_writes.len());
         report.nodes.extend(served.nodes.clone());
+        report.shard_waits.extend(served.shard_waits.clone());
         report.unserved_keys.extend(served.unserved_key);
         report.unreadable_keys.extend(served.unreadable_key);
         report.as_of = report.as_of.into_iter().chain(served.as_of).min_by_key(|time| time.0);

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use adapters::Key;
+use adapters::{Adapter, Key};
 use history::{Call, NodeId, Service, Time};
 use record::Answer;
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub struct Served<T = Time> {
     pub unserved_key: Option<(u64, T)>,
     /// The same for a read or a dequeue.
     pub unreadable_key: Option<(u64, T)>,
+    /// For each shard that has such keys, since when the oldest has waited.
+    pub shard_waits: BTreeMap<usize, T>,
     /// When the driver was last frozen, or unable to send.
     pub last_stall: Option<T>,
     /// When this snapshot was taken.
@@ -53,6 +55,7 @@ impl<T> Default for Served<T> {
             nodes: BTreeMap::new(),
             unserved_key: None,
             unreadable_key: None,
+            shard_waits: BTreeMap::new(),
             last_stall: None,
             as_of: None,
             issued: None,
@@ -74,10 +77,9 @@ impl Served<Instant> {
         let Service { read, write } = call.service(reply);
         self.read = self.read.max(issued.filter(|_| read));
         self.write = self.write.max(issued.filter(|_| write));
-        let shards = self.shard_writes.len();
-        if write && permit.lane.shard < shards {
-            let latest = &mut self.shard_writes[(permit.lane.shard + shards - self.busiest_shard) % shards];
-            *latest = issued.max(*latest);
+        if write && permit.lane.shard < self.shard_writes.len() {
+            let shard = self.rank(permit.lane.shard);
+            self.shard_writes[shard] = issued.max(self.shard_writes[shard]);
         }
     }
 
@@ -99,17 +101,27 @@ impl Served<Instant> {
         self.issued.as_ref() > success && success.is_none_or(|success| success.elapsed() > time)
     }
 
-    pub(crate) fn snapshot(&self, waits: &Waits) -> Served<Instant> {
+    pub(crate) fn snapshot(&self, waits: &Waits, adapter: &dyn Adapter) -> Served<Instant> {
         let now = Instant::now();
         let oldest = |kind| waits.oldest(kind, now).map(|(key, since)| (key.0, since));
         let (unserved_key, unreadable_key) = (oldest(Kind::Write), oldest(Kind::Read));
+        let mut shard_waits = BTreeMap::new();
+        for (key, since) in waits.lagging(now).filter(|_| self.shard_writes.len() > 1) {
+            shard_waits.entry(self.rank(adapter.shard_of(key, self.shard_writes.len()))).or_insert(since);
+        }
         Served {
             as_of: Some(now),
             unserved_key,
             unreadable_key,
+            shard_waits,
             last_stall: waits.last_stall(),
             ..self.clone()
         }
+    }
+
+    /// The nemesis's number for the adapter's `shard`.
+    fn rank(&self, shard: usize) -> usize {
+        (shard + self.shard_writes.len() - self.busiest_shard) % self.shard_writes.len()
     }
 
     /// Converts the times to the run's timeline.
@@ -123,6 +135,7 @@ impl Served<Instant> {
             nodes: self.nodes.iter().map(|(&node, latest)| (node, latest.map(place))).collect(),
             unserved_key: waiting(self.unserved_key),
             unreadable_key: waiting(self.unreadable_key),
+            shard_waits: self.shard_waits.iter().map(|(&shard, &since)| (shard, place(since))).collect(),
             last_stall: self.last_stall.map(place),
             as_of: self.as_of.map(place),
             issued: self.issued.map(place),

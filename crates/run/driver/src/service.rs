@@ -297,7 +297,8 @@ impl Driver {
     async fn record_service(&self) -> ! {
         loop {
             self.polled.notified().await;
-            let served = self.worker_context.served.lock().snapshot(&self.worker_context.waits.lock());
+            let WorkerContext { served, waits, adapter, .. } = &*self.worker_context;
+            let served = served.lock().snapshot(&waits.lock(), &**adapter);
             let stamp = self.worker_context.follower.stamp().await;
             self.exchanged.subscribe().wait_for(|written| written.0 >= stamp.0).await.ok();
             if self.writer.clone().flush().await.is_ok() {

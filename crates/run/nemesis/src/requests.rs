@@ -57,6 +57,8 @@ pub struct DriverReport {
     pub unserved_keys: Vec<(u64, Time)>,
     /// The same for reads and dequeues.
     pub unreadable_keys: Vec<(u64, Time)>,
+    /// The shards that have such keys of either kind, and since when. A shard may appear often.
+    pub shard_waits: Vec<(usize, Time)>,
     /// The latest unbroken interval for which every driver has logged that it probed alone.
     pub probed: Option<Interval>,
     /// Whether some driver has paused its load.

@@ -293,6 +293,13 @@ impl Waits {
         Some((oldest.subject.key?, oldest.since))
     }
 
+    /// Each key whose read or write lags, and since when.
+    pub fn lagging(&self, now: Instant) -> impl Iterator<Item = (Key, Instant)> {
+        let lags =
+            move |wait: &&Wait| matches!(wait.subject.kind, Kind::Read | Kind::Write) && wait.is_lagging(now);
+        self.waits.iter().filter(lags).filter_map(|wait| Some((wait.subject.key?, wait.since)))
+    }
+
     /// Whether some wait of this `kind` has yet to last for a whole limit in which the driver was sending.
     pub fn has_time_left(&self, kind: Kind, now: Instant) -> bool {
         let allowed = |wait: &Wait| self.limit + self.limit / 16 + (self.stalled - wait.stalled_before);

@@ -140,7 +140,13 @@ impl BatchRun<'_, '_> {
             self.occupancy.close();
         }
         let serves = |member: &Member, healed| {
-            !is_disturbed && executor.traffic.has_recovered(&member.nodes, member.shard, healed)
+            !is_disturbed
+                && executor.traffic.has_recovered(
+                    &member.nodes,
+                    member.shard,
+                    &executor.leaders.last_known(),
+                    healed,
+                )
         };
         while let Some((number, member)) = self.occupancy.take_recovered(now, serves) {
             self.end(number, member, Ending::Recovered(now), false).await?;

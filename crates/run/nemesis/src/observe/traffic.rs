@@ -14,6 +14,7 @@ use std::fmt;
 use std::iter::once;
 use std::time::Duration;
 
+use adapters::Shard;
 use coordination::timeouts::LOAD_SILENCE_TIMEOUT;
 use history::{Interval, NodeId, Time};
 use plan::{Plan, Serves};
@@ -82,6 +83,7 @@ pub(crate) struct Reports {
     nodes: BTreeMap<NodeId, Option<Time>>,
     /// The keys that have waited longest, of the drivers that last answered, and since when.
     keys: Vec<(Unserved, Time)>,
+    shard_waits: Vec<(usize, Time)>,
     probed: Option<Interval>,
     as_of: Option<Time>,
     /// When a report last lacked a driver, and when one last showed a driver paused.
@@ -156,13 +158,16 @@ impl Traffic {
         self.subscribe().wait_for(|reports| reports.have_answered(nodes, since)).await.ok();
     }
 
-    /// Whether these `nodes` and their `shard` have served `since` then. Nothing says which shard a key is in, so no key
-    /// at all may have been waiting for that long.
-    pub fn has_recovered(&self, nodes: &Nodes, shard: usize, since: Time) -> bool {
+    /// Whether these `nodes` and their `shard` have served `since` then, and no key has waited for that long in any of the
+    /// `shards` that they are in.
+    pub fn has_recovered(&self, nodes: &Nodes, shard: usize, shards: &[Shard], since: Time) -> bool {
         let (reports, since) = (self.reports.borrow(), since + MARGIN);
+        let is_theirs = |shard: usize| {
+            shards.get(shard).is_none_or(|it| it.nodes.iter().any(|node| nodes.contains(node)))
+        };
         reports.have_answered(nodes, since)
             && reports.has_written(Some(shard), since)
-            && reports.keys.first().is_none_or(|(_, tried)| tried.0 > since.0)
+            && !reports.shard_waits.iter().any(|&(shard, tried)| tried.0 <= since.0 && is_theirs(shard))
     }
 
     /// The nodes that had served a request shortly before the latest report.
@@ -233,6 +238,7 @@ impl Reports {
         if !nodes.is_empty() {
             let reads = report.unreadable_keys.into_iter().map(|(key, at)| (Unserved::ReadOfKey(key), at));
             let writes = report.unserved_keys.into_iter().map(|(key, at)| (Unserved::Key(key), at));
+            self.shard_waits = report.shard_waits;
             self.keys = reads.chain(writes).collect();
             self.keys.sort_by_key(|(_, tried)| tried.0);
             self.nodes.retain(|known, _| nodes.iter().any(|(node, _)| node == known));
