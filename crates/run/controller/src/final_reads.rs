@@ -19,6 +19,8 @@ use crate::run::{Run, shorten};
 /// How long a checker's watermark may stand still: 10 times the longest search of one key.
 const CHECKER_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// By then the checkers can read as far anyway.
+const PUBLISH_TIMEOUT: Duration = Duration::from_millis(200);
 const KEYS_AT_ONCE: usize = 20_000;
 /// Maximum rounds of final reads. A read is repeated if its time bounds were too wide for it to count.
 const MAX_ROUNDS: usize = 4;
@@ -146,6 +148,7 @@ impl Run {
         let plan = &self.run_spec.plan;
         for _ in 0..MAX_ROUNDS {
             let as_of = self.stamp().await?;
+            self.roles.poll(RoleKind::Driver, &driver::Publish, PUBLISH_TIMEOUT).await;
             let shares =
                 Slot::all(RoleKind::Checker, plan).map(|checker| self.read_share(checker, since, as_of));
             let rounds = try_join_all(shares).await?;

@@ -59,8 +59,8 @@ pub use activity::RecentActivity;
 pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
-    Begin, Close, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, ReadFinally, Reconnect,
-    RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend, Undelivered,
+    Begin, Close, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Publish, ReadFinally,
+    Reconnect, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend, Undelivered,
 };
 pub use served::Served;
 pub use service::{serve, serve_with};

@@ -70,6 +70,10 @@ pub struct Undelivered {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Stop;
 
+/// Lets the checkers read the driver's stream up to now, without waiting for its next two clock exchanges.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Publish;
+
 /// Retries each key whose last write had not succeeded when the load ended, for up to `store.ready.heal`, and logs the
 /// waits. The reply is whether all were served. Ask once every driver has stopped. A repetition retries nothing.
 #[derive(Debug, Serialize, Deserialize)]
@@ -147,6 +151,7 @@ rpc::requests! {
     Shares => f64;
     Suspend => u64;
     Poll => Progress;
+    Publish => ();
     Undelivered => Option<u64>;
     Stop => Progress, within Duration::from_secs(120);
     RetryUnserved => bool, within LONG_CALL_TIMEOUT;

@@ -42,7 +42,7 @@ use crate::worker::WorkerContext;
 use crate::workload::{Resources, Workload};
 use crate::workloads::{self, Compactions};
 use crate::{
-    Begin, Close, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Progress,
+    Begin, Close, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Progress, Publish,
     ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Shares, Stop, Suspend,
     Undelivered, stragglers,
 };
@@ -96,6 +96,7 @@ async fn serve_as_given(
         .on(Driver::take_share)
         .on(Driver::suspend)
         .on(Driver::poll)
+        .on(Driver::publish)
         .on(Driver::undelivered)
         .on(Driver::stop)
         .on(Driver::retry_unserved)
@@ -299,12 +300,23 @@ impl Driver {
             self.polled.notified().await;
             let WorkerContext { served, waits, adapter, .. } = &*self.worker_context;
             let served = served.lock().snapshot(&waits.lock(), &**adapter);
-            let stamp = self.worker_context.follower.stamp().await;
-            self.exchanged.subscribe().wait_for(|written| written.0 >= stamp.0).await.ok();
-            if self.writer.clone().flush().await.is_ok() {
+            if self.record_exchange().await.is_ok() {
                 self.recorded.send_replace(Some(served));
             }
         }
+    }
+
+    /// Returns once the record has a clock exchange that follows everything so far.
+    async fn record_exchange(&self) -> anyhow::Result<()> {
+        let stamp = self.worker_context.follower.stamp().await;
+        self.exchanged.subscribe().wait_for(|written| written.0 >= stamp.0).await.ok();
+        Ok(self.writer.clone().flush().await?)
+    }
+
+    /// A recorder gives out a frame only once the next has told it that the first was acknowledged.
+    async fn publish(self: Arc<Self>, _: Publish) -> anyhow::Result<()> {
+        self.record_exchange().await?;
+        self.record_exchange().await
     }
 
     async fn pace(self: Arc<Self>, Pacing { is_paused }: Pacing) -> anyhow::Result<()> {

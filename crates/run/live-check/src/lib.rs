@@ -21,7 +21,7 @@ use clock_sync::Follower;
 use coordination::RoleContext;
 use history::{Header, Interval, Moment, OpId, Time};
 use record::{Summary, Timed, key_name};
-use recorder::{Fetcher, Tail};
+use recorder::{Fetcher, Tail, Urgency};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -150,6 +150,7 @@ struct Checker {
     pieces: Mutex<Pieces>,
     questions: watch::Sender<Option<Questions>>,
     concluded: watch::Sender<bool>,
+    urgency: Urgency,
 }
 
 pub async fn serve(context: RoleContext) -> Result<()> {
@@ -162,6 +163,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         violated_keys: 0,
         first: None,
     };
+    let tail = Tail::follow(&context);
     let checker = Arc::new(Checker {
         context: context.clone(),
         shard: Mutex::new(Some(LiveCheck::new(
@@ -179,6 +181,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         pieces: Mutex::default(),
         questions: watch::Sender::new(None),
         concluded: watch::Sender::new(false),
+        urgency: tail.urgency(),
     });
     let router = Router::new(checker.clone())
         .on(Checker::poll)
@@ -190,7 +193,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         .on(Checker::lost_drivers_writes)
         .on(Checker::served)
         .on(Checker::conclude);
-    let work = tokio::spawn(checker.work());
+    let work = tokio::spawn(checker.work(tail));
     tokio::select! {
         never = context.listener.serve(router) => never,
         Err(error) = async { work.await? } => Err(error),
@@ -198,9 +201,8 @@ pub async fn serve(context: RoleContext) -> Result<()> {
 }
 
 impl Checker {
-    async fn work(self: Arc<Self>) -> Result<()> {
+    async fn work(self: Arc<Self>, tail: Tail) -> Result<()> {
         let time = Follower::start(&self.context, Clock::default())?;
-        let tail = Tail::follow(&self.context);
         let record =
             Recorders { context: self.context.clone(), fetcher: tail.fetcher(), runtime: Handle::current() };
         // Not bounded, since following must not wait. It holds each key once at most.
@@ -362,12 +364,20 @@ impl Checker {
         Ok(file.flush()?)
     }
 
+    async fn read_up_to(&self, time: Time) -> Result<()> {
+        if self.progress.borrow().watermark < time.exact() {
+            self.urgency.hurry();
+        }
+        self.progress.subscribe().wait_for(|progress| progress.watermark >= time.exact()).await?;
+        Ok(())
+    }
+
     async fn poll(self: Arc<Self>, _: Poll) -> Result<Progress> {
         Ok(self.progress.borrow().clone())
     }
 
     async fn unread(self: Arc<Self>, Unread { healed, as_of, from }: Unread) -> Result<Vec<u64>> {
-        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        self.read_up_to(as_of).await?;
         let shard = self.shard.lock().await;
         let shard = shard.as_ref().context("the checker has already concluded")?;
         let mut keys = shard.unread(healed, from);
@@ -379,7 +389,7 @@ impl Checker {
     }
 
     async fn undelivered(self: Arc<Self>, Undelivered { as_of }: Undelivered) -> Result<BTreeMap<u64, u64>> {
-        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        self.read_up_to(as_of).await?;
         Ok(self.undelivered.lock().await.by_queue())
     }
 
@@ -404,12 +414,12 @@ impl Checker {
         self: Arc<Self>,
         LostDriversWrites { live, keys_below, awaited, as_of }: LostDriversWrites,
     ) -> Result<Vec<FailedWrite>> {
-        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        self.read_up_to(as_of).await?;
         Ok(self.failed_writes.lock().await.of_lost_drivers(&live, keys_below, &awaited))
     }
 
     async fn served(self: Arc<Self>, Served { waits, as_of }: Served) -> Result<ServiceAnswers> {
-        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
+        self.read_up_to(as_of).await?;
         let traffic = self.traffic.lock().await;
         Ok(traffic.as_ref().context("the checker has already concluded")?.service(&waits))
     }
@@ -420,6 +430,7 @@ impl Checker {
             Assembly::Whole(questions) => questions,
         };
         self.questions.send_replace(Some(questions));
+        self.urgency.hurry();
         self.concluded.subscribe().wait_for(|&concluded| concluded).await?;
         Ok(None)
     }

@@ -330,6 +330,7 @@ impl Driver {
                 driver.pace(is_paused);
                 Ok(())
             })
+            .on(|_, _: driver::Publish| async { Ok(()) })
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))
             .on(|driver, _: driver::RetryUnserved| async move {

@@ -119,7 +119,7 @@ impl StreamManager {
 
     /// Reads a whole stream, since only its frames show how much of it exists and when its gap begins.
     async fn read_through(&self, view: &View) -> Result<Summary> {
-        let mut tail = StreamTail::new(self.world.clone(), view.listing.stream.id);
+        let mut tail = StreamTail::new(self.world.clone(), view.listing.stream.id, Default::default());
         loop {
             match tail.step(view).await.map(|step| step.summary) {
                 Ok(Some(summary)) => return Ok(summary),

@@ -12,8 +12,9 @@ use history::Moment;
 use record::{FrameNo, Summary, Timed};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
+use super::Urgency;
 use super::fetcher::{Bookmark, Bookmarks};
 use super::stream::{Step, StreamTail};
 use crate::catalog::{Catalog, View};
@@ -43,6 +44,7 @@ pub struct Batch {
 pub struct Merger {
     world: Arc<dyn World>,
     bookmarks: Bookmarks,
+    urgency: Urgency,
     catalog: Catalog,
     /// By stream number, as the catalog's listings are.
     lanes: Vec<Lane>,
@@ -64,10 +66,11 @@ struct Lane {
 }
 
 impl Merger {
-    pub(super) fn new(world: Arc<dyn World>, bookmarks: Bookmarks) -> Merger {
+    pub(super) fn new(world: Arc<dyn World>, bookmarks: Bookmarks, urgency: Urgency) -> Merger {
         Merger {
             world,
             bookmarks,
+            urgency,
             catalog: Catalog::default(),
             lanes: Vec::new(),
             steps: JoinSet::new(),
@@ -131,7 +134,7 @@ impl Merger {
                     let (index, tail, step) = stepped?;
                     return Ok(self.arrive(index, tail, step?));
                 }
-                () = sleep_until(due) => {}
+                () = self.urgency.pause(due - REFRESH, REFRESH) => {}
             }
         }
         self.refresh().await?;
@@ -168,7 +171,7 @@ impl Merger {
         anyhow::ensure!(catalog.listings.len() >= self.lanes.len(), "the catalog has lost streams");
 
         for listing in &catalog.listings[self.lanes.len()..] {
-            let waiting = Some(StreamTail::new(self.world.clone(), listing.stream.id));
+            let waiting = Some(StreamTail::new(self.world.clone(), listing.stream.id, self.urgency.clone()));
             self.lanes.push(Lane {
                 waiting,
                 watermark: Moment::BEGINNING,

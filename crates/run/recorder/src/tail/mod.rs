@@ -6,6 +6,7 @@
 mod fetcher;
 mod merger;
 mod stream;
+mod urgency;
 
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use crate::world::{RealWorld, World};
 pub use fetcher::Fetcher;
 pub use merger::Batch;
 pub(crate) use stream::StreamTail;
+pub use urgency::Urgency;
 
 const BATCHES_AHEAD: usize = 8;
 
@@ -29,6 +31,7 @@ pub struct Tail {
     batches: mpsc::Receiver<Result<Option<Batch>>>,
     ended: bool,
     bookmarks: Bookmarks,
+    urgency: Urgency,
     _merger: AbortOnDropHandle<()>,
 }
 
@@ -40,8 +43,9 @@ impl Tail {
 
     pub(crate) fn follow_in(world: Arc<dyn World>) -> Tail {
         let (bookmarks, (sender, batches)) = (Bookmarks::default(), mpsc::channel(BATCHES_AHEAD));
-        let merger = tokio::spawn(Merger::new(world.clone(), bookmarks.clone()).run(sender));
-        Tail { world, batches, ended: false, bookmarks, _merger: AbortOnDropHandle::new(merger) }
+        let urgency = Urgency::default();
+        let merger = tokio::spawn(Merger::new(world.clone(), bookmarks.clone(), urgency.clone()).run(sender));
+        Tail { world, batches, ended: false, bookmarks, urgency, _merger: AbortOnDropHandle::new(merger) }
     }
 
     /// `None` once the record is sealed and all of it has been given. An error means that this process
@@ -53,6 +57,10 @@ impl Tail {
         let batch = self.batches.recv().await.context("the tail stopped before the record's end")??;
         self.ended = batch.is_none();
         Ok(batch)
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        self.urgency.clone()
     }
 
     pub fn fetcher(&self) -> Fetcher {

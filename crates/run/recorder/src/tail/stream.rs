@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use record::{Assembler, FrameNo, Frames, StreamId, Summary, Timed};
-use tokio::time::sleep;
+use tokio::time::Instant;
 use tracing::warn;
 
+use super::Urgency;
 use crate::catalog::View;
 use crate::reader::{Found, Reader};
 use crate::world::World;
@@ -22,6 +23,7 @@ pub struct StreamTail {
     reader: Reader,
     pub assembler: Assembler,
     caught_up: bool,
+    urgency: Urgency,
 }
 
 #[derive(Default)]
@@ -34,11 +36,12 @@ pub struct Step {
 }
 
 impl StreamTail {
-    pub fn new(world: Arc<dyn World>, stream: StreamId) -> StreamTail {
+    pub fn new(world: Arc<dyn World>, stream: StreamId, urgency: Urgency) -> StreamTail {
         StreamTail {
             reader: Reader::new(world),
             assembler: Assembler::new(stream, FrameNo(0)),
             caught_up: false,
+            urgency,
         }
     }
 
@@ -57,7 +60,7 @@ impl StreamTail {
             return Ok(false);
         }
         if self.caught_up && from >= view.settled {
-            sleep(POLL).await;
+            self.urgency.pause(Instant::now(), POLL).await;
         }
         let bytes = match self.reader.read(view, from, READ_BYTES).await? {
             Found::Frames(bytes) => bytes,
