@@ -65,7 +65,7 @@ impl Capabilities {
 }
 
 /// One of the [`Capabilities`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Ability {
     Nodes,
@@ -121,9 +121,16 @@ impl fmt::Display for Ability {
 
 /// Call [`gain_privilege`](crate::gain_privilege) first. It takes a fraction of a second.
 pub fn capabilities(host: &Host) -> Capabilities {
-    let [nodes, partition, delay, power_loss, fuse, clock, reset, overlay] = match trial(host, &Ability::ALL)
-    {
-        Ok(()) => Ability::ALL.map(|_| Ok(())),
+    capabilities_for(host, &Ability::ALL)
+}
+
+/// As [`capabilities`], but the abilities that are not `needed` are tried only if one that is has failed.
+pub fn capabilities_for(host: &Host, needed: &[Ability]) -> Capabilities {
+    let needed = Vec::from_iter(Ability::ALL.into_iter().filter(|ability| needed.contains(ability)));
+    let outcome =
+        |ability| if needed.contains(&ability) { Ok(()) } else { Err("it was not tried".to_owned()) };
+    let [nodes, partition, delay, power_loss, fuse, clock, reset, overlay] = match trial(host, &needed) {
+        Ok(()) => Ability::ALL.map(outcome),
         Err(_) => try_each_alone(host),
     };
     Capabilities { nodes, partition, delay, clock, reset, power_loss, fuse, overlay }

@@ -43,7 +43,9 @@ use std::sync::{Mutex, MutexGuard};
 
 pub use address::{ClientId, MAX_NODES, node_address};
 pub use beneath::{Beneath, remove_tree};
-pub use capabilities::{Ability, Capabilities, capabilities, check_socket_removal, check_traps};
+pub use capabilities::{
+    Ability, Capabilities, capabilities, capabilities_for, check_socket_removal, check_traps,
+};
 pub use events::{Firing, Reaction, Traced, Trigger, When};
 pub use exit::{STOP_TIMEOUT, WRAPPER_DELAY};
 pub use fault::{

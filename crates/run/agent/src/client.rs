@@ -55,6 +55,11 @@ impl Agent {
         self.ask(Describe).await
     }
 
+    /// As [`describe`](Self::describe), but an ability that is not `needed` may be listed as lacking.
+    pub async fn describe_for(&self, needed: &[sandbox::Ability]) -> anyhow::Result<Description> {
+        self.ask(DescribeFor(needed.to_vec())).await
+    }
+
     pub async fn disk_use(&self) -> anyhow::Result<DiskUse> {
         self.ask(MeasureDisk).await
     }

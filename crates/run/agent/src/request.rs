@@ -226,6 +226,7 @@ pub struct DiskUse {
 
 arguments! {
     Describe;
+    DescribeFor(Vec<sandbox::Ability>);
     MeasureDisk;
     Enqueue(usize, Needs);
     Requeue(BTreeSet<MachineName>);
@@ -268,6 +269,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 
 rpc::requests! {
     Describe => Description, within SLOW;
+    DescribeFor => Description, within SLOW;
     MeasureDisk => DiskUse, within SLOW;
     Enqueue => (), within SLOW;
     Requeue => (), within SLOW;

@@ -51,6 +51,13 @@ pub(crate) fn needs(plan: &Plan) -> Needs {
     Needs { abilities, disk_bytes, ..Needs::default() }
 }
 
+/// The abilities that a run uses if its machine has them all.
+fn abilities_to_try(plan: &Plan) -> Vec<Ability> {
+    let kinds =
+        plan.faults.planned_kinds().into_iter().chain(plan.store.persistence.map(|_| FaultKind::PowerLoss));
+    kinds.map(|kind| ability_for(plan, kind)).chain([Ability::Nodes]).collect()
+}
+
 /// Builds a run on this machine, and starts its controllers. `store` is the run's.
 pub async fn provision(
     plan: &Plan,
@@ -99,8 +106,10 @@ impl Setup<'_> {
             check_paths(agents).await?;
         }
         let mut plan = plan.clone();
-        fit_to_machines(&mut plan, mode, agents).await?;
-        let mut layout = admit(&plan, mode, agents).await?;
+        let needed = abilities_to_try(&plan);
+        let machines = try_join_all(agents.iter().map(|agent| agent.describe_for(&needed))).await?;
+        fit_to_machines(&mut plan, mode, &machines);
+        let mut layout = admit(&plan, mode, agents, &machines).await?;
         let bundle = Bundle::ship(Bundle::sources(&plan.store), agents).await?;
         let placement = Placement::new(&plan, &tester_machines(&layout, mode))?;
         placement.place_clients(&mut layout);
@@ -144,15 +153,14 @@ fn require_a_controller(mode: Mode, launches: Vec<Result<()>>) -> Result<()> {
 }
 
 /// Checks that every machine can run the plan, and then gives each a sandbox and its nodes.
-async fn admit(plan: &Plan, mode: Mode, agents: &[Agent]) -> Result<Layout> {
+async fn admit(plan: &Plan, mode: Mode, agents: &[Agent], machines: &[Description]) -> Result<Layout> {
     let nodes_at = |index: usize| -> Vec<NodeId> {
         plan.store.provisioned().filter(|node| mode == Mode::Local || usize::from(node.0) == index).collect()
     };
-    let inspect = async |(index, agent): (usize, &Agent)| {
-        let fit = check_fitness(plan, mode, !nodes_at(index).is_empty(), &agent.describe().await?);
-        fit.map_err(|why| anyhow::Error::new(unfit(mode, agent, why)))
-    };
-    try_join_all(agents.iter().enumerate().map(inspect)).await?;
+    for (index, (agent, machine)) in agents.iter().zip(machines).enumerate() {
+        check_fitness(plan, mode, !nodes_at(index).is_empty(), machine)
+            .map_err(|why| unfit(mode, agent, why))?;
+    }
 
     let admit = async |(index, agent): (usize, &Agent)| {
         let tunnel = agent.admit(plan.store.provisioned().len() as u16).await?;
@@ -202,15 +210,13 @@ fn check_fitness(plan: &Plan, mode: Mode, hosts_nodes: bool, machine: &Descripti
 }
 
 /// Decides what depends on the nodes' machines: the default disk.
-async fn fit_to_machines(plan: &mut Plan, mode: Mode, agents: &[Agent]) -> Result<()> {
-    let hosts = if mode == Mode::Local { agents } else { &agents[..plan.store.provisioned().len()] };
-    let hosts = try_join_all(hosts.iter().map(Agent::describe)).await?;
+fn fit_to_machines(plan: &mut Plan, mode: Mode, machines: &[Description]) {
+    let hosts = if mode == Mode::Local { machines } else { &machines[..plan.store.provisioned().len()] };
     let lack_of = |ability| hosts.iter().find_map(|host| host.capabilities.of(ability).err());
     if plan.either_disk_will_do() && lack_of(Ability::Fuse).is_some() && lack_of(Ability::PowerLoss).is_none()
     {
         plan.store.persistence = Some(plan::Persistence::Ext4);
     }
-    Ok(())
 }
 
 /// The first program, of any group or build, that must be found on the default `PATH` and is not on this machine.

@@ -49,7 +49,7 @@ use crate::{
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
 const PREPARE_RETRIES: Retries =
-    Retries { pause: Duration::from_millis(100), first_wait: Duration::from_secs(10) };
+    Retries { pause: Duration::from_millis(20), first_wait: Duration::from_secs(10) };
 /// How long a poll waits for the latest service to be recorded. After that it reports the last that was.
 const RECORDING_WAIT: Duration = Duration::from_millis(100);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);

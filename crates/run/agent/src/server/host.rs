@@ -79,9 +79,16 @@ impl Host {
         }
     }
 
-    pub async fn describe(&self, team: &Team) -> anyhow::Result<Description> {
-        // Test again if a feature was missing: one failed test must not bar the machine from every later run.
-        let capabilities = self.checks.capabilities(|known, _| known.are_all_there()).await?;
+    pub async fn describe(&self, team: &Team, needed: &[sandbox::Ability]) -> anyhow::Result<Description> {
+        let (confinement, needed) = (self.config.confinement(), needed.to_vec());
+        let capabilities = match self.config.folders {
+            // A local agent hosts one run, which waits for the trial.
+            Folders::Local(_) => {
+                blocking(move || Ok(sandbox::capabilities_for(&confinement, &needed))).await?
+            }
+            // Test again if a feature was missing: one failed test must not bar the machine from every later run.
+            Folders::Fleet(_) => self.checks.capabilities(|known, _| known.are_all_there()).await?,
+        };
         let free_disk_bytes = reserve::room_for_run(&self.config, team).await?;
         let folders = [self.config.folders.root().to_owned(), self.config.folders.disks()];
         let reports = blocking(move || Ok(Monitor::start(&folders)?.check())).await?;

@@ -44,7 +44,8 @@ fn router(host: &Arc<Host>) -> Router<Host> {
     };
     let router = Router::new(host.clone()).on_from(attempts).on_from(restore);
     Routes(host.store().offer(router.on_from(survey).on_from(delete)))
-        .for_team(|host, team, _, Describe| async move { host.describe(&team).await })
+        .for_team(|host, team, _, Describe| async move { host.describe(&team, &sandbox::Ability::ALL).await })
+        .for_team(|host, team, _, DescribeFor(needed)| async move { host.describe(&team, &needed).await })
         .for_team(
             |host, team, run, MeasureDisk| async move { reserve::disk_use(&host.config, &team, &run).await },
         )
