@@ -77,6 +77,9 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Recovery that was judged live](availability.md) | One function of the record, with three answers |
 | [Whether the new judges keep the old verdicts](one-judge.md) | Measured on the false alarms, the blind bugs and the real stores |
 | [How long to wait for a store](pacing.md) | Pause the load and probe at half of the limit, and conclude nothing |
+| [The waits between episodes](waits-between-episodes.md) | No default `quiet`, and the load returns at once after a restart or an election |
+| [Episodes side by side](side-by-side.md) | Episodes replace each other on free shards for 10 s, and then the whole store must recover |
+| [The fixed cost of a run](fixed-cost.md) | Try only the abilities that the plan needs, and hurry the watermark while it is awaited |
 | [An exit that was judged three times](attribution.md) | Log what was seen, and join exits to exposure in one function |
 | [Where the sandbox departs from Linux](deviations.md) | Record each deviation, and apply one rule with no timing windows |
 | [Attributing a crash to the store](store-failures.md) | Record every exit, and rule out the tester first |
