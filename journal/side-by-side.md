@@ -19,6 +19,23 @@ Steps are numbered across the run, so two episodes' faults meet the same rules a
 
 The journal gains one flag, `joins_batch`. An episode ends early only while another has no ending, so a successor that finds every episode ended knows that the whole store had recovered.
 
+## What it gains
+
+Each is one run of a development build on three cores of a busy machine, with no bug. All passed. The nightly plan ran at 2,000 op/s with one driver.
+
+| Plan | Build | Episodes a minute | Faults a minute | Median op/s |
+| --- | --- | ---: | ---: | ---: |
+| Nightly | One at a time, with `quiet = "2s..6s"` (a release build) | 10 | 35 | 2,011 |
+| | Side by side, no `quiet`, the enumerating scheduler | 59 | 205 | 2,022 |
+| Blind sharded | One at a time, with [the shorter waits](waits-between-episodes.md) | 19 | 76 | 526 |
+| | Side by side, the same scheduler | 29 | 113 | 546 |
+| | Side by side, the enumerating scheduler, 120 s with two absences | 28 | 178 | 537 |
+
+The nightly plan's 51 s include the single faults on all nodes that every run ends with. The nine nodes of the sharded store usually have room for two episodes.
+
+The nightly plan needed no `quiet` for its rate, since an operation that no node can take is drawn again for another shard. About 12% of operations timed out in its busiest seconds.
+At 40,000 op/s that would hold 720 of its 2,000 workers. The full rate was not run.
+
 ## What it costs
 
 - A node that answers the load, and that only the readiness check would find broken, can be restarted by the next episode of its batch. The last episodes of each batch, and all that damage a disk, still meet that check.

@@ -18,7 +18,8 @@ Each row is one run of 40 or 50 s on three cores of a busy machine. The first of
 | etcd | Before | 13 | 934 | 462 | 307 | 705 | 927 | 311 | 769 |
 | | After | 15 | 656 | 1,005 | 345 | 398 | 876 | 436 | 333 |
 
-Most of an episode is the store's own elections and the script's holds. The rest of the way to 40 needs shorter scripts.
+Most of an episode is the store's own elections and the script's holds. The rest of the way to 40 needs shorter scripts. With the enumerating scheduler, whose scripts have twice as many steps,
+blind Raft had 20 episodes and 139 faults a minute.
 
 ## The changes
 
