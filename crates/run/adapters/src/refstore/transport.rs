@@ -14,7 +14,8 @@ use super::Frame;
 use super::multiplex::Link;
 use crate::Failure;
 
-const READ_SIZE: usize = 512;
+/// A reply that does not fit is parsed again after each read, so the room doubles.
+const READ_SIZE: usize = 4096;
 
 pub enum Transport {
     Dedicated { socket: TcpStream, sending: Vec<u8>, received: BytesMut },
@@ -39,7 +40,7 @@ impl Transport {
         encode(&[], words, sending);
         socket.write_all(sending).await?;
         loop {
-            received.reserve(READ_SIZE);
+            received.reserve(READ_SIZE.max(received.len()));
             ensure!(socket.read_buf(received).await? > 0, "the connection was closed");
             if let Some(reply) = decode(received)? {
                 ensure!(received.is_empty(), Failure::unreadable("two replies to one request"));
