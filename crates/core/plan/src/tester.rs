@@ -23,11 +23,6 @@ const COMMITS_PER_TURN: u32 = 5;
 const SHORTEST_COMMIT_INTERVAL: Duration = Duration::from_millis(2);
 const LONGEST_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Recording ahead saves commits and workers, but delays the reads that follow a write. So it is the default only from this
-/// rate, where CPU matters more. See journal/recording-ahead.md.
-const RECORD_AHEAD_FROM_RATE: u32 = 20_000;
-const RECORD_AHEAD: Duration = Duration::from_millis(60);
-
 /// The tester's own settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -51,7 +46,10 @@ pub struct Tester {
     #[schemars(with = "Option<String>")]
     pub commit_interval: Option<Duration>,
     /// How long before it is sent an ordinary read, write, swap or append is chosen and recorded, so that no worker waits for a
-    /// commit. By default 0 below 20,000 operations a second.
+    /// commit.
+    // On, the workers carry more where replies are slow. Off because 60 ms saved the nightly plan under 1 µs an operation,
+    // and showed a stale follower on 180 keys and not 265. Turn it on if the workers limit the rate, and the store allows
+    // no more connections. See journal/recording-ahead.md.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub record_ahead: Option<Duration>,
@@ -186,9 +184,8 @@ impl Plan {
 
     /// Zero for queues and group models, half of whose operations can't wait or depend on the last reply.
     pub fn record_ahead(&self) -> Duration {
-        let default = (self.workload.rate >= RECORD_AHEAD_FROM_RATE).then_some(RECORD_AHEAD);
         let applies = matches!(self.workload.model, Model::Register | Model::Append);
-        self.tester.record_ahead.or(default).filter(|_| applies).unwrap_or_default()
+        self.tester.record_ahead.filter(|_| applies).unwrap_or_default()
     }
 
     /// How long every worker may be waiting for an answer, or for its turn. A longer silence is the tester's
