@@ -37,10 +37,28 @@ At-least-once loads also got [audit queues](audit-queues.md), where the store cr
 
 ## Results
 
-RESULTS
+One run each, with `--fail-fast`, the default limits, and development builds on two shared cores. The times are from the start of the load.
+
+| Store | Load suspended at | Witness at |
+| --- | ---: | ---: |
+| The reference store, `queue-loses` | 5 s | 39.5 s |
+| NATS 2.12.1, `nats-power-loss.toml` for 120 s | 16 s | 51.4 s |
+| Blind bug `q03`, with `kinds = "all"` | 28 s | 62.2 s |
+
+The correct blind queue, NATS with `sync_interval: always` and RabbitMQ's quorum queues each passed one run, with no suspension.
+The first version suspended the load for 40 to 45 s. The time of the canaries and markers now counts towards the limit if no missing message came in it, which gives 34 s.
+The last drain's search counts its last `redelivery` in the same way, and counts each round's real time, up to 1 s, where it counted 0.5 s.
+
+**A loss is provisional while the run goes on.** At first a queue that delivered its message after the early drain kept its live violation, which the verifier then rejected. The whole record now decides.
+
+## From a witness to the exit
+
+`bench/witness-times` on four bugs of the reference store, with registers and FIFO queues, three seeds each: a witness was confirmed 0.4 to 1.1 s after its last operation, and the command exited 0.6 to 1.4 s later.
+The checkers can't pass an operation that is still in flight, so the first figure grows with `workload.timeout`, which was 1 s. A watermark for each key would remove that, and was not built.
+Two waits were longer. The last heal could take 5 s, and now gets 2.5 s. A long FIFO backlog was checked again only when it had grown by a quarter, and is now checked as soon as the queue answers "empty".
 
 ## What is left
 
 - A loss that follows a long forward jump still waits until the true time has caught up.
 - The limit of 32.5 s is nearly all of the time. A plan that sets a lower `tester.final_reads_timeout` gets its witness that much sooner.
-- A run that goes on after the loss makes the last drain too, and searches again if other queues lack messages.
+- A run that goes on after the loss makes the last drain too, and searches again.

@@ -16,13 +16,13 @@ We had not expected the third. With the first two fixed, it was most of what rem
 
 ## Results
 
-Runs of 30 s on seed 1, one each, with development builds on two shared cores. Each column includes those to its left.
+Runs of 30 s on seed 1, one each, with development builds on two shared cores. Each column includes those to its left, and the nemesis changed between them too. The nightly plan was not run again.
 
 | Plan | Before | Wait for the read; turns | One retry at a time | The budget below, and 1 race in 50 |
 | --- | ---: | ---: | ---: | ---: |
-| `examples/refstore.toml` | 14.9% | 6.3% | 5.3% | not measured |
-| `bench/blind/plan.toml` | 16.3% | 5.6% | 5.1% | not measured |
-| `bench/blind/plans/sharded.toml` | not measured | 13.3% | 5.6% | not measured |
+| `examples/refstore.toml` | 14.9% | 6.3% | 5.3% | 3.9% |
+| `bench/blind/plan.toml` | 16.3% | 5.6% | 5.1% | 3.8% |
+| `bench/blind/plans/sharded.toml` | not measured | 13.3% | 5.6% | 4.6% |
 
 ## Reads are a budget
 
@@ -42,4 +42,4 @@ A mix with no more reads than writes has no reads to spare, and its share of unr
 ## Nodes outside a key's shard
 
 No request ever went to one, so a node that routes by an old map could not be seen to. They now get a share of the load, and most of it goes to nodes that have just left the shard or been cut off.
-The store owes no answer there, so these requests start no wait for recovery.
+The store owes no answer there, so these requests start no wait for recovery. In one try, blind bug `h01` was then caught after 3.4 s.
