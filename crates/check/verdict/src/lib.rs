@@ -41,8 +41,7 @@ pub use result::{
 };
 pub use results::health::HostProblem;
 pub use rules::{
-    DELIVERED_AFTER_A_DRAIN, clock_faults_outlasted_at, conclude, hidden_until, lost_reply, questions,
-    unrecorded_values,
+    clock_faults_outlasted_at, conclude, hidden_until, lost_reply, questions, unrecorded_values,
 };
 pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
 pub use signatures::Failure;

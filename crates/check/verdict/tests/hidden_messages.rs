@@ -64,3 +64,15 @@ fn a_loss_that_an_early_drain_proved_stands_whatever_the_last_drain_lacks() {
     assert_eq!(keys(&Facts { drained_at: [(0, at(1))].into(), ..jumped("+1h") }), (1, 0));
     assert_eq!(keys(&Facts { drained_at: [(1, at(1))].into(), ..jumped("+1h") }), (0, 1));
 }
+
+#[test]
+fn a_queue_that_delivers_its_message_after_an_early_drain_has_no_violation() {
+    let (key, kind) = ("k0".to_owned(), history::Anomaly::LostWrite);
+    let confirmed = vec![verdict::Violation { key, kind, explanation: String::new(), witness: Vec::new() }];
+    let facts =
+        Facts { drained_at: [(0, at(1))].into(), confirmed, ended_before_load: true, ..jumped("-1s") };
+    let analysis = Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts));
+    let result = conclude(&facts, None, &analysis).run_verdict;
+    assert_eq!(result.keys().violated, 0);
+    assert!(result.reasons().iter().all(|reason| !reason.why.contains("k0")), "{:?}", result.reasons());
+}

@@ -124,12 +124,10 @@ impl Run {
         }
     }
 
-    /// As [`undelivered`](Self::undelivered), without the queues that lack only what an early drain has searched for.
+    /// As [`undelivered`](Self::undelivered), within the `scope`.
     pub(crate) async fn sought(&self, scope: &Scope, as_of: Time) -> Result<BTreeMap<u64, u64>> {
-        let (mut queues, known) = (self.undelivered(as_of).await?, self.state().known_losses);
-        queues.retain(|key, missing| {
-            known.get(key) != Some(missing) && scope.only.as_ref().is_none_or(|only| only.contains(key))
-        });
+        let mut queues = self.undelivered(as_of).await?;
+        queues.retain(|key, _| scope.only.as_ref().is_none_or(|only| only.contains(key)));
         Ok(queues)
     }
 

@@ -91,8 +91,7 @@ impl Run {
         let lost = outcome.as_ref().cloned().unwrap_or_default();
         self.update_state(|state| {
             state.suspended_for += began.elapsed();
-            state.drained_at = lost.iter().map(|(&key, &(at, _))| (key, at)).collect();
-            state.known_losses = lost.iter().map(|(&key, &(_, messages))| (key, messages)).collect();
+            state.drained_at.clone_from(&lost);
         })
         .await?;
         info!(
@@ -111,8 +110,8 @@ impl Run {
         Ok(())
     }
 
-    /// For each queue that still lacks messages, returns when its drain began, and how many it lacks.
-    async fn drain_while_suspended(&self) -> Result<BTreeMap<u64, (Time, u64)>> {
+    /// For each queue that still lacks messages, returns when its drain began.
+    async fn drain_while_suspended(&self) -> Result<BTreeMap<u64, Time>> {
         let (suspension, episodes) = (self.suspend().await?, self.ended_episodes().await?);
         let check = async || {
             ensure!(self.suspend().await? == suspension, "a driver or the nemesis was replaced or resumed");
@@ -134,7 +133,7 @@ impl Run {
         Ok(lost)
     }
 
-    async fn find_losses(&self) -> Result<BTreeMap<u64, (Time, u64)>> {
+    async fn find_losses(&self) -> Result<BTreeMap<u64, Time>> {
         self.hang_up(true).await?;
         let at = self.stamp().await?;
         let Some(scope) = self.overdue(Some(at)).await? else { return Ok(BTreeMap::new()) };
@@ -156,7 +155,7 @@ impl Run {
         let is_unchanged = self.sought(&scope, self.stamp().await?).await? == missing;
         let missing =
             self.search(&scope, if is_unchanged { began.elapsed() } else { Duration::ZERO }).await?;
-        Ok(missing.into_iter().map(|(key, messages)| (key, (at, messages))).collect())
+        Ok(missing.into_keys().map(|key| (key, at)).collect())
     }
 
     /// The queues with an overdue message, if there are any, and now is the time to drain them.

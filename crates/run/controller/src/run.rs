@@ -48,8 +48,6 @@ pub(crate) struct State {
     pub drained_without: Vec<NodeId>,
     /// As [`Facts::drained_at`].
     pub drained_at: BTreeMap<u64, Time>,
-    /// How many messages each of those queues lacked.
-    pub known_losses: BTreeMap<u64, u64>,
     /// For how long early drains have suspended the load.
     pub suspended_for: Duration,
     /// Why the run is invalid. The first problem ends the load.

@@ -39,10 +39,24 @@ fn as_root_a_message_that_a_clock_jump_hides_for_longer_than_the_plans_limit_was
 
 #[test]
 fn as_root_a_lost_message_is_proved_during_the_load() {
-    let outcome = setup("loses", "keys = 1, duration = '1h'", "").flags(&["--fail-fast"]).finish();
+    let outcome =
+        setup("loses", "keys = 1, audit_queues = 0, duration = '1h'", "").flags(&["--fail-fast"]).finish();
     outcome.assert_verdict(Violation);
     assert!(outcome.verify());
     assert_eq!(e2e::check(&outcome.export("jsonl").unwrap()).verdict(), Violation);
+}
+
+/// The early drain gives up after 5 s, and the message comes after 10 s.
+#[test]
+fn as_root_a_message_that_outlasts_an_early_drain_and_is_delivered_was_not_lost() {
+    let setup = setup(
+        "delays",
+        "keys = 1, duration = '11s', mix = { enqueue = 1, dequeue = 2 }, audit_queues = 0",
+        "",
+    );
+    let plan = std::fs::read_to_string(setup.path("plan.toml")).unwrap();
+    std::fs::write(setup.path("plan.toml"), plan.replace("timeout = '8s'", "timeout = '4s'")).unwrap();
+    setup.finish().assert_pass();
 }
 
 /// The message is overdue within 3 s, and comes after 14 s, which is longer than the drain's limit.

@@ -18,7 +18,6 @@ use record::{FrameNo, Gap, Manifest};
 
 pub use self::clients::{lost_reply, unrecorded_values};
 pub use self::hidden_messages::{clock_faults_outlasted_at, hidden_until};
-pub use self::restored::DELIVERED_AFTER_A_DRAIN;
 use crate::checks::Checks;
 use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;

@@ -8,10 +8,6 @@ use history::count;
 
 use crate::{ClockReport, Facts, Tally};
 
-/// Why a queue neither passes nor is violated.
-pub const DELIVERED_AFTER_A_DRAIN: &str = "delivered a message that an earlier drain had searched for in vain; if the \
-     store may hide one for so long, raise tester.final_reads_timeout";
-
 pub(crate) struct Restored {
     /// A reason against a pass for each key that has a witness, and passed all the same, and one for the violations that
     /// the clocks put in doubt.
@@ -27,13 +23,12 @@ impl Restored {
             !facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0);
         let doubts = if trusts_clocks {
             let contradicted = facts.confirmed.iter().filter(|violation| !tally.restore(violation, is_whole));
+            // A message that an early drain did not find may still have been delivered afterwards.
+            let was_drained = |name: &str| facts.drained_at.keys().any(|&key| record::key_name(key) == name);
             contradicted
+                .filter(|found| !was_drained(&found.key))
                 .map(|found| {
-                    let key = &found.key;
-                    match facts.drained_at.keys().any(|&drained| record::key_name(drained) == *key) {
-                        true => format!("{key} {DELIVERED_AFTER_A_DRAIN}"),
-                        false => format!("a bug in Faultline: {key} has both a witness and a legal order"),
-                    }
+                    format!("a bug in Faultline: {} has both a witness and a legal order", found.key)
                 })
                 .collect()
         } else {

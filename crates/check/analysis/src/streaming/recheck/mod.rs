@@ -211,9 +211,8 @@ impl Recheck {
             let (whole, lost) = checked.remove(key).unzip();
             losses.extend(lost.map(|lost| (*key, lost)));
             let key_verdict = match whole {
-                Some(KeyVerdict::Passed { .. }) if ending.drained_at.contains_key(key) => {
-                    KeyVerdict::Unknown { reason: format!("the queue {}", verdict::DELIVERED_AFTER_A_DRAIN) }
-                }
+                // The message that an early drain did not find was delivered afterwards.
+                Some(passed @ KeyVerdict::Passed { .. }) if ending.drained_at.contains_key(key) => passed,
                 whole => combine(violation, whole, *operations),
             };
             decided.push((unresolved_key, key_verdict));
