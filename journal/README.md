@@ -105,6 +105,9 @@ To understand how bugs are found, start with [the fault search](search.md).
 | Problem | Decision |
 | --- | --- |
 | [The tester's CPU](tester-cpu.md) | Fewer commits, and sends grouped by node |
+| [A task for each operation](flat-operations.md) | One task polls them all, in few drivers |
+| [Workers wait for commits](recording-ahead.md) | Starts can be recorded ahead, which is off by default |
+| [A packet for each request](shared-connections.md) | Tagged requests can share a connection |
 | [The nodes' CPU](node-cpu.md) | `sock_diag` and less polling. Traps and FUSE's wake-ups remain |
 | [Separate machines](real-machines.md) | More drivers and a shorter timeout, after five fixes |
 | [A billion operations](high-volume.md) | Larger batches in the store, and a smaller index in the recorder |
