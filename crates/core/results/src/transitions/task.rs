@@ -16,12 +16,16 @@ const TASKS_KEPT: usize = 16;
 const MAX_OPERATIONS: usize = 64;
 /// Under load, a longer gap between two operations begins another task.
 const LONGEST_GAP: Duration = Duration::from_millis(150);
+const START_TIME: Duration = Duration::from_secs(2);
 const MAX_PENDING: usize = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Task {
     /// How long the fault that provoked it was in force.
     pub absence: Duration,
+    /// Whether the node was started meanwhile, so that the operations begin with those of a start.
+    #[serde(default)]
+    pub follows_a_start: bool,
     /// The kinds of operation, each with its immediate repeats from 1. Empty if the fault provoked nothing.
     pub operations: Vec<(String, u32)>,
 }
@@ -54,13 +58,18 @@ impl Tasks {
         for (&node, pending) in &mut self.pending {
             let is_unprovoked = |(at, ..): &mut (Time, _, _)| disturbances.recovery_at(node, *at).is_none();
             let unprovoked: Vec<_> = pending.extract_if(.., is_unprovoked).collect();
+            // The node had exited by itself.
+            let starts: Vec<Time> =
+                unprovoked.iter().filter(|(_, kind, _)| kind == START).map(|(at, ..)| *at).collect();
+            let is_starting =
+                |at: Time| starts.iter().any(|start| start.0 <= at.0 && at.since(*start) < START_TIME);
             for burst in unprovoked.chunk_by(|(one, ..), (next, ..)| next.since(*one) <= LONGEST_GAP) {
                 match burst {
                     [.., (last, ..)] if during.until.since(*last) <= LONGEST_GAP => {
                         pending.extend_from_slice(burst)
                     }
-                    _ if burst.iter().any(|(_, kind, _)| kind == START) => {}
-                    _ => tasks.push((Cause::Load, task(Duration::ZERO, burst))),
+                    _ if burst.iter().any(|(at, ..)| is_starting(*at)) => {}
+                    _ => tasks.push((Cause::Load, task(burst))),
                 }
             }
         }
@@ -73,7 +82,12 @@ impl Tasks {
             // Of a task that crashes interrupted, the longest attempt is the nearest to the whole.
             let longest = own.split(|(_, kind, _)| kind == START).max_by_key(|attempt| attempt.len());
             if recovery.during.from.0 >= traced.from.0 {
-                tasks.push((recovery.cause, task(recovery.absence, longest.unwrap_or_default())));
+                let (absence, follows_a_start) =
+                    (recovery.absence, own.iter().any(|(_, kind, _)| kind == START));
+                tasks.push((
+                    recovery.cause,
+                    Task { absence, follows_a_start, ..task(longest.unwrap_or_default()) },
+                ));
             }
         }
         for (cause, task) in tasks {
@@ -84,7 +98,7 @@ impl Tasks {
     }
 }
 
-fn task(absence: Duration, events: &[(Time, String, u32)]) -> Task {
+fn task(events: &[(Time, String, u32)]) -> Task {
     let operations = events.iter().take(MAX_OPERATIONS).map(|(_, kind, count)| (kind.clone(), *count));
-    Task { absence, operations: operations.collect() }
+    Task { operations: operations.collect(), ..Task::default() }
 }

@@ -100,8 +100,9 @@ impl<'a> Chains<'a> {
         (self.setting.election * LENGTH).min(LONGEST_EPISODE)
     }
 
-    pub fn script(mut self, time_left: Duration, rng: &mut ChaCha8Rng) -> Option<Script> {
-        let length = self.length().min(time_left.checked_sub(self.setting.election * 3)?);
+    /// Early in a run little is known, so an episode is no longer than the `run` so far.
+    pub fn script(mut self, run: Duration, time_left: Duration, rng: &mut ChaCha8Rng) -> Option<Script> {
+        let length = self.length().min(run).min(time_left.checked_sub(self.setting.election * 3)?);
         let length = Some(whole_milliseconds(length)).filter(|it| *it >= self.setting.election)?;
         let roles = (1..=self.setting.plan.store.nodes.min(9))
             .map(|number| (format!("A{number}"), Role::Any))

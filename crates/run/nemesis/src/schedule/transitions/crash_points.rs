@@ -18,8 +18,7 @@ use super::Transitions;
 
 /// A step is aimed at if this share of the earlier tasks had it.
 const LIKELY: f64 = 0.6;
-/// Or this share, while at least [`FIRING_GOAL`] of the crash points have fired.
-const POSSIBLE: f64 = 0.15;
+/// A crash point waits only for unlikely steps while at least this share of them all have fired.
 const FIRING_GOAL: f64 = 0.85;
 
 /// The `nth` operation of its kind in a task.
@@ -31,6 +30,10 @@ struct Point<'a> {
 }
 
 impl Point<'_> {
+    fn is_first(&self) -> bool {
+        (self.nth, self.side) == (1, EventSide::Before)
+    }
+
     /// What is done at the kind, for the count of tries.
     fn effect(&self, cause: Cause, fault: &Fault<Names>) -> String {
         match fault {
@@ -62,35 +65,38 @@ impl Transitions {
         }
     }
 
-    /// Narrows each placeholder of `script` to the least tried step that is likely to occur there.
+    /// Narrows each placeholder of `script` to the least tried step that is likely to occur there. An untried step that is
+    /// unlikely is waited for beside a likely one, since a miss would hold up the rest of the chain.
     pub(super) fn narrow_placeholders(&self, script: &mut Script, rng: &mut ChaCha8Rng) {
-        let mut tries = self.tries.clone();
+        let (mut tries, (armed, fired)) = (self.tries.clone(), self.crash_points);
         for chain in chains(script) {
             let Some((cause, is_long)) = cause_of(script, chain[0]) else { continue };
-            let tasks = self.tasks_like(cause, is_long);
+            let tasks = self.tasks_like(cause, is_long, follows_a_stop(script, chain[0]));
             let fault = script.steps[chain[0]].fault.clone();
-            let rank = |(point, (likelihood, place)): (Point<'_>, (f64, usize))| {
+            let (mut ranked, mut rare) = (Vec::new(), Vec::new());
+            for (point, (likelihood, place)) in
+                points_in(&tasks).into_iter().filter(|(point, _)| can_fail_at(&fault, point))
+            {
                 let uses = tries.of(point.kind, &point.effect(cause, &fault));
-                ((uses + rng.random_range(0.1..1.0)) / likelihood, place)
-            };
-            let points: Vec<_> = self
-                .likely_points(&tasks)
-                .into_iter()
-                .filter(|(point, _)| can_fail_at(&fault, point))
-                .collect();
-            let mut ranked: Vec<_> =
-                points.iter().copied().map(rank).zip(points.iter().map(|(point, _)| *point)).collect();
-            ranked.sort_by(|((one, _), _), ((other, _), _)| one.total_cmp(other));
+                if likelihood >= LIKELY {
+                    ranked.push((uses + rng.random_range(0.0..1.0), place, point));
+                } else if uses == 0.0 && point.is_first() {
+                    rare.push(point.kind.to_owned());
+                }
+            }
+            ranked.sort_by(|(one, ..), (other, ..)| one.total_cmp(other));
             ranked.truncate(chain.len());
-            ranked.sort_by_key(|((_, place), _)| *place);
-            let mut points = ranked.into_iter().map(|(_, point)| point);
+            ranked.sort_by_key(|(_, place, _)| *place);
+            let may_miss =
+                tasks.is_empty() || !rare.is_empty() && f64::from(fired) >= FIRING_GOAL * f64::from(armed);
+            let mut points = ranked.into_iter().map(|(.., point)| point);
             for index in chain {
                 match points.next() {
                     Some(point) => {
                         tries.add(point.kind, &point.effect(cause, &fault), 1.0);
-                        narrow(&mut script.steps[index].fault, point);
+                        narrow(&mut script.steps[index].fault, point, &rare);
                     }
-                    None if tasks.is_empty() => {}
+                    None if may_miss => {}
                     None => self.widen(&mut script.steps[index].fault, rng),
                 }
             }
@@ -98,29 +104,15 @@ impl Transitions {
     }
 
     /// A long absence may need a snapshot where a short one does not, so each is judged by its own half of the tasks.
-    fn tasks_like(&self, cause: Cause, is_long: bool) -> Vec<&Task> {
+    fn tasks_like(&self, cause: Cause, is_long: bool, follows_a_start: bool) -> Vec<&Task> {
         let mut tasks: Vec<&Task> = self.behaviour.tasks(cause).collect();
         if cause == Cause::Absence {
             let longest = tasks.iter().map(|task| task.absence).max().unwrap_or(Duration::ZERO);
-            tasks.retain(|task| (task.absence >= longest / 2) == is_long);
+            tasks.retain(|task| {
+                (task.absence >= longest / 2, task.follows_a_start) == (is_long, follows_a_start)
+            });
         }
         tasks
-    }
-
-    /// Each with the share of `tasks` that had it, and its latest place in one.
-    fn likely_points<'a>(&self, tasks: &[&'a Task]) -> BTreeMap<Point<'a>, (f64, usize)> {
-        let mut points = BTreeMap::<Point, (f64, usize)>::new();
-        for (place, point) in tasks.iter().flat_map(|task| points_of(task).into_iter().enumerate()) {
-            let (likelihood, latest) = points.entry(point).or_default();
-            (*likelihood, *latest) = (*likelihood + 1.0 / tasks.len() as f64, place.max(*latest));
-        }
-        let (armed, fired) = self.crash_points;
-        let least = if f64::from(fired) >= FIRING_GOAL * f64::from(armed) { POSSIBLE } else { LIKELY };
-        // A runtime keeps files in /tmp and the like, and a store that has a data directory seldom recovers from them.
-        let is_data = |point: &Point| !point.kind.contains(" /");
-        let has_data = points.keys().any(is_data);
-        points.retain(|point, (likelihood, _)| *likelihood >= least && is_data(point) == has_data);
-        points
     }
 
     /// Lets a crash point fire at a routine operation too, since the node is unlikely to make any other.
@@ -130,6 +122,30 @@ impl Transitions {
             *nth = rng.random_range(1..=4);
         }
     }
+}
+
+/// Each with the share of `tasks` that had it, and its latest place in one.
+fn points_in<'a>(tasks: &[&'a Task]) -> BTreeMap<Point<'a>, (f64, usize)> {
+    let mut points = BTreeMap::<Point, (f64, usize)>::new();
+    for (place, point) in tasks.iter().flat_map(|task| points_of(task).into_iter().enumerate()) {
+        let (likelihood, latest) = points.entry(point).or_default();
+        (*likelihood, *latest) = (*likelihood + 1.0 / tasks.len() as f64, place.max(*latest));
+    }
+    // A runtime keeps files in /tmp and the like, and a store that has a data directory seldom recovers from them.
+    let is_data = |point: &Point| !point.kind.contains(" /");
+    let has_data = points.keys().any(is_data);
+    points.retain(|point, _| is_data(point) == has_data);
+    points
+}
+
+/// Whether the step of this index begins as a fault that had stopped its nodes is healed.
+fn follows_a_stop(script: &Script, index: usize) -> bool {
+    let step = &script.steps[index];
+    script.steps.iter().any(|stop| {
+        let is_healed_then =
+            stop.until == step.at || stop.name.clone().map(Anchor::End).as_ref() == Some(&step.at.after);
+        is_healed_then && stop.fault.kind().kills() && stop.fault.groups() == step.fault.groups()
+    })
 }
 
 /// The moment before each operation, and after the last. Of a run of writes, only the first and the last differ much.
@@ -152,16 +168,15 @@ fn operation_of(kind: &str) -> Option<DiskOperation> {
 }
 
 fn can_fail_at(fault: &Fault<Names>, point: &Point) -> bool {
-    let is_first_request =
-        point.nth == 1 && point.side == EventSide::Before && operation_of(point.kind).is_some();
-    is_first_request || matches!(fault, Fault::CrashPoint { .. })
+    point.is_first() && operation_of(point.kind).is_some() || matches!(fault, Fault::CrashPoint { .. })
 }
 
-fn narrow(fault: &mut Fault<Names>, point: Point) {
+fn narrow(fault: &mut Fault<Names>, point: Point, rare: &[String]) {
     let only = vec![point.kind.to_owned()];
     match fault {
         Fault::CrashPoint { at, except, nth, when, .. } => {
-            (*at, *except, *nth, *when) = (only, Vec::new(), point.nth, point.side)
+            (*at, *except, *nth, *when) = (only, Vec::new(), point.nth, point.side);
+            at.extend(rare.iter().filter(|_| point.is_first()).cloned());
         }
         Fault::DiskError { at, operation, .. } => {
             (*at, *operation) = (only, operation_of(point.kind).unwrap_or(*operation))

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use history::NodeId;
 use plan::FaultKind::{
-    self, ClockJump, ConnectionReset, CrashPoint, Delay, DiskError, Kill, LinkHold, Partition, Pause,
-    PowerLoss, SlowDisk,
+    self, ClockJump, ConnectionReset, CrashPoint, DiskError, Kill, LinkHold, Partition, Pause, PowerLoss,
+    SlowDisk,
 };
 use plan::{Connections, Cut, Fault, HoldScope, Names, Party, Shape};
 use rand::Rng;
@@ -81,7 +81,7 @@ const fn effect(
     Effect { name, class, weight, kind, victims, length, ends_in_a_reset: false }
 }
 
-pub(super) static EFFECTS: [Effect; 26] = {
+pub(super) static EFFECTS: [Effect; 25] = {
     use Class::*;
     use Victims::*;
     [
@@ -110,7 +110,6 @@ pub(super) static EFFECTS: [Effect; 26] = {
         effect("slow-disk", Stall, 3.0, SlowDisk, Node, SEVERAL_STEPS),
         effect("slow-disks", Stall, 1.0, SlowDisk, All, [1.0, 2.5]),
         effect("late-replies", Stall, 1.5, LinkHold, Inbound, [0.7, 1.8]),
-        effect("delay", Stall, 0.7, Delay, Node, BRIEF),
         effect("short-pause", Stall, 1.0, Pause, Node, BRIEF),
         effect("clock-jump", Stall, 0.3, ClockJump, Node, BRIEF),
         effect("kill-in-a-task", Crash, 1.0, Kill, Node, INSTANT),
@@ -196,9 +195,6 @@ pub(super) fn sized(
             *nth = rng.random_range(1..=LONGEST_TASK);
         }
         Fault::SlowDisk { by, .. } => *by = log_uniform(rng, election, election * 2),
-        Fault::Delay { by, .. } => {
-            *by = log_uniform(rng, election / 5, election / 2).min(Duration::from_secs(2))
-        }
         Fault::ConnectionReset { of, every, .. } => {
             (*of, *every) = (Connections::Peers, Duration::from_secs(1))
         }

@@ -99,7 +99,7 @@ impl Transitions {
         let (run, advance) =
             (self.run.map_or(Duration::ZERO, |run| run.until.since(run.from)), chains.length() / 4);
         let is_due = self.spent + advance < (run + advance).mul_f64(chains.share());
-        match is_due.then(|| chains.clone().script(time_left, rng)).flatten() {
+        match is_due.then(|| chains.clone().script(run, time_left, rng)).flatten() {
             Some(own) => *script = own,
             None => {
                 self.narrow_placeholders(script, rng);
