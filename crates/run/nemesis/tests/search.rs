@@ -344,6 +344,8 @@ fn a_disk_failure_that_the_store_outlives_is_followed_by_more_crashes_than_one_t
     for number in 0..100 {
         let turn = scheduler.propose(&Situation::alone(HOUR, &shards)).unwrap();
         let mut episode = carried_out(&plan, number, &turn, Duration::from_millis(300));
+        let window = history::Interval { from: Time(0), until: Time(1_000_000_000) };
+        episode.faults.iter_mut().for_each(|each| each.window = Some(window));
         for error in episode.faults.iter_mut().filter(|each| each.fault.kind() == FaultKind::DiskError) {
             error.healed = Some(Evidence::confirmed("the store had stopped with exit code 1"));
         }

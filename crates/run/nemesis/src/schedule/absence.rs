@@ -10,7 +10,7 @@ use results::journal::Nodes;
 
 use super::choices::Axis;
 use super::crashes::{damage_kinds, hardest_stop, stall};
-use super::disk_failures::DiskFailure;
+use super::disk_failures::{DiskFailure, TIME_TO_EXIT};
 use super::draft::{Draft, Injected, LEADER};
 use super::interruptions::{Activity, crash_in, sweep_start};
 
@@ -40,6 +40,15 @@ pub(super) enum Absence {
     Damaged(FaultKind),
 }
 
+/// How long an absence may take to come into force.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Notice {
+    None,
+    /// A fixed time, since the store may have stopped taking writes.
+    Brief,
+    Any,
+}
+
 /// Nodes that are being kept out.
 pub(super) struct Absent {
     pub nodes: Nodes,
@@ -48,7 +57,7 @@ pub(super) struct Absent {
     pub at: Cue,
     pub start: Cue,
     step: Injected,
-    /// The pause, the restart or the held link of nodes that are cut off.
+    /// The other fault of nodes that are cut off.
     inner: Option<Injected>,
 }
 
@@ -65,13 +74,12 @@ impl Absence {
             (Absence::Deaf, shaped(draft, Shape::OneWay, nodes, 1.0)),
             (Absence::CutFromLeader, shaped(draft, Shape::Bridge, nodes, 1.5)),
         ];
-        let failed_disks = failed_disks(draft, nodes, 2.5);
+        let failed_disks = failed_disks(draft, nodes, 1.0);
         draft.choose(Axis::Lag, values.into_iter().chain(failed_disks))
     }
 
-    /// A damaged node needs all its peers for its repair, so damage is only for nodes that will `return_to_all`. Unless
-    /// the absence `may_wait` for the store, it is in force at once.
-    pub fn choose(draft: &mut Draft, nodes: &Nodes, return_to_all: bool, may_wait: bool) -> Option<Absence> {
+    /// A damaged node needs all its peers for its repair, so damage is only for nodes that will `return_to_all`.
+    pub fn choose(draft: &mut Draft, nodes: &Nodes, return_to_all: bool, notice: Notice) -> Option<Absence> {
         let weight = |kind, weight| draft.weight(kind, nodes, weight);
         let cut_and = |kind, share| if draft.allows(Partition, nodes) { weight(kind, share) } else { 0.0 };
         let mut values = vec![
@@ -83,12 +91,14 @@ impl Absence {
             (Absence::ResumedAlone, cut_and(Pause, 1.0)),
             (Absence::RestartedAlone, hardest_stop(draft, nodes).map_or(0.0, |kind| cut_and(kind, 2.5))),
         ];
-        if may_wait {
+        if notice != Notice::None {
             values.extend([
                 (Absence::RepliesLost, shaped(draft, Shape::OneWay, nodes, 2.5)),
-                (Absence::CrashedInARequest, weight(CrashPoint, 1.0)),
                 (Absence::RepliesHeld, weight(LinkHold, shaped(draft, Shape::OneWay, nodes, 1.3))),
             ]);
+        }
+        if notice == Notice::Any {
+            values.push((Absence::CrashedInARequest, weight(CrashPoint, 1.0)));
             values.extend(failed_disks(draft, nodes, 1.2));
         }
         // A leader that is deaf or stalled may keep its place, which would spoil any later switch.
@@ -155,9 +165,7 @@ impl Absence {
             }
             _ => None,
         };
-        let inner = inner
-            .map(|(kind, at)| draft.apply(kind, nodes, &at, Duration::ZERO))
-            .or(first.filter(|_| self == Absence::RepliesHeld));
+        let inner = inner.map(|(kind, at)| draft.apply(kind, nodes, &at, Duration::ZERO)).or(first);
         Absent { nodes: nodes.clone(), absence: self, at, start: step.start.clone(), step, inner }
     }
 }
@@ -169,6 +177,10 @@ impl Absent {
             Some(pause) if self.absence == Absence::ResumedAlone => draft.heal(pause, served),
             Some(stop) if self.absence == Absence::RestartedAlone => {
                 sweep_start(draft, &self.nodes, stop, served)
+            }
+            // A lagging follower is back too soon for this.
+            Some(failure) if matches!(self.absence, Absence::FailedDisk(_)) => {
+                draft.heal(failure, &failure.start.plus(TIME_TO_EXIT));
             }
             _ => {}
         }

@@ -160,7 +160,7 @@ pub(super) fn reset_connections(draft: &mut Draft, quorum: &Nodes, at: &Cue, unt
 /// Slows the links of `nodes`, so that a transfer takes several round trips, and resets it after a few of them.
 pub(super) fn cut_transfers(draft: &mut Draft, nodes: &Nodes, at: &Cue, caught_up: &Cue) {
     let by = draft.few_writes() / 4;
-    let until = draft.sooner(caught_up, at, whole_milliseconds(draft.knowledge.election_time()));
+    let until = draft.sooner(caught_up, at, whole_milliseconds(draft.knowledge.plain_election_time()));
     if draft.allows(Delay, nodes) && draft.plan.faults.tuned_size(Delay).is_none() {
         hold_between(draft, Fault::Delay { nodes: nodes.clone(), by }, at, &until);
     }

@@ -5,6 +5,7 @@
 //! elections go to those that the store has outlived.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use plan::{DiskOperation, Fault, FaultKind};
 use results::journal::{Episode, Injection, Nodes};
@@ -15,6 +16,8 @@ use crate::supervise::watchdog::HAD_STOPPED;
 /// One that is slow to exit sometimes seems to outlive it.
 const OUTLIVED: f64 = 5.0;
 const STOPPED: f64 = 0.2;
+/// A store may answer its clients before it exits, so a shorter failure can't show that it was outlived.
+pub(super) const TIME_TO_EXIT: Duration = Duration::from_millis(300);
 
 /// A failure of whichever request comes next.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,8 +56,11 @@ impl Reactions {
     pub fn observe(&mut self, episode: &Episode) {
         let failures = episode.faults.iter().filter(|each| each.fault.kind().fails_disk_requests());
         for failure in failures.filter(|each| each.is_confirmed()) {
-            if !episode.faults.iter().any(|other| stops_during(other, failure)) {
-                let had_stopped = failure.healed.iter().any(|healed| healed.detail.contains(HAD_STOPPED));
+            let had_stopped = failure.healed.iter().any(|healed| healed.detail.contains(HAD_STOPPED));
+            let had_time =
+                failure.window.is_some_and(|window| window.until.since(window.from) >= TIME_TO_EXIT)
+                    && !episode.faults.iter().any(|other| stops_during(other, failure));
+            if had_stopped || had_time {
                 *self.0.entry(failed(&failure.fault)).or_default() += if had_stopped { -1 } else { 1 };
             }
         }

@@ -163,7 +163,7 @@ impl<'a> Draft<'a> {
 
     /// Enough for clients to find a new leader, and to read what it holds.
     pub fn moment(&mut self) -> Duration {
-        let least = Duration::from_millis(150).max(self.knowledge.election_time() / 4);
+        let least = Duration::from_millis(150).max(self.knowledge.plain_election_time() / 4);
         self.between(least, least * 2)
     }
 
@@ -338,7 +338,7 @@ impl<'a> Draft<'a> {
     /// The same where a correct store may rightly elect none of them, so the wait is shorter.
     pub fn leader_if_any(&mut self, nodes: &Nodes, from: &Cue) -> Cue {
         let limit =
-            whole_milliseconds(self.knowledge.election_time() * 3 / 2).min(self.plan.store.ready.heal);
+            whole_milliseconds(self.knowledge.plain_election_time() * 3 / 2).min(self.plan.store.ready.heal);
         self.event("any-election", Occurrence::LeaderAmong(self.names(nodes)), from, limit)
     }
 

@@ -132,11 +132,12 @@ fn restart(draft: &mut Draft) -> Option<()> {
     Some(())
 }
 
-/// Interrupts a checkpoint on every follower, so whichever leads next shows the harm. The wait for one is spent on resets.
+/// Interrupts a checkpoint on every follower, so whichever leads next shows the harm. The wait for one begins with resets.
 fn interrupted_checkpoint(draft: &mut Draft) -> Option<()> {
     let victims = Some(draft.followers()).filter(|nodes| !nodes.is_empty()).unwrap_or(draft.all());
-    let began = sweep_checkpoint(draft, &victims, &Cue::default())?;
-    reset_often(draft, &Cue::default(), &began);
+    sweep_checkpoint(draft, &victims, &Cue::default())?;
+    let until = Cue::default().plus(draft.moment() * 3);
+    reset_often(draft, &Cue::default(), &until);
     Some(())
 }
 

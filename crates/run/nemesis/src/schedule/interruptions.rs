@@ -88,12 +88,14 @@ pub(super) fn disturb_start(draft: &mut Draft, victims: &Nodes, stop: &Injected,
 pub(super) fn sweep_start(draft: &mut Draft, victims: &Nodes, stop: &Injected, deadline: &Cue) {
     let mut now = stop.start.clone();
     for _ in 0..ERRORS_A_TASK {
-        if draft.allows(FaultKind::DiskError, victims) {
-            let error = fail_reads(draft, victims, &now);
-            draft.limit_wait(&error, draft.knowledge.start_limit());
-            draft.set_deadline(&error, deadline);
-            now = error.start;
-        }
+        let Some(kind) = hardest_stop(draft, victims).filter(|_| draft.allows(FaultKind::DiskError, victims))
+        else {
+            break;
+        };
+        let error = fail_reads(draft, victims, &now);
+        let stop = stop_after(draft, &error, kind, victims);
+        [&error, &stop].into_iter().for_each(|step| draft.set_deadline(step, deadline));
+        now = stop.start;
     }
     if draft.allows(FaultKind::CrashPoint, victims) {
         crash_repeatedly(draft, Activity::Start, victims, &now, deadline);
@@ -101,10 +103,8 @@ pub(super) fn sweep_start(draft: &mut Draft, victims: &Nodes, stop: &Injected, d
 }
 
 /// Stops `nodes` as they begin their next checkpoint, has it fail in some ways, and then crashes it at some of its steps.
-/// All the nodes meet each fault, since a store that can repair a replica hides what happens to only one. Returns when
-/// the checkpoint began.
-pub(super) fn sweep_checkpoint(draft: &mut Draft, nodes: &Nodes, at: &Cue) -> Option<Cue> {
-    let stop = hardest_stop(draft, nodes);
+/// All the nodes meet each fault, since a store that can repair a replica hides what happens to only one.
+pub(super) fn sweep_checkpoint(draft: &mut Draft, nodes: &Nodes, at: &Cue) -> Option<()> {
     if !draft.allows(FaultKind::CrashPoint, nodes) || draft.knowledge.checkpoint_events().is_empty() {
         return None;
     }
@@ -125,16 +125,23 @@ pub(super) fn sweep_checkpoint(draft: &mut Draft, nodes: &Nodes, at: &Cue) -> Op
         failures.push(Fault::DiskFull { nodes: nodes.clone(), free });
     }
     let mut now = all_stopped;
-    for (failure, stop) in failures.into_iter().zip(stop.into_iter().cycle()) {
+    for failure in failures {
+        let Some(kind) = hardest_stop(draft, nodes) else { break };
         let failure = draft.inject(failure, &now);
-        draft.limit_wait(&failure, draft.knowledge.start_limit());
-        let finished = failure.start.plus(draft.few_writes());
-        draft.heal(&failure, &finished);
-        now = draft.apply(stop, nodes, &finished, Duration::ZERO).start;
+        now = stop_after(draft, &failure, kind, nodes).start;
     }
     let ready = draft.ready(&now);
     crash_repeatedly(draft, Activity::Task, nodes, &now, &ready);
-    Some(first.start)
+    Some(())
+}
+
+/// Lets the disk `failure` last until `nodes` are stopped. They stay down for long enough to arm the next fault.
+fn stop_after(draft: &mut Draft, failure: &Injected, kind: FaultKind, nodes: &Nodes) -> Injected {
+    draft.limit_wait(failure, draft.knowledge.start_limit());
+    let finished = failure.start.plus(draft.few_writes());
+    let stop = draft.apply(kind, nodes, &finished, plan::Step::SHORTEST * 2);
+    draft.heal(failure, &stop.start);
+    stop
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -157,17 +164,17 @@ pub(super) fn disturb_catch_up(
 ) -> Option<Injected> {
     let is_rebuild = activity == Activity::Rebuild;
     let (axis, crashed, crashed_once_done) = match (is_rebuild, are_needed) {
-        (true, _) => (Axis::Rebuild, 3.5, 1.5),
+        (true, _) => (Axis::Rebuild, 3.0, 1.2),
         (false, false) => (Axis::CatchUp, 2.5, 1.5),
-        (false, true) => (Axis::UrgentCatchUp, 0.4, 0.2),
+        (false, true) => (Axis::UrgentCatchUp, 0.2, 0.1),
     };
     let stop = hardest_stop(draft, nodes);
     let in_a_rebuild = |kind, weight| if is_rebuild { draft.weight(kind, nodes, weight) } else { 0.0 };
     let values = [
-        (CatchUp::Undisturbed, 3.0),
+        (CatchUp::Undisturbed, 4.0),
         (CatchUp::Crashed, draft.weight(FaultKind::CrashPoint, nodes, crashed)),
-        (CatchUp::DiskError, in_a_rebuild(FaultKind::DiskError, 1.5)),
-        (CatchUp::ConnectionsReset, in_a_rebuild(FaultKind::ConnectionReset, 1.0)),
+        (CatchUp::DiskError, in_a_rebuild(FaultKind::DiskError, 0.8)),
+        (CatchUp::ConnectionsReset, in_a_rebuild(FaultKind::ConnectionReset, 0.8)),
         (CatchUp::CrashedOnceDone, if stop.is_some() { crashed_once_done } else { 0.0 }),
     ];
     match draft.choose(axis, values)? {
@@ -220,8 +227,11 @@ pub(super) fn crash_repeatedly(
     for (place, nth) in steps.into_iter().enumerate() {
         // Some leaders send a snapshot again at once, and some only after a second.
         if place == 1 && activity == Activity::Rebuild {
-            deadline =
-                draft.sooner(&deadline, &now, whole_milliseconds(draft.knowledge.election_time() * 7 / 4));
+            deadline = draft.sooner(
+                &deadline,
+                &now,
+                whole_milliseconds(draft.knowledge.plain_election_time() * 3 / 2),
+            );
         }
         let step = arm(draft, activity, nodes, &now, nth);
         draft.wait_until(&step, &deadline);

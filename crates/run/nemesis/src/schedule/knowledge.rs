@@ -23,6 +23,7 @@ const SHORTEST_START: Duration = Duration::from_millis(300);
 #[derive(Default)]
 pub(super) struct Knowledge {
     elections: Vec<Duration>,
+    first_election: Option<Duration>,
     longest_election: Option<Duration>,
     has_awaited_election: bool,
     /// From a restart that was the last step of its episode until the store was ready.
@@ -55,6 +56,7 @@ impl Knowledge {
     pub fn observe(&mut self, episode: &Episode) {
         self.has_awaited_election |= episode.waits.iter().any(|wait| wait.is_for_a_leader);
         self.elections.extend(episode.elections());
+        self.first_election = self.first_election.or(self.elections.first().copied());
         // Limits follow from the median. If a wait in vain counted for nothing, one that is too low could never rise.
         self.longest_election = self.elections.iter().copied().chain(self.longest_election).max();
         let missed = episode.waits.iter().filter(|wait| wait.event.starts_with(ELECTION) && !wait.occurred);
@@ -139,6 +141,12 @@ impl Knowledge {
         let mut elections = self.elections.clone();
         elections.sort();
         elections.get(elections.len() / 2).copied().unwrap_or(ASSUMED_ELECTION)
+    }
+
+    /// The same where no other fault delays the election, as none did the first.
+    pub fn plain_election_time(&self) -> Duration {
+        let median = self.election_time();
+        self.first_election.unwrap_or(median).clamp(median * 2 / 3, median)
     }
 
     pub fn likely_length(&self, script: &Script) -> Duration {

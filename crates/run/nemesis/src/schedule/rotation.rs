@@ -15,7 +15,7 @@ use history::NodeId;
 use plan::{Cue, FaultKind};
 use results::journal::Nodes;
 
-use super::absence::{Absence, Absent};
+use super::absence::{Absence, Absent, Notice};
 use super::background::{self, Failover};
 use super::choices::Axis;
 use super::crashes::{Crash, hardest_stop};
@@ -71,6 +71,12 @@ struct Quorum {
     may_be_stuck: bool,
 }
 
+impl Quorum {
+    fn ends_at_election(&self) -> bool {
+        self.service == Service::None && self.leaver == Leaver::Leader
+    }
+}
+
 pub(super) fn quorum_rotation(draft: &mut Draft) -> Option<()> {
     let mut quorum = first_quorum(draft)?;
     let switches = match quorum.service {
@@ -79,7 +85,12 @@ pub(super) fn quorum_rotation(draft: &mut Draft) -> Option<()> {
         _ => draft.choose(Axis::Switches, [(1, 7.0), (2, 2.0), (3, 0.8)])?,
     };
     for left in (0..switches).rev() {
-        quorum = switch(draft, quorum, left == 0)?;
+        // Nobody knows who leads after an election that was cut short, so no further switch can be planned.
+        let is_last = left == 0 || quorum.ends_at_election();
+        quorum = switch(draft, quorum, is_last)?;
+        if is_last {
+            break;
+        }
     }
     let activity = note_state(draft, &quorum);
     let back = quorum.absent.end(draft, &quorum.end);
@@ -110,7 +121,7 @@ fn first_quorum(draft: &mut Draft) -> Option<Quorum> {
 /// Replaces the `old` quorum with its absent nodes and as few of its members as can be.
 fn switch(draft: &mut Draft, old: Quorum, is_last: bool) -> Option<Quorum> {
     // The switch after an election must come before the new leader has replicated anything.
-    let is_urgent = old.service == Service::None && old.leaver == Leaver::Leader;
+    let is_urgent = old.ends_at_election();
     let leavers = [(Leaver::Leader, 9.0), (Leaver::Follower, if is_urgent { 0.0 } else { 1.0 })];
     let leaver = draft.choose(Axis::Leaver, leavers)?;
     let (returners, skipped) = (old.absent.nodes.clone(), usize::from(leaver == Leaver::Follower));
@@ -124,7 +135,17 @@ fn switch(draft: &mut Draft, old: Quorum, is_last: bool) -> Option<Quorum> {
         true if crash.damages_disk() && draft.allows(FaultKind::Pause, &leavers) => {
             Absence::Plain(FaultKind::Pause)
         }
-        true => Absence::choose(draft, &leavers, is_last, !is_urgent && crash != Crash::InARequest)?,
+        true => Absence::choose(
+            draft,
+            &leavers,
+            is_last,
+            match crash {
+                _ if is_urgent => Notice::None,
+                Crash::InARequest => Notice::None,
+                Crash::None | Crash::Plain(_) => Notice::Any,
+                _ => Notice::Brief,
+            },
+        )?,
         // A node that is being restarted can't be kept out by stopping it.
         false => draft.note(Axis::Absence, Absence::Plain(FaultKind::Partition)),
     };
