@@ -40,6 +40,12 @@ pub struct PlanFlags {
     #[arg(long = "var", value_name = "NAME=VALUE", value_parser = variable)]
     vars: Vec<(String, String)>,
 
+    /// Begin from what earlier runs kept in this folder, and add what this one learns and covers.
+    // On, a run skips the first failover and tries what the last ones left out; the gain was not measured. Off because a
+    // run then depends on more than its plan and seed. Turn it on in CI and for nightly runs. See journal/corpus.md.
+    #[arg(long, value_name = "DIR")]
+    pub corpus: Option<PathBuf>,
+
     /// Serve Prometheus metrics at this address while the command lasts.
     // On, a dashboard shows a run's failures before it ends; no gain was measured. Off because the port has no
     // authentication. Turn it on for a long run or hunt, at an address that only Prometheus can reach. See

@@ -12,6 +12,7 @@ mod check;
 mod ci;
 mod claim;
 mod conform;
+mod corpus;
 mod doctor;
 mod exit;
 mod export;

@@ -25,6 +25,7 @@ use verdict::{RunDir, RunResult};
 use self::findings::Findings;
 use crate::ci::{CiFlags, Outcome};
 use crate::claim::{Claim, Purpose};
+use crate::corpus::Corpus;
 use crate::exit::usage;
 use crate::flags::{self, ModeFlags, PlanFlags};
 use crate::folder::{self, publish};
@@ -84,6 +85,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
     let first = arguments.plan.load()?;
     let (fleet, metrics) = (arguments.mode.access()?, arguments.plan.serve_metrics()?);
+    let mut corpus = arguments.plan.corpus.as_deref().map(Corpus::open).transpose()?.unwrap_or_default();
     let folder =
         arguments.plan.out.clone().unwrap_or_else(|| folder::new_under_runs(&format!("{}-hunt", first.name)));
     let _claim = Claim::of(&folder, Purpose::Runs)?;
@@ -92,11 +94,12 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
         let group = Group::new(fleet.clone(), arguments.jobs, &first).await?;
         let (jobs, seed) = (count(group.jobs() as u64, "run"), first.seed);
         say!("hunting in {} with {jobs} at once, from seed {seed}, into {}", first.name, folder.display());
-        let mut findings = Hunter::new(&arguments, &first, &folder, group, metrics).hunt().await?;
+        let mut findings =
+            Hunter::new(&arguments, &first, &folder, &mut corpus, group, metrics).hunt().await?;
 
         if let Some(time) = arguments.shrink.filter(|_| !findings.is_cut_short()) {
             findings.save(&first.name, &folder);
-            shrink_each(&mut findings, time, arguments.jobs, fleet).await;
+            shrink_each(&mut findings, &mut corpus, &first, time, arguments.jobs, fleet).await;
         }
         let hunt = findings.save(&first.name, &folder);
         output.print(&hunt, || hunt.render(&folder))?;
@@ -108,6 +111,8 @@ pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
 /// Shrinks the runs with new failures. The outcome does not change the hunt's verdict.
 async fn shrink_each(
     findings: &mut Findings,
+    corpus: &mut Corpus,
+    plan: &Plan,
     time: Duration,
     jobs: Option<NonZero<usize>>,
     fleet: Option<Fleet>,
@@ -118,6 +123,7 @@ async fn shrink_each(
         match shrink(request).await {
             Ok(shrunk) => {
                 findings.add_shrunk(&run, &shrunk);
+                shrunk.plan.iter().for_each(|file| corpus.add_failure(plan, &shrunk.signatures, file));
                 if shrunk.interrupted {
                     return;
                 }
@@ -140,7 +146,7 @@ struct Hunter<'a> {
     is_open: bool,
     findings: Findings,
     /// What the runs so far have learnt, for the next to start from.
-    prior: plan::Prior,
+    corpus: &'a mut Corpus,
     /// The tasks that write the reports of finished runs, and prune their folders.
     filing: JoinSet<()>,
     line: StatusLine,
@@ -152,6 +158,7 @@ impl<'a> Hunter<'a> {
         arguments: &'a Arguments,
         first: &'a Plan,
         folder: &'a Path,
+        corpus: &'a mut Corpus,
         group: Group<u64>,
         metrics: Option<Metrics>,
     ) -> Hunter<'a> {
@@ -160,7 +167,7 @@ impl<'a> Hunter<'a> {
         Hunter {
             arguments,
             first,
-            prior: first.faults.prior.clone(),
+            corpus,
             folder,
             group,
             began,
@@ -217,7 +224,7 @@ impl<'a> Hunter<'a> {
             return Ok(());
         }
         plan.workload.duration = wanted.min(Duration::from_secs(left.as_secs())).max(shortest);
-        plan.faults.prior = self.prior.clone();
+        self.corpus.inform(&mut plan);
         // A short run would spend much of its time on single faults of the kinds that it had yet to confirm.
         plan.faults.require_every_kind &= self.started == 0;
 
@@ -228,6 +235,7 @@ impl<'a> Hunter<'a> {
         let goes_on = !plan.known_failures.is_empty() || rng.random_bool(chance);
         let on_failure = if goes_on { OnFailure::Continue } else { OnFailure::ReadBack };
         if self.started == 0 {
+            self.corpus.replay_in(&mut plan);
             folder::note_not_run(self.folder, &[findings::THE_REST]);
         }
         self.started += 1;
@@ -263,7 +271,7 @@ impl<'a> Hunter<'a> {
             self.group.running().for_each(|run| run.cancel());
         }
         self.metrics.iter().for_each(|metrics| metrics.add_finished(&result));
-        result.coverage.add_to(&mut self.prior);
+        self.corpus.add_run(&RunDir::at(&folder));
         let news = self.findings.add(&folder, result.clone(), seen_at - self.began);
         // Whoever reads of a finding must also see it in the metrics.
         self.review();

@@ -114,8 +114,11 @@ impl<T> Group<T> {
     pub fn start(&mut self, plan: Plan, on_failure: OnFailure, folder: PathBuf, tag: T) {
         let ((progress, status), cancel) = (watch::channel(Status::default()), CancellationToken::new());
         let options = Options { on_failure, metrics: None, progress: Some(progress), cancel: cancel.clone() };
-        let (id, runner, run_dir) =
-            (RunId::random(), Runner { fleet: self.fleet.clone(), options }, RunDir::at(&folder));
+        let (id, runner, run_dir) = (
+            RunId::random(),
+            Runner { fleet: self.fleet.clone(), options, corpus: None },
+            RunDir::at(&folder),
+        );
         self.running.insert(id.clone(), Running { tag, folder, status, cancel, failed_at: None });
         let run = async move {
             let result = runner.run(plan, &id, &run_dir).await;

@@ -84,6 +84,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let (fleet, on_failure) = (mode.access()?, if fail_fast { OnFailure::Stop } else { OnFailure::Continue });
     let runner = Runner {
         fleet,
+        corpus: flags.corpus.clone(),
         options: Options { on_failure, metrics: flags.serve_metrics()?, ..Options::default() },
     };
     let folder = flags.out.unwrap_or_else(|| new_under_runs(&plan.name));

@@ -1,5 +1,7 @@
 //! One run from start to end, locally or on a fleet.
 
+use std::path::PathBuf;
+
 use controller::{OnFailure, Unfit};
 use coordination::RunId;
 use plan::Plan;
@@ -10,6 +12,7 @@ use tracing::warn;
 use verdict::{RunDir, RunResult};
 
 use super::{Fleet, Metrics, local, remote};
+use crate::corpus::Corpus;
 use crate::exit::usage;
 use crate::output::say;
 
@@ -17,11 +20,18 @@ use crate::output::say;
 pub struct Runner {
     pub fleet: Option<Fleet>,
     pub options: Options,
+    /// The folder of a corpus that each run begins from and adds to.
+    pub corpus: Option<PathBuf>,
 }
 
 impl Runner {
     pub async fn run(&self, plan: Plan, id: &RunId, run_dir: &RunDir) -> anyhow::Result<RunResult> {
-        let plan = with_images(plan).await?;
+        let mut corpus = self.corpus.as_deref().map(Corpus::open).transpose()?;
+        let mut plan = with_images(plan).await?;
+        if let Some(corpus) = &corpus {
+            corpus.replay_in(&mut plan);
+            corpus.inform(&mut plan);
+        }
         std::fs::create_dir_all(run_dir.folder())?;
         self.options.say(format!(
             "run {id} of {}, seed {}, into {}",
@@ -37,6 +47,7 @@ impl Runner {
         if let Some(error) = result.is_ok().then(|| store.link_shipped(run_dir.folder()).err()).flatten() {
             warn!("the saved plans may not find the files that they ship: {error}");
         }
+        corpus.iter_mut().filter(|_| result.is_ok()).for_each(|corpus| corpus.add_run(run_dir));
         result.map_err(|error| if error.is::<Unfit>() { usage(error) } else { error })
     }
 }

@@ -57,7 +57,7 @@ pub enum Strategy {
     Rounds,
 }
 
-/// What earlier runs have learnt of the store, for the search to start from. `hunt` fills it in.
+/// What earlier runs have learnt of the store, for the search to start from. `hunt` and `--corpus` fill it in.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Prior {
@@ -65,7 +65,11 @@ pub struct Prior {
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub election: Option<Duration>,
-    /// How many times the store has been crashed at each kind of event.
+    /// The rest, in a form that is the search's own.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub learned: String,
+    /// Has no effect. The saved plans of some runs have it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub crash_points: BTreeMap<String, u32>,
 }
 

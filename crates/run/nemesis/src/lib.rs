@@ -73,7 +73,7 @@ pub use requests::{
     AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, ExamineCluster, Examined, Finish,
     FlushEvents, FoundCluster, Hold, PollExits, Progress, Settings,
 };
-pub use schedule::{Schedule, Scheduler, Situation, Turn, scheduler};
+pub use schedule::{Learned, Schedule, Scheduler, Situation, Turn, scheduler};
 
 /// Held by the one nemesis that may write the journal.
 pub const LEADER_KEY: Key<RoleName> = Key::new("faults/nemesis");

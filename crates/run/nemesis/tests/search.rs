@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use adapters::Shard;
 use history::{NodeId, Time};
-use nemesis::{Situation, Turn, scheduler};
+use nemesis::{Learned, Situation, Turn, scheduler};
 use plan::{FaultKind, Faults, Overrides, Plan, Script, Waits};
 use results::journal::{Covers, Ending, Episode, Injection, Origin, Wait};
 use sandbox::Evidence;
@@ -355,4 +355,36 @@ fn a_disk_failure_that_the_store_outlives_is_followed_by_more_crashes_than_one_t
     let uses =
         |failure| choices.iter().filter(|it| **it == format!("Crash=AfterDiskFailure({failure})")).count();
     assert!(uses("Full") > 5 * uses("Sync") && uses("Sync") > 0, "{} and {}", uses("Full"), uses("Sync"));
+}
+
+/// Runs of three episodes that each began afresh would all begin with the same few choices.
+#[test]
+fn short_runs_that_pass_on_what_they_learned_cover_more_than_runs_that_do_not() {
+    let covered = |passes_on: bool| {
+        let (mut learned, mut scripts) = (Learned::default(), Vec::new());
+        for seed in 0..8 {
+            let mut plan = plan(seed, 3, "kinds = 'all'");
+            if passes_on {
+                learned.pass_to(&mut plan.faults.prior);
+            }
+            let episodes = episodes(&plan, 3, HOUR, Duration::from_millis(300));
+            learned.add(&plan, &episodes);
+            scripts.extend(episodes.into_iter().map(|episode| episode.script));
+        }
+        let failovers = scripts.iter().filter(|script| script.name == "failover").count();
+        (failovers, scripts.into_iter().flat_map(|script| script.choices).collect::<BTreeSet<_>>().len())
+    };
+    let (with, without) = (covered(true), covered(false));
+    assert!((with.0, without.0) == (1, 8) && with.1 > without.1, "{with:?} and {without:?}");
+}
+
+#[test]
+fn another_build_has_its_elections_measured_again() {
+    let mut plan = plan(1, 3, "kinds = 'all'");
+    let mut learned = Learned::default();
+    learned.add(&plan, &episodes(&plan, 3, HOUR, Duration::from_millis(300)));
+    learned.pass_to(&mut plan.faults.prior);
+    assert_ne!(scripts(&plan, 1)[0].name, "failover");
+    plan.store.digests.insert("db".into(), "another".into());
+    assert_eq!(scripts(&plan, 1)[0].name, "failover");
 }

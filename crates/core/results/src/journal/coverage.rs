@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use history::{Interval, count};
-use plan::{FaultKind, Prior};
+use plan::FaultKind;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -104,16 +104,6 @@ impl Coverage {
         ];
         let gaps: Vec<&str> = gaps.into_iter().filter(|(is_gap, _)| *is_gap).map(|(_, gap)| gap).collect();
         (!gaps.is_empty()).then(|| format!("Not tested: {}.", gaps.join("; ")))
-    }
-
-    /// Adds what this run learnt to what later runs of the same plan start from.
-    pub fn add_to(&self, prior: &mut Prior) {
-        let election = self.median_election_s.map(|seconds| Duration::from_millis((seconds * 1e3) as u64));
-        prior.election = election.or(prior.election);
-        for (point, crashes) in self.crash_points.iter().filter(|(_, crashes)| **crashes > 0) {
-            let count = prior.crash_points.entry(point.clone()).or_default();
-            *count = count.saturating_add(*crashes);
-        }
     }
 }
 

@@ -10,11 +10,14 @@ use std::fmt::Debug;
 
 use plan::Script;
 use rand::Rng;
+use serde::{Deserialize, Serialize};
 
 /// How much a value's use counts alone, in a pair and in a triple. Pairs are covered first.
 const STRENGTHS: [f64; 3] = [1.0, 1.0, 0.3];
 /// Up to this many uses are added to a value's own, so that seeds differ in their order.
 const NOISE: f64 = 2.0;
+/// Every count is halved when one reaches this, or a value that has only now become possible would take every turn.
+const MAX_USES: u32 = 1000;
 
 /// One question about an episode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,14 +100,12 @@ impl Axis {
     }
 }
 
-/// An axis with the name of one of its values.
-type Choice = (Axis, String);
-
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Tally {
-    /// By a choice, followed by up to two that it was combined with.
-    uses: BTreeMap<Vec<Choice>, u32>,
-    /// By shard. An episode begins in the state that the last one left.
+    /// By the [`label`] of a choice, followed by those of up to two that it was combined with.
+    uses: BTreeMap<String, u32>,
+    /// The latest label, by shard. An episode begins in the state that the last one left.
+    #[serde(skip)]
     latest: BTreeMap<(usize, Axis), String>,
 }
 
@@ -116,13 +117,16 @@ pub(super) fn label(axis: Axis, value: &impl Debug) -> String {
 impl Tally {
     /// Counts the choice with this [`label`]. One that this version does not know is ignored.
     pub fn count(&mut self, shard: usize, label: &str) {
-        let Some((name, value)) = label.split_once('=') else { return };
+        let Some((name, _)) = label.split_once('=') else { return };
         let Some(axis) = Axis::ALL.into_iter().find(|axis| format!("{axis:?}") == name) else { return };
-        for combination in self.combinations(shard, axis, value) {
+        for (combination, _) in self.combinations(shard, axis, label.to_owned()) {
             let uses = self.uses.entry(combination).or_default();
             *uses = uses.saturating_add(1);
         }
-        self.latest.insert((shard, axis), value.to_owned());
+        if self.uses[label] >= MAX_USES {
+            self.uses.values_mut().for_each(|uses| *uses /= 2);
+        }
+        self.latest.insert((shard, axis), label.to_owned());
     }
 
     pub fn count_all(&mut self, script: &Script) {
@@ -138,11 +142,10 @@ impl Tally {
         rng: &mut impl Rng,
     ) -> Option<T> {
         let use_by_weight = |(value, weight): (T, f64)| {
-            let weighted_uses = |combination: Vec<Choice>| {
-                STRENGTHS[combination.len() - 1]
-                    * f64::from(self.uses.get(&combination).copied().unwrap_or(0))
+            let weighted_uses = |(combination, others): (String, usize)| {
+                STRENGTHS[others] * f64::from(self.uses.get(&combination).copied().unwrap_or(0))
             };
-            let combinations = self.combinations(shard, axis, &format!("{value:?}"));
+            let combinations = self.combinations(shard, axis, label(axis, &value));
             let uses: f64 = combinations.into_iter().map(weighted_uses).sum();
             ((uses + rng.random_range(0.0..NOISE)) / weight, value)
         };
@@ -150,13 +153,13 @@ impl Tally {
         ranked.min_by(|(one, _), (other, _)| one.total_cmp(other)).map(|(_, value)| value)
     }
 
-    fn combinations(&self, shard: usize, axis: Axis, value: &str) -> Vec<Vec<Choice>> {
-        let mut combinations = vec![vec![(axis, value.to_owned())]];
-        for &other in axis.interacts_with() {
-            let Some(latest) = self.latest.get(&(shard, other)) else { continue };
-            let shorter = combinations.iter().filter(|combination| combination.len() < STRENGTHS.len());
+    /// Each with the number of other choices in it.
+    fn combinations(&self, shard: usize, axis: Axis, label: String) -> Vec<(String, usize)> {
+        let mut combinations = vec![(label, 0)];
+        for latest in axis.interacts_with().iter().filter_map(|&other| self.latest.get(&(shard, other))) {
+            let shorter = combinations.iter().filter(|(_, others)| others + 1 < STRENGTHS.len());
             let longer: Vec<_> =
-                shorter.map(|it| [it.clone(), vec![(other, latest.clone())]].concat()).collect();
+                shorter.map(|(labels, others)| (format!("{labels} {latest}"), others + 1)).collect();
             combinations.extend(longer);
         }
         combinations

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::{FaultKind, Plan, Prior, Role, Script};
+use plan::{FaultKind, Plan, Role, Script};
 use results::journal::{Ending, Episode};
 
 use super::choices::Tally;
 use super::disk_failures::Reactions;
+use super::learned::Learned;
 
 /// The name of a wait for a leader that a correct store should elect.
 pub(super) const ELECTION: &str = "election";
@@ -45,10 +46,13 @@ pub(super) struct Knowledge {
 }
 
 impl Knowledge {
-    pub fn new(prior: &Prior) -> Knowledge {
+    pub fn new(election: Option<Duration>, learned: &Learned) -> Knowledge {
         Knowledge {
-            elections: prior.election.into_iter().collect(),
-            has_awaited_election: prior.election.is_some(),
+            elections: election.into_iter().collect(),
+            has_awaited_election: election.is_some(),
+            choices: learned.choices.clone(),
+            events: learned.events.clone(),
+            routine_events: learned.routine_events.clone(),
             ..Knowledge::default()
         }
     }
@@ -138,9 +142,13 @@ impl Knowledge {
 
     /// The median time from losing a leader to having another.
     pub fn election_time(&self) -> Duration {
+        self.measured_election_time().unwrap_or(ASSUMED_ELECTION)
+    }
+
+    pub fn measured_election_time(&self) -> Option<Duration> {
         let mut elections = self.elections.clone();
         elections.sort();
-        elections.get(elections.len() / 2).copied().unwrap_or(ASSUMED_ELECTION)
+        elections.get(elections.len() / 2).copied()
     }
 
     /// The same where no other fault delays the election, as none did the first.

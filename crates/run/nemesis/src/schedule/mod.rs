@@ -17,6 +17,7 @@ pub(crate) mod early_jumps;
 mod families;
 mod interruptions;
 mod knowledge;
+mod learned;
 mod owed;
 mod rotation;
 mod rounds;
@@ -34,6 +35,7 @@ use self::owed::Owed;
 use self::rounds::Rounds;
 use self::search::Search;
 
+pub use self::learned::Learned;
 pub use self::rounds::Schedule;
 pub use self::situation::Situation;
 pub(crate) use self::situation::{damages_a_disk, keeps_to_its_shard};

@@ -15,6 +15,7 @@ use super::draft::Draft;
 use super::draw::duration;
 use super::families::Family;
 use super::knowledge::Knowledge;
+use super::learned::Learned;
 use super::rounds::{Rounds, Schedule};
 use super::transitions::{Setting, Transitions};
 use super::{Scheduler, Situation, Turn};
@@ -53,11 +54,12 @@ impl<'a> Search<'a> {
         };
         let aimed = plan.faults.kinds.iter().copied().filter(is_aimed).collect();
         let rounds = Rounds::new(Schedule::of(plan, &plan.faults.scripts, aimed, plan.seed));
+        let learned = Learned::of(plan);
         Search {
             plan,
             rounds,
-            knowledge: Knowledge::new(&plan.faults.prior),
-            transitions: Transitions::default(),
+            knowledge: Knowledge::new(learned.election.or(plan.faults.prior.election), &learned),
+            transitions: learned.transitions,
             turns: 0,
             missing_kinds_tried: Vec::new(),
             failed_kinds: BTreeSet::new(),

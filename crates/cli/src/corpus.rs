@@ -1,0 +1,199 @@
+//! `--corpus`: what earlier runs learned and covered, and the failures that they shrank.
+//!
+//! A corpus is one file in a folder, which commands may share: each locks the folder to add a run. It changes only which
+//! faults come first, so trouble in saving it never changes a verdict.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use history::Draft;
+use nemesis::Learned;
+use plan::{FaultKind, Plan, Script};
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+use verdict::RunDir;
+
+use crate::exit::usage;
+
+const FILE: &str = "corpus.json";
+const VERSION: u32 = 1;
+/// Only the latest failures are kept, since each takes time from every later command.
+const MAX_FAILURES: usize = 5;
+/// A shrunk failure often depends on a race.
+const REPLAYS: usize = 3;
+
+#[derive(Default)]
+pub struct Corpus {
+    /// `None` if it lasts only as long as the command.
+    folder: Option<PathBuf>,
+    contents: Contents,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Contents {
+    faultline_corpus: u32,
+    learned: Learned,
+    /// The latest first.
+    failures: Vec<Failure>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Failure {
+    signatures: Vec<String>,
+    /// The [`limits`] of the plan that it was found under.
+    limits: serde_json::Value,
+    scripts: Vec<Script>,
+}
+
+impl Default for Contents {
+    fn default() -> Contents {
+        Contents { faultline_corpus: VERSION, learned: Learned::default(), failures: Vec::new() }
+    }
+}
+
+impl Corpus {
+    /// Makes the folder if it is missing.
+    pub fn open(folder: &Path) -> Result<Corpus> {
+        let contents =
+            fs::create_dir_all(folder).map_err(Into::into).and_then(|()| read(folder)).map_err(|error| {
+                usage(format!(
+                    "{} can't be used: {error:#}; give --corpus another folder",
+                    folder.join(FILE).display()
+                ))
+            })?;
+        Ok(Corpus { folder: Some(folder.to_owned()), contents })
+    }
+
+    /// Has the search of `plan` go on from where earlier runs stopped.
+    pub fn inform(&self, plan: &mut Plan) {
+        let mut informed = plan.clone();
+        self.contents.learned.pass_to(&mut informed.faults.prior);
+        keep_if_valid(plan, informed);
+    }
+
+    /// Has `plan` replay each earlier failure that it allows and has time for, before it draws any fault.
+    pub fn replay_in(&self, plan: &mut Plan) {
+        // A plan's own scripts are not held to the targets of its power losses.
+        let is_allowed = plan.faults.named_targets(FaultKind::PowerLoss).is_empty();
+        let limits = limits(plan);
+        for failure in self.contents.failures.iter().filter(|failure| is_allowed && failure.limits == limits)
+        {
+            let once = |script: &Script| Script { repeat: false, optional: true, ..script.clone() };
+            let mut replaying = plan.clone();
+            replaying.faults.scripts.extend((0..REPLAYS).flat_map(|_| &failure.scripts).map(once));
+            keep_if_valid(plan, replaying);
+        }
+    }
+
+    pub fn add_run(&mut self, run: &RunDir) {
+        self.change(|contents| {
+            let facts = run.facts()?;
+            contents.learned.add(&facts.plan, &facts.journal.episodes);
+            Ok(())
+        });
+    }
+
+    /// Adds a failure of `plan`, which the plan in the file `shrunk` reproduces.
+    pub fn add_failure(&mut self, plan: &Plan, signatures: &[String], shrunk: &Path) {
+        self.change(|contents| {
+            let scripts = Plan::load(shrunk, &Default::default())?.faults.scripts;
+            contents.failures.retain(|failure| failure.signatures != signatures);
+            contents
+                .failures
+                .insert(0, Failure { signatures: signatures.to_vec(), limits: limits(plan), scripts });
+            contents.failures.truncate(MAX_FAILURES);
+            Ok(())
+        });
+    }
+
+    fn change(&mut self, change: impl FnOnce(&mut Contents) -> Result<()>) {
+        let attempt = || {
+            let Some(folder) = &self.folder else { return change(&mut self.contents) };
+            let lock = File::open(folder)?;
+            lock.lock()?;
+            self.contents = read(folder)?;
+            change(&mut self.contents)?;
+            Ok(Draft::replace(&folder.join(FILE), &serde_json::to_vec(&self.contents)?)?)
+        };
+        if let Err(error) = attempt() {
+            warn!("the corpus was left as it was: {error:#}");
+        }
+    }
+}
+
+fn read(folder: &Path) -> Result<Contents> {
+    let contents: Contents = match fs::read(folder.join(FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Contents::default(),
+        bytes => serde_json::from_slice(&bytes?)?,
+    };
+    ensure!(contents.faultline_corpus <= VERSION, "a later version of Faultline wrote it");
+    Ok(contents)
+}
+
+/// All that says which faults the store must survive. A script that was drawn under other limits might exceed these.
+fn limits(plan: &Plan) -> serde_json::Value {
+    let (store, faults) = (&plan.store, &plan.faults);
+    let of_store =
+        (store.nodes, store.syncs, &store.tolerates, &store.groups, store.action_names(), plan.persistence());
+    serde_json::json!([
+        of_store,
+        *faults.kinds,
+        faults.shapes,
+        faults.tune,
+        faults.scripts,
+        plan.workload.model
+    ])
+}
+
+fn keep_if_valid(plan: &mut Plan, changed: Plan) {
+    if changed.check().is_ok() {
+        *plan = changed;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STORE: &str = "store = { nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }";
+    const SCRIPT: &str = "scripts = [{ name = 'it', repeat = true, steps = [{ at = '0s', until = '1s', fault.kill = 'all' }] }]";
+
+    fn plan(faults: &str) -> Plan {
+        Plan::parse(&format!("{STORE}\n[faults]\n{faults}"), Path::new("plan.toml"), &Default::default())
+            .unwrap()
+    }
+
+    #[test]
+    fn commands_that_share_a_corpus_keep_each_others_failures_and_replay_them_only_under_the_same_limits() {
+        let folder = tempfile::tempdir().unwrap();
+        let (shrunk, kills) = (folder.path().join("shrunk.toml"), "kinds = ['kill']");
+        fs::write(&shrunk, format!("{STORE}\n[faults]\n{SCRIPT}")).unwrap();
+        let open = || Corpus::open(&folder.path().join("corpus")).unwrap();
+        for (mut corpus, signature) in [(open(), "one"), (open(), "two"), (open(), "one")] {
+            corpus.add_failure(&plan(kills), &[signature.into()], &shrunk);
+        }
+        let replays = |faults: &str| {
+            let mut plan = plan(faults);
+            open().replay_in(&mut plan);
+            plan.faults.scripts.iter().filter(|script| script.optional && !script.repeat).count()
+        };
+        assert_eq!(replays(kills), 2 * REPLAYS);
+        assert_eq!(replays("kinds = ['pause']"), 0);
+        assert_eq!(replays("kinds = ['kill']\ntune.kill.targets = ['one']"), 0);
+    }
+
+    #[test]
+    fn a_file_that_is_not_a_corpus_is_refused_and_never_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut opened_before, file) = (Corpus::open(folder.path()).unwrap(), folder.path().join(FILE));
+        for text in ["{}", "", r#"{"faultline_corpus": 2, "learned": {}, "failures": []}"#] {
+            fs::write(&file, text).unwrap();
+            let error = Corpus::open(folder.path()).err().unwrap().to_string();
+            assert!(error.contains("give --corpus another folder"), "{error}");
+            opened_before.change(|_| Ok(()));
+            assert_eq!(fs::read_to_string(&file).unwrap(), text);
+        }
+    }
+}
