@@ -15,14 +15,14 @@ pub(super) enum Clock {
     True,
     /// The old leader's lease outlasts its followers' promise.
     LeaverBehind,
+    /// Only its monotonic clock. That runs fast after the heal, which shortens the next election.
+    LeaverSlow,
     /// The old leader expires things early, and its timestamps are later than its successor's.
     LeaverAhead,
     CarrierBehind,
     /// The new leader forgets sessions, while their requests are being retried.
     CarrierAhead,
     CarrierStrobed,
-    /// The carrier times out first, and sooner.
-    CarrierFast,
 }
 
 /// The nodes and the moments of one change of leader.
@@ -46,7 +46,7 @@ pub(super) fn choose_clock(
     let may_lag = keep_running && [ClockJump, ClockRate].iter().any(|kind| draft.allows(*kind, leavers));
     let values = [
         (Clock::True, 3.0),
-        (Clock::CarrierFast, draft.weight(ClockRate, carriers, 3.0)),
+        (Clock::LeaverSlow, draft.weight(ClockRate, leavers, 2.5)),
         (Clock::LeaverBehind, 2.5 * f64::from(may_lag)),
         (Clock::LeaverAhead, draft.weight(ClockJump, leavers, jumps * f64::from(may_wait))),
         (Clock::CarrierBehind, draft.weight(ClockJump, carriers, jumps)),
@@ -66,7 +66,7 @@ impl Clock {
         at: &Cue,
     ) -> (Option<Injected>, Cue) {
         let step = match self {
-            Clock::True | Clock::LeaverBehind | Clock::CarrierFast => return (None, at.clone()),
+            Clock::True | Clock::LeaverBehind | Clock::LeaverSlow => return (None, at.clone()),
             Clock::LeaverAhead => set_clock(draft, ClockJump, leavers, 1, at),
             Clock::CarrierBehind => set_clock(draft, ClockJump, carriers, -1, at),
             Clock::CarrierAhead => set_clock(draft, ClockJump, carriers, 1, at),
@@ -79,14 +79,16 @@ impl Clock {
     pub fn apply(self, draft: &mut Draft, prepared: Option<Injected>, failover: &Failover) {
         let Failover { leavers, carriers, cut, elected, end } = *failover;
         prepared.inspect(|step| draft.heal(step, end));
-        // The heal slews a fast clock back by slowing it for as long, so that is healed early.
-        let fast = (ClockRate, carriers, 1, elected);
-        let settings = match self {
+        let mut settings = match self {
             // A jump stretches only the lease that is running, so it comes after the cut.
-            Clock::LeaverBehind => vec![(ClockJump, leavers, -1, end), (ClockRate, leavers, -1, end), fast],
-            Clock::CarrierFast => vec![fast],
-            _ => Vec::new(),
+            Clock::LeaverBehind => vec![(ClockJump, leavers, -1, end), (ClockRate, leavers, -1, end)],
+            Clock::LeaverSlow => vec![(ClockRate, leavers, -1, end)],
+            _ => return,
         };
+        // The heal slews a fast clock back by slowing it for as long, which at a high rate all but stops the new leader.
+        if draft.plan.store.tolerates.clock_rate_percent() < 50 {
+            settings.push((ClockRate, carriers, 1, elected));
+        }
         for (kind, nodes, sign, until) in settings {
             if draft.allows(kind, nodes) && (kind == ClockRate || draft.chance(share_of_jumps(draft))) {
                 let step = set_clock(draft, kind, nodes, sign, cut);
@@ -192,14 +194,17 @@ fn hold_between(draft: &mut Draft, fault: Fault<Nodes>, at: &Cue, until: &Cue) {
     draft.set_deadline(&step, until);
 }
 
-/// Delays every packet by enough for the nemesis to see a new leader, and cut it off, before its first write arrives.
-pub(super) fn slow_replication(draft: &mut Draft, at: &Cue, elected: &Cue) {
-    let all = draft.all();
+/// Delays every packet by enough for the nemesis to cut a new leader off between two of its messages. Returns when to do
+/// that: before its first write arrives, or a few round trips into the catch-up of its followers.
+pub(super) fn slow_replication(draft: &mut Draft, at: &Cue, elected: &Cue) -> Cue {
+    let (all, by) = (draft.all(), whole_milliseconds(draft.few_writes() / 2));
+    let messages = if draft.chance(0.5) { 0 } else { draft.rng.random_range(1..=6) };
+    let end = elected.plus(by * messages);
     if draft.allows(Delay, &all) && draft.plan.faults.tuned_size(Delay).is_none() {
-        let by = draft.few_writes() / 2;
         let step = draft.inject(Fault::Delay { nodes: all, by }, at);
-        draft.heal(&step, &elected.plus(by * 3));
+        draft.heal(&step, &end.plus(by * 3));
     }
+    end
 }
 
 /// A fault of `kind` that still lets elections succeed, unless the plan gives its size.

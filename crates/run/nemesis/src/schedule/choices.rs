@@ -7,15 +7,20 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use plan::Script;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 /// How much a value's use counts alone, in a pair and in a triple. Pairs are covered first.
 const STRENGTHS: [f64; 3] = [1.0, 1.0, 0.3];
-/// Up to this many uses are added to a value's own, so that seeds differ in their order.
-const NOISE: f64 = 2.0;
+/// A value begins each run with up to this many uses, so that seeds differ in their order. If that were drawn afresh for each
+/// choice, a rare value would soon be lucky, and short runs would be full of rare values.
+const HEAD_START: f64 = 1.0;
+/// Up to this many more are drawn for each choice.
+const NOISE: f64 = 0.3;
 /// Every count is halved when one reaches this, or a value that has only now become possible would take every turn.
 const MAX_USES: u32 = 1000;
 
@@ -53,10 +58,12 @@ pub(super) enum Axis {
     Background,
     /// Which file an error is aimed at.
     File,
+    /// See [`Tally::owes_exposure`].
+    OwesExposure,
 }
 
 impl Axis {
-    const ALL: [Axis; 19] = {
+    const ALL: [Axis; 20] = {
         use Axis::*;
         [
             Family,
@@ -78,6 +85,7 @@ impl Axis {
             Clock,
             Background,
             File,
+            OwesExposure,
         ]
     };
 
@@ -85,7 +93,7 @@ impl Axis {
     fn interacts_with(self) -> &'static [Axis] {
         use Axis::*;
         match self {
-            Family | Switches | Lag | State | File => &[],
+            Family | Switches | Lag | State | File | OwesExposure => &[],
             LagLength => &[Lag],
             Leaver | CatchUp | UrgentCatchUp | Rebuild => &[State],
             Victims => &[Family],
@@ -107,6 +115,9 @@ pub(super) struct Tally {
     /// The latest label, by shard. An episode begins in the state that the last one left.
     #[serde(skip)]
     latest: BTreeMap<(usize, Axis), String>,
+    /// The run's.
+    #[serde(skip)]
+    pub seed: u64,
 }
 
 /// How a choice is written in [`plan::Script::choices`].
@@ -147,10 +158,20 @@ impl Tally {
             };
             let combinations = self.combinations(shard, axis, label(axis, &value));
             let uses: f64 = combinations.into_iter().map(weighted_uses).sum();
-            ((uses + rng.random_range(0.0..NOISE)) / weight, value)
+            ((uses + self.head_start(axis, &value) + rng.random_range(0.0..NOISE)) / weight, value)
         };
         let ranked = values.into_iter().filter(|(_, weight)| *weight > 0.0).map(use_by_weight);
         ranked.min_by(|(one, _), (other, _)| one.total_cmp(other)).map(|(_, value)| value)
+    }
+
+    fn head_start(&self, axis: Axis, value: &impl Debug) -> f64 {
+        let seed = BuildHasherDefault::<DefaultHasher>::default().hash_one((self.seed, label(axis, value)));
+        ChaCha8Rng::seed_from_u64(seed).random_range(0.0..HEAD_START)
+    }
+
+    /// Whether the shard's last rotation left a follower in a state that took long to reach, and that has yet to lead.
+    pub fn owes_exposure(&self, shard: usize) -> bool {
+        self.latest.get(&(shard, Axis::OwesExposure)) == Some(&label(Axis::OwesExposure, &true))
     }
 
     /// Each with the number of other choices in it.
@@ -170,13 +191,10 @@ impl Tally {
 mod tests {
     use std::collections::BTreeSet;
 
-    use rand::SeedableRng;
-    use rand_chacha::ChaCha8Rng;
-
     use super::*;
 
     fn rows(seed: u64, count: usize, weights: &[f64]) -> Vec<[usize; 2]> {
-        let (mut tally, mut rng) = (Tally::default(), ChaCha8Rng::seed_from_u64(seed));
+        let (mut tally, mut rng) = (Tally { seed, ..Tally::default() }, ChaCha8Rng::seed_from_u64(seed));
         let mut choose = |axis| {
             let value = tally.neediest(0, axis, weights.iter().copied().enumerate(), &mut rng).unwrap();
             tally.count(0, &label(axis, &value));

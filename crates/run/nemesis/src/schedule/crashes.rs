@@ -49,13 +49,17 @@ impl Crash {
             plain(FaultKind::Kill, 1.0),
             plain(FaultKind::PowerLoss, if draft.plan.store.syncs { 1.0 } else { 6.0 }),
             (Crash::InARequest, draft.weight(FaultKind::CrashPoint, victims, 1.5)),
-            (Crash::AfterStalledSync, before_a_stop(FaultKind::SlowDisk, 2.0)),
+            (Crash::AfterStalledSync, before_a_stop(FaultKind::SlowDisk, 2.6)),
         ];
         values.extend(DiskFailure::ALL.map(|failure| {
             let interest = draft.knowledge.reactions.interest(&failure.on(victims, None));
             (Crash::AfterDiskFailure(failure), before_a_stop(failure.kind(), interest))
         }));
-        values.extend(damage_kinds().filter(|_| with_damage).map(|kind| plain(kind, 0.55)));
+        values.extend(
+            damage_kinds()
+                .filter(|_| with_damage)
+                .map(|kind| plain(kind, if kind == FaultKind::Wipe { 1.0 } else { 0.7 })),
+        );
         let crash = draft.choose(Axis::Crash, values)?;
         if let Crash::Plain(kind) = crash {
             draft.count_damage(kind, victims);

@@ -94,6 +94,10 @@ impl<'a> Draft<'a> {
         Some(self.note(axis, value))
     }
 
+    pub fn owes_exposure(&self) -> bool {
+        self.tally.owes_exposure(self.shard)
+    }
+
     /// Records a choice that was made some other way.
     pub fn note<T: Debug>(&mut self, axis: Axis, value: T) -> T {
         let label = label(axis, &value);

@@ -34,7 +34,7 @@ impl Family {
     pub const WEIGHTS: [(Family, f64); 7] = [
         (Family::QuorumRotation, 20.0),
         (Family::EachReplicaAlone, 6.0),
-        (Family::Restart, 4.5),
+        (Family::Restart, 7.0),
         (Family::InterruptedCheckpoint, 3.0),
         (Family::DegradedService, 2.0),
         (Family::DisturbedMaintenance, 6.0),
@@ -107,7 +107,7 @@ enum Restarted {
 /// Crashes nodes and keeps none out: all the replicas, so that no healthy copy can cover for the others, or the leader,
 /// which is back before it can be replaced, and may have less than it has sent.
 fn restart(draft: &mut Draft) -> Option<()> {
-    let victims = match draft.choose(Axis::Victims, [(Restarted::Leader, 1.0), (Restarted::Every, 1.0)])? {
+    let victims = match draft.choose(Axis::Victims, [(Restarted::Leader, 1.2), (Restarted::Every, 1.0)])? {
         Restarted::Leader => [LEADER].into(),
         Restarted::Every => draft.all(),
     };

@@ -38,7 +38,7 @@ enum Victims {
 /// How long a quorum serves.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 enum Service {
-    /// No write is waited for. A new leader has then replicated nothing.
+    /// No write is waited for. A new leader has then replicated little or nothing.
     None,
     FewWrites,
     /// Long enough for clients to read what the leader holds.
@@ -82,7 +82,7 @@ pub(super) fn quorum_rotation(draft: &mut Draft) -> Option<()> {
     let switches = match quorum.service {
         // The second switch is what has the lagging nodes lead.
         Service::Long => 2,
-        _ => draft.choose(Axis::Switches, [(1, 7.0), (2, 2.0), (3, 0.8)])?,
+        _ => draft.choose(Axis::Switches, [(1, 7.0), (2, 3.0), (3, 0.6)])?,
     };
     for left in (0..switches).rev() {
         // Nobody knows who leads after an election that was cut short, so no further switch can be planned.
@@ -107,7 +107,8 @@ fn first_quorum(draft: &mut Draft) -> Option<Quorum> {
     let members: Vec<NodeId> = [LEADER].into_iter().chain((1..majority).rev().map(NodeId)).collect();
     let lagging = &draft.all() - &members.iter().copied().collect();
     let absent = Absence::choose_lag(draft, &lagging)?.begin(draft, &lagging, &Cue::default());
-    let values = [(Service::None, 3.0), (Service::FewWrites, 7.0), (Service::Long, 0.8)];
+    let is_free = f64::from(!draft.owes_exposure());
+    let values = [(Service::None, 3.0 * is_free), (Service::FewWrites, 7.0), (Service::Long, 0.8 * is_free)];
     let service = draft.choose(Axis::LagLength, values)?;
     let served = match service {
         // A store that needs every replica has then sent these writes to only some, and has yet to give up on the rest.
@@ -122,7 +123,8 @@ fn first_quorum(draft: &mut Draft) -> Option<Quorum> {
 fn switch(draft: &mut Draft, old: Quorum, is_last: bool) -> Option<Quorum> {
     // The switch after an election must come before the new leader has replicated anything.
     let is_urgent = old.ends_at_election();
-    let leavers = [(Leaver::Leader, 9.0), (Leaver::Follower, if is_urgent { 0.0 } else { 1.0 })];
+    let leavers =
+        [(Leaver::Leader, 9.0), (Leaver::Follower, f64::from(!is_urgent && !draft.owes_exposure()))];
     let leaver = draft.choose(Axis::Leaver, leavers)?;
     let (returners, skipped) = (old.absent.nodes.clone(), usize::from(leaver == Leaver::Follower));
     let leavers: Nodes = old.members.iter().copied().skip(skipped).take(returners.len()).collect();
@@ -166,7 +168,7 @@ fn switch(draft: &mut Draft, old: Quorum, is_last: bool) -> Option<Quorum> {
         }
         false => {
             let elects = leaver == Leaver::Leader && draft.names_leader && old.service != Service::Long;
-            draft.choose(Axis::Interlude, [(Service::None, f64::from(elects)), (Service::Moment, 2.5)])?
+            draft.choose(Axis::Interlude, [(Service::None, f64::from(elects)), (Service::Moment, 1.3)])?
         }
     };
 
@@ -213,14 +215,16 @@ fn switch(draft: &mut Draft, old: Quorum, is_last: bool) -> Option<Quorum> {
         served = draft.write_served(&restart.end);
     }
     absent.meanwhile(draft, &served);
-    let end = service.end(draft, &carriers, &served);
+    let end = match service {
+        Service::None if !is_last => background::slow_replication(draft, &whole, &elected),
+        _ => service.end(draft, &carriers, &served),
+    };
 
     let failover =
         Failover { leavers: &leavers, carriers: &carriers, cut: &absent.start, elected: &elected, end: &end };
     clock.apply(draft, skew, &failover);
     match service {
-        Service::None if is_last => {}
-        Service::None => background::slow_replication(draft, &whole, &end),
+        Service::None => {}
         Service::FewWrites | Service::Moment => background::lay_over(draft, &nodes, &whole, &end),
         Service::Long | Service::Longest => {
             disturb_tasks(draft, &returners, &served, &end);
@@ -260,7 +264,10 @@ fn choose_crash(
         Victims::LeadingCarrier => (carriers.clone(), 0.01),
         Victims::All => (all, 0.0),
     };
-    Some((Crash::choose(draft, &nodes, none, is_last && leaver == Leaver::Leader)?, nodes))
+    Some((
+        Crash::choose(draft, &nodes, none, is_last && leaver == Leaver::Leader && !draft.owes_exposure())?,
+        nodes,
+    ))
 }
 
 /// Notes the state of the nodes that were absent from `quorum`, and returns how they are likely to catch up.
@@ -272,10 +279,8 @@ fn note_state(draft: &mut Draft, quorum: &Quorum) -> Activity {
         (Leaver::Leader, false) => State::Deposed,
         (Leaver::Leader, true) => State::DeposedAndFarBehind,
     };
-    match draft.note(Axis::State, state) {
-        State::Behind | State::Deposed => Activity::CatchUp,
-        _ => Activity::Rebuild,
-    }
+    let is_rebuilt = !matches!(draft.note(Axis::State, state), State::Behind | State::Deposed);
+    if draft.note(Axis::OwesExposure, is_rebuilt) { Activity::Rebuild } else { Activity::CatchUp }
 }
 
 impl Service {

@@ -158,6 +158,7 @@ impl<'a> Search<'a> {
             })
             .collect();
         let mut tally = self.knowledge.choices.clone();
+        tally.seed = self.plan.seed;
         situation.under_way.iter().for_each(|episode| tally.count_all(&episode.script));
         let shard =
             situation.free_shards().into_iter().min_by_key(|&shard| self.knowledge.episodes_in(shard))?;
@@ -172,6 +173,9 @@ impl<'a> Search<'a> {
         let mut families = Family::WEIGHTS.to_vec();
         if self.knowledge.needs_calibration() && members.leader.is_some() {
             families.push((Family::Failover, f64::INFINITY));
+        }
+        if tally.owes_exposure(shard) {
+            families.push((Family::QuorumRotation, f64::INFINITY));
         }
         loop {
             let family = tally.neediest(shard, Axis::Family, families.clone(), rng)?;
