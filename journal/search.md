@@ -1,5 +1,7 @@
 # The fault search
 
+[Enumeration](enumeration.md) has since replaced the patterns that are described here.
+
 ## The problem
 
 The nemesis used to inject one fault at a time, on a timer. It caught all 22 seeded bugs, but only with scripts that were written from the list of bugs:
