@@ -31,7 +31,7 @@ The last drain waits for every forward jump, and one jump of minutes would put o
 We first built a rule for each message. A jump counted only if it was in force at the enqueue or at a later dequeue, or if the queue had had an unknown dequeue. **That was wrong.** A node may keep a time after the heal,
 as a hybrid logical clock does, and stamp a new message as visible from then. After a failover that message is hidden for the length of the jump, and the rule would have called it lost. We found no rule that is narrower than the last drain's and safe.
 
-So both drains use the one rule, and the search gives way. In the first half of an at-least-once load it draws no forward jump of over 3 s. A bug that needs a long jump is still provoked, in the second half, and is proved as late as before.
+So both drains use the one rule, and the search gives way. In the first three quarters of an at-least-once load it draws no forward jump of over 3 s. A bug that needs a long jump is still provoked, in the last quarter, and is proved as late as before.
 
 At-least-once loads also got [audit queues](audit-queues.md), where the store creates a queue on first use. Those hold a backlog of all ages, and most are read to their end within a second, so a skip shows soon.
 

@@ -43,7 +43,7 @@ One try of each bug of `bench/blind`'s sets `r`, `p` and `q`, with `--duration 6
 | Rotations | 16 | 12 | 4 | 63% | 19 |
 | With lags that end at a checkpoint, and shorter waits between episodes | 15 | 10 | 5 | 59% | 23 |
 | With chains on all followers or replicas, and held replies | 20 | 11 | 4 | 69% | 26 |
-V6ROW
+| With crash points aimed at learned steps, and a rebuilt node leading next | 13 | 12 | 5 | 59% | 26 |
 
 Six of the 51 bugs lose a message of an at-least-once queue. None of these builds could prove that within 60 s, so 88% is their ceiling.
 

@@ -42,16 +42,15 @@ pub(super) fn choose_clock(
     keep_running: bool,
     may_wait: bool,
 ) -> Clock {
-    let jumps = share_of_jumps(draft);
     let may_lag = keep_running && [ClockJump, ClockRate].iter().any(|kind| draft.allows(*kind, leavers));
     let values = [
         (Clock::True, 3.0),
         (Clock::LeaverSlow, draft.weight(ClockRate, leavers, 2.5)),
         (Clock::LeaverBehind, 2.5 * f64::from(may_lag)),
-        (Clock::LeaverAhead, draft.weight(ClockJump, leavers, jumps * f64::from(may_wait))),
-        (Clock::CarrierBehind, draft.weight(ClockJump, carriers, jumps)),
-        (Clock::CarrierAhead, draft.weight(ClockJump, carriers, jumps * 1.5)),
-        (Clock::CarrierStrobed, draft.weight(ClockStrobe, carriers, jumps * 0.6)),
+        (Clock::LeaverAhead, draft.weight(ClockJump, leavers, f64::from(may_wait))),
+        (Clock::CarrierBehind, draft.weight(ClockJump, carriers, 1.0)),
+        (Clock::CarrierAhead, draft.weight(ClockJump, carriers, 1.5)),
+        (Clock::CarrierStrobed, draft.weight(ClockStrobe, carriers, 0.6)),
     ];
     draft.choose(Axis::Clock, values).unwrap_or(Clock::True)
 }
@@ -90,17 +89,12 @@ impl Clock {
             settings.push((ClockRate, carriers, 1, elected));
         }
         for (kind, nodes, sign, until) in settings {
-            if draft.allows(kind, nodes) && (kind == ClockRate || draft.chance(share_of_jumps(draft))) {
+            if draft.allows(kind, nodes) {
                 let step = set_clock(draft, kind, nodes, sign, cut);
                 draft.heal(&step, until);
             }
         }
     }
-}
-
-/// A message that is reserved during a jump may stay hidden for as long, which delays the proof of any loss.
-fn share_of_jumps(draft: &Draft) -> f64 {
-    if draft.plan.workload.model.properties().redelivers { 0.2 } else { 1.0 }
 }
 
 /// Most jumps are nearly as large as the plan allows, since a large one shows whatever a smaller one would.

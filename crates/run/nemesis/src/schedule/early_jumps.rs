@@ -1,4 +1,4 @@
-//! Keeps long forward clock jumps for the second half of an at-least-once load.
+//! Keeps long forward clock jumps for the last quarter of an at-least-once load.
 //!
 //! A store may hide a message until the latest time that any of its clocks has shown. So after a jump of minutes, no loss
 //! can be proved for as long. A jump of seconds fires most timers early just as well.
@@ -11,7 +11,7 @@ const LONGEST: Duration = Duration::from_secs(3);
 
 /// Shortens the forward jumps of a `script` that begins with so much `time_left`, unless the plan gives their size.
 pub(crate) fn shorten_early_jumps(script: &mut Script, plan: &Plan, time_left: Duration) {
-    let is_early = plan.workload.model.properties().redelivers && time_left > plan.workload.duration / 2;
+    let is_early = plan.workload.model.properties().redelivers && time_left > plan.workload.duration / 4;
     if !is_early || plan.faults.scripts.iter().any(|own| own.name == script.name) {
         return;
     }
@@ -50,8 +50,8 @@ mod tests {
 
     #[test]
     fn only_a_drawn_jump_forward_early_in_an_at_least_once_load_is_shortened() {
-        assert_eq!(jumps("at-least-once-queue", "drawn", 31), [3, -60]);
-        assert_eq!(jumps("at-least-once-queue", "drawn", 29), [60, -60]);
+        assert_eq!(jumps("at-least-once-queue", "drawn", 16), [3, -60]);
+        assert_eq!(jumps("at-least-once-queue", "drawn", 14), [60, -60]);
         assert_eq!(jumps("at-least-once-queue", "own", 31), [60, -60]);
         assert_eq!(jumps("fifo-queue", "drawn", 31), [60, -60]);
     }

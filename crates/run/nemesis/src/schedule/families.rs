@@ -144,9 +144,9 @@ fn interrupted_checkpoint(draft: &mut Draft) -> Option<()> {
 /// Three faults that stop no node, at their full sizes, on a store that has all its nodes.
 fn degraded_service(draft: &mut Draft) -> Option<()> {
     let end = Cue::default().plus(draft.moment() * 2);
-    let stops_nothing = |kind: &FaultKind| {
-        !(kind.stops_node() || kind.kills() || kind.fails_disk_requests())
-            && !matches!(kind, FaultKind::Partition | FaultKind::Action)
+    let stops_nothing = |kind: &FaultKind| match kind {
+        FaultKind::Partition | FaultKind::Action => false,
+        _ => !(kind.stops_node() || kind.kills() || kind.fails_disk_requests()),
     };
     let mut kinds: Vec<_> =
         FaultKind::ALL.iter().copied().filter(stops_nothing).map(|kind| (kind, 1.0)).collect();

@@ -179,6 +179,11 @@ pub(super) fn disturb_catch_up(
     ];
     match draft.choose(axis, values)? {
         CatchUp::Undisturbed => {}
+        // A log is mostly cut back and refilled by routine operations.
+        CatchUp::Crashed if !is_rebuild && draft.chance(0.7) => {
+            let step = crash_in(draft, Activity::Request, nodes, back);
+            draft.wait_until(&step, caught_up);
+        }
         CatchUp::Crashed => crash_repeatedly(draft, activity, nodes, back, caught_up),
         CatchUp::DiskError => fail_a_task(draft, activity, nodes, back, caught_up),
         CatchUp::ConnectionsReset => cut_transfers(draft, nodes, back, caught_up),
@@ -251,7 +256,7 @@ pub(super) fn crash_in(draft: &mut Draft, activity: Activity, victims: &Nodes, a
 fn steps_of(activity: Activity) -> u32 {
     match activity {
         Activity::Checkpoint => 1,
-        Activity::Request => 3,
+        Activity::Request => 4,
         Activity::CatchUp => 5,
         Activity::Start => 9,
         Activity::Task | Activity::Rebuild | Activity::Action => LONGEST_TASK,

@@ -12,6 +12,7 @@ use super::learned::Learned;
 
 /// The name of a wait for a leader that a correct store should elect.
 pub(super) const ELECTION: &str = "election";
+const EPISODES_TO_A_CHECKPOINT: u32 = 4;
 /// Only the latest elections count, so that one slow spell does not lengthen every later wait.
 const ELECTIONS_KEPT: usize = 15;
 /// For a store that has not been seen to elect a leader.
@@ -33,8 +34,8 @@ pub(super) struct Knowledge {
     confirmed: BTreeMap<FaultKind, usize>,
     pub choices: Tally,
     pub reactions: Reactions,
-    /// The shards whose last episode changed their leader.
-    failed_over: BTreeSet<usize>,
+    /// By shard, the role of the node that its last episode harmed most.
+    last_victims: BTreeMap<usize, Role>,
     /// By shard.
     episodes: BTreeMap<usize, u32>,
     /// The kinds of event that have occurred under load.
@@ -80,10 +81,14 @@ impl Knowledge {
         self.reactions.observe(episode);
         let shard = episode.script.shard.unwrap_or_default();
         *self.episodes.entry(shard).or_default() += u32::from(episode.stands());
-        match episode.leader_changes.iter().any(|change| change.shard == shard) {
-            true => self.failed_over.insert(shard),
-            false => self.failed_over.remove(&shard),
+        let victim = if episode.faults.iter().any(|injection| injection.fault.kind().damages_disk()) {
+            Role::Damaged
+        } else if episode.leader_changes.iter().any(|change| change.shard == shard) {
+            Role::PreviousLeader
+        } else {
+            Role::Lagging
         };
+        self.last_victims.insert(shard, victim);
         self.events.extend(episode.rare_events.iter().cloned());
         if !episode.routine_events.is_empty() {
             self.routine_events.clone_from(&episode.routine_events);
@@ -103,7 +108,7 @@ impl Knowledge {
 
     /// The role of the follower that the shard's last episode kept out.
     pub fn last_victim(&self, shard: usize) -> Role {
-        if self.failed_over.contains(&shard) { Role::PreviousLeader } else { Role::Lagging }
+        self.last_victims.get(&shard).copied().unwrap_or(Role::Lagging)
     }
 
     /// The kinds of file operation that are not routine, and begin with one of these `verbs`.
@@ -121,6 +126,13 @@ impl Knowledge {
     pub fn checkpoint_events(&self) -> Vec<String> {
         let removals = self.task_events(&["unlink "]);
         if removals.is_empty() { self.task_events(&["rename "]) } else { removals }
+    }
+
+    /// Whether the store's checkpoints are known, or it has no file events or has had time to show one.
+    pub fn can_time_a_long_lag(&self) -> bool {
+        !self.checkpoint_events().is_empty()
+            || self.routine_events.is_empty()
+            || self.episodes.values().sum::<u32>() >= EPISODES_TO_A_CHECKPOINT
     }
 
     /// The masked paths of the files that the store has written under load.

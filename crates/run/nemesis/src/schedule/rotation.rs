@@ -82,7 +82,8 @@ pub(super) fn quorum_rotation(draft: &mut Draft) -> Option<()> {
     let switches = match quorum.service {
         // The second switch is what has the lagging nodes lead.
         Service::Long => 2,
-        _ => draft.choose(Axis::Switches, [(1, 7.0), (2, 3.0), (3, 0.6)])?,
+        _ if draft.owes_exposure() => 1,
+        _ => draft.choose(Axis::Switches, [(1, 4.0), (2, 4.0), (3, 0.8)])?,
     };
     for left in (0..switches).rev() {
         // Nobody knows who leads after an election that was cut short, so no further switch can be planned.
@@ -107,8 +108,10 @@ fn first_quorum(draft: &mut Draft) -> Option<Quorum> {
     let members: Vec<NodeId> = [LEADER].into_iter().chain((1..majority).rev().map(NodeId)).collect();
     let lagging = &draft.all() - &members.iter().copied().collect();
     let absent = Absence::choose_lag(draft, &lagging)?.begin(draft, &lagging, &Cue::default());
+    let long = f64::from(draft.knowledge.can_time_a_long_lag());
     let is_free = f64::from(!draft.owes_exposure());
-    let values = [(Service::None, 3.0 * is_free), (Service::FewWrites, 7.0), (Service::Long, 0.8 * is_free)];
+    let values =
+        [(Service::None, 3.0 * is_free), (Service::FewWrites, 7.0), (Service::Long, 0.8 * is_free * long)];
     let service = draft.choose(Axis::LagLength, values)?;
     let served = match service {
         // A store that needs every replica has then sent these writes to only some, and has yet to give up on the rest.
@@ -152,23 +155,30 @@ fn switch(draft: &mut Draft, old: Quorum, is_last: bool) -> Option<Quorum> {
         false => draft.note(Axis::Absence, Absence::Plain(FaultKind::Partition)),
     };
     let may_be_stuck = crash.damages_disk() || matches!(absence, Absence::Deaf | Absence::StalledDisk);
+    let unless_exposing = |weight| if draft.owes_exposure() { 0.0 } else { weight };
     let service = match is_last {
-        true if may_be_stuck => draft.note(Axis::Service, Service::FewWrites),
-        true if matches!(absence, Absence::Damaged(_)) => draft.note(Axis::Service, Service::None),
-        // The leader goes on serving after the last switch, so its clients need no extra time.
+        true if may_be_stuck => draft.note(Axis::Service, Service::Moment),
+        // A repair may depose the leader, and replaces what a long lag would set up.
+        true if matches!(absence, Absence::Damaged(_)) => match draft.owes_exposure() {
+            true => Service::Moment,
+            false => Service::FewWrites,
+        },
+        // The leader goes on serving after the last switch, so its clients seldom need extra time.
         true => {
+            let long = f64::from(draft.knowledge.can_time_a_long_lag());
             let values = [
-                (Service::None, 4.0),
-                (Service::FewWrites, 2.0),
-                (Service::Moment, 3.0),
-                (Service::Long, 2.2),
-                (Service::Longest, 0.4),
+                (Service::None, unless_exposing(2.0)),
+                (Service::FewWrites, unless_exposing(1.0)),
+                (Service::Moment, 4.0),
+                (Service::Long, 3.2 * long),
+                (Service::Longest, 0.5 * long),
             ];
             draft.choose(Axis::Service, values)?
         }
         false => {
-            let elects = leaver == Leaver::Leader && draft.names_leader && old.service != Service::Long;
-            draft.choose(Axis::Interlude, [(Service::None, f64::from(elects)), (Service::Moment, 1.3)])?
+            let elects = f64::from(leaver == Leaver::Leader && draft.names_leader);
+            draft
+                .choose(Axis::Interlude, [(Service::None, unless_exposing(elects)), (Service::Moment, 1.2)])?
         }
     };
 

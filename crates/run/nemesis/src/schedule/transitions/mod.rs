@@ -96,8 +96,9 @@ impl Transitions {
         rng: &mut ChaCha8Rng,
     ) {
         let chains = Chains::new(self, setting);
-        let (run, advance) =
-            (self.run.map_or(Duration::ZERO, |run| run.until.since(run.from)), chains.length() / 4);
+        let run = self.run.map_or(Duration::ZERO, |run| run.until.since(run.from));
+        // One episode is more than a single group's share of a short run.
+        let advance = chains.length() / if setting.can_move_data() { 4 } else { 1 };
         let is_due = self.spent + advance < (run + advance).mul_f64(chains.share());
         match is_due.then(|| chains.clone().script(run, time_left, rng)).flatten() {
             Some(own) => *script = own,
