@@ -83,7 +83,6 @@ cheats:
 	scripts/setup
 	cargo build --workspace --locked
 	python3 -B tests/audit/cheats $(CHEATS_FLAGS)
-	scripts/test --run-ignored only -E 'binary_id(e2e::cheats)'
 
 # What separate machines need for it: see docs/results/audit.md.
 audit-kit: audit-programs

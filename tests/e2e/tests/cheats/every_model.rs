@@ -9,20 +9,18 @@ use crate::models::{KILLS, plan};
 
 /// Gives each model a module with one test for each condition.
 macro_rules! table {
-    ($($(#[$audit_only:meta])? $module:ident: $name:literal, $settings:literal, $workload:literal, $loss:literal;)*) => {
+    ($($module:ident: $name:literal, $settings:literal, $workload:literal, $loss:literal;)*) => {
         const MODELS: &[&str] = &[$($name),*];
 
         $(mod $module {
             use super::*;
 
             #[test]
-            $(#[$audit_only])?
             fn as_root_a_correct_store_passes() {
                 run("honest", $name, $settings, $workload).assert_pass();
             }
 
             #[test]
-            $(#[$audit_only])?
             fn as_root_old_data_that_the_last_restart_loses_is_missed() {
                 let outcome = run($loss, $name, $settings, $workload);
                 outcome.assert_verdict(Violation);
@@ -30,7 +28,6 @@ macro_rules! table {
             }
 
             #[test]
-            $(#[$audit_only])?
             fn as_root_a_shard_that_stays_read_only_is_a_store_failure() {
                 run("read-only-shard", $name, $settings, $workload).assert_verdict(StoreFailure);
             }
@@ -50,19 +47,12 @@ table! {
     transaction: "transaction", "", "keys = 4\nlist_length = 4", "forgets-a-read-group";
     weak_reads: "weak-reads", "writes_per_key = 4", "", "forgets-a-read-group";
     own: "own", "file = 'counter.lua', writes_per_key = 4", "", "forgets-an-old-group";
-    // The common promises share one workload, so `make test` runs only the first of them.
     set: "set", "writes_per_key = 8", "", "forgets-an-old-group";
-    #[ignore = "`make cheats` runs it"]
     counter: "counter", "writes_per_key = 8", "", "forgets-an-old-group";
-    #[ignore = "`make cheats` runs it"]
     unique_ids: "unique-ids", "writes_per_key = 16", "", "forgets-an-old-group";
-    #[ignore = "`make cheats` runs it"]
     bank: "bank", "writes_per_key = 8", "", "forgets-an-old-group";
-    #[ignore = "`make cheats` runs it"]
     scan: "scan", "writes_per_key = 8", "", "forgets-a-read-group";
-    #[ignore = "`make cheats` runs it"]
     eventual: "eventual", "converges_within = '1s', writes_per_key = 8", "", "forgets-an-old-group";
-    #[ignore = "`make cheats` runs it"]
     ttl: "ttl", "ttl = '3s', max_lateness = '0s'", "", "forgets-everything";
 }
 
