@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use plan::{Anchor, DiskOperation, EventSide, Fault, Names, Script};
 use rand::Rng;
+use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use results::events::is_file_operation;
 use results::journal::Episode;
@@ -20,6 +21,9 @@ use super::Transitions;
 const LIKELY: f64 = 0.6;
 /// A crash point waits only for unlikely steps while at least this share of them all have fired.
 const FIRING_GOAL: f64 = 0.85;
+const NEARLY_ALWAYS: f64 = 0.8;
+/// The other replicas often serve, which ends a crash point's wait, before its node has started.
+const START_GRACE: Duration = Duration::from_millis(300);
 
 /// The `nth` operation of its kind in a task.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +73,7 @@ impl Transitions {
     /// unlikely is waited for beside a likely one, since a miss would hold up the rest of the chain.
     pub(super) fn narrow_placeholders(&self, script: &mut Script, rng: &mut ChaCha8Rng) {
         let (mut tries, (armed, fired)) = (self.tries.clone(), self.crash_points);
+        let of_a_start = points_in(&self.tasks_like(Cause::Restart, false, true));
         for chain in chains(script) {
             let Some((cause, is_long)) = cause_of(script, chain[0]) else { continue };
             let tasks = self.tasks_like(cause, is_long, follows_a_stop(script, chain[0]));
@@ -78,6 +83,12 @@ impl Transitions {
                 points_in(&tasks).into_iter().filter(|(point, _)| can_fail_at(&fault, point))
             {
                 let uses = tries.of(point.kind, &point.effect(cause, &fault));
+                // A node that catches up has started by the time that it is armed.
+                if cause == Cause::Absence
+                    && of_a_start.get(&point).is_some_and(|(share, _)| *share >= NEARLY_ALWAYS)
+                {
+                    continue;
+                }
                 if likelihood >= LIKELY {
                     ranked.push((uses + rng.random_range(0.0..1.0), place, point));
                 } else if uses == 0.0 && point.is_first() {
@@ -85,6 +96,7 @@ impl Transitions {
                 }
             }
             ranked.sort_by(|(one, ..), (other, ..)| one.total_cmp(other));
+            rare.shuffle(rng);
             ranked.truncate(chain.len());
             ranked.sort_by_key(|(_, place, _)| *place);
             let may_miss =
@@ -94,7 +106,10 @@ impl Transitions {
                 match points.next() {
                     Some(point) => {
                         tries.add(point.kind, &point.effect(cause, &fault), 1.0);
-                        narrow(&mut script.steps[index].fault, point, &rare);
+                        narrow(&mut script.steps[index].fault, point, &mut rare);
+                        let deadline =
+                            script.steps[index].deadline.as_mut().filter(|_| cause == Cause::Restart);
+                        deadline.into_iter().for_each(|deadline| *deadline = deadline.plus(START_GRACE));
                     }
                     None if may_miss => {}
                     None => self.widen(&mut script.steps[index].fault, rng),
@@ -171,12 +186,13 @@ fn can_fail_at(fault: &Fault<Names>, point: &Point) -> bool {
     point.is_first() && operation_of(point.kind).is_some() || matches!(fault, Fault::CrashPoint { .. })
 }
 
-fn narrow(fault: &mut Fault<Names>, point: Point, rare: &[String]) {
+/// Takes one of the `rare` kinds too. The same one in each crash point of a chain could fire them all.
+fn narrow(fault: &mut Fault<Names>, point: Point, rare: &mut Vec<String>) {
     let only = vec![point.kind.to_owned()];
     match fault {
         Fault::CrashPoint { at, except, nth, when, .. } => {
             (*at, *except, *nth, *when) = (only, Vec::new(), point.nth, point.side);
-            at.extend(rare.iter().filter(|_| point.is_first()).cloned());
+            at.extend(rare.pop_if(|_| point.is_first()));
         }
         Fault::DiskError { at, operation, .. } => {
             (*at, *operation) = (only, operation_of(point.kind).unwrap_or(*operation))
