@@ -44,6 +44,12 @@ One run each, with `--fail-fast`, the default limits, and development builds on 
 | The reference store, `queue-loses` | 5 s | 39.5 s |
 | NATS 2.12.1, `nats-power-loss.toml` for 120 s | 16 s | 51.4 s |
 | Blind bug `q03`, with `kinds = "all"` | 28 s | 62.2 s |
+| `q03`, on a second seed | 33 s | 67.2 s |
+| `q04` | 25 s | 64.6 s |
+| `q08` | 28 s | 67.0 s |
+
+In the four blind runs the queue first skipped the message at 18 to 26 s, so each witness came 41 to 47 s after its loss showed, and **none came within 60 s of the start.**
+From the skip to the suspension took 2 s in a queue with no unknown dequeue, and 7 to 11 s in the others.
 
 The correct blind queue, NATS with `sync_interval: always` and RabbitMQ's quorum queues each passed one run, with no suspension.
 The first version suspended the load for 40 to 45 s. The time of the canaries and markers now counts towards the limit if no missing message came in it, which gives 34 s.
@@ -60,5 +66,6 @@ Two waits were longer. The last heal could take 5 s, and now gets 2.5 s. A long 
 ## What is left
 
 - A loss that follows a long forward jump still waits until the true time has caught up.
+- A loss in the audit queue that each driver keeps to the end shows only then.
 - The limit of 32.5 s is nearly all of the time. A plan that sets a lower `tester.final_reads_timeout` gets its witness that much sooner.
 - A run that goes on after the loss makes the last drain too, and searches again.
