@@ -17,6 +17,9 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [History files that are larger than memory](reading-histories.md) | Hash operations into buckets that spill to disk |
 | [Adding a model without touching 43 files](group-models.md) | Define each operation once, and check short-lived key groups whole |
 | [A team's own model](own-models.md) | One Lua file, and witnesses that hold whatever the omitted operations did |
+| [Sets, counters, banks and other common promises](common-promises.md) | Seven models that share their workload and their search for a witness |
+| [A team's own invariants](check-commands.md) | A command after each recovery, judged from events |
+| [Weaker transactions](blind-writes-and-read-committed.md) | Blind writes, read committed, and shapes that vary by group |
 | [Logs](logs.md) | Short-lived topics; committed offsets are not a register |
 | [Transactions](transactions.md) | One dependency graph for four isolation levels |
 | [Watches](watches.md) | Every event identifies its update, so nothing is searched |
@@ -111,6 +114,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Workers wait for commits](recording-ahead.md) | Starts can be recorded ahead, which is off by default |
 | [A packet for each request](shared-connections.md) | Tagged requests can share a connection |
 | [The nodes' CPU](node-cpu.md) | `sock_diag` and less polling. Traps and FUSE's wake-ups remain |
+| [The adapter libraries' CPU](adapter-libraries-speed.md) | Keep threads, and add an asyncio form with the same logic |
 | [Separate machines](real-machines.md) | More drivers and a shorter timeout, after five fixes |
 | [A billion operations](high-volume.md) | Larger batches in the store, and a smaller index in the recorder |
 

@@ -476,3 +476,4 @@ The letter of an id names the review that found the bug.
 | [D-341](D-341-store-failure-names-no-key.md) | Fixed | A store failure in the final reads named no key, although only one topic was failing |
 | [D-350](D-350-go-malformed-http-is-unknown.md) | Fixed | The Go library called a malformed HTTP reply unknown |
 | [D-800](D-800-hung-node-called-chance.md) | Fixed | A node that hangs past a short limit can make a run invalid, and not a store failure |
+| [D-810](D-810-ended-childs-timer-excuses-a-crash.md) | Fixed | The early timer of a child that ended well made its parent's crash inconclusive |
