@@ -134,6 +134,7 @@ class Trial:
             checks=truth.checks,
             disruptions=self.disruptions,
             phases=rig.phases,
+            suspensions=rig.suspensions,
             queues={key: [each["value"] for each in queue] for key, queue in truth.queues.items()},
         )
         exported = tool(FAULTLINE, "export", rig.out, "--to", "jsonl", "--out", f"{folder}/history.jsonl").returncode

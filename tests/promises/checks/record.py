@@ -131,7 +131,8 @@ def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict]
     """
 
     def is_owed(r: dict) -> bool:
-        if r["f"] == "enqueue" and r["t"] > load_end:  # It may be one of the drain's fillers, which are never `ok`.
+        is_draining = r["t"] > load_end or max(each for each in run.log["suspensions"] if each[0] < r["t"])[1]
+        if r["f"] == "enqueue" and is_draining:  # It may be one of the drain's fillers, which are never `ok`.
             return False
         timeout = 250 if "outage" in run.case["how"] else r["timeout_ms"]
         is_in_time = r["answered"] < r["t"] + timeout * MS * 0.9 - run.slack
