@@ -36,8 +36,21 @@ With 48 tries, a difference of under about 7 is noise.
 
 The correct store passed all 14 runs beside those.
 
+Crash points that fired, of those that were armed, in the nightly plan with `kinds = "all"`. It ran at 1,500 op/s on four shared cores, once a row, so the rows differ by little more than noise. The goal was 80%.
+
+| Version | Load | Fired | Of those aimed at one kind of operation |
+| --- | ---: | ---: | ---: |
+| Aimed at any step that 15% of the earlier tasks had | 60 s | 16 of 33 | 6 of 23 |
+| Only at those that 60% had, and a start's operations are no checkpoint | 80 s | 43 of 65 | 14 of 33 |
+| A start's crash points wait 300 ms longer | 100 s | 61 of 88 | 19 of 42 |
+
+The others are armed for any operation, and many of them fire at a routine one. Most misses were disarmed within 450 ms, when the rest of the shard served, before their node had begun its task. In the
+second row's version, 35 of 42 fired in two runs of the three-node queue, and 5 of the 11 crash-window bugs of sets `r`, `p` and `q` were caught within 60 s, in one try each.
+Whether aimed crash points catch more than ones at a random step was not measured.
+
 ## Wrong guesses
 
+- **That a delay is a mild fault.** The network's probe is slow under one, and a heal waits for its probe, so cuts of 100 ms beside a delay lasted for seconds. Held replies took its place.
 - **That every line is a step.** Lines such as "recovered replica" and "stepping down" took about a third of the faults, and each such fault provoked more of them.
 - **That a wait should end soon.** To make it, the frequent checkpoint was added to most waits, and took the faults that the rarer moves needed. An episode has a fixed length, so a long wait costs nothing.
 - **That a frozen node has not yet acted on its line.** A cut of the node's inbound links at every step armed the bug of a lost reply in only 7 of 12 tries. Our guess is that the request was out, and the reply in the
