@@ -63,9 +63,10 @@ fn errors_of_meaning() {
     refused("[faults]\nkinds = [\"kill\",\n\"wipe\"] # here", "[store.tolerates]");
     refused("[faults]\nkinds = [\"kill\"]\ntune.kill.hold = \"1ms\" # here", "from 20ms");
     refused(
-        "[workload]\nduration = \"2s\" # here\n[faults]\nkinds = [\"kill\", \"pause\"]",
+        "[workload]\nduration = \"2s\" # here\n[faults]\nkinds = [\"kill\", \"pause\"]\nquiet = \"100ms\"",
         "run for 2s 300ms",
     );
+    refused("[workload]\nduration = \"1s\" # here\n[faults]\nkinds = [\"kill\", \"pause\"]", "run for 2s or");
     refused("[faults]\ntune.delay.by = \"1s..5s\" # here", "give 1ms to 2s");
     refused("[faults]\ntune.clock-jump.by = \"10us\" # here", "from 1ms");
     refused("[store.files]\n\"../../etc/passwd\" = \"\" # here", "a path under /data");

@@ -164,6 +164,7 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
         json!([0, 1]),
         json!("logs"),
         json!(["m1"]),
+        json!(["nodes"]),
         json!([1, { "build": null, "abilities": ["nodes"], "disk_bytes": 1 }]),
         json!(["blue", "a-run"]),
         json!(["red", reds]),
