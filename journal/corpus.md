@@ -22,6 +22,8 @@ afresh makes only the likeliest choices, and has seen none of the events at whic
 A shrunk failure is a script that was drawn within one plan's limits. Under a plan that tolerates less it could lose data in a correct store. So it is replayed only if the limits are equal, and not at all
 under named targets for `power-loss`, which do not bind a plan's own scripts.
 
+The transitions of a small Raft store, with 78 kinds of event, took 154 kB, and the combinations 12 kB. A plan is one value in etcd, so the transitions are left out of it once the whole is over 256 KiB.
+
 ## What is not known
 
 We did not measure whether a corpus finds bugs sooner. A test shows only that eight runs of three episodes make more distinct choices with it than without. Results do not yet show coverage over all of a corpus's runs.

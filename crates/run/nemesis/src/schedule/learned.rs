@@ -13,6 +13,9 @@ use super::choices::Tally;
 use super::knowledge::{Knowledge, whole_milliseconds};
 use super::transitions::Transitions;
 
+/// A run's plan is one value in etcd, which by default takes 1.5 MiB. A kind of event needs about 2 kB.
+const MAX_BYTES: usize = 256 << 10;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Learned {
@@ -54,9 +57,30 @@ impl Learned {
             (knowledge.choices, knowledge.events, knowledge.routine_events);
     }
 
+    /// Passes on as much as fits in a plan.
     pub fn pass_to(&self, prior: &mut Prior) {
-        if *self != Learned::default() {
-            prior.learned = serde_json::to_string(self).expect("every key is text");
+        let less = Learned { transitions: Transitions::default(), ..self.clone() };
+        let least = Learned { events: BTreeSet::new(), ..less.clone() };
+        let mut texts = [self, &less, &least].into_iter().filter_map(|part| serde_json::to_string(part).ok());
+        if let Some(text) = texts.find(|text| text.len() <= MAX_BYTES).filter(|_| *self != Learned::default())
+        {
+            prior.learned = text;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_store_with_very_many_kinds_of_event_passes_on_the_rest() {
+        let events = (0..MAX_BYTES / 100).map(|kind| format!("log: {kind:100}")).collect();
+        let (election, mut prior) = (Some(Duration::from_secs(1)), Prior::default());
+        Learned { events, election, ..Learned::default() }.pass_to(&mut prior);
+        assert_eq!(
+            serde_json::from_str(&prior.learned).ok(),
+            Some(Learned { election, ..Learned::default() })
+        );
     }
 }
