@@ -71,7 +71,7 @@ def never_redelivered(case: Case) -> set[str]:
         return set()
     deliveries = those(case.requests, "dequeue")
     owed = {it["value"] for it in deliveries} - {it["value"] for it in deliveries if it.get("acknowledged")}
-    return {it["key"] for it in case.result["violations"] if it["witness"][0]["value"] in owed}
+    return {it["key"] for it in case.result["violations"] for op in it.get("witness", []) if op["value"] in owed}
 
 
 def verdicts_fit_the_record(case):

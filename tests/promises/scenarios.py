@@ -113,6 +113,13 @@ PAUSE_OF_N2 = """
 name = "a pause of n2"
 steps = [{ at = "0ms", until = "700ms", fault.pause = "n2" }]
 """
+CUT_AT_A_SYNC = """
+[[faults.scripts]]
+name = "a partition at a sync"
+repeat = true
+events.synced = { on.node = { nodes = "all", matches = ["*sync*"], hold = true }, within = "2s" }
+steps = [{ at = "synced", until = "synced + 500ms", fault.partition = [{ from = "synced.node", to = "rest" }] }]
+"""
 KNOWN_STALE_READS = "".join(
     f'[[known_failures]]\nsignature = "register/{anomaly}"\nnote = "known"\n'
     for anomaly in ("stale-read", "lost-write")
@@ -961,5 +968,13 @@ CASES = {
         survives="D53",
     ),
     "sharded-hang": dict(SHARDED, faults=["kill"], before=N5_HANGS, store='ready.heal = "4s"', never_passes="D30 D97"),
+    "held-at-events": dict(
+        seconds=20,
+        faults=[],
+        scripts=CUT_AT_A_SYNC,
+        store='persistence = "journal"',
+        disruptions=each("kill freeze", ["nemesis"]),
+        survives="D53 D98",
+    ),
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}
