@@ -49,6 +49,9 @@ One try of each bug of `bench/blind`'s sets `r`, `p` and `q`, with `--duration 6
 Six of the 51 bugs lose a message of an at-least-once queue. Only the last build can prove that within 60 s, and it caught all six, three of them after 50 s. Of the other 45, the first row caught 26 and the last 37.
 The goal of 90% is not met. The last row is also the best of five noisy ones, on the sets whose scores guided the work, so expect less of other bugs.
 
+With the last build, the correct blind stores passed 8 runs of 8, and the correct reference store its one run. `refstore-all.toml` caught each of eight seeded bugs in one try, after 6 to 39 s: the six for the disk's faults, resets and clock rates,
+`amnesiac-votes` and `wall-clock-lease`. We did not run set `h`, `bench/rare-bugs` or any real store.
+
 ## What failed, and wrong guesses
 
 - **That packing costs no time.** A crash of a node that a bare quorum needs costs another election, and a snapshot that is crashed is sent again only after a second. The first rotations made only 16 switches a minute.
