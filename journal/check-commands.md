@@ -14,4 +14,4 @@ the run `invalid`, so it could never blame the store.
 
 **A wrong first version.** The judge forgot a failure within `settle`, or one during a stall, if an episode followed it. Only the nemesis's own loop kept that from being a pass. Now any run that did not pass needs a pass before the next fault.
 
-**Left open.** A nemesis that is lost between a command's failure and the flush of its event loses that failure. Its successor runs the check again before any fault, so only a failure that does not repeat is missed.
+**Left open.** The nemesis does nothing more until a failure is recorded ([D-822](bugs/D-822-failed-check-not-recorded.md)), but one that is lost during that wait still loses the failure. Its successor runs the check again before any fault, so only a failure that does not repeat is missed.

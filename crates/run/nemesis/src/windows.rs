@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use history::{Interval, Time};
 use parking_lot::Mutex;
-use results::event_log::{CheckEvent, EventLog, HealthEvent, RunEvent, ServiceEvent};
+use results::event_log::{CheckEnding, CheckEvent, EventLog, HealthEvent, LogError, RunEvent, ServiceEvent};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -161,9 +161,13 @@ impl Windows {
         self.log.append(watched, RunEvent::Health(HealthEvent::ClusterWatched));
     }
 
-    pub fn log_check(&self, during: Interval, event: CheckEvent) {
+    /// Losing a run that did not pass could give a pass, so this waits for as long as recording it takes. No fault is in force,
+    /// so no heal is delayed.
+    pub async fn log_check(&self, during: Interval, event: CheckEvent) -> Result<(), LogError> {
+        let has_passed = event.ending == CheckEnding::PASSED;
         self.log.append(during, RunEvent::Check(event));
         self.appended.notify_one();
+        if has_passed { Ok(()) } else { self.log.flush().await }
     }
 
     pub fn pause_load(&self) -> Paused {

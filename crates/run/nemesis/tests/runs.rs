@@ -1,6 +1,7 @@
 //! The nemesis against a model cluster and the embedded coordination store, on a paused clock.
 
 mod actions;
+mod checks;
 mod concurrent_reports;
 mod drivers;
 mod event_timing;
@@ -121,7 +122,11 @@ impl Run {
     }
 
     async fn start_nemesis(&self) -> RunningNemesis {
-        let nemesis = Arc::new(self.new_nemesis().await);
+        self.start(self.new_nemesis().await)
+    }
+
+    fn start(&self, nemesis: Nemesis) -> RunningNemesis {
+        let nemesis = Arc::new(nemesis);
         self.drivers.follow(&nemesis, self.load, &self.plan);
         self.drivers.report(self.report.clone());
         nemesis.begin(self.load);

@@ -27,7 +27,9 @@ impl Executor {
         let (mut failing_since, mut stalled_runs) = (None, 0);
         let (during, event) = loop {
             let (during, event) = self.run_once(name, check).await;
-            self.windows.log_check(during, event.clone());
+            if let Err(error) = self.windows.log_check(during, event.clone()).await {
+                self.invalid_reason.set(format!("the check {name} did not pass, and {error}")).ok();
+            }
             match event.ending {
                 CheckEnding::PASSED => return,
                 CheckEnding::Stalled if stalled_runs < MAX_STALLED_RUNS => {

@@ -79,6 +79,9 @@ pub struct Facts {
     pub ignores_actions: bool,
     /// Actions take effect, but seem to fail.
     pub loses_answers: bool,
+    pub checks_run: u32,
+    /// The one run of a check command that fails, counted from 1.
+    pub failing_check: Option<u32>,
     pub never_ready: bool,
     /// How long a check of readiness takes to say yes.
     pub ready_takes: Duration,
@@ -414,6 +417,12 @@ impl Cluster for Model {
             nodes: facts.states.keys().copied().filter(|node| !facts.in_no_shard.contains(node)).collect(),
             leader: facts.leaders.first().copied(),
         }])
+    }
+
+    async fn run_check(&self, _name: &str) -> Result<(u8, String)> {
+        let mut facts = self.facts();
+        facts.checks_run += 1;
+        Ok(((facts.failing_check == Some(facts.checks_run)).into(), String::new()))
     }
 
     async fn ready(&self) -> Result<()> {
