@@ -15,8 +15,8 @@ Only the last was built. It agrees with brute force at all six levels. Of elle-c
 
 ## Read committed
 
-It is the same graph without `rw`. One point is open in Adya's definition: whether a read after the transaction's own append shows the list that the append was committed onto. Elle assumes so, and so do we. A store that
-buffers appends until the commit would be blamed. Conditional writes are refused at this level, since stores differ on what a condition then sees.
+It is the same graph without `rw`. One point is open in Adya's definition: whether a read after the transaction's own append shows the list that the append was committed onto. Elle assumes so, and at first so did we, which blamed a store that
+buffers appends until the commit ([D-821](bugs/D-821-buffered-appends-blamed.md)). Now such a read shows only that its prefix was committed. Conditional writes are refused at this level, since stores differ on what a condition then sees.
 
 **A mistake.** Letting a range read leave keys out also dropped the verifier's check that each returned key is in the range. The checker still had it, so no comparison with brute force could notice. A test that offers the verifier
 random certificates of illegal groups did, before the change landed.

@@ -56,20 +56,20 @@ def history(random, settings):
 
 
 def commits_in_turn(ops: list[dict], states: list[dict]) -> bool:
-    """Read committed. Until a transaction writes a key, it may read any of that key's `states` so far."""
+    """Read committed. A transaction may read any of a key's `states` so far, with its own writes on top."""
 
     def after(op: dict) -> dict | None:
-        written, steps = {}, [next(iter(step.items())) for step in op["args"]["steps"]]
+        views, steps = states, [next(iter(step.items())) for step in op["args"]["steps"]]
         for index, (f, args) in enumerate(steps):
             if f in ("append", "write"):
-                written[args["key"]] = (states[-1] | written)[args["key"]] * (f == "append") + [args["value"]]
+                views = [view | {args["key"]: view[args["key"]] * (f == "append") + [args["value"]]} for view in views]
             elif op["outcome"] == "ok":
                 result = op["reply"]["results"][index]
                 seen = {args["key"]: result["list"]} if f == "read" else dict(result["entries"])
                 for key in seen if f == "read" else range(args["from"], args["to"]):
-                    if seen.get(key, []) not in [state[key] for state in ([written] if key in written else states)]:
+                    if seen.get(key, []) not in [view[key] for view in views]:
                         return None
-        return states[-1] | written
+        return views[-1]
 
     return all(op["outcome"] != "ok" for op in ops) or any(
         commits_in_turn([other for other in ops if other is not op], [*states, state])

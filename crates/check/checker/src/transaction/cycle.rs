@@ -6,7 +6,7 @@
 
 use history::Value;
 use history::transaction::{Isolation, Step, StepResult};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::graph::{Graph, Node};
 use super::{Transaction, TxnId};
@@ -128,7 +128,7 @@ pub(super) fn dependencies(
 ) -> Result<(Graph, Reasons), Exhausted> {
     let mut graph = Graph::new(isolation, witness.len());
     let mut reasons = Reasons::default();
-    for (key, accesses) in accesses_by_key(witness) {
+    for (key, accesses) in accesses_by_key(isolation, witness) {
         for dependency in accesses.dependencies(key) {
             // There may be an edge for each pair of transactions.
             budget.check_time()?;
@@ -154,8 +154,12 @@ pub(super) fn dependencies(
     Ok((graph, reasons))
 }
 
-/// Only the keys that are written.
-fn accesses_by_key<'a>(witness: &[Transaction<'a>]) -> FxHashMap<&'a Value, KeyAccesses<'a>> {
+/// Only the keys that are written. Without snapshots, a read does not show where its own transaction's appends will go, so
+/// they are left out of it.
+fn accesses_by_key<'a>(
+    isolation: Isolation,
+    witness: &[Transaction<'a>],
+) -> FxHashMap<&'a Value, KeyAccesses<'a>> {
     let mut keys: FxHashMap<&Value, KeyAccesses> = FxHashMap::default();
     for (txn, member) in (0..).zip(witness).filter(|(_, member)| member.may_have_committed) {
         for step in member.steps {
@@ -165,13 +169,13 @@ fn accesses_by_key<'a>(witness: &[Transaction<'a>]) -> FxHashMap<&'a Value, KeyA
         }
     }
     for (txn, member) in (0..).zip(witness) {
-        let mut written = FxHashSet::default();
+        let mut written: FxHashMap<&Value, usize> = FxHashMap::default();
         for (index, step) in member.steps.iter().enumerate() {
-            let read = |key: &Value, list, is_absence_from_range| Read {
-                txn,
-                list,
-                is_external: !written.contains(key),
-                is_absence_from_range,
+            let read = |key: &Value, list: &'a [Value], is_absence_from_range| {
+                let own = written.get(key).copied().unwrap_or(0);
+                let list =
+                    if isolation.has_snapshots() { list } else { &list[..list.len().saturating_sub(own)] };
+                Read { txn, list, is_external: own == 0, is_absence_from_range }
             };
             let single = match (step, member.reply.map(|reply| &reply.results[index])) {
                 (Step::Read { key } | Step::Cas { key, .. }, Some(StepResult::List(list))) => {
@@ -194,7 +198,9 @@ fn accesses_by_key<'a>(witness: &[Transaction<'a>]) -> FxHashMap<&'a Value, KeyA
             if let Some((key, list)) = single {
                 keys.entry(key).and_modify(|accesses| accesses.reads.push(read(key, list, false)));
             }
-            written.extend(step.written().filter(|_| member.may_have_committed).map(|(key, _)| key));
+            if let Some((key, _)) = step.written().filter(|_| member.may_have_committed) {
+                *written.entry(key).or_default() += 1;
+            }
         }
     }
     keys

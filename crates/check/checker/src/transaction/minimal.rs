@@ -63,7 +63,10 @@ impl Group<'_> {
             }
             Err(Stop::Undecided(_) | Stop::Exhausted(_)) => return None,
         };
-        if let Some(bad_read) = writes.appends.then(|| self.diverging_lists(members)).flatten() {
+        if writes.appends
+            && isolation.has_snapshots()
+            && let Some(bad_read) = self.diverging_lists(members)
+        {
             return Some(self.report_bad_read(&bad_read, &vec![None; transactions.len()]));
         }
         let took_place =
@@ -74,7 +77,7 @@ impl Group<'_> {
 
     /// Two whole lists of a key of which neither is a prefix of the other. [`Reads`] compares them only without their
     /// readers' own appends, since the rest shows as a cycle wherever the writers are members too.
-    pub(super) fn diverging_lists(&self, members: &[TxnId]) -> Option<BadRead> {
+    fn diverging_lists(&self, members: &[TxnId]) -> Option<BadRead> {
         let mut longest: FxHashMap<Value, (TxnId, &[Value])> = FxHashMap::default();
         for &reader in members {
             let Transaction { steps, reply, .. } = self.transactions[reader as usize];

@@ -198,10 +198,6 @@ impl Group<'_> {
     /// Cuts `suspects`, which show a cycle, down to those that its explanation needs.
     fn report_cycle(&self, suspects: Vec<TxnId>, reads: &Reads, budget: Budget) -> Result<CheckResult, Stop> {
         let mut witness = self.witness(suspects, &reads.observers);
-        // Without `rw`, a read of a transaction's own append can only contradict another list directly.
-        if let Some(bad_read) = self.diverging_lists(&witness).filter(|_| !self.isolation.has_snapshots()) {
-            return Err(Stop::BadRead(bad_read, reads.observers.clone()));
-        }
         loop {
             let members: Vec<Transaction> =
                 witness.iter().map(|&txn| self.transactions[txn as usize]).collect();

@@ -53,7 +53,7 @@ impl LongestRead<'_> {
 struct Access<'a> {
     is_touched: bool,
     read: Option<&'a [Value]>,
-    /// Without snapshots, its reads before its first write, which need not agree with each other or with `read`.
+    /// Without snapshots, these take the place of `read`. They need not agree, nor show what its appends will follow.
     loose_reads: Vec<&'a [Value]>,
     written: Vec<&'a Value>,
 }
@@ -192,16 +192,15 @@ impl<'a> Resolver<'a, '_> {
     fn read(&mut self, key: KeyId, list: &'a [Value]) -> Result<(), Problem> {
         let (appends, has_snapshots) = (self.writes.appends, self.isolation.has_snapshots());
         let access = self.access(key);
-        if !has_snapshots && access.written.is_empty() {
-            access.loose_reads.push(list);
-            return Ok(());
-        }
         let (external, own) = list.split_at(list.len().saturating_sub(access.written.len()));
         let is_consistent = own.iter().eq(access.written.iter().copied())
-            && if appends || own.is_empty() {
+            && if !appends && !own.is_empty() {
+                external.is_empty()
+            } else if has_snapshots {
                 *access.read.get_or_insert(external) == external
             } else {
-                external.is_empty()
+                access.loose_reads.push(external);
+                true
             };
         if is_consistent { Ok(()) } else { Err(Problem::Internal { key: self.name(key), list: list.into() }) }
     }

@@ -101,7 +101,7 @@ impl<'a> VersionOrder<'a> {
             }
             if let Some(overwrite) =
                 overwrites[read.version as usize].filter(|&node| node != graph.commit(read.txn))
-                && (isolation.has_snapshots() || read.replaced_by.is_some())
+                && isolation.has_snapshots()
             {
                 graph.add(graph.begin(read.txn), overwrite);
             }

@@ -23,16 +23,17 @@ fn can_follow(past: &[State], ops: &[&Op]) -> bool {
 }
 
 fn commit(past: &[State], op: &Op) -> Option<State> {
-    let (mut state, mut written) = (past.last()?.clone(), Vec::new());
+    // Each state so far, with the transaction's own writes on top of it.
+    let mut states = past.to_vec();
     for (index, step) in op.call_of::<Settings>()?.steps().iter().enumerate() {
         if let Some((key, value)) = step.written() {
-            let list = state.entry(key.clone()).or_default();
-            list.retain(|_| matches!(step, Step::Append { .. }));
-            list.push(value.clone());
-            written.push(key.clone());
+            for state in &mut states {
+                let list = state.entry(key.clone()).or_default();
+                list.retain(|_| matches!(step, Step::Append { .. }));
+                list.push(value.clone());
+            }
         }
         let may_see = |key: &Value, list: &[Value]| {
-            let states = if written.contains(key) { std::slice::from_ref(&state) } else { past };
             states.iter().any(|state| state.get(key).map_or(&[][..], Vec::as_slice) == list)
         };
         let is_right = match (step, op.reply_of::<Settings>().map(|reply| &reply.results[index])) {
@@ -48,7 +49,7 @@ fn commit(past: &[State], op: &Op) -> Option<State> {
         };
         is_right.then_some(())?;
     }
-    Some(state)
+    states.pop()
 }
 
 #[test]

@@ -54,7 +54,12 @@ impl<'a> Witness<'a> {
         let op = &self.members[member];
         let earlier = if is_refused(op) { &[] } else { &op.call.steps()[..step] };
         let own_writes = writes_to(&key, earlier);
-        self.reads.push(Read { member, key, list, own_writes });
+        // Without snapshots, others may still append before this transaction's appends take their place.
+        let may_move = self.has_appends && !self.isolation.has_snapshots();
+        self.reads.push(match list.strip_suffix(&own_writes[..]).filter(|_| may_move) {
+            Some(list) => Read { member, key, list, own_writes: Vec::new() },
+            None => Read { member, key, list, own_writes },
+        });
     }
 
     /// A range read's absent keys are listed only if some member names them, since no other can matter.
@@ -150,9 +155,7 @@ impl<'a> Witness<'a> {
         if one.key != other.key {
             return false;
         }
-        let follow_own_writes = !one.own_writes.is_empty() && !other.own_writes.is_empty();
-        let are_of_one_state =
-            one.member == other.member && (self.isolation.has_snapshots() || follow_own_writes);
+        let are_of_one_state = one.member == other.member && self.isolation.has_snapshots();
         if !self.has_appends {
             let are_external = one.own_writes.is_empty() && other.own_writes.is_empty();
             return are_of_one_state && are_external && one.list != other.list;

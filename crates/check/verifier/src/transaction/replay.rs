@@ -95,9 +95,8 @@ impl<'a> Store<'a> {
         conditions_hold != is_refused(op)
     }
 
-    /// Whether `key` holds `list` after the writes among `steps`. With no snapshots and no such write, whether it ever did.
+    /// Whether `key` holds `list` after the writes among `steps`. With no snapshots, they may follow any of its states so far.
     fn holds(&self, key: &Value, steps: &[Step], mut list: &[Value]) -> bool {
-        let whole_length = list.len();
         for step in steps.iter().rev() {
             match (step, list.split_last()) {
                 _ if step.written().is_none_or(|(to, _)| to != key) => {}
@@ -109,7 +108,7 @@ impl<'a> Store<'a> {
             }
         }
         let held = self.keys.get(key).map_or(&[][..], |state| &state.list);
-        let Some(past) = self.past.as_ref().filter(|_| list.len() == whole_length) else {
+        let Some(past) = &self.past else {
             return held == list;
         };
         list.split_last().is_none_or(|(last, rest)| {
