@@ -19,7 +19,7 @@ Each agrees with brute force on 10,000 histories for each of its settings, and t
 
 ## Choices
 
-- **Linearizable, and not Jepsen's bounds or total.** A store that ignores every transfer keeps its total. The cost is a search.
+- **Linearizable, and not Jepsen's bounds or total.** A store that ignores every transfer keeps its total. The cost is a search. Holding Jepsen's own files to that was a mistake ([D-820](bugs/D-820-jepsen-workloads-held-to-linearizability.md)).
 - **Amounts that are powers of two** would make each count name its adds, with no search. But a 32-bit column then holds 30 adds, and a night would have 14 million keys to read at the end. Instead a run retires a key at 12 pending writes.
 - **A bank's opening balances are free.** With known ones, showing that a witness is minimal is a subset sum over all earlier transfers. Jepsen's files don't give them anyway. A run reads each bank before its first transfer.
 - **A write outside a witness keeps its interval.** If it could take effect at any later time, as in the `lock` model, an old transfer would explain any stale read, and a witness would need nearly all of them.

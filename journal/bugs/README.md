@@ -477,3 +477,6 @@ The letter of an id names the review that found the bug.
 | [D-350](D-350-go-malformed-http-is-unknown.md) | Fixed | The Go library called a malformed HTTP reply unknown |
 | [D-800](D-800-hung-node-called-chance.md) | Fixed | A node that hangs past a short limit can make a run invalid, and not a store failure |
 | [D-810](D-810-ended-childs-timer-excuses-a-crash.md) | Fixed | The early timer of a child that ended well made its parent's crash inconclusive |
+| [D-820](D-820-jepsen-workloads-held-to-linearizability.md) | Fixed | Jepsen's set, counter and bank files got a violation for stale reads, which those workloads allow |
+| [D-821](D-821-buffered-appends-blamed.md) | Fixed | At read committed, a store that buffers appends until the commit got a violation |
+| [D-822](D-822-failed-check-not-recorded.md) | Fixed | The nemesis went on before a check command's failure was recorded, so losing it later could give a pass |

@@ -37,9 +37,9 @@ pub struct Arguments {
     out: Option<PathBuf>,
 
     /// The isolation level to check transactions against: strict-serializable, serializable,
-    /// strong-session-serializable, strong-snapshot-isolation, strong-session-snapshot-isolation or
-    /// snapshot-isolation [default: the history's own, or else
-    /// strict-serializable].
+    /// strong-session-serializable, strong-snapshot-isolation, strong-session-snapshot-isolation,
+    /// snapshot-isolation or read-committed [default: the history's own, or else strict-serializable]. Giving
+    /// strict-serializable also requires Jepsen's sets, counters and banks to be linearizable.
     #[arg(long, value_name = "LEVEL")]
     consistency: Option<Isolation>,
 
@@ -126,6 +126,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
             .or(consistency.map(|isolation| Settings { isolation, ..Settings::default() }.into())),
         model: model.and_then(|model| model.name()),
         initial,
+        linearizable: consistency == Some(Isolation::StrictSerializable),
         ignored_fields: ignore_field.iter().map(|name| name.trim_start_matches(':').to_owned()).collect(),
     };
     if RunDir::at(&path).exists() {

@@ -23,6 +23,8 @@ pub struct Options {
     pub initial: Option<Initial>,
     /// Fields of an operation that don't change its meaning.
     pub ignored_fields: Vec<String>,
+    /// Whether Jepsen's sets, counters and banks must be linearizable, which their workloads don't promise.
+    pub linearizable: bool,
 }
 
 /// A model as another tool's file has it. Each is expressed in the operations of one of Faultline's [`Model`]s.

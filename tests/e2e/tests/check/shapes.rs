@@ -8,6 +8,8 @@ use serde_json::{Value, json};
 
 use crate::{check, faultline, text};
 
+const LINEARIZABLE: &[&str] = &["--consistency", "strict-serializable"];
+
 /// The result. Whatever was decided, `faultline-verify` must confirm.
 fn result_at(path: &Path, flags: &[&str]) -> Value {
     let out = tempfile::tempdir().unwrap();
@@ -211,10 +213,47 @@ fn sets_counters_banks_and_ids_are_told_apart_by_their_operations() {
         ),
     ] {
         for (told, expected) in [(legal, "pass"), (illegal, anomaly)] {
-            expect(&in_turn(&[earlier[0], earlier[1], &format!("{last}; {told}")]), &[], expected);
+            let history = in_turn(&[earlier[0], earlier[1], &format!("{last}; {told}")]);
+            expect(&history, LINEARIZABLE, expected);
+            // Those balances are only stale.
+            expect(&history, &[], if told == "{0 5, :b 0}" { "pass" } else { expected });
         }
     }
     expect(&in_turn(&["read; nil; {0 5}", "transfer; {:from 0}"]), &[], "line 3: a transfer needs");
+}
+
+#[test]
+fn sets_counters_and_banks_may_have_stale_reads_unless_the_flag_forbids_them() {
+    let transfer = "transfer; {:from 0, :to 1, :amount 2}";
+    let pending = in_turn(&["add; 5"]).replace(":ok", ":info").replace(":process 0", ":process 1");
+    let (before, after) = ("read; nil; {0 5, 1 0}", "read; nil; {0 3, 1 2}");
+    for (stale, legal, illegal, anomaly) in [
+        (in_turn(&["add; 1", "read; nil; #{}", "add; 2"]), "#{1 2}", "#{1}", "lost-write"),
+        (pending + &in_turn(&["read; nil; 5", "read; nil; 0"]), "5", "6", "wrong-sum"),
+        (in_turn(&["add; 5", "read; nil; 0"]), "5 :final? true", "0 :final? true", "lost-write"),
+        (in_turn(&[before, transfer, after, before]), "{0 3, 1 2}", "{0 3, 1 0}", "wrong-total"),
+        (in_turn(&[before, transfer, after, before]), "{0 3, 1 2}", "{0 3, 7 2}", "wrong-sum"),
+    ] {
+        let history = |told| stale.clone() + &in_turn(&[&format!("read; nil; {told}")]);
+        expect(&history(legal), &[], "pass");
+        expect(&history(illegal), &[], anomaly);
+        assert_eq!(result(&history(legal), LINEARIZABLE)["verdict"], "violation", "{stale}");
+    }
+}
+
+#[test]
+fn at_read_committed_a_store_may_buffer_appends_until_the_commit() {
+    let history = |seen: &str| {
+        in_turn(&[
+            &format!("txn; [[:append :x 1] [:r :x] [:r :x]]; [[:append :x 1] [:r :x [1]] [:r :x {seen}]]"),
+            "txn; [[:append :x 2] [:r :x]]; [[:append :x 2] [:r :x [2]]]",
+            "txn; [[:r :x]]; [[:r :x [2 1]]]",
+        ])
+    };
+    for (seen, expected) in [("[1]", "pass"), ("[2 1]", "pass"), ("[2]", "internal"), ("[1 2]", "internal")] {
+        expect(&history(seen), &["--consistency", "read-committed"], expected);
+    }
+    assert_eq!(result(&history("[1]"), &["--consistency", "snapshot-isolation"])["verdict"], "violation");
 }
 
 #[test]

@@ -70,8 +70,8 @@ pub(crate) fn read(
         Shape::Mutex => pairing.run(Mutex),
         Shape::Kv => pairing.run(Strings::default()),
         Shape::Log => pairing.run(Kafka::default()),
-        Shape::Set => pairing.run(Sets),
-        Shape::Counter => pairing.run(Counters),
+        Shape::Set => pairing.run(Sets::new(options)),
+        Shape::Counter => pairing.run(Counters::new(options)),
         Shape::UniqueIds => pairing.run(UniqueIds),
         Shape::Bank | Shape::BankWithOverdrafts => pairing.run(Banks::new(options)),
     }?;

@@ -1,8 +1,9 @@
 //! Jepsen's `bank`. A transfer's value is `{:from 0, :to 1, :amount 5}`, and a read's is a map of the balances.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::stale_reads::{Chosen, Held, StaleReads};
 use super::{Completion, Decoder, Operation, misfit};
 use crate::bank::{Account, Call, Reply, Settings};
 use crate::foreign::layout::Parts;
@@ -10,17 +11,27 @@ use crate::foreign::output::Output;
 use crate::foreign::syntax::Edn;
 use crate::{Model, Options, Shape};
 
+type Balances = [(Account, i64)];
+
 pub(in crate::foreign) struct Banks<'a> {
     options: &'a Options,
+    accounts: Accounts,
+    ops: StaleReads<Settings>,
+}
+
+#[derive(Default)]
+struct Accounts {
     /// The accounts that have names. They are numbered from -1 down.
     named: RefCell<BTreeMap<String, Account>>,
 }
 
 impl<'a> Banks<'a> {
     pub fn new(options: &'a Options) -> Banks<'a> {
-        Banks { options, named: RefCell::default() }
+        Banks { options, accounts: Accounts::default(), ops: StaleReads::new(options) }
     }
+}
 
+impl Accounts {
     /// JSON writes a map's integer keys as strings.
     fn account(&self, account: &Edn) -> Result<Account, String> {
         let mut named = self.named.borrow_mut();
@@ -53,8 +64,8 @@ impl Decoder for Banks<'_> {
                     .field("amount")
                     .int()
                     .ok_or("a transfer needs `{:from 0, :to 1, :amount 5}`")?,
-                from: self.account(value.field("from"))?,
-                to: self.account(value.field("to"))?,
+                from: self.accounts.account(value.field("from"))?,
+                to: self.accounts.account(value.field("to"))?,
             }),
             "read" | "final-read" => Ok(Call::Read),
             _ => Err(misfit(f, "a bank", ":transfer and :read")),
@@ -63,29 +74,66 @@ impl Decoder for Banks<'_> {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call }: Operation<Call>,
+        operation: Operation<Call>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {
-        let reply = |value: &Edn| if call == Call::Read { self.balances(value) } else { Ok(Reply::Done) };
-        output.add(origin, &key, call, completion.outcome(origin, |value| reply(value).map(Into::into))?);
-        Ok(())
+        let is_read = operation.call == Call::Read;
+        let reply = |value: &Edn| if is_read { self.accounts.balances(value) } else { Ok(Reply::Done) };
+        self.ops.add(operation, completion, reply, output)
     }
 
     fn finish(self, output: &mut Output) -> Model {
-        output.note(
-            "The bank must be linearizable, which asks more than Jepsen's constant total. The file does not give the \
-             opening balances, so any are allowed.",
-        );
         let naming = |shape| Options { model: Some(shape), ..self.options.clone() };
         output.caveats.assumption =
             self.options.model.is_none().then(|| [Shape::Bank, Shape::BankWithOverdrafts].map(naming));
         let overdrafts = self.options.model == Some(Shape::BankWithOverdrafts);
-        let named = self.named.into_inner().into_iter().map(|(name, number)| format!("{name:?} is {number}"));
+        let rule = "a bank's reads must agree on the total, and on each account that no transfer names";
+        self.ops.finish(rule, |ops| choose(ops, overdrafts), output);
+        let named = self
+            .accounts
+            .named
+            .into_inner()
+            .into_iter()
+            .map(|(name, number)| format!("{name:?} is {number}"));
         let named: Vec<String> = named.collect();
         if !named.is_empty() {
             output.note(&format!("The accounts are numbered: {}.", named.join(", ")));
         }
         Settings { overdrafts, ..Settings::default() }.into()
     }
+}
+
+/// The first read, which any opening balances explain, and one that breaks the rule.
+fn choose(ops: &[Held<Settings>], overdrafts: bool) -> Chosen {
+    let reads = ops.iter().enumerate().filter_map(|(index, op)| match &op.reply {
+        Some(Reply::Balances(balances)) => Some((index, balances.as_slice())),
+        _ => None,
+    });
+    let Some((first_index, first)) = reads.clone().next() else { return Chosen::Decisive(Vec::new()) };
+    let transfers = ops.iter().filter_map(|op| match op.call {
+        Call::Transfer { from, to, .. } => Some([from, to]),
+        Call::Read => None,
+    });
+    let in_transfers: BTreeSet<Account> = transfers.flatten().collect();
+    let unused = |balances: &Balances| {
+        BTreeSet::from_iter(
+            balances
+                .iter()
+                .copied()
+                .filter(|(account, balance)| *balance != 0 && !in_transfers.contains(account)),
+        )
+    };
+    let total = |balances: &Balances| balances.iter().map(|&(_, balance)| i128::from(balance)).sum::<i128>();
+    let repeats = |balances: &Balances| BTreeMap::from_iter(balances.iter().copied()).len() < balances.len();
+    let expected = (total(first), unused(first));
+    let wrong = reads
+        .clone()
+        .find(|(_, balances)| repeats(balances) || (total(balances), unused(balances)) != expected);
+    let negative = || {
+        reads.clone().find(|(_, balances)| !overdrafts && balances.iter().any(|&(_, balance)| balance < 0))
+    };
+    Chosen::Decisive(
+        wrong.or_else(negative).map(|(index, _)| index).into_iter().chain([first_index]).collect(),
+    )
 }

@@ -1,13 +1,20 @@
 //! Jepsen's `counter`, and Maelstrom's `g-counter` and `pn-counter`.
 
+use super::stale_reads::{Chosen, Held, StaleReads};
 use super::{Completion, Decoder, Operation, misfit};
-use crate::Model;
 use crate::counter::{Call, Reply, Settings};
 use crate::foreign::layout::Parts;
 use crate::foreign::output::Output;
 use crate::foreign::syntax::Edn;
+use crate::{Model, Options};
 
-pub(in crate::foreign) struct Counters;
+pub(in crate::foreign) struct Counters(StaleReads<Settings>);
+
+impl Counters {
+    pub fn new(options: &Options) -> Counters {
+        Counters(StaleReads::new(options))
+    }
+}
 
 impl Decoder for Counters {
     type Call = Call;
@@ -22,22 +29,65 @@ impl Decoder for Counters {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call }: Operation<Call>,
+        operation: Operation<Call>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {
-        let outcome = completion.outcome(origin, |value| match (call, value) {
-            (Call::Add { .. }, _) => Ok(Reply::Done.into()),
-            (Call::Read, Edn::Nil) => Ok(Reply::Count(0).into()),
-            (Call::Read, Edn::Int(count)) => Ok(Reply::Count(*count).into()),
-            (Call::Read, _) => Err("this is not a count; use a signed 64-bit integer".into()),
-        })?;
-        output.add(origin, &key, call, outcome);
-        Ok(())
+        let is_read = operation.call == Call::Read;
+        let reply = |value: &Edn| match value {
+            _ if !is_read => Ok(Reply::Done),
+            Edn::Nil => Ok(Reply::Count(0)),
+            Edn::Int(count) => Ok(Reply::Count(*count)),
+            _ => Err("this is not a count; use a signed 64-bit integer".into()),
+        };
+        self.0.add(operation, completion, reply, output)
     }
 
     fn finish(self, output: &mut Output) -> Model {
-        output.note("The counter must be linearizable, which asks more than the bounds that Jepsen checks.");
+        let rule = "a count must be within the bounds that the acknowledged and the attempted adds give, or if some reads \
+                    are marked as final, only those must";
+        self.0.finish(rule, |ops| choose(ops), output);
         Settings::default().into()
     }
+}
+
+/// The first read that is out of bounds, or else one that shows just the adds that had been acknowledged. Final reads must
+/// also be sums of whole adds, which only the checker's search can tell.
+fn choose(ops: &[Held<Settings>]) -> Chosen {
+    let begun = running_sums(ops, |add| (!add.has_failed).then_some(add.origin.start.0));
+    let acknowledged = running_sums(ops, |add| add.reply.map(|_| add.origin.end.0));
+    let has_final_reads = ops.iter().any(|op| op.is_final && op.call == Call::Read);
+    let (mut reads, mut exact) = (Vec::new(), None);
+    for (index, op) in ops.iter().enumerate().filter(|(_, op)| op.is_final == has_final_reads) {
+        let Some(Reply::Count(count)) = op.reply else { continue };
+        let ([least, most], [falls, rises]) = (begun(op.origin.end.0), acknowledged(op.origin.start.0));
+        if !(least + rises..=most + falls).contains(&i128::from(count)) {
+            return Chosen::Decisive(vec![index]);
+        }
+        exact = exact.or((i128::from(count) == falls + rises).then_some(index));
+        reads.push(index);
+    }
+    match exact {
+        _ if has_final_reads => Chosen::Sufficient(reads),
+        Some(read) => Chosen::Decisive(vec![read]),
+        None => Chosen::Sufficient(reads.into_iter().take(1).collect()),
+    }
+}
+
+/// For any time, the sums of the negative and of the positive adds whose `time_of` is before it.
+fn running_sums(
+    ops: &[Held<Settings>],
+    time_of: fn(&Held<Settings>) -> Option<i64>,
+) -> impl Fn(i64) -> [i128; 2] + use<> {
+    let adds = ops.iter().filter_map(|op| match op.call {
+        Call::Add { amount } => Some((time_of(op)?, [amount.min(0), amount.max(0)].map(i128::from))),
+        Call::Read => None,
+    });
+    let (mut sums, mut total) = (Vec::from_iter(adds), [0, 0]);
+    sums.sort_unstable();
+    for (_, each) in &mut sums {
+        total = [total[0] + each[0], total[1] + each[1]];
+        *each = total;
+    }
+    move |time| sums[..sums.partition_point(|&(at, _)| at < time)].last().map_or([0, 0], |&(_, total)| total)
 }

@@ -13,6 +13,7 @@ mod mutex;
 mod queue;
 mod register;
 mod set;
+mod stale_reads;
 mod strings;
 mod transaction;
 mod unique_ids;

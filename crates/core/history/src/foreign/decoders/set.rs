@@ -1,13 +1,22 @@
 //! Jepsen's `set` and `set-full`, and Maelstrom's `g-set`.
 
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::stale_reads::{Chosen, Held, StaleReads};
 use super::{Completion, Decoder, Operation, list, misfit, written};
-use crate::Model;
 use crate::foreign::layout::Parts;
 use crate::foreign::output::Output;
 use crate::foreign::syntax::Edn;
 use crate::set::{Call, Reply, Settings};
+use crate::{Model, Options, Value};
 
-pub(in crate::foreign) struct Sets;
+pub(in crate::foreign) struct Sets(StaleReads<Settings>);
+
+impl Sets {
+    pub fn new(options: &Options) -> Sets {
+        Sets(StaleReads::new(options))
+    }
+}
 
 impl Decoder for Sets {
     type Call = Call;
@@ -22,26 +31,58 @@ impl Decoder for Sets {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call }: Operation<Call>,
+        operation: Operation<Call>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {
-        let reply = |value: &Edn| match (&call, value) {
-            (Call::Add { .. }, _) => Ok(Reply::Done),
-            (Call::Read, Edn::Set(items)) => {
-                items.iter().map(written).collect::<Result<_, _>>().map(Reply::Values)
-            }
-            (Call::Read, _) => list(value).map(Reply::Values),
+        let is_read = operation.call == Call::Read;
+        let reply = |value: &Edn| match value {
+            _ if !is_read => Ok(Reply::Done),
+            Edn::Set(items) => items.iter().map(written).collect::<Result<_, _>>().map(Reply::Values),
+            _ => list(value).map(Reply::Values),
         };
-        let outcome = completion.outcome(origin, |value| reply(value).map(Into::into))?;
-        output.add(origin, &key, call, outcome);
-        Ok(())
+        self.0.add(operation, completion, reply, output)
     }
 
     fn finish(self, output: &mut Output) -> Model {
-        output.note(
-            "Every read of the set must be linearizable, which asks more than Jepsen's set checkers do.",
-        );
+        let rule = "a set's last read must have each value that had been acknowledged or read before it, and no read may \
+                    invent or repeat a value";
+        self.0.finish(rule, choose, output);
         Settings::default().into()
     }
+}
+
+/// The last read to begin, and the first with a value that is invented, repeated or lost.
+fn choose(ops: &mut [Held<Settings>]) -> Chosen {
+    let reads = ops.iter().enumerate().filter_map(|(index, op)| match &op.reply {
+        Some(Reply::Values(values)) => Some((index, op.origin, values)),
+        _ => None,
+    });
+    let Some((last_index, last, kept)) = reads.clone().max_by_key(|(_, read, _)| read.start.0) else {
+        return Chosen::Decisive(Vec::new());
+    };
+    let kept: FxHashSet<&Value> = kept.iter().collect();
+    // For each value, the start of its first add, and the latest read that had it.
+    let mut added: FxHashMap<&Value, (i64, Option<usize>)> = FxHashMap::default();
+    for op in ops.iter().filter(|op| !op.has_failed) {
+        if let Call::Add { value } = &op.call {
+            let (start, _) = added.entry(value).or_insert((i64::MAX, None));
+            *start = op.origin.start.0.min(*start);
+        }
+    }
+    let wrong = reads.clone().find(|&(index, read, values)| {
+        values.iter().any(|value| {
+            let Some((start, reader)) = added.get_mut(value) else { return true };
+            let is_lost = read.end.0 < last.start.0 && !kept.contains(value);
+            is_lost || read.end.0 < *start || reader.replace(index) == Some(index)
+        })
+    });
+    let chosen = wrong.map(|(index, ..)| index).into_iter().chain([last_index]).collect();
+    // The last read need not be a snapshot, so the adds that end during it may take effect in any order.
+    for add in ops.iter_mut().filter(|op| op.call != Call::Read) {
+        if (last.start.0..last.end.0).contains(&add.origin.end.0) {
+            add.origin.end = last.end;
+        }
+    }
+    Chosen::Decisive(chosen)
 }

@@ -1,0 +1,143 @@
+//! Jepsen's sets, counters and banks, against their workloads' own rules applied to every read.
+
+use std::io::Cursor;
+
+use analysis::batch::check_file;
+use history::{Options, Shape};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use verdict::Verdict;
+
+const CASES: u64 = 1000;
+
+struct Write {
+    value: i64,
+    kind: &'static str,
+    start: usize,
+    end: usize,
+}
+
+struct Read {
+    /// The writes that it reflects. A bank's read has only the withdrawal of a 9.
+    seen: Vec<i64>,
+    start: usize,
+    end: usize,
+}
+
+fn history(shape: Shape, rng: &mut SmallRng) -> (Vec<Write>, Vec<Read>) {
+    let (mut writes, mut reads) = (Vec::<Write>::new(), Vec::new());
+    for number in 0..8 {
+        let start = 100 * (2 * number + rng.random_range(0..4)) + number;
+        let end = start + 100 * rng.random_range(0..8) + 50;
+        if number < 7 && rng.random() {
+            let sign = if shape != Shape::Set && rng.random_ratio(1, 4) { -1 } else { 1 };
+            let kind = *["ok", "ok", "info", "fail"].choose(rng).unwrap();
+            writes.push(Write { value: sign * (1 + number as i64), kind, start, end });
+            continue;
+        }
+        let seen = writes.iter().filter(|it| rng.random_bool(if it.kind == "fail" { 0.03 } else { 0.75 }));
+        let mut seen: Vec<i64> = seen.map(|write| write.value).collect();
+        if rng.random_ratio(1, 25) {
+            seen.push(seen.first().copied().filter(|_| rng.random()).unwrap_or(9));
+        }
+        reads.push(Read { seen, start, end });
+    }
+    (writes, reads)
+}
+
+fn balances(read: &Read) -> [i64; 2] {
+    [10 - read.seen.iter().sum::<i64>(), 10 + read.seen.iter().filter(|&&value| value != 9).sum::<i64>()]
+}
+
+fn file(shape: Shape, writes: &[Write], reads: &[Read]) -> String {
+    let writes = writes.iter().map(|&Write { value, kind, start, end }| {
+        let (f, value) = match shape {
+            Shape::Bank => ("transfer", format!("{{:from 0 :to 1 :amount {value}}}")),
+            _ => ("add", value.to_string()),
+        };
+        [(start, "invoke", f, value.clone()), (end, kind, f, value)]
+    });
+    let reads = reads.iter().map(|read| {
+        let value = match (shape, balances(read)) {
+            (Shape::Bank, [first, second]) => format!("{{0 {first} 1 {second}}}"),
+            (Shape::Set, _) => format!("{:?}", read.seen),
+            _ => read.seen.iter().sum::<i64>().to_string(),
+        };
+        [(read.start, "invoke", "read", "nil".to_owned()), (read.end, "ok", "read", value)]
+    });
+    let mut entries = Vec::new();
+    for (process, pair) in writes.chain(reads).enumerate() {
+        entries.extend(pair.map(|(time, kind, f, value)| {
+            (time, format!("{{:process {process} :type :{kind} :f :{f} :value {value}}}\n"))
+        }));
+    }
+    entries.sort();
+    entries.into_iter().map(|(_, entry)| entry).collect()
+}
+
+fn compare(shape: Shape, keeps_rule: fn(&Read, &[Write], &[Read]) -> bool) {
+    let (mut only_stale, mut violated, mut undecided) = (0, 0, 0);
+    for seed in 0..CASES {
+        let (writes, reads) = history(shape, &mut SmallRng::seed_from_u64(seed));
+        let file = file(shape, &writes, &reads);
+        let verdict = |linearizable| {
+            let options = Options { model: Some(shape), linearizable, ..Options::default() };
+            check_file(Cursor::new(&file), &options, Default::default(), None, &())
+                .unwrap()
+                .0
+                .run_verdict
+                .verdict()
+        };
+        match (verdict(false), reads.iter().all(|read| keeps_rule(read, &writes, &reads)), verdict(true)) {
+            (Verdict::Pass, true, Verdict::Pass) => {}
+            (Verdict::Pass, true, Verdict::Violation) => only_stale += 1,
+            (Verdict::Violation, false, Verdict::Violation) => violated += 1,
+            (Verdict::Unknown, true, Verdict::Violation) if shape == Shape::Counter => undecided += 1,
+            other => panic!("seed {seed}: {other:?}\n{file}"),
+        }
+    }
+    assert!(
+        only_stale > CASES / 50 && violated > CASES / 50 && undecided < CASES / 50,
+        "{only_stale} only stale, {violated} violated, {undecided} undecided"
+    );
+}
+
+#[test]
+fn a_set_may_neither_lose_nor_invent_a_value() {
+    compare(Shape::Set, |read, writes, reads| {
+        let last = reads.iter().max_by_key(|read| read.start).unwrap();
+        let is_right = |value: &i64| {
+            writes.iter().any(|add| add.value == *value && add.kind != "fail" && add.start < read.end)
+                && read.seen.iter().filter(|other| *other == value).count() == 1
+                && (last.start < read.end || last.seen.contains(value))
+        };
+        read.seen.iter().all(is_right)
+            && writes
+                .iter()
+                .all(|add| add.kind != "ok" || last.start < add.end || last.seen.contains(&add.value))
+    });
+}
+
+#[test]
+fn a_count_must_be_within_its_bounds() {
+    compare(Shape::Counter, |read, writes, _| {
+        let bound = |uncertain: fn(i64, i64) -> i64| -> i64 {
+            let possible = writes.iter().filter(|add| add.kind != "fail" && add.start < read.end);
+            possible
+                .map(|add| {
+                    if add.kind == "ok" && add.end < read.start { add.value } else { uncertain(add.value, 0) }
+                })
+                .sum()
+        };
+        (bound(i64::min)..=bound(i64::max)).contains(&read.seen.iter().sum::<i64>())
+    });
+}
+
+#[test]
+fn a_banks_balances_must_add_up_and_not_be_negative() {
+    compare(Shape::Bank, |read, _, reads| {
+        let [first, second] = balances(read);
+        first >= 0 && second >= 0 && first + second == balances(&reads[0]).iter().sum::<i64>()
+    });
+}

@@ -1,0 +1,98 @@
+//! Workloads whose reads may be stale: Jepsen's sets, counters and banks.
+//!
+//! Faultline's models of these are linearizable, which the workloads don't promise. So each read is first held to the
+//! workload's own rule, and the checker gets a key's writes with one or two of its reads, chosen so that they are
+//! linearizable exactly if every read keeps that rule. A violation thus has a witness that the verifier confirms, and a
+//! pass rests on the choice. The whole file is held in memory for that.
+
+use std::collections::BTreeMap;
+
+use super::{Completion, Operation};
+use crate::foreign::output::{Origin, Output};
+use crate::foreign::syntax::Edn;
+use crate::{Call, Operations, Options, Outcome, Reply};
+
+/// Passes each operation on at once if the user asks for linearizability.
+pub(super) struct StaleReads<M: Operations> {
+    are_allowed: bool,
+    keys: BTreeMap<String, Vec<Held<M>>>,
+}
+
+pub(super) struct Held<M: Operations> {
+    pub origin: Origin,
+    pub call: M::Call,
+    pub reply: Option<M::Reply>,
+    pub has_failed: bool,
+    /// Whether the file says that the store had been given time to converge.
+    pub is_final: bool,
+}
+
+/// The reads of a key that go to the checker, by index.
+pub(super) enum Chosen {
+    Decisive(Vec<usize>),
+    /// These keep the workload's rule if they are linearizable, and may do so even if not.
+    Sufficient(Vec<usize>),
+}
+
+impl<M: Operations> StaleReads<M>
+where
+    M::Call: Into<Call>,
+    M::Reply: Into<Reply>,
+{
+    pub fn new(options: &Options) -> Self {
+        StaleReads { are_allowed: !options.linearizable, keys: BTreeMap::new() }
+    }
+
+    /// `reply` reads the value of an `:ok`.
+    pub fn add(
+        &mut self,
+        Operation { origin, key, call }: Operation<M::Call>,
+        completion: Completion,
+        reply: impl FnOnce(&Edn) -> Result<M::Reply, String>,
+        output: &mut Output,
+    ) -> Result<(), String> {
+        let has_failed = matches!(completion, Completion::Failed(_));
+        let mut op = Held::<M> { origin, call, reply: None, has_failed, is_final: false };
+        if let Completion::Ok(parts) = completion {
+            op.reply = Some(reply(&parts.value)?);
+            op.is_final = parts.f == "final-read" || *parts.event.fields.field("final?") == Edn::True;
+        }
+        match self.are_allowed {
+            true => self.keys.entry(key).or_default().push(op),
+            false => Self::pass_on(op, &key, output),
+        }
+        Ok(())
+    }
+
+    /// `choose` gets each key's operations in the order of their completions. `rule` is what it requires.
+    pub fn finish(self, rule: &str, choose: impl Fn(&mut [Held<M>]) -> Chosen, output: &mut Output) {
+        const REMEDY: &str = "add `--consistency strict-serializable` if the store promises linearizability";
+        if self.are_allowed {
+            output.note(&format!(
+                "As in Jepsen, {rule}. Every read was held to that, and only the reads that decide it are counted. \
+                 That allows stale reads; {REMEDY}."
+            ));
+        }
+        for (key, mut ops) in self.keys {
+            let mut reads = match choose(&mut ops) {
+                Chosen::Decisive(reads) => reads,
+                Chosen::Sufficient(reads) => {
+                    let why = format!("its reads are within Jepsen's bounds, and not linearizable; {REMEDY}");
+                    output.caveats.ambiguous_keys.insert(key.clone(), why);
+                    reads
+                }
+            };
+            reads.sort_unstable();
+            for (index, op) in ops.into_iter().enumerate() {
+                if !M::observes(&op.call) || op.reply.is_none() || reads.binary_search(&index).is_ok() {
+                    Self::pass_on(op, &key, output);
+                }
+            }
+        }
+    }
+
+    fn pass_on(Held { origin, call, reply, has_failed, .. }: Held<M>, key: &str, output: &mut Output) {
+        let unanswered = if has_failed { Outcome::Failed } else { Outcome::Unknown };
+        output.add(origin, key, call, reply.map_or(unanswered, |reply| origin.ok(reply)));
+    }
+}
