@@ -33,8 +33,9 @@ With 48 tries, a difference of under about 7 is noise.
 | No faults at lines that only follow a fault; a chain for file operations | The same | 8 | 6 | 5 |
 | Held links, longer stalls, and the enumerating scheduler for the other episodes | 32 cores, 18 runs at once | 48 | 28 | 22 |
 | Two chains of failures, for different transitions | The same, alternately | 48 | 33 | 26 |
+| Unread replies, slow disks for several steps and no delays, beside other changes to the nemesis and the drivers | 9 cores, 5 runs at once, development build | 16 | 11 | 11 |
 
-The correct store passed all 14 runs beside those.
+The correct store passed all 16 runs beside those.
 
 Crash points that fired, of those that were armed, in the nightly plan with `kinds = "all"`. It ran at 1,500 op/s on four shared cores, once a row, so the rows differ by little more than noise. The goal was 80%.
 
@@ -55,6 +56,7 @@ Whether aimed crash points catch more than ones at a random step was not measure
 - **That a wait should end soon.** To make it, the frequent checkpoint was added to most waits, and took the faults that the rarer moves needed. An episode has a fixed length, so a long wait costs nothing.
 - **That a frozen node has not yet acted on its line.** A cut of the node's inbound links at every step armed the bug of a lost reply in only 7 of 12 tries. Our guess is that the request was out, and the reply in the
   node's buffer, before the cut. So the node is now also kept paused, and its connections are then reset. For the same reason a slow disk lasts for several steps.
+  Neither change is shown to help: the lost reply was then armed in none of 2 tries, and the slow commit in 1 of 2.
 - **That a line with "abort" in it must be spared,** as a store's last words are. A line that other steps follow is now aimed at.
 
 ## Left out
