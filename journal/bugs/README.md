@@ -480,3 +480,4 @@ The letter of an id names the review that found the bug.
 | [D-820](D-820-jepsen-workloads-held-to-linearizability.md) | Fixed | Jepsen's set, counter and bank files got a violation for stale reads, which those workloads allow |
 | [D-821](D-821-buffered-appends-blamed.md) | Fixed | At read committed, a store that buffers appends until the commit got a violation |
 | [D-822](D-822-failed-check-not-recorded.md) | Fixed | The nemesis went on before a check command's failure was recorded, so losing it later could give a pass |
+| [D-823](D-823-one-writer-counted-twice.md) | Fixed | `faultline-verify` refused a right aborted read whose writer sent one value to two keys |

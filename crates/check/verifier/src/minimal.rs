@@ -93,5 +93,8 @@ fn sent_and_seen(op: &Op) -> (Vec<Value>, Vec<Value>) {
     if let Some(Reply::Group(reply)) = op.reply() {
         (**reply).clone().visit_values(&mut |value| saw.push(value.clone()));
     }
+    // A transaction may write one value to several keys, and is still its only source.
+    sent.sort_unstable();
+    sent.dedup();
     (sent, saw)
 }

@@ -257,6 +257,12 @@ fn at_read_committed_a_store_may_buffer_appends_until_the_commit() {
 }
 
 #[test]
+fn an_aborted_read_is_confirmed_although_its_writer_sent_that_value_to_two_keys() {
+    let aborted = in_turn(&["txn; [[:append :x 1] [:append :y 1]]"]).replace(":ok", ":fail");
+    expect(&(aborted + &in_turn(&["txn; [[:r :y]]; [[:r :y [1]]]"])), &[], "G1a");
+}
+
+#[test]
 fn a_bank_that_is_legal_only_with_overdrafts_needs_a_flag() {
     let history =
         in_turn(&["read; nil; {0 1}", "transfer; {:from 0, :to 1, :amount 2}", "read; nil; {0 -1, 1 2}"]);
