@@ -9,7 +9,7 @@ Most teams write their adapter in Python, which held about 1,400 op/s a core. Th
 | Threads kept, one thread for all deliveries' expiry, and no copy by JSON of a flat answer | Held 3,000 on the 3 busy cores, at about 280 µs each |
 | The whole process pinned to one core | 131 µs. Not taken: two adapters could pick one core for good, and a client that starts commands would lose its parallelism |
 | Above 500 op/s, the workers follow the reading thread's core, which stays free to move | 185 to 220 µs on idle cores. On busy ones it was 311, so no gain there. It was not measured alone on idle cores |
-| asyncio | 93 to 120 µs |
+| asyncio | 93 to 120 µs, while the library still cancelled a call at its timeout. That let a client which hung at a damaged reply pass, so the client now sets its own timeout |
 | Go: goroutines kept, answers written in batches | 64 to 75 µs at 20,000 op/s. The old library's was not counted, so the gain is unknown |
 | Go with `GOMAXPROCS=1` | 50 µs against 63, at a lower rate. Not taken, since it caps a client that needs more cores |
 
