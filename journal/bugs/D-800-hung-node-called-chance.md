@@ -9,7 +9,7 @@ Cause: `may_be_chance` in `verdict/src/availability/limit.rs` took each key that
 another node served its second. At two tries for each key, n2 must fail 28 probes before it is blamed, and probes that hang are sent slowly. A longer limit leaves time for more.
 
 Fix: a driver's `Unserved` event says where its probes went. When a node is judged, the probes to nodes that served nothing are left out,
-and keys that were served at their first remaining probe are no sign of chance.
+and keys that failed only there are no sign of chance. At first that held for any key served at its first probe, which could blame a store that serves in bursts.
 Subtracting all of the node's probes from the keys' would have needed no new field, but could blame a store that does fail at random.
 
 Test: `availability/hung_node.txt` in `verdict/tests/golden`, with one such node, two, and a store that fails at random.

@@ -23,7 +23,7 @@ pub(super) struct KeyWaits<'a>(BTreeMap<&'a Subject, Waits<'a>>);
 /// The probes of one wait.
 #[derive(Clone, Copy)]
 pub(super) struct Probes<'a> {
-    total: u32,
+    pub total: u32,
     by_node: &'a [(NodeId, u32)],
 }
 

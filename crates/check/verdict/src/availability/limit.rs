@@ -160,14 +160,15 @@ impl<'a> Limit<'a> {
             Some(node) => overdue.iter().copied().chain([node]).collect(),
             None => Nodes::new(),
         };
+        let has_failed_there = others.clone().any(|(_, probes)| probes.not_sent_to(&left_out) < probes.total);
         let tries = others.map(|(_, probes)| u64::from(probes.not_sent_to(&left_out)));
         let (served, tries) = (tries.clone().count() as u64, tries.sum::<u64>());
         match silence.what {
             What::Readiness { .. } => false,
             What::Service(Service::Writes | Service::Reads) => served > 0,
-            _ => {
-                tries > served && u64::from(silence.probes) * served < u64::from(TRIES_BEYOND_CHANCE) * tries
-            }
+            // Each key failed only at the silent nodes. Its first success alone might have been a burst's.
+            What::Service(Service::Node(_)) if tries == served && has_failed_there => false,
+            _ => u64::from(silence.probes) * served < u64::from(TRIES_BEYOND_CHANCE) * tries,
         }
     }
 
