@@ -11,3 +11,6 @@ and again meets the next burst. That alone was not enough: a store may serve at 
 So if other keys are served to probes in the same limit, a key needs 14 times as many probes as those took. An election does not excuse a dead key by this, since the other keys then need few probes or none.
 
 Tests: "A read that missed every burst of an overloaded store is served once it is asked alone" in `verdict/tests/golden/scripts/availability/final_reads.txt`, the cases on bursts in `probing.txt`, and the two overloaded stores in `e2e/tests/cheats/every_model.rs`.
+
+The test's store was once blamed for a key whose limit had 1.1 s of probes, all between two bursts. The next burst served other keys after 7 and 27 probes, but came too late to count.
+Such keys now count. If that burst serves the key itself, nothing tells it from a late recovery, and the store can still be blamed.

@@ -93,14 +93,14 @@ impl<'a> KeyWaits<'a> {
         silences
     }
 
-    /// When a subject that was being probed was served, and how many probes that took.
-    pub fn served_to_probes(&self) -> Vec<(Time, Probes<'a>)> {
+    /// Each wait that ended in a success after some probes, and how many probes that took.
+    pub fn served_to_probes(&self) -> Vec<(Interval, Probes<'a>)> {
         let successes = self.0.values().flat_map(|waits| waits.served.iter().map(move |wait| (waits, wait)));
         let probes = successes.filter_map(|(waits, served)| {
             let reports =
                 &waits.unserved[..waits.unserved.partition_point(|(it, _)| it.until.0 <= served.until.0)];
             let (_, probes) = reports.last().filter(|(last, _)| last.until.0 > served.from.0)?;
-            (probes.total > 0).then_some((served.until, *probes))
+            (probes.total > 0).then_some((*served, *probes))
         });
         probes.collect()
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use history::{Interval, Time};
+use history::Interval;
 use plan::Plan;
 use results::event_log::{HealthEvent, RunEvent};
 use results::journal::Nodes;
@@ -55,15 +55,15 @@ pub(super) struct Limit<'a> {
     watched: Spans,
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
     probing: Vec<(Interval, u32, &'a Nodes)>,
-    /// When any key was served to a probe, and how many probes that took.
-    served_to_probes: Vec<(Time, Probes<'a>)>,
+    /// Each wait of a key that was served to a probe, and how many probes that took.
+    served_to_probes: Vec<(Interval, Probes<'a>)>,
 }
 
 impl<'a> Limit<'a> {
     pub fn new(
         facts: &'a Facts,
         sending: &[Interval],
-        served_to_probes: Vec<(Time, Probes<'a>)>,
+        served_to_probes: Vec<(Interval, Probes<'a>)>,
     ) -> Limit<'a> {
         let (plan, mut watched, mut probing) = (&facts.plan, Vec::new(), Vec::new());
         for logged in &facts.log {
@@ -147,14 +147,17 @@ impl<'a> Limit<'a> {
             |it: &Interval| it.until.0 <= last_failure.0 && is_whole(it) && self.was_probed(silence, *it);
         let mut proofs = candidates.filter(is_proof).peekable();
         proofs.peek().ok_or(Doubt::HardlyAsked)?;
-        proofs.find(|it| !self.may_be_chance(silence, *it, overdue)).ok_or(Doubt::Erratic)
+        proofs
+            .find(|it| !self.may_be_chance(silence, *it, overdue))
+            .filter(|_| !self.may_have_missed_a_burst(silence))
+            .ok_or(Doubt::Erratic)
     }
 
     /// Whether other requests were served to probes in this `wait`, after so many tries that this one may be unlucky. A
     /// write or a read may need several requests in a row to succeed, as a lock's does, so its tries can't be counted.
     fn may_be_chance(&self, silence: &Silence, wait: Interval, overdue: &Nodes) -> bool {
         let others =
-            self.served_to_probes.iter().filter(|(at, _)| (wait.from.0..wait.until.0).contains(&at.0));
+            self.served_to_probes.iter().filter(|(at, _)| (wait.from.0..wait.until.0).contains(&at.until.0));
         // A key's probe that failed at a node which serves nothing is no sign of chance at that node.
         let left_out: Nodes = match silence.what.node() {
             Some(node) => overdue.iter().copied().chain([node]).collect(),
@@ -170,6 +173,18 @@ impl<'a> Limit<'a> {
             What::Service(Service::Node(_)) if tries == served && has_failed_there => false,
             _ => u64::from(silence.probes) * served < u64::from(TRIES_BEYOND_CHANCE) * tries,
         }
+    }
+
+    /// The probes within one limit may all fall between two bursts. A later burst shows in the keys that it served within
+    /// their own limits, after many probes, while this key went on failing.
+    fn may_have_missed_a_burst(&self, silence: &Silence) -> bool {
+        let Interval { from, until } = silence.during;
+        let others = self.served_to_probes.iter().filter(|(wait, _)| {
+            wait.from.0 > from.0 && length(*wait) <= self.length && until.since(wait.until) > MIN_STEP
+        });
+        let tries: u64 = others.clone().map(|(_, probes)| u64::from(probes.total)).sum();
+        matches!(&silence.what, What::Key(subject) if !subject.is_final)
+            && u64::from(silence.probes) * (others.count() as u64) < u64::from(TRIES_BEYOND_CHANCE) * tries
     }
 
     /// Whether the load and the idle clients of every driver were out of the way for a quarter of the limit, late enough
