@@ -69,3 +69,8 @@ With the last build, the correct blind stores passed 8 runs of 8, and the correc
 A minute has about 20 episodes and 20 changes of leader, so each class gets one to four tries, and a try that needs the right file, byte or request in flight often misses. Singles are covered in that time, and most pairs are not.
 One bug of set `r` ended its run early as `invalid` in four of six tries, with the old patterns too. We did not look at why, since that would reveal it.
 The next things to try are to take damaged files in turn, to time long lags by when a checkpoint is due, and to have the load write more while a node lags.
+
+## On the held-out sets
+
+The 84% on the sets that guided the work did not carry over: 32 of 60 tries on `t` and `u`, against 28 at `8b7b9b7c`, and 9 of 24 on `k`, against 8.
+In `u`, 19 tries were armed and 10 caught. `t02`, `t03`, `u06` and `k08` were caught by the baseline alone.

@@ -90,3 +90,40 @@ did not change the share of tries (139 of 189 against 140). We kept it because m
 `kafka-unclean.toml` lost no message on seeds 1 to 5. Two replicas have no bare majority, so the quorum-intersection pattern was never drawn for them, and no other pattern kept one replica
 out until the store gave up on it. A new pattern lets each of two replicas serve alone in turn, and the plan then lost messages on all five seeds and on a sixth.
 The pattern names no store, but it followed this miss, so those seeds say nothing of unknown bugs.
+
+## The scores of the search by patterns
+
+```console
+$ bench/blind/score --sets r,p,s,t --seeds 3 --jobs 7
+```
+
+[The blind test](../bench/blind/README.md) has 71 bugs, modelled on published ones, in a Raft store and a primary/backup store. The author of the fault search
+had not read them. A try is one run of 120 s with `kinds = "all"` and no script. The baseline, commit `eac54bf`, injects one fault at a time.
+**The target of 80% was met on set `r` alone.** These are development builds on 8 cores.
+
+| Set | Bugs | Baseline | The search |
+| --- | ---: | ---: | ---: |
+| `r`: Raft | 24 | 29 of 72, 40% | 61 of 72, 85% |
+| `p`: primary/backup | 19 | 7 of 57, 12% | 33 of 57, 58% |
+| `s`: Raft, held out | 16 | 13 of 48, 27% | 50 of 80, 62% |
+| `t`: both, written last | 12 | 15 of 36, 42% | 45 of 60, 75% |
+
+Scores on `r` and `p` guided the design, so `s` and `t` are the fairer test. The score on `s` is from a slightly earlier search, since its bugs were read afterwards.
+In set `p` another 8 tries (6 at the baseline) found the bug after the time limit, because only the drain proves a loss from an at-least-once queue.
+The two correct stores passed 20 runs of 20.
+
+| Share of tries caught within | 5 s | 15 s | 30 s | 60 s | 120 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Sets `r` and `p`: baseline, 129 tries | 0% | 5% | 13% | 22% | 28% |
+| … the search, 129 tries | 13% | 29% | 43% | 60% | 73% |
+| Set `t`: baseline, 36 tries | 6% | 14% | 22% | 36% | 42% |
+| … the search, 60 tries | 15% | 28% | 40% | 63% | 75% |
+| … `hunt` with 1 job, 12 tries | 17% | 17% | 42% | 58% | 67% |
+| … with 4 jobs | 17% | 58% | 67% | 83% | 83% |
+| … with 8 jobs | 17% | 83% | 83% | 83% | 83% |
+
+Each bug was hunted once (`--hunt JOBS`), and a hunt's time includes its set-up.
+
+Measured again with release builds on 32 cores (`--sets s,t --jobs 28`, seeds 101 to 103), commit `7f3d513` caught the bug in 28 of 48 tries on set `s` (58%) and 27 of 36 on set `t` (75%),
+and the earlier commit `8c95808` in 26 of 48 (54%) and 26 of 36 (72%). The bugs of set `s` had been read by then, and the misses include 3 invalid tries at `7f3d513`
+(1 in `s`, 2 in `t`), and 2 invalid tries and 1 catch after the time limit at `8c95808` (all in `t`).
