@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use controller::OnFailure;
 use history::count;
 use plan::Plan;
+use record::Record;
 use schemars::JsonSchema;
 use serde::Serialize;
 use shrink::{Best, Origin, Search, Trial};
@@ -145,7 +146,8 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
     let is_other = |failure: &Failure| failure.known.is_some() && !signatures.contains(&failure.signature);
     let on_failure =
         if result.failures.iter().any(is_other) { OnFailure::Continue } else { OnFailure::ReadBack };
-    let search = Search::new(plan, Origin::of(&facts, &result, &signatures), request.time);
+    let record = Record::in_run_folder(request.run).ok();
+    let search = Search::new(plan, Origin::of(&facts, &result, &signatures, record.as_ref()), request.time);
     let (plan, kinds, reproduced, tries, run, runs, seconds, interrupted) = Default::default();
     let steps = original_steps;
     let shrunk = Shrunk {

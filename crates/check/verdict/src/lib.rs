@@ -8,6 +8,7 @@
 mod analysis;
 pub mod attribution;
 mod availability;
+pub mod causes;
 mod checks;
 mod circumstances;
 mod clock_jumps;

@@ -49,6 +49,11 @@ pub fn key_name(key: u64) -> String {
     format!("k{key}")
 }
 
+/// The key that [`key_name`] gives this name.
+pub fn key_number(name: &str) -> Option<u64> {
+    name.strip_prefix('k')?.parse().ok()
+}
+
 /// The totals of a whole stream.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -97,6 +102,8 @@ struct Pending {
     timeline: Timeline,
     last_exchange: Option<Exchange>,
     closing_count: Option<u64>,
+    /// How long the client waited for each outcome other than `ok`, if a reader has asked for that.
+    waits: Option<BTreeMap<OpId, Duration>>,
     summary: Summary,
 }
 
@@ -143,9 +150,18 @@ impl Assembler {
             timeline: Timeline::default(),
             last_exchange: None,
             closing_count: None,
+            waits: None,
             summary,
         };
         Assembler { decoder: Decoder::default(), first, next: first, pending }
+    }
+
+    pub(crate) fn keep_waits(&mut self) {
+        self.pending.waits.get_or_insert_default();
+    }
+
+    pub(crate) fn take_waits(&mut self) -> BTreeMap<OpId, Duration> {
+        self.pending.waits.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     /// The frame that must come next.
@@ -303,6 +319,11 @@ impl Pending {
             let end = if matches!(finish.answer, Answer::Ok(_)) { finish.received } else { sent };
             match self.place(sent, end, begun.start.at_home) {
                 Some((span, margin)) => {
+                    if let Some(waits) = &mut self.waits
+                        && !matches!(finish.answer, Answer::Ok(_))
+                    {
+                        waits.insert(begun.id, finish.received.since(sent));
+                    }
                     ops.push(Timed { margin, ..self.timed(begun, span, finish.answer, finish.revisions) })
                 }
                 None => too_recent.push((begun, finish)),

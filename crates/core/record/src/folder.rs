@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use history::{Header, Model, Moment, OpId};
@@ -256,8 +257,29 @@ impl Record {
 }
 
 impl Cursor<'_> {
+    /// Like [`advance`](Self::advance), and also returns how long the client waited for each of the batch's outcomes
+    /// other than `ok`. An operation has no end for those, since no check may rely on one.
+    pub fn advance_with_waits(
+        &mut self,
+        ops: &mut Vec<Timed>,
+    ) -> (Option<Summary>, BTreeMap<OpId, Duration>) {
+        let mut waits = BTreeMap::new();
+        if let Progress::Reading(assembler) = &mut self.progress {
+            assembler.keep_waits();
+        }
+        (self.read_batch(ops, |assembler| waits = assembler.take_waits()), waits)
+    }
+
     /// Adds the next batch to `ops`. With the last, and ever after, it returns the summary.
     pub fn advance(&mut self, ops: &mut Vec<Timed>) -> Option<Summary> {
+        self.read_batch(ops, |_| {})
+    }
+
+    fn read_batch(
+        &mut self,
+        ops: &mut Vec<Timed>,
+        afterwards: impl FnOnce(&mut Assembler),
+    ) -> Option<Summary> {
         let assembler = match &mut self.progress {
             Progress::Reading(assembler) => assembler,
             Progress::Ended(summary) => return Some(summary.clone()),
@@ -266,12 +288,16 @@ impl Cursor<'_> {
         while self.closure.is_none_or(|closure| assembler.wanted() < closure.end.frame) {
             // A malformed frame is not counted as read, so the summary names it as a gap.
             match self.copies.frame(assembler.wanted()).map(|frame| assembler.feed(frame, ops)) {
-                Some(Ok(())) if ops.len() >= enough => return None,
+                Some(Ok(())) if ops.len() >= enough => {
+                    afterwards(assembler);
+                    return None;
+                }
                 Some(Ok(())) => {}
                 None | Some(Err(_)) => break,
             }
         }
         let summary = assembler.end(self.closure, ops);
+        afterwards(assembler);
         self.progress = Progress::Ended(summary.clone());
         Some(summary)
     }

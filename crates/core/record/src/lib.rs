@@ -29,7 +29,7 @@ mod stream;
 mod suspect_clocks;
 mod unrecorded;
 
-pub use assembler::{Assembler, Summary, Timed, key_name};
+pub use assembler::{Assembler, Summary, Timed, key_name, key_number};
 pub use codec::Malformed;
 pub use copies::FileName;
 pub use decoder::Decoder;

@@ -8,6 +8,7 @@ use crate::html::chronology::Chronology;
 use crate::html::damage::Damage;
 use crate::html::drawings;
 use crate::html::faults::Bands;
+use crate::html::key_history::{self, KeyHistory};
 use crate::html::logs::Logs;
 use crate::html::markup::Html;
 use crate::html::phrase::Names;
@@ -33,6 +34,7 @@ pub struct Case {
     /// The last fault before the violation, if none was in force.
     aftermath: Option<Aftermath>,
     damage: Option<Damage>,
+    key_history: Option<KeyHistory>,
     chronology: Option<Chronology>,
     /// Each of the witness's values as the explanation names it, and the bytes that the store was given for it.
     stored: Vec<(Html, String)>,
@@ -65,6 +67,10 @@ impl Case {
                 earlier: words::nanos(stretch.start().0 - band.until.0),
             }),
             damage: source.run().and_then(|run| Damage::find(sighting, run)),
+            key_history: source.run().and_then(|run| {
+                let others = key_history::shown(sighting).iter().map(|request| &request.op);
+                KeyHistory::of(sighting, &Names::of(&sighting.ops).and_of(others), run, &bands.injected)
+            }),
             chronology: (source.run().filter(|_| !sighting.ops.is_empty())).map(|run| {
                 Chronology::of(run, logs, &sighting.ops, &involved(sighting, bands), sighting.shown())
             }),

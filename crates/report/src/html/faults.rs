@@ -7,6 +7,7 @@ use askama::Template;
 use history::{Interval, Moment, Time};
 use plan::FaultKind;
 use results::journal::Injection;
+use verdict::causes::InjectedFaults;
 
 use crate::html::markup::{Budget, Html};
 use crate::html::source::Run;
@@ -34,6 +35,7 @@ pub struct Bands<'a> {
     uncounted: Vec<Interval>,
     /// The first moment at which anything was done to the store, even a fault that was not yet in force.
     first_fault: Option<Moment>,
+    pub injected: InjectedFaults<'a>,
 }
 
 impl<'a> Bands<'a> {
@@ -55,7 +57,7 @@ impl<'a> Bands<'a> {
         let begun = journal.injections().filter_map(|injection| injection.begun);
         let starts = begun.chain(uncounted.iter().map(|impairment| impairment.from)).map(Time::exact);
         let first_fault = starts.chain(all.first().map(|band| band.from)).min();
-        Bands { all, uncounted, first_fault }
+        Bands { all, uncounted, first_fault, injected: InjectedFaults::of(journal) }
     }
 
     pub fn all(&self) -> &[Band<'a>] {

@@ -82,7 +82,7 @@ fn gather<'a>(
     is_featured: impl Fn(&Sighting) -> bool,
 ) -> Vec<Vec<&'a Sighting<'a>>> {
     let mut clearest: Vec<&Sighting> = sightings.iter().collect();
-    clearest.sort_by_cached_key(|it| (!is_featured(it), it.ops.len(), it.shown().0 - it.stretch().start().0));
+    clearest.sort_by_cached_key(|it| (!is_featured(it), it.obscurity()));
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for sighting in clearest {
         groups.entry((sighting.violation.kind, sighting.setting)).or_default().push(sighting);

@@ -24,6 +24,7 @@ mod failures;
 mod faults;
 mod groups;
 mod index;
+mod key_history;
 mod logs;
 mod markup;
 mod overview;

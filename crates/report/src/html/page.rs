@@ -57,7 +57,7 @@ struct RunDetails<'a> {
 impl<'a> Page<'a> {
     pub fn of(source: &'a Source, featured: &[String]) -> Page<'a> {
         let (run_verdict, bands) = (source.run_verdict(), source.run().map(Bands::of).unwrap_or_default());
-        let sightings = Sighting::all(source, &bands);
+        let sightings = Sighting::all(source, &bands, featured);
         let groups = Groups::of(source, &sightings, &bands, featured);
         let details = |run: &'a Run| RunDetails {
             result: &run.result,

@@ -11,6 +11,7 @@ use crate::html::words::clip;
 /// A value that is shorter than this is shown as it is.
 const LONG: usize = 6;
 const LETTERS: usize = 26;
+const MAX_NAMES: usize = 9 * LETTERS;
 const LONGEST_VALUE: usize = 60;
 const LONGEST_EXPLANATION: usize = 2000;
 const LONGEST_CALL: usize = 240;
@@ -26,7 +27,7 @@ pub struct Phrase {
 enum Piece {
     Text(String),
     Op { number: usize, id: OpId },
-    Value { letter: char, text: String },
+    Value { letter: String, text: String },
 }
 
 pub struct Names<'a> {
@@ -48,6 +49,16 @@ impl<'a> Names<'a> {
         let lists: Vec<&[Value]> = ops.iter().filter_map(list).collect();
         let agreement = |pair: &[&[Value]]| pair[0].iter().zip(pair[1]).take_while(|(a, b)| a == b).count();
         Names { ops, values, agreed: lists.windows(2).map(agreement).min().unwrap_or(usize::MAX) }
+    }
+
+    /// Names the values of `others` as well. Once the letters run out, they are used again with a number.
+    pub fn and_of<'b>(mut self, others: impl Iterator<Item = &'b Op>) -> Names<'a> {
+        for value in others.flat_map(single_values) {
+            if self.values.len() < MAX_NAMES && !self.values.contains(&value) {
+                self.values.push(value);
+            }
+        }
+        self
     }
 
     /// The checker's explanation, with our names in place of its own.
@@ -161,8 +172,8 @@ impl<'a> Names<'a> {
 
     fn value(&self, value: &Value) -> Piece {
         let text = clip(&value.to_string(), LONGEST_VALUE);
-        match self.values.iter().zip('A'..).find(|(named, _)| *named == value) {
-            Some((_, letter)) if text.len() >= LONG => Piece::Value { letter, text },
+        match self.values.iter().position(|named| named == value) {
+            Some(index) if text.len() >= LONG => Piece::Value { letter: letter(index), text },
             _ => Piece::Text(text),
         }
     }
@@ -172,6 +183,12 @@ impl Phrase {
     fn say(&mut self, words: &str) {
         self.pieces.push(Piece::Text(words.to_owned()));
     }
+}
+
+/// `A` to `Z`, then `A2` to `Z2`, and so on.
+fn letter(index: usize) -> String {
+    let letter = char::from(b'A' + (index % LETTERS) as u8);
+    if index < LETTERS { letter.into() } else { format!("{letter}{}", index / LETTERS + 1) }
 }
 
 /// Where `word` first stands, other than within a longer number.

@@ -6,13 +6,14 @@
 //! it fails. And no step is kept permanently: each has a probability of being needed, which passing runs
 //! raise (probabilistic delta debugging).
 //!
-//! `origin` picks from a failed run the episodes to try first, a `Schedule` is some of their steps, and the
+//! `origin` picks from a failed run the steps and episodes to try first, a `Schedule` is some of their steps, and the
 //! [`Search`] chooses each next [`Trial`].
 
 mod origin;
 mod removal;
 mod schedule;
 mod search;
+mod suspects;
 
 pub use origin::Origin;
 pub use schedule::Schedule;

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use history::{Interval, Op, Time, jsonl};
 use plan::Script;
+use record::Record;
+use verdict::causes::{InjectedFaults, KeyRequests, Suspect, Witness};
 use verdict::{Facts, RunResult};
 
-use crate::Schedule;
+use crate::{Schedule, suspects};
 
 /// How many episodes before the first failure to replay, in the order in which they are tried. Most bugs need one or
 /// two, but the failure may show an episode late.
@@ -14,6 +16,11 @@ const LENGTHS: [usize; 6] = [3, 1, 6, 12, 24, 64];
 const USUAL_LENGTH: usize = LENGTHS[0];
 /// How many later failures have their own episodes tried.
 const OTHER_FAILURES: usize = 3;
+/// How many violations have their keys' requests read.
+const TRACED: usize = 200;
+/// Where the guesses from those requests go among the schedules. They alternate with whole episodes, which a bug needs
+/// if one of its faults touches no request.
+const GUESS_PLACES: [usize; 3] = [0, 2, 4];
 
 pub struct Origin {
     /// The schedules that may reproduce the failure, the likeliest first.
@@ -24,10 +31,11 @@ pub struct Origin {
 
 impl Origin {
     /// The starting points for the failures of a run that have one of these `signatures`.
-    pub fn of(facts: &Facts, result: &RunResult, signatures: &[String]) -> Origin {
+    pub fn of(facts: &Facts, result: &RunResult, signatures: &[String], record: Option<&Record>) -> Origin {
         let episodes: Vec<(Time, &Script)> =
             facts.journal.episodes.iter().map(|episode| (episode.began, &episode.script)).collect();
-        let mut failures = failure_times(result, signatures);
+        let witnesses = witnesses(result, signatures);
+        let mut failures = failure_times(result, signatures, &witnesses);
         failures.sort_by_key(|failure| failure.until.0);
         let (start, end) = (result.load.start.unwrap_or_default(), Time(i64::MAX));
         let first = failures.first().copied().unwrap_or(Interval { from: end, until: end });
@@ -55,22 +63,44 @@ impl Origin {
         if let Some(script) = batch.filter(|it| it.episodes().len() > 1).and_then(|it| it.script(start)) {
             schedules.insert(schedules.len().min(2), Schedule::of([(episodes.len(), &script)]));
         }
+        let guesses = record.map(|record| guesses(facts, &witnesses, record)).unwrap_or_default();
+        for (guess, place) in guesses.into_iter().zip(GUESS_PLACES) {
+            let place = place.min(schedules.len());
+            if !schedules[..place].contains(&guess) {
+                schedules.retain(|schedule| *schedule != guess);
+                schedules.insert(place, guess);
+            }
+        }
         Origin { schedules, shown_after: first.until.since(start) }
     }
 }
 
-/// For each failure, the interval from its first operation until it showed.
-fn failure_times(result: &RunResult, signatures: &[String]) -> Vec<Interval> {
+/// The key and the operations of each violation that has one of these `signatures`.
+fn witnesses<'a>(result: &'a RunResult, signatures: &[String]) -> Vec<(&'a str, Vec<Op>)> {
     let header = result.header();
+    let parse = |object| Some(jsonl::parse_object(&header, object).ok()?.1);
     let violations = result.run_verdict.all_violations();
-    let witnesses =
-        violations.filter(|it| signatures.contains(&result.signature_of_anomaly(it.kind))).filter_map(|it| {
-            let parse = |object| Some(jsonl::parse_object(&header, object).ok()?.1);
-            let ops: Vec<Op> = it.witness.iter().filter_map(parse).collect();
-            let from = ops.iter().map(|op| op.start).min_by_key(|time| time.0)?;
-            let until = ops.iter().map(|op| op.end().unwrap_or(op.start)).max_by_key(|time| time.0)?;
-            Some(Interval { from, until })
-        });
+    let wanted = violations.filter(|it| signatures.contains(&result.signature_of_anomaly(it.kind)));
+    wanted.map(|it| (it.key.as_str(), it.witness.iter().filter_map(parse).collect())).collect()
+}
+
+/// Schedules of only the steps that touched the violated keys, the likeliest first.
+fn guesses(facts: &Facts, witnesses: &[(&str, Vec<Op>)], record: &Record) -> Vec<Schedule> {
+    let witnesses: Vec<_> = witnesses.iter().take(TRACED).map(|(key, ops)| Witness { key, ops }).collect();
+    let faults = InjectedFaults::of(&facts.journal);
+    let keys = KeyRequests::around(&witnesses, record);
+    let suspects: Vec<_> = keys.iter().map(|key| Suspect::all(key, &faults)).collect();
+    let scripts = || facts.journal.episodes.iter().map(|episode| &episode.script).enumerate();
+    suspects::guesses(&suspects).iter().map(|steps| Schedule::of_steps(scripts(), steps)).collect()
+}
+
+/// For each failure, the interval from its first operation until it showed.
+fn failure_times(result: &RunResult, signatures: &[String], witnesses: &[(&str, Vec<Op>)]) -> Vec<Interval> {
+    let witnesses = witnesses.iter().filter_map(|(_, ops)| {
+        let from = ops.iter().map(|op| op.start).min_by_key(|time| time.0)?;
+        let until = ops.iter().map(|op| op.end().unwrap_or(op.start)).max_by_key(|time| time.0)?;
+        Some(Interval { from, until })
+    });
     let store_failures =
         result.store_failures.iter().filter(|it| signatures.contains(&result.signature_of(it)));
     witnesses.chain(store_failures.map(|failure| failure.during)).collect()

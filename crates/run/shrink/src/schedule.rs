@@ -34,6 +34,16 @@ impl Schedule {
         Schedule(episodes.into_iter().map(episode).collect())
     }
 
+    /// The schedule of only these `steps` of the episodes.
+    pub(crate) fn of_steps<'a>(
+        episodes: impl Iterator<Item = (usize, &'a Script)>,
+        steps: &BTreeSet<StepId>,
+    ) -> Schedule {
+        let whole =
+            Schedule::of(episodes.filter(|(number, _)| steps.iter().any(|(episode, _)| episode == number)));
+        whole.without(&whole.ids().filter(|id| !steps.contains(id)).collect())
+    }
+
     pub fn steps(&self) -> usize {
         self.ids().count()
     }

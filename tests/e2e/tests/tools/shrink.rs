@@ -106,3 +106,23 @@ fn a_run_that_shows_another_failure_is_kept() {
         (&json!("violation"), &other["signature"])
     );
 }
+
+#[test]
+fn the_step_that_touched_the_lost_keys_leads_the_page_and_is_tried_first() {
+    let user_dir = failed_run();
+    let page = user_dir.text("run/report.html");
+    assert!(
+        page.contains(r#"<ol class="suspects"><li><b>kill of n1 n2 n3</b>"#),
+        "the kill is no case's first suspect"
+    );
+    assert!(page.contains("around kill faults") && page.contains("in-witness"));
+
+    let mut command = user_dir.shell("exec faultline shrink run --jobs 1");
+    let mut shrink = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(shrink.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let first =
+        progress.find(|line| line.starts_with("reproduced with")).expect("it never reproduced the failure");
+    kill(Pid::from_raw(shrink.id() as i32), Signal::SIGTERM).unwrap();
+    printed(shrink.wait_with_output().unwrap(), 0);
+    assert!(first.starts_with("reproduced with 1 step"), "{first}");
+}
