@@ -88,9 +88,15 @@ impl Corpus {
     }
 
     pub fn add_run(&mut self, run: &RunDir) {
+        match run.facts() {
+            Ok(facts) => self.add(Learned::of_run(&facts.plan, &facts.journal.episodes)),
+            Err(error) => warn!("the corpus was left as it was: {error:#}"),
+        }
+    }
+
+    pub fn add(&mut self, learned: Learned) {
         self.change(|contents| {
-            let facts = run.facts()?;
-            contents.learned.add(&facts.plan, &facts.journal.episodes);
+            contents.learned.merge(learned);
             Ok(())
         });
     }

@@ -201,7 +201,8 @@ impl RunResult {
             failures: Vec::new(),
             faults_not_reached: journal.not_reached(),
             kinds_left_out: journal.kinds_left_out(&facts.plan),
-            coverage: Coverage::of(&journal, Duration::try_from_secs_f64(load.seconds).unwrap_or_default()),
+            coverage: Coverage::of(&journal, Duration::try_from_secs_f64(load.seconds).unwrap_or_default())
+                .after(&facts.plan.faults.prior),
             unplanned: facts.unplanned(),
             events: facts.all_events(),
             clock: ClockReport::of(facts, analysis),

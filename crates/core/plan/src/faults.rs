@@ -68,9 +68,24 @@ pub struct Prior {
     /// The rest, in a form that is the search's own.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub learned: String,
+    /// Which transitions met which faults in those runs, for the result to add to.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub covered: String,
+    /// Which of the runs that begin from the same knowledge this one is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub part: Option<Part>,
     /// Has no effect. The saved plans of some runs have it.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub crash_points: BTreeMap<String, u32>,
+}
+
+/// One of several runs that divide the search among them. Each tries its own faults at each step first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Part {
+    /// From 0.
+    pub index: u32,
+    pub of: u32,
 }
 
 impl Prior {

@@ -47,7 +47,7 @@ pub use check::Check;
 pub use cue::{Anchor, Cue, Event, Occurrence, Party};
 pub use disk::Persistence;
 pub use fault::{Connections, CrashEffect, Cut, DiskOperation, EventSide, Fault, HoldScope, Names};
-pub use faults::{Faults, Prior, Shape, Strategy, Target, Tuning};
+pub use faults::{Faults, Part, Prior, Shape, Strategy, Target, Tuning};
 pub use file::Overrides;
 pub use group::{Group, NodeGroup};
 pub use kind::{FaultKind, Requirement, Resource};

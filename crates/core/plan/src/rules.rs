@@ -226,6 +226,8 @@ fn durations(plan: &Plan) -> Checked {
 fn drawn_faults(plan: &Plan) -> Checked {
     let faults = &plan.faults;
     require!((0.0..=1.0).contains(&faults.overlap), "faults.overlap", "give a chance from 0 to 1");
+    let is_a_part = faults.prior.part.is_none_or(|part| part.index < part.of);
+    require!(is_a_part, "faults.prior.part", "give an `index` from 0, and below `of`");
     let no_shapes = faults.shapes.as_ref().is_some_and(Vec::is_empty);
     require!(!no_shapes, "faults.shapes", "give at least one shape, or leave this out");
     require!(faults.quiet.most <= LONGEST, "faults.quiet", "give at most 30 days");

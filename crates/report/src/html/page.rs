@@ -51,6 +51,7 @@ struct RunDetails<'a> {
     faults: BTreeMap<FaultKind, Family>,
     incidents: Table,
     transitions: Transitions,
+    transitions_of_all_runs: Transitions,
     events: Table,
 }
 
@@ -67,6 +68,7 @@ impl<'a> Page<'a> {
             faults: families(run, &groups.cited),
             incidents: Table::incidents(run),
             transitions: Transitions::of(&run.result.coverage.transitions),
+            transitions_of_all_runs: Transitions::of_all_runs(run.result.coverage.all_runs.as_ref()),
             events: Table::events(run),
         };
         let gaps = source.run().map(Table::gaps).into_iter().chain([Table::unknown_keys(run_verdict)]);

@@ -3,7 +3,7 @@
 use askama::Template;
 use askama::filters::HtmlSafe;
 use history::count;
-use results::transitions::{Transition, TransitionStep};
+use results::transitions::{AllRuns, Transition, TransitionStep};
 
 use crate::html::markup::{Budget, Shortlist};
 use crate::html::words::{self, clip};
@@ -14,6 +14,8 @@ const LONGEST_EVENT: usize = 120;
 #[derive(Template)]
 #[template(path = "transitions.html")]
 pub struct Transitions {
+    /// How many runs the table is of, unless it is of this one alone.
+    runs: Option<u64>,
     steps: u64,
     met: u64,
     rows: Shortlist,
@@ -40,7 +42,19 @@ impl Transitions {
     pub fn of(transitions: &[Transition]) -> Transitions {
         let rows: Vec<Row> = transitions.iter().flat_map(rows).collect();
         let met = rows.iter().filter(|row| !row.faults.is_empty()).count() as u64;
-        Transitions { steps: rows.len() as u64, met, rows: Shortlist::within(BUDGET, rows.into_iter()) }
+        Transitions {
+            runs: None,
+            steps: rows.len() as u64,
+            met,
+            rows: Shortlist::within(BUDGET, rows.into_iter()),
+        }
+    }
+
+    pub fn of_all_runs(all: Option<&AllRuns>) -> Transitions {
+        Transitions {
+            runs: all.map(|all| all.runs),
+            ..Transitions::of(all.map_or(&[], |all| &all.transitions))
+        }
     }
 }
 
@@ -70,6 +84,9 @@ mod tests {
         let steps =
             vec![step("log: <b>freeze", [(FaultKind::Kill, 2)].into()), step("log: commit", [].into())];
         let transition = Transition { cause: Cause::Load, seen: 7, duration_s: 0.25, steps };
+        let all = AllRuns { runs: 12, transitions: vec![transition.clone()] };
+        assert!(Transitions::of_all_runs(Some(&all)).render().unwrap().contains("over all 12 runs"));
+        assert_eq!(Transitions::of_all_runs(None).render().unwrap().trim(), "");
         let html = Transitions::of(&[transition]).render().unwrap();
         for expected in [
             "1 of 2 steps",

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use history::{Interval, count};
-use plan::FaultKind;
+use plan::{FaultKind, Prior};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::events::{DURING_START, crash_point, is_file_operation};
 use crate::journal::{Episode, Injection, Journal};
-use crate::transitions::Transition;
+use crate::transitions::{AllRuns, Transition};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Coverage {
@@ -25,6 +25,9 @@ pub struct Coverage {
     /// What the store was seen to do, and the faults that were timed by each step of that.
     #[serde(default)]
     pub transitions: Vec<Transition>,
+    /// The same over this run and the earlier ones of its corpus, if there are any.
+    #[serde(default)]
+    pub all_runs: Option<AllRuns>,
     /// The pairs of kinds that were in force together, as in `kill + partition`.
     pub combinations: BTreeSet<String>,
     /// The share of the load's time in which any fault was in force.
@@ -62,12 +65,17 @@ impl Coverage {
             restarts: faults().map(restarts).sum::<usize>() as u64,
             crash_points,
             transitions: Transition::all_in(&journal.episodes),
+            all_runs: None,
             combinations: episodes().flat_map(combinations).collect(),
             share_under_fault: under_fault
                 .div_duration_f64(load.max(under_fault).max(Duration::from_nanos(1))),
             median_election_s: elections.get(elections.len() / 2).map(Duration::as_secs_f64),
             events_not_seen: episodes().flat_map(events_not_seen).collect(),
         }
+    }
+
+    pub fn after(self, prior: &Prior) -> Coverage {
+        Coverage { all_runs: AllRuns::after(prior, &self.transitions), ..self }
     }
 
     pub fn crash_points_tried(&self) -> u64 {

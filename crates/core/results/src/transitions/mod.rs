@@ -4,6 +4,7 @@
 //! Nothing here reads an event's words, so it holds for any store. The search aims by it and the result reports it, and
 //! neither takes part in a verdict.
 
+mod all_runs;
 mod cause;
 mod report;
 mod sequence;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use history::NodeId;
 use serde::{Deserialize, Serialize};
 
+pub use self::all_runs::AllRuns;
 pub use self::cause::Cause;
 use self::cause::Disturbances;
 pub use self::report::{Transition, TransitionStep};
@@ -85,6 +87,36 @@ impl Behaviour {
             self.tasks.observe(trace.during, &sightings, &self.disturbances);
         }
         self.leaders.extend(changes.map(|change| (change.shard, change.to)));
+    }
+
+    /// Adds what another run has shown of the same build.
+    pub fn merge(&mut self, other: Behaviour) {
+        for (kind, theirs) in other.kinds {
+            let ours = self.kinds.entry(kind).or_default();
+            let add = |total: &mut u64, count| *total = total.saturating_add(count);
+            theirs
+                .by_cause
+                .into_iter()
+                .for_each(|(cause, count)| add(ours.by_cause.entry(cause).or_default(), count));
+            add(&mut ours.on_leaders, theirs.on_leaders);
+            add(&mut ours.in_calm, theirs.in_calm);
+        }
+        if !other.routine.is_empty() {
+            self.routine = other.routine;
+        }
+        self.watched = self.watched.saturating_add(other.watched);
+        self.calm = self.calm.saturating_add(other.calm);
+        self.links.merge(other.links);
+        self.tasks.merge(other.tasks);
+    }
+
+    /// Keeps only the `most` frequent kinds, and of their links only those that may yet join a transition.
+    pub fn condense(&mut self, most: usize) {
+        let mut kinds = Vec::from_iter(std::mem::take(&mut self.kinds));
+        kinds.sort_by_key(|(_, seen)| std::cmp::Reverse(seen.total()));
+        self.kinds.extend(kinds.into_iter().take(most));
+        self.links.condense(|kind| self.kinds.get(kind).map(Occurrences::total));
+        self.tasks.retain_kinds(|kind| self.kinds.contains_key(kind));
     }
 
     /// How many times a second the store, left alone under load, has this kind of event on any of its nodes.

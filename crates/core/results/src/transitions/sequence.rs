@@ -31,6 +31,21 @@ struct Link {
     total_gap_ms: u64,
 }
 
+impl Link {
+    fn add(&mut self, other: Link) {
+        self.count = self.count.saturating_add(other.count);
+        self.total_gap_ms = self.total_gap_ms.saturating_add(other.total_gap_ms);
+    }
+}
+
+fn keep_likeliest(links: &mut BTreeMap<String, Link>) {
+    if links.len() > MAX_LINKS {
+        let mut ranked = Vec::from_iter(std::mem::take(links));
+        ranked.sort_by_key(|(_, link)| (std::cmp::Reverse(link.count), link.total_gap_ms));
+        links.extend(ranked.into_iter().take(MAX_LINKS));
+    }
+}
+
 impl Links {
     pub fn observe(&mut self, sightings: &[Sighting]) {
         for (index, later) in sightings.iter().enumerate() {
@@ -44,17 +59,31 @@ impl Links {
                 let window =
                     if is_own && own <= SAME_NODE_EVENTS { SAME_NODE_WINDOW } else { ANY_NODE_WINDOW };
                 if gap <= window && followed.insert(earlier.kind) {
-                    let link = links.entry(earlier.kind.to_owned()).or_default();
-                    link.count = link.count.saturating_add(1);
-                    link.total_gap_ms = link.total_gap_ms.saturating_add(gap.as_millis() as u64);
+                    let link = Link { count: 1, total_gap_ms: gap.as_millis() as u64 };
+                    links.entry(earlier.kind.to_owned()).or_default().add(link);
                 }
             }
-            if links.len() > MAX_LINKS {
-                let mut ranked = Vec::from_iter(std::mem::take(links));
-                ranked.sort_by_key(|(_, link)| (std::cmp::Reverse(link.count), link.total_gap_ms));
-                links.extend(ranked.into_iter().take(MAX_LINKS));
-            }
+            keep_likeliest(links);
         }
+    }
+
+    pub fn merge(&mut self, other: Links) {
+        for (later, theirs) in other.0 {
+            let ours = self.0.entry(later).or_default();
+            theirs.into_iter().for_each(|(earlier, link)| ours.entry(earlier).or_default().add(link));
+            keep_likeliest(ours);
+        }
+    }
+
+    /// Drops the links that are far from reliable, and those of the kinds that have no `total`.
+    pub fn condense(&mut self, total: impl Fn(&str) -> Option<u64>) {
+        self.0.retain(|later, links| {
+            links.retain(|earlier, link| {
+                let either = total(later).zip(total(earlier)).map(|(one, other)| one.max(other));
+                either.is_some_and(|either| f64::from(link.count) >= RELIABLE / 2.0 * either as f64)
+            });
+            !links.is_empty()
+        });
     }
 
     /// Groups the kinds of `totals`, which says how often each has occurred. Each has its time since the first of its group.

@@ -90,11 +90,24 @@ impl Tasks {
                 ));
             }
         }
-        for (cause, task) in tasks {
-            let latest = self.latest.entry(cause).or_default();
-            latest.push_back(task);
-            latest.drain(..latest.len().saturating_sub(TASKS_KEPT));
+        tasks.into_iter().for_each(|(cause, task)| self.add(cause, [task]));
+    }
+
+    pub fn merge(&mut self, other: Tasks) {
+        other.latest.into_iter().for_each(|(cause, tasks)| self.add(cause, tasks));
+    }
+
+    /// Drops each task that has an operation of any other kind.
+    pub fn retain_kinds(&mut self, is_kept: impl Fn(&str) -> bool) {
+        for tasks in self.latest.values_mut() {
+            tasks.retain(|task| task.operations.iter().all(|(kind, _)| is_kept(kind)));
         }
+    }
+
+    fn add(&mut self, cause: Cause, tasks: impl IntoIterator<Item = Task>) {
+        let latest = self.latest.entry(cause).or_default();
+        latest.extend(tasks);
+        latest.drain(..latest.len().saturating_sub(TASKS_KEPT));
     }
 }
 

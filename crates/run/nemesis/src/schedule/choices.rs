@@ -140,6 +140,16 @@ impl Tally {
         self.latest.insert((shard, axis), label.to_owned());
     }
 
+    pub fn merge(&mut self, other: Tally) {
+        for (combination, more) in other.uses {
+            let uses = self.uses.entry(combination).or_default();
+            *uses = uses.saturating_add(more);
+        }
+        if self.uses.values().any(|uses| *uses >= MAX_USES) {
+            self.uses.values_mut().for_each(|uses| *uses /= 2);
+        }
+    }
+
     pub fn count_all(&mut self, script: &Script) {
         script.choices.iter().for_each(|label| self.count(script.shard.unwrap_or_default(), label));
     }

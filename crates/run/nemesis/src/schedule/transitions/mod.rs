@@ -86,6 +86,24 @@ impl Transitions {
         }
     }
 
+    /// Adds what another run has seen and tried.
+    pub fn merge(&mut self, other: Transitions) {
+        self.behaviour.merge(other.behaviour);
+        for (step, effects) in other.tries.0 {
+            effects.into_iter().for_each(|(effect, tries)| self.tries.add(&step, &effect, tries));
+        }
+    }
+
+    /// Forgets all but the `most` frequent kinds of event.
+    pub fn condense(&mut self, most: usize) {
+        self.behaviour.condense(most);
+        self.tries.0.retain(|step, _| self.behaviour.kinds.contains_key(step));
+    }
+
+    pub fn has_seen(&self, kind: &str) -> bool {
+        self.behaviour.kinds.contains_key(kind)
+    }
+
     /// Aims `script` at the store's transitions. If those that the store begins by itself are behind their share of the time, it
     /// is replaced by an episode of faults in them.
     pub(super) fn aim(
