@@ -42,7 +42,7 @@ A late answer that was only stale passed (D-703), since the record had its read 
 | Look for an overwrite of its value in the last scan | A second checker, which gives no witness and misses a read that contradicts another read |
 | **Leave the read open, and finish it late** | Chosen. The checker, the verifier and the exports see an ordinary operation. The watermark waits for up to 10 s, as it would for a long timeout |
 
-Only reads are left open, and only during the load. A write that is acknowledged late could postdate its key's final read, and a group model's late reply belongs to a session that has gone on without it. A late read counts as
+Most other operations [are left open too](bugs/D-703-late-answer-with-a-wrong-value.md), but only during the load. A late read counts as
 unknown for availability, or a store that answers only after the timeout would count as serving. Its flag did not fit in an operation's two cache lines until the margin lost a byte of padding.
 
 A driver's crash still goes through etcd. Its agent is the witness, and an agent writes no stream.

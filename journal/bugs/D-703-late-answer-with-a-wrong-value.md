@@ -26,6 +26,10 @@ A tester of the fix found that it had caused a regression: what a late, refused 
 ## The stale case
 
 Record version 5 closes the first of those limits for reads of registers and lists, and replaces the pages in the coordination store with events ([the decision](../events-in-the-record.md)). A read that times out stays open in the
-record (`driver/src/late_reads.rs`), and its late reply becomes its outcome, so a stale one is a violation with a witness. The test is `as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation`.
+record (`driver/src/late_replies.rs`), and its late reply becomes its outcome, so a stale one is a violation with a witness. The test is `as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation`.
 
-A late reply to a write, a `cas`, a dequeue or a group model's call, or one that comes after the load, is still only checked for values that nobody sent.
+Writes, `cas`, a FIFO queue's dequeues and the calls of group models now stay open too. We had feared a write that ends after its key's final read, but the checkers already count such a key as unread.
+The tests are `as_root_a_stale_value_that_a_late_cas_found_is_a_violation` and `as_root_a_late_reply_to_a_group_models_call_is_checked`.
+
+Three kinds of late reply stay `unknown`, as every timed-out call of a built-in adapter does, and are checked only for values that nobody sent. Recording them could convict a correct store.
+One is to a session of a log, a watch or weak reads, whose later calls did not wait for it. One is an enqueue's or an at-least-once delivery, for which no drain waits. The last comes after the load.

@@ -104,8 +104,14 @@ impl AdapterFailure {
 }
 
 pub type FailureReport = Box<dyn Fn(AdapterFailure) + Send + Sync>;
-pub type LateResponse = tokio::sync::oneshot::Receiver<(Response, Revisions)>;
+pub type LateResponse = tokio::sync::oneshot::Receiver<Late>;
 pub type ValueReport = Box<dyn Fn(Key, Vec<Received>) + Send + Sync>;
+
+/// What [`Client::perform`] or [`Client::perform_call`] would have returned, had it not been dropped.
+pub enum Late {
+    Response(Response, Revisions),
+    Reply(GroupReply),
+}
 
 /// Whether an error from [`Adapter::prepare`] is the adapter's own, and not the store's answer. A reply that the adapter
 /// can't decode may have said that the store is ready.
@@ -142,7 +148,7 @@ pub trait Client: Send {
         Revisions::NONE
     }
 
-    /// For a read whose [`perform`](Self::perform) was dropped: its response, if the adapter still comes to deliver one.
+    /// For an operation that timed out: its response, if the adapter still comes to deliver one.
     /// The values of that are [reported](Adapter::report_late_values_to) all the same.
     fn late_response(&mut self) -> Option<LateResponse> {
         None

@@ -36,7 +36,8 @@ use anyhow::Context;
 use sandbox::Launcher;
 
 pub use adapter::{
-    Adapter, AdapterFailure, Client, FailureReport, LateResponse, Unsupported, ValueReport, is_own_failure,
+    Adapter, AdapterFailure, Client, FailureReport, Late, LateResponse, Unsupported, ValueReport,
+    is_own_failure,
 };
 pub use async_trait::async_trait;
 pub use broken_frames::broken_frame_layer;

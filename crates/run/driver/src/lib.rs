@@ -23,7 +23,7 @@ mod job;
 mod keys;
 mod lanes;
 mod last_retries;
-mod late_reads;
+mod late_replies;
 mod load;
 mod load_shape;
 mod mix;

@@ -198,7 +198,7 @@ impl Driver {
             adapter,
             log: log.clone(),
             replies,
-            late_reads: Default::default(),
+            late_replies: Default::default(),
             follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,
             clock,
             payloads,
@@ -552,7 +552,7 @@ impl Driver {
         let idle = self.workload.lock().await;
         // A drain or a group's final read is a long chain of requests, each of which waits for a commit.
         self.writer.commit_at_once();
-        self.worker_context.late_reads.end().await;
+        self.worker_context.late_replies.end().await;
         idle
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use adapters::{Adapter, AdapterFailure, Client, Failure, LateResponse, Received, Request, Response};
+use adapters::{Adapter, AdapterFailure, Client, Failure, Late, LateResponse, Received, Request, Response};
 use clock::Clock;
 use clock_sync::Follower;
 use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
@@ -26,7 +26,7 @@ use crate::activity::Activity;
 use crate::exhaustion;
 use crate::in_flight::before;
 use crate::job::{Intent, Job};
-use crate::late_reads::LateReads;
+use crate::late_replies::LateReplies;
 use crate::outstanding::Outstanding;
 use crate::pause::{Deadline, Pause};
 use crate::replies::Replies;
@@ -51,7 +51,7 @@ pub struct WorkerContext {
     pub adapter: Arc<dyn Adapter>,
     pub log: Arc<dyn EventLog>,
     pub replies: Replies,
-    pub late_reads: LateReads,
+    pub late_replies: LateReplies,
     pub follower: Follower,
     pub clock: Clock,
     pub payloads: Payloads,
@@ -143,11 +143,11 @@ impl Assignment {
         let mut finish = Finish { sent, received, answer, revisions };
         let withheld = (job.intent == Intent::EnqueueFiller && matches!(finish.answer, Answer::Ok(_)))
             .then(|| std::mem::replace(&mut finish.answer, Answer::Unknown));
-        match client.as_mut().ok().and_then(|client| client.late_response()) {
-            Some(late) if !context.late_reads.has_ended() => {
+        match context.late_replies.expected_from(&mut client) {
+            Some(late) => {
                 context.finish_late(writer.handle(id.worker).leave_open(), job.intent, finish.clone(), late)
             }
-            _ => writer.finish(
+            None => writer.finish(
                 id.worker,
                 &finish,
                 if context.keep_payloads { kept(&response, &worker.value) } else { &[] },
@@ -196,7 +196,7 @@ impl WorkerContext {
         self.saturation.is_saturated(&*self.adapter)
     }
 
-    /// Records the `late` response of a read in place of the `timeout`, if one comes. The worker does not wait for that.
+    /// Records the `late` response in place of the `timeout`, if one comes. The worker does not wait for that.
     fn finish_late(
         self: &Arc<Self>,
         overdue: OverdueHandle,
@@ -205,8 +205,10 @@ impl WorkerContext {
         late: LateResponse,
     ) {
         let context = self.clone();
-        self.late_reads.wait_for(late, move |response| {
-            let Some((response, revisions)) = response else { return overdue.finish(&timeout, &[]) };
+        self.late_replies.wait_for(late, move |response| {
+            let Some(Late::Response(response, revisions)) = response else {
+                return overdue.finish(&timeout, &[]);
+            };
             let (received, response) = (context.clock.now(), Ok(response));
             let (answer, _) = context.answer(intent, &response);
             let revisions = revisions.boxed().filter(|_| context.checks_revisions);

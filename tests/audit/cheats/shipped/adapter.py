@@ -13,7 +13,7 @@ link_to = functools.cache(lambda node: Link(node.split(":")[0]))
 
 
 async def answer(request: Json) -> Json:
-    timeout = request["timeout_ms"] / 1000
+    timeout = request["timeout_ms"] / 1000 + 2 * ("patient" in sys.argv)
     match request["f"]:
         case "hello":
             return {"outcome": "ok", "models": ["log", "watch", "lock", "transaction", "weak-reads", "own", *PROMISES]}

@@ -181,6 +181,12 @@ async def answer(request: Json) -> Json:
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:
         asyncio.get_running_loop().call_later(0.3, execute, request)
         return {"outcome": "unknown", "error": "queued"}
+    if "reads-late" in MODES and request["f"] == "set-read" and request["at"] == 1 and len(withheld) < 3:
+        if len(machine.groups[request["key"]]) > 4:
+            withheld.add(request["key"])
+            reply = execute(request)
+            await asyncio.sleep(request["timeout_ms"] / 1000 + 0.3)
+            return reply | {"reply": {"values": []}} if "stale" in MODES else reply
     if aborted := aborted_read(request):
         return aborted
     reply = execute(request)

@@ -39,9 +39,9 @@ fn as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation() {
 
 /// The same, for what a `cas` found.
 #[test]
-fn as_root_known_bug_d_703_a_stale_value_that_a_late_cas_found_is_no_pass() {
+fn as_root_a_stale_value_that_a_late_cas_found_is_a_violation() {
     let plan = REGISTERS.replace("write = 50", "write = 20, cas = 30");
-    assert_one_of(&one_node("stale-late-cas", Some("patient"), &plan).finish(), &[Invalid, Violation]);
+    one_node("stale-late-cas", Some("patient"), &plan).finish().assert_verdict(Violation);
 }
 
 #[test]

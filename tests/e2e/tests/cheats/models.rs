@@ -45,6 +45,16 @@ fn run_registers(modes: &str) -> Outcome {
     run_by("", modes, "register", "mix = { read = 50, write = 50 }\nkeys = 20\nrevisions = true", "")
 }
 
+/// Three reads of a set are answered 0.3 s after their timeout.
+#[test]
+fn as_root_a_late_reply_to_a_group_models_call_is_checked() {
+    for (modes, verdict) in [("reads-late", Pass), ("reads-late stale", Violation)] {
+        let plan = plan("", modes, "set", "model = { name = 'set', writes_per_key = 16 }", "");
+        let plan = plan.replace("adapter.py'", "adapter.py', 'patient'").replace("'7s'", "'4s'");
+        Setup::exactly(&plan).finish().assert_verdict(verdict);
+    }
+}
+
 #[test]
 fn as_root_offsets_that_a_restart_loses_are_missed_in_an_idle_topic() {
     run("forgets-commits", "log", "topics = 2, consumer_groups = 1").assert_verdict(Violation);

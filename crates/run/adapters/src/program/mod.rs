@@ -218,7 +218,7 @@ impl Drop for Channel {
 impl Client for Channel {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
         let operation;
-        (operation, self.late_response) = Operation::of(request);
+        (operation, self.late_response) = Operation::of(request, self.model);
         let answer = self.process.perform(Question::about(request, self.node)?, operation).await;
         self.late_response = None;
         let mut answer = answer?;
@@ -237,7 +237,10 @@ impl Client for Channel {
             .settings
             .get_or_insert_with(|| self.model.group().map(|model| model.for_adapters()).unwrap_or_default());
         let question = Question::Call { f, node: self.node, key, session, args, settings };
-        let answer = self.process.perform(question, Operation::Call(key, call.clone())).await;
+        let operation;
+        (operation, self.late_response) = Operation::of_call(key, call);
+        let answer = self.process.perform(question, operation).await;
+        self.late_response = None;
         self.has_consumer |= matches!(call, GroupCall::Log(Consume { .. }));
         if answer.is_ok() {
             self.last_success = Instant::now();

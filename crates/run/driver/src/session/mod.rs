@@ -15,7 +15,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Client, Failure, Key, Received, with_received_values};
+use adapters::{Client, Failure, Key, Late, LateResponse, Received, with_received_values};
 use anyhow::Result;
 use history::{Call, GroupCall, GroupReply, Listed, NodeId, OpId, Reply, Time, Value};
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ use plan::Serves;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use record::{Finish, Start, UnrecordedValue};
-use recorder::WorkerHandle;
+use recorder::{OverdueHandle, WorkerHandle};
 use results::event_log::Arrival;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -362,10 +362,31 @@ impl<M: Listed> Session<M> {
             let _recording = awaiting_record.enter();
             worker_context.replies.flush().await;
         }
-        self.handle.finish(&finish, &[]);
+        match worker_context.late_replies.expected_from(&mut client) {
+            Some(late) => {
+                finish_late(worker_context, self.handle.leave_open(), call.clone(), finish.clone(), late)
+            }
+            None => self.handle.finish(&finish, &[]),
+        }
         let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
         Ok((finish.answer, client))
     }
+}
+
+/// Records the `late` reply in place of the `timeout`, if one comes. The workload never learns of it.
+fn finish_late(
+    worker_context: &Arc<WorkerContext>,
+    overdue: OverdueHandle,
+    call: Arc<GroupCall>,
+    timeout: Finish,
+    late: LateResponse,
+) {
+    let context = worker_context.clone();
+    worker_context.late_replies.wait_for(late, move |reply| {
+        let Some(Late::Reply(reply)) = reply else { return overdue.finish(&timeout, &[]) };
+        let (received, (answer, _)) = (context.clock.now(), answer(&context, &call, Ok(reply), |_| {}));
+        overdue.finish(&Finish { received, answer, ..timeout }, &[]);
+    });
 }
 
 fn answer(
