@@ -15,4 +15,6 @@ Half of the way into the limit the lost requests are abandoned, so they no longe
 
 Test: "A group's hangs add up, although its driver had no call to offer between them" in `verdict/tests/golden/scripts/availability/keys.txt`.
 
-What it does not cover: a group whose reads hang for less than one limit in all, and that is offered no further read before the next fault, has not missed its limit. Its final read must still succeed.
+That left a group which was offered no further read before the next fault. The verdict can't hold that against a run, since a correct store's group also fails a last read now and then.
+So the driver asks again: once the load has left a failed read alone for a sixteenth of the limit, steps are aimed at that group until one reads it. Its wait then runs to the limit like any other.
+The test is `the_load_keeps_reading_a_group_whose_read_has_timed_out`.

@@ -44,7 +44,6 @@ macro_rules! scripts {
 scripts! {
     open: [
         known_bug_d_610_a_store_that_serves_at_random_is_not_blamed,
-        known_bug_d_693_a_group_that_hangs_until_the_next_fault_does_not_pass,
     ],
     attribution: [exits, exposure, kills, silence],
     checks: [commands],

@@ -34,13 +34,19 @@ impl<M> Session<M> {
     }
 
     /// While the load is paused, every second step of a session goes at once to the longest-waiting group that `find`
-    /// knows. Steps that chose at random would ask one group of many too seldom for its wait to be judged.
+    /// knows. Steps that chose at random would ask one group of many too seldom for its wait to be judged. Under load,
+    /// a step is aimed only at a group that the others neglect.
     pub(super) fn aim_probe<T>(&mut self, find: impl FnMut(Key) -> Option<T>) -> Option<T> {
-        if !self.shared.is_paused(&self.phase) || std::mem::take(&mut self.has_probed) {
+        if std::mem::take(&mut self.has_probed) {
             return None;
         }
-        let waiting = self.shared.worker_context.waits.lock().unretried(Instant::now());
-        let found = waiting.into_iter().find_map(find)?;
+        let is_paused = self.shared.is_paused(&self.phase);
+        let mut waits = self.shared.worker_context.waits.lock();
+        let found = if is_paused {
+            waits.unretried(Instant::now()).into_iter().find_map(find)?
+        } else {
+            waits.neglected(Instant::now(), find)?
+        };
         (self.has_probed, self.is_urgent) = (true, true);
         Some(found)
     }

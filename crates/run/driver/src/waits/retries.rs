@@ -63,6 +63,20 @@ impl Waits {
         self.waits.iter().filter(is_wanted).filter_map(|wait| wait.subject.key).collect()
     }
 
+    /// Offers `find` each group whose read has failed, and that the load has not read again for a while. Without another
+    /// read its wait would be released, and a group that stays unreadable until the next fault would owe nothing.
+    pub fn neglected<T>(&mut self, now: Instant, mut find: impl FnMut(Key) -> Option<T>) -> Option<T> {
+        let patience = self.limit / 16;
+        let is_neglected = |wait: &&mut Wait| {
+            let is_idle = wait.in_flight == 0 && now - wait.last_asked >= patience;
+            wait.subject.kind == Kind::Read && !wait.is_retried() && is_idle && wait.due <= now
+        };
+        self.waits.iter_mut().filter(is_neglected).find_map(|wait| {
+            wait.due = now + GAP;
+            find(wait.subject.key?)
+        })
+    }
+
     /// Whether a probe may be sent ahead of the fixed rate.
     pub fn take_extra_probe(&mut self) -> bool {
         self.extra_probes.checked_sub(1).inspect(|&left| self.extra_probes = left).is_some()

@@ -73,6 +73,19 @@ async fn a_paused_load_aims_its_steps_at_the_one_group_whose_reads_hang() {
     assert!(reads[20] - reads[0] < 1000, "{reads:?}");
 }
 
+/// Steps that chose among the 100 groups at random would leave a median of 250 requests between two reads of one.
+#[tokio::test]
+async fn the_load_keeps_reading_a_group_whose_read_has_timed_out() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let workload = "model = 'weak-reads'\nworkers = 400\nrate = 100\ntimeout = '200ms'";
+    let rig = Rig::with_limit("4s", listener.local_addr().unwrap(), workload).await;
+    rig.store.state().unreadable_group = Some(Key(0));
+    rig.load_until(|_| rig.store.state().hung_reads.len() > 15).await;
+    let mut gaps = Vec::from_iter(rig.store.state().hung_reads.windows(2).map(|pair| pair[1] - pair[0]));
+    gaps.sort();
+    assert!(gaps[gaps.len() / 2] < 110, "{gaps:?}");
+}
+
 #[tokio::test]
 async fn a_pause_frees_the_workers_that_lost_requests_hold_and_offers_no_load() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
