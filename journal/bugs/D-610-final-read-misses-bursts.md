@@ -13,4 +13,9 @@ So if other keys are served to probes in the same limit, a key needs 14 times as
 Tests: "A read that missed every burst of an overloaded store is served once it is asked alone" in `verdict/tests/golden/scripts/availability/final_reads.txt`, the cases on bursts in `probing.txt`, and the two overloaded stores in `e2e/tests/cheats/every_model.rs`.
 
 The test's store was once blamed for a key whose limit had 1.1 s of probes, all between two bursts. The next burst served other keys after 7 and 27 probes, but came too late to count.
-Such keys now count. If that burst serves the key itself, nothing tells it from a late recovery, and the store can still be blamed.
+A store that served at random was blamed in the same way, if the other keys had been served just before the last one's limit began.
+
+The cause of both was that only the limit itself was searched for signs of chance. The whole recovery window now is, in two ways. A key needs 14 times the probes of the others that met their limits.
+And the probing must have lasted twice as long as any other key kept failing under load, so that it can't have fallen between two bursts. The last three cases of `keys.txt` show both.
+
+Cost: a dead key is `invalid`, and no store failure, if the store also had an outage of over 30% of the limit in that window with no fault in force.

@@ -24,6 +24,8 @@ pub(super) struct KeyWaits<'a>(BTreeMap<&'a Subject, Waits<'a>>);
 #[derive(Clone, Copy)]
 pub(super) struct Probes<'a> {
     pub total: u32,
+    /// With the requests that were sent under load.
+    pub attempts: u32,
     by_node: &'a [(NodeId, u32)],
 }
 
@@ -50,9 +52,12 @@ impl<'a> KeyWaits<'a> {
         for LoggedEvent { during, event, .. } in log {
             let RunEvent::Service(event) = event else { continue };
             match event {
-                ServiceEvent::Unserved { subject, probes, probes_by_node, sporadic_for, .. } => {
+                ServiceEvent::Unserved { subject, attempts, probes, probes_by_node, sporadic_for } => {
                     let waits = all.entry(subject).or_default();
-                    waits.unserved.push((*during, Probes { total: *probes, by_node: probes_by_node }));
+                    waits.unserved.push((
+                        *during,
+                        Probes { total: *probes, attempts: *attempts, by_node: probes_by_node },
+                    ));
                     if !sporadic_for.is_zero() {
                         waits.sporadic.push(Interval { until: during.from + *sporadic_for, ..*during });
                     }
@@ -93,14 +98,14 @@ impl<'a> KeyWaits<'a> {
         silences
     }
 
-    /// Each wait that ended in a success after some probes, and how many probes that took.
-    pub fn served_to_probes(&self) -> Vec<(Interval, Probes<'a>)> {
+    /// Each wait that ended in a success, and how many probes that took.
+    pub fn served(&self) -> Vec<(Interval, Probes<'a>)> {
         let successes = self.0.values().flat_map(|waits| waits.served.iter().map(move |wait| (waits, wait)));
         let probes = successes.filter_map(|(waits, served)| {
             let reports =
                 &waits.unserved[..waits.unserved.partition_point(|(it, _)| it.until.0 <= served.until.0)];
             let (_, probes) = reports.last().filter(|(last, _)| last.until.0 > served.from.0)?;
-            (probes.total > 0).then_some((*served, *probes))
+            Some((*served, *probes))
         });
         probes.collect()
     }

@@ -55,16 +55,12 @@ pub(super) struct Limit<'a> {
     watched: Spans,
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
     probing: Vec<(Interval, u32, &'a Nodes)>,
-    /// Each wait of a key that was served to a probe, and how many probes that took.
-    served_to_probes: Vec<(Interval, Probes<'a>)>,
+    /// Each long wait of a key that ended in a success, and how many probes that took.
+    served: Vec<(Interval, Probes<'a>)>,
 }
 
 impl<'a> Limit<'a> {
-    pub fn new(
-        facts: &'a Facts,
-        sending: &[Interval],
-        served_to_probes: Vec<(Interval, Probes<'a>)>,
-    ) -> Limit<'a> {
+    pub fn new(facts: &'a Facts, sending: &[Interval], served: Vec<(Interval, Probes<'a>)>) -> Limit<'a> {
         let (plan, mut watched, mut probing) = (&facts.plan, Vec::new(), Vec::new());
         for logged in &facts.log {
             match &logged.event {
@@ -88,7 +84,7 @@ impl<'a> Limit<'a> {
             idle,
             watched: Spans::from_iter(watched),
             probing,
-            served_to_probes,
+            served,
         }
     }
 
@@ -106,7 +102,7 @@ impl<'a> Limit<'a> {
             End::Restart { follows_later_fault: false } => Answer::CutShort,
             End::Restart { follows_later_fault: true } => Answer::Inconclusive(Doubt::LateRestart),
             _ if !has_served => Answer::Inconclusive(Doubt::NeverServed),
-            _ => self.proof(silence, overdue).map_or_else(Answer::Inconclusive, Answer::Missed),
+            _ => self.proof(silence, window, overdue).map_or_else(Answer::Inconclusive, Answer::Missed),
         }
     }
 
@@ -126,7 +122,7 @@ impl<'a> Limit<'a> {
 
     /// The first interval that shows the store to have missed a whole limit by its own fault, or else the first thing
     /// that such an interval lacks.
-    fn proof(&self, silence: &Silence, overdue: &Nodes) -> Result<Interval, Doubt> {
+    fn proof(&self, silence: &Silence, window: &Window, overdue: &Nodes) -> Result<Interval, Doubt> {
         let is_whole = |part: &Interval| length(*part) >= self.length + self.idle.length_within(*part);
         let watched = silence.counted.within(silence.during).flat_map(|asked| self.watched.within(asked));
         let unwatched =
@@ -149,15 +145,17 @@ impl<'a> Limit<'a> {
         proofs.peek().ok_or(Doubt::HardlyAsked)?;
         proofs
             .find(|it| !self.may_be_chance(silence, *it, overdue))
-            .filter(|_| !self.may_have_missed_a_burst(silence))
+            .filter(|_| !self.is_erratic(silence, window))
             .ok_or(Doubt::Erratic)
     }
 
     /// Whether other requests were served to probes in this `wait`, after so many tries that this one may be unlucky. A
     /// write or a read may need several requests in a row to succeed, as a lock's does, so its tries can't be counted.
     fn may_be_chance(&self, silence: &Silence, wait: Interval, overdue: &Nodes) -> bool {
-        let others =
-            self.served_to_probes.iter().filter(|(at, _)| (wait.from.0..wait.until.0).contains(&at.until.0));
+        let others = self
+            .served
+            .iter()
+            .filter(|(at, probes)| probes.total > 0 && (wait.from.0..wait.until.0).contains(&at.until.0));
         // A key's probe that failed at a node which serves nothing is no sign of chance at that node.
         let left_out: Nodes = match silence.what.node() {
             Some(node) => overdue.iter().copied().chain([node]).collect(),
@@ -175,16 +173,21 @@ impl<'a> Limit<'a> {
         }
     }
 
-    /// The probes within one limit may all fall between two bursts. A later burst shows in the keys that it served within
-    /// their own limits, after many probes, while this key went on failing.
-    fn may_have_missed_a_burst(&self, silence: &Silence) -> bool {
-        let Interval { from, until } = silence.during;
-        let others = self.served_to_probes.iter().filter(|(wait, _)| {
-            wait.from.0 > from.0 && length(*wait) <= self.length && until.since(wait.until) > MIN_STEP
+    /// Whether other keys, at any time in the `window`, failed much as this one did and then met their limits. The store may
+    /// then serve at random, or in bursts that all of this key's probes missed.
+    fn is_erratic(&self, silence: &Silence, window: &Window) -> bool {
+        let (What::Key(_), Some(ready)) = (&silence.what, window.ready) else { return false };
+        let others = self.served.iter().filter(|(wait, _)| {
+            wait.from.0 > ready.0
+                && length(*wait) <= self.length
+                && silence.during.until.since(wait.until) > MIN_STEP
         });
-        let tries: u64 = others.clone().map(|(_, probes)| u64::from(probes.total)).sum();
-        matches!(&silence.what, What::Key(subject) if !subject.is_final)
-            && u64::from(silence.probes) * (others.count() as u64) < u64::from(TRIES_BEYOND_CHANCE) * tries
+        let tries = others.clone().map(|(_, probes)| u64::from(probes.total)).filter(|&tries| tries > 0);
+        let is_unlucky = u64::from(silence.probes) * (tries.clone().count() as u64)
+            < u64::from(TRIES_BEYOND_CHANCE) * tries.sum::<u64>();
+        let probed = self.probing.iter().map(|it| it.0).collect::<Spans>().length_within(silence.during);
+        let mut under_load = others.filter(|(_, probes)| probes.total == 0 && probes.attempts >= MIN_PROBES);
+        is_unlucky || under_load.any(|(wait, _)| length(*wait) * 2 > probed)
     }
 
     /// Whether the load and the idle clients of every driver were out of the way for a quarter of the limit, late enough

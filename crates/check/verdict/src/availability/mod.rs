@@ -97,7 +97,7 @@ fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[
         facts,
         windows: &windows,
         services: Services::new(facts, &windows, answers),
-        limit: Limit::new(facts, sending, keys.served_to_probes()),
+        limit: Limit::new(facts, sending, keys.served()),
         stopped_waiting: facts.log.iter().find_map(|logged| match &logged.event {
             RunEvent::Service(ServiceEvent::StoppedWaiting { detail }) => Some(detail.as_str()),
             _ => None,

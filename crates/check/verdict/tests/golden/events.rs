@@ -41,7 +41,7 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
                 sent_to.map(|(node, count)| (NodeId::named(node).unwrap(), count.parse().unwrap())).collect();
             ServiceEvent::Unserved {
                 subject: subject(rest),
-                attempts: probes + 1,
+                attempts: (probes + 1).max(field("attempts=").parse().unwrap()),
                 probes,
                 probes_by_node,
                 sporadic_for,

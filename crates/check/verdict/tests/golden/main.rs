@@ -42,9 +42,6 @@ macro_rules! scripts {
 }
 
 scripts! {
-    open: [
-        known_bug_d_610_a_store_that_serves_at_random_is_not_blamed,
-    ],
     attribution: [exits, exposure, kills, silence],
     checks: [commands],
     availability: [
