@@ -10,4 +10,7 @@ The tests are `as_root_a_disk_below_a_stores_watermark_is_reported` in `sandbox/
 
 At first an empty disk of 32 MiB counted as low, so no miss on it was ever blamed. A tenth of the disk must now be in use.
 
-Cost: on a small ext4 disk that is a tenth full, every missed recovery is `invalid`. The default is 1 GiB. Left: a store with a higher watermark is still blamed.
+Cost: on a small ext4 disk that is a tenth full, every missed recovery is `invalid`. The default is 1 GiB.
+
+A store with a watermark of 25% was still blamed, so the line is now 40%. A black box does not show its watermark, and to excuse every store whose disk has grown would excuse them all.
+A plan whose store is set to refuse writes on a disk that is only 60% full must raise `store.disk`.

@@ -19,8 +19,9 @@ use super::{Cause, Problem, ProblemLog, Report};
 
 const MIN_FREE_BYTES: u64 = 1 << 20;
 /// Stores stop taking writes at a watermark of free space. RabbitMQ's is 50 MB, and Elasticsearch's first is 15%.
+/// Too high a guess only turns a store failure into an invalid run, so there is room to spare.
 const WATERMARK_BYTES: u64 = 64 << 20;
-const WATERMARK_PERCENT: u64 = 15;
+const WATERMARK_PERCENT: u64 = 40;
 /// A store that has served on an empty disk has no watermark near its size, however small that is.
 const MAX_WATERMARK_PERCENT: u64 = 90;
 

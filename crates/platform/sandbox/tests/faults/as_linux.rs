@@ -187,9 +187,8 @@ fn as_root_a_disk_below_a_stores_watermark_is_reported() {
     }
 }
 
-/// A store may stop writing with more free than the 64 MiB or 15% that Faultline allows for.
 #[test]
-fn as_root_known_bug_a_1_a_disk_with_a_quarter_free_is_reported() {
+fn as_root_a_disk_with_a_quarter_free_is_reported() {
     let (shell, monitor) = (Shell::on(sandbox::Disk::Ext4 { bytes: 1 << 30 }), Monitor::start(&[]).unwrap());
     shell.run("fallocate -l $(($(df --output=avail -B1 . | tail -1) - (256 << 20))) filler; df . >/dev/null");
     shell.0.sandbox.check_health(&monitor);
