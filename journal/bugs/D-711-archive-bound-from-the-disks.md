@@ -13,4 +13,7 @@ The first fix compared inodes, but a `stat` of a stalled network archive would h
 
 Tests: the guard's own, on written tables; `as_root_an_agent_keeps_an_archive_that_is_mounted_into_its_disks_later`, and the three of the start, in `e2e/tests/fleet/start.rs`.
 
-Not covered: a mount that is made during a removal, and an overlay or a second export of the archive that is mounted at or above the removed folder.
+An overlay or a second NFS export has a device of its own, so one that was mounted at or above the removed folder hid the overlap. The guard now takes an overlay's folder to be in each of its layers too,
+and names an export by its server and path.
+
+Not covered: a mount that is made during a removal, and a second name that the mount table does not show, such as another name of one server.

@@ -34,7 +34,7 @@ impl ArchiveGuard {
             archive.display(),
             path.display()
         );
-        // A network or overlay file system can give the archive's files a name that the table does not relate to it.
+        // A file system in user space can give the archive's files a name that the table does not relate to it.
         let below = mounts.points_below(&real).next();
         below.map_or(Ok(()), |point| {
             anyhow::bail!("the agent keeps {} until {} is unmounted", path.display(), point.display())
@@ -57,6 +57,27 @@ struct Mount {
     device: String,
     root: PathBuf,
     point: PathBuf,
+    /// The folders that an overlay is made of.
+    layers: Vec<PathBuf>,
+}
+
+impl Mount {
+    /// Each overlay and each export has a device of its own, although its files are another's.
+    fn note_origin(&mut self, kind: &str, source: &str, options: &str) {
+        match (kind, source.split_once(":/")) {
+            ("overlay", _) => {
+                let options = options.split(',').filter_map(|option| option.split_once('='));
+                let layers =
+                    options.filter(|(name, _)| matches!(*name, "upperdir" | "lowerdir" | "lowerdir+"));
+                let folders = layers.flat_map(|(_, folders)| folders.split(':')).map(PathBuf::from);
+                self.layers = folders.filter(|folder| folder.is_absolute()).collect();
+            }
+            ("nfs" | "nfs4", Some((server, export))) => {
+                (self.device, self.root) = (server.to_owned(), Path::new("/").join(export));
+            }
+            _ => {}
+        }
+    }
 }
 
 /// A folder by its path within its file system, which is the same through every mount.
@@ -87,7 +108,12 @@ impl Mounts {
                     .replace(r"\134", r"\")
             });
             let (id, parent, device) = (fields.next()?, fields.next()?, fields.next()?);
-            Some(Mount { id, parent, device, root: fields.next()?.into(), point: fields.next()?.into() })
+            let (root, point) = (PathBuf::from(fields.next()?), fields.next()?.into());
+            let mut mount = Mount { id, parent, device, root, point, layers: Vec::new() };
+            if let [kind, source, options] = &Vec::from_iter(fields.skip_while(|it| it != "-").skip(1))[..] {
+                mount.note_origin(kind, source, options);
+            }
+            Some(mount)
         };
         Mounts(table.lines().filter_map(mount).collect())
     }
@@ -95,17 +121,18 @@ impl Mounts {
     /// Whether a file is in both the `archive` and `folder`. The archive may surround the agent's whole `data` folder,
     /// which is then no part of it.
     fn overlap(&self, archive: &Path, folder: &Path, data: &Path) -> bool {
-        let (data, removed) = (self.resolve(data), self.subtrees(folder));
+        let (data, removed) = (self.resolve_with_layers(data), self.subtrees(folder));
         self.subtrees(archive).iter().any(|kept| {
             removed.iter().any(|removed| {
                 removed.contains(kept)
-                    || kept.contains(removed) && !(kept.contains(&data) && data.contains(removed))
+                    || kept.contains(removed)
+                        && !data.iter().any(|data| kept.contains(data) && data.contains(removed))
             })
         })
     }
 
     fn subtrees(&self, folder: &Path) -> Vec<Subtree<'_>> {
-        self.points_below(folder).chain([folder]).map(|path| self.resolve(path)).collect()
+        self.points_below(folder).chain([folder]).flat_map(|path| self.resolve_with_layers(path)).collect()
     }
 
     fn points_below<'a>(&'a self, folder: &'a Path) -> impl Iterator<Item = &'a Path> {
@@ -114,7 +141,7 @@ impl Mounts {
     }
 
     /// Descends the tree of mounts as the kernel does, so that a mount which another hides is not taken.
-    fn resolve(&self, path: &Path) -> Subtree<'_> {
+    fn mount_of(&self, path: &Path) -> Option<&Mount> {
         let on_the_way: Vec<_> = self.0.iter().filter(|mount| path.starts_with(&mount.point)).collect();
         let is_child_of = |mount: &Mount, parent: &Mount| mount.parent == parent.id && mount.id != parent.id;
         let first = |is_next: &dyn Fn(&Mount) -> bool| {
@@ -122,13 +149,26 @@ impl Mounts {
         };
         let top = first(&|mount| !on_the_way.iter().any(|parent| is_child_of(mount, parent)));
         let descent = std::iter::successors(top, |parent| first(&|mount| is_child_of(mount, parent)));
-        match descent.take(on_the_way.len()).last() {
+        descent.take(on_the_way.len()).last()
+    }
+
+    fn resolve(&self, path: &Path) -> Subtree<'_> {
+        match self.mount_of(path) {
             Some(Mount { device, root, point, .. }) => {
                 Subtree { device, path: root.join(path.strip_prefix(point).unwrap_or(path)) }
             }
             // The table of a process in a chroot need not list its root.
             None => Subtree { device: "", path: path.into() },
         }
+    }
+
+    /// A folder of an overlay is also a folder of each layer.
+    fn resolve_with_layers(&self, path: &Path) -> Vec<Subtree<'_>> {
+        let layers = self.mount_of(path).into_iter().flat_map(|mount| {
+            let within = path.strip_prefix(&mount.point).unwrap_or(path);
+            mount.layers.iter().map(move |layer| self.resolve(&layer.join(within)))
+        });
+        layers.chain([self.resolve(path)]).collect()
     }
 }
 
@@ -156,9 +196,18 @@ mod tests {
     }
 
     #[test]
-    fn known_bug_d_711_an_overlay_of_the_archive_is_found() {
+    fn an_overlay_of_the_archive_is_found() {
         let overlay = "2 1 0:50 / /data/disks rw - overlay overlay lowerdir=/a,upperdir=/archive,workdir=/b";
         assert!(reaches("/archive", overlay));
+    }
+
+    #[test]
+    fn a_second_export_of_the_archive_is_found() {
+        let mounts = |export| {
+            format!("2 1 0:50 / /archive rw - nfs4 nas:/runs rw\n3 1 0:51 / /data/disks rw - nfs {export} rw")
+        };
+        let exports = ["nas:/runs/red", "nas:/disks", "other:/runs"];
+        assert_eq!(exports.map(|export| reaches("/archive", &mounts(export))), [true, false, false]);
     }
 
     #[test]
@@ -169,6 +218,9 @@ mod tests {
             ("/data", ""),
             ("/archive", "2 1 8:2 /archive /data/disks"),
             ("/archive", "2 1 8:2 /a /archive\n3 1 8:2 /ab /data/disks"),
+            // As in a container.
+            ("/data", "2 1 0:50 / / rw - overlay overlay lowerdir=/a:/b,upperdir=/c,workdir=/d"),
+            ("/archive", "2 1 0:50 / / rw - overlay overlay lowerdir=/a:/b,upperdir=/c,workdir=/d"),
             // The first mount is hidden, by one on top of it or above it.
             ("/archive", "2 1 8:1 /archive /data/disks\n3 2 8:2 / /data/disks"),
             ("/archive", "2 1 8:1 /archive /data/disks\n3 1 8:2 / /data"),
