@@ -1,5 +1,6 @@
 //! The adapter: which client the tester uses, and the options that change its guarantees.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU16;
 use std::time::Duration;
 
@@ -76,6 +77,9 @@ pub enum Adapter {
     Program {
         /// The program and its arguments.
         command: Vec<String>,
+        /// Variables to add to the program's environment.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        env: BTreeMap<String, String>,
         /// Whether the program's client finds a live node by itself, so that a request for a dead node may
         /// succeed.
         // On, a client that routes its requests can pass; no gain was measured. Off because it weakens the check that

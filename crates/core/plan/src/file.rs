@@ -101,8 +101,8 @@ impl Plan {
     /// The plan as a file that stands alone, with its seed and overrides written in.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         let mut saved = self.clone();
-        if let Adapter::Program { command, .. } = &mut saved.store.adapter {
-            command.iter_mut().for_each(filling::escape);
+        if let Adapter::Program { command, env, .. } = &mut saved.store.adapter {
+            command.iter_mut().chain(env.values_mut()).for_each(filling::escape);
         }
         toml::to_string(&saved)
     }

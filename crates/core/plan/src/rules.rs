@@ -88,7 +88,14 @@ fn store(plan: &Plan) -> Checked {
 
 fn adapter(plan: &Plan) -> Checked {
     let (adapter, load) = (&plan.store.adapter, &plan.workload);
-    if let Adapter::Program { command, .. } = adapter {
+    if let Adapter::Program { command, env, .. } = adapter {
+        for (name, value) in env {
+            require!(
+                !name.is_empty() && !name.contains(['=', '\0']) && !value.contains('\0'),
+                "store.adapter.env",
+                "{name:?} can't be set: a name can't be empty or have `=`, and nothing can have a NUL"
+            );
+        }
         require!(!command.is_empty(), "store.adapter.command", "give the adapter's program");
     }
     let models = adapter.models();

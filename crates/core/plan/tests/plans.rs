@@ -99,7 +99,11 @@ fn a_flag_is_rendered_as_the_plan_writes_it() {
     assert_eq!(launch.command, ["db", "--sync=true", "--fast=false"]);
     assert_eq!(
         plan.store.adapter,
-        Adapter::Program { command: vec!["client".into(), "--sync=true".into()], routes: false }
+        Adapter::Program {
+            command: vec!["client".into(), "--sync=true".into()],
+            env: Default::default(),
+            routes: false
+        }
     );
 }
 

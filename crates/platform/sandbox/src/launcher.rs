@@ -1,7 +1,7 @@
 //! Starts confined adapter programs for a process that has no privilege to confine them.
 //!
 //! A privileged process serves one end of a socket. It fixes the program's network and files beforehand,
-//! so whoever holds the other end chooses only the command. Each request carries the program's three standard
+//! so whoever holds the other end chooses only the command and its environment. Each request carries the program's three standard
 //! streams and a control socket. The program is killed when that socket closes, and its exit status is written there.
 //! So is each change in whether the program keeps a core busy, since the requester can't see its processes.
 
@@ -82,8 +82,8 @@ impl AdapterSpec {
         let mut control = UnixStream::from(control);
         let mut line = String::new();
         BufReader::new((&control).take(MAX_COMMAND_BYTES)).read_line(&mut line)?;
-        let command = serde_json::from_str(line.strip_prefix(OFFLINE).unwrap_or(&line))?;
-        let program = Program { command, shipped: self.shipped, ..Program::default() };
+        let (command, env) = serde_json::from_str(line.strip_prefix(OFFLINE).unwrap_or(&line))?;
+        let program = Program { command, env, shipped: self.shipped, ..Program::default() };
         enter_network(&self.network)?;
         if line.starts_with(OFFLINE) {
             unshare(CloneFlags::CLONE_NEWNET).context("cannot make an empty network namespace")?;
@@ -121,15 +121,20 @@ impl Launcher {
 
     /// Starts a program without waiting. If the program can't start, its standard error says why.
     pub fn launch(&self, command: &[String]) -> Result<Confined> {
-        self.request("", command)
+        self.launch_with(command, &BTreeMap::new())
+    }
+
+    /// As [`Self::launch`], with more variables in its environment.
+    pub fn launch_with(&self, command: &[String], env: &BTreeMap<String, String>) -> Result<Confined> {
+        self.request("", command, env)
     }
 
     /// As [`Self::launch`], with no route to anywhere.
     pub fn launch_offline(&self, command: &[String]) -> Result<Confined> {
-        self.request(OFFLINE, command)
+        self.request(OFFLINE, command, &BTreeMap::new())
     }
 
-    fn request(&self, prefix: &str, command: &[String]) -> Result<Confined> {
+    fn request(&self, prefix: &str, command: &[String], env: &BTreeMap<String, String>) -> Result<Confined> {
         let ((their_stdin, stdin), (stdout, their_stdout)) = (io::pipe()?, io::pipe()?);
         let ((stderr, their_stderr), (control, their_control)) = (io::pipe()?, UnixStream::pair()?);
         let theirs: [&dyn AsRawFd; 4] = [&their_stdin, &their_stdout, &their_stderr, &their_control];
@@ -144,7 +149,8 @@ impl Launcher {
         )
         .context("cannot reach the launcher of adapters")?;
         drop(their_control);
-        (&control).write_all(&[prefix.into(), serde_json::to_vec(command)?, b"\n".into()].concat())?;
+        (&control)
+            .write_all(&[prefix.into(), serde_json::to_vec(&(command, env))?, b"\n".into()].concat())?;
         Ok(Confined { stdin, stdout, stderr, control })
     }
 }

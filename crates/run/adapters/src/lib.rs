@@ -71,9 +71,9 @@ pub fn open(
         plan::Adapter::Postgres { isolation, user, database } => {
             Arc::new(postgres::Postgres { target, isolation, user, database })
         }
-        plan::Adapter::Program { command, .. } => {
+        plan::Adapter::Program { command, env, .. } => {
             let launcher = launcher.context("an adapter that is a program needs a launcher")?;
-            Arc::new(Program::new(target, move || launcher.launch(&command)))
+            Arc::new(Program::new(target, move || launcher.launch_with(&command, &env)))
         }
     })
 }

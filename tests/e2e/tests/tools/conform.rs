@@ -164,6 +164,15 @@ fn the_starter_names_the_leader_for_faults_to_aim_at() {
 }
 
 #[test]
+fn a_program_gets_the_plans_env() {
+    let user_dir = starter();
+    user_dir.edit("client.py", "import socket", "import os, socket\nassert os.environ['TOKEN'] == '$a 3'");
+    user_dir.edit("plan.toml", "kind = \"program\"", "kind = \"program\", env.TOKEN = '$a {{ 1 + 2 }}'");
+    user_dir.write("plan.toml", &(user_dir.text("plan.toml") + crate::pages::ON_A_BUSY_MACHINE));
+    user_dir.run("faultline run plan.toml --seed 1 --duration 2s --var faults=kill", 0);
+}
+
+#[test]
 fn a_mangled_value() {
     for mangled in ["value.lower()", "str(int(value)) if value.isdigit() else value"] {
         let write = format!(r#"        self.call("SET", key, {mangled})"#);
