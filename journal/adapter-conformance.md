@@ -32,6 +32,19 @@ pymemcache's `set` returns without waiting unless it is told otherwise, so there
 first version could only have called that unchecked. Now the relay also holds every reply for half a timeout, and
 an `ok` in that time is the mistake. The tutorial keeps the bug, as its example.
 
+## Clients that find the nodes
+
+A Valkey Cluster client's hidden retry was reported as the store's violation, after `conform` had left five rules unchecked: the client asked the relay where the nodes were, and went there.
+
+| Option | |
+| --- | --- |
+| Drop replies with the run's own partitions | A filter can't hold one reply while the key is read, so it can't know that it dropped the acknowledgement |
+| Redirect to the relay with NAT | Needs connection tracking, which a user without root can't load |
+| **A namespace in which every node's address is local** | Chosen. The relay listens there on each port that a node listens on, and connects from the real network |
+
+Such a client also has connections for heartbeats, so the reply that is held when the write shows need not be its acknowledgement. A loss therefore takes every open connection.
+None of these was timed.
+
 ## What it can't see
 
 Whether the store's own errors are sorted rightly into certain and unknown, since it can't make the store return them.

@@ -91,6 +91,17 @@ impl Sandbox {
         lock(&self.network).detach(Endpoint::Client(id))
     }
 
+    /// Each node's address, with each TCP port on which the node listens.
+    pub fn listeners(&self) -> Result<Vec<std::net::SocketAddr>> {
+        let mut listeners = Vec::new();
+        for node in self.nodes().into_iter().map(Endpoint::Node) {
+            let ports = lock(&self.network).listening_ports(node)?;
+            listeners
+                .extend(ports.into_iter().map(|port| std::net::SocketAddr::from((node.address(), port))));
+        }
+        Ok(listeners)
+    }
+
     /// The nodes in this sandbox.
     pub fn nodes(&self) -> Vec<NodeId> {
         lock(&self.nodes).keys().copied().collect()

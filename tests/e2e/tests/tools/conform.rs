@@ -142,18 +142,32 @@ fn a_retry_in_the_background_behind_an_honest_unknown() {
 
 /// Like a Kafka client, it connects to the node that it is given, and sends its requests to the one that it finds.
 #[test]
-fn a_client_that_discovers_its_nodes_is_unchecked_and_not_broken() {
-    let user_dir = starter();
+fn a_client_that_discovers_its_nodes_is_checked_like_any_other() {
     let discover = "self.seed = socket.create_connection((host, port), timeout)
         host, port = '198.18.0.1', 6379
+        self.place = host, port, timeout
         self.stream = socket";
-    user_dir.edit("client.py", "self.stream = socket", discover);
-    let result = user_dir.json("faultline conform plan.toml", 3);
-    assert!(
-        result["findings"][2]["why"].to_string().contains("finds the store's nodes for itself"),
-        "{result:#}"
-    );
+    for (reaction, status) in [("raise", 0), ("Client(*self.place).write(key, value)", 1)] {
+        let user_dir = starter();
+        user_dir.edit("client.py", "self.stream = socket", discover);
+        user_dir.edit("client.py", WRITE, &on_error("OSError", reaction));
+        user_dir.edit("client.py", "import socket", HEARTBEATS);
+        let result = user_dir.json("faultline conform plan.toml", status).to_string();
+        assert_eq!(result.matches("took effect a second time").count(), 2 * status as usize, "{result}");
+    }
 }
+
+/// A monitor's connection, whose replies reach the relay among the acknowledgements.
+const HEARTBEATS: &str = r#"import socket, threading, time
+def monitor():
+    while True:
+        try:
+            with socket.create_connection(('198.18.0.2', 6379), 1) as node:
+                while node.send(b'*1\r\n$5\r\nREADY\r\n') and node.recv(99):
+                    time.sleep(0.005)
+        except OSError:
+            time.sleep(0.005)
+threading.Thread(target=monitor, daemon=True).start()"#;
 
 #[test]
 fn the_starter_names_the_leader_for_faults_to_aim_at() {

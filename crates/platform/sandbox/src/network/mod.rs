@@ -71,7 +71,7 @@ pub struct Network {
 }
 
 struct Member {
-    _namespace: Arc<NetworkNamespace>,
+    namespace: Arc<NetworkNamespace>,
     port: Link,
     links: Inventory,
     born_with: BTreeSet<String>,
@@ -174,13 +174,20 @@ impl Network {
 
         self.echo.add(endpoint, socket)?;
         let born_with = links.names()?;
-        self.members.insert(endpoint, Member { _namespace: namespace.clone(), port, links, born_with });
+        self.members.insert(endpoint, Member { namespace: namespace.clone(), port, links, born_with });
         // The rules name each endpoint's port, so they are rewritten. Rules that were tampered with are left
         // for the probe to find.
         if !self.rules.is_empty() && !self.was_tampered_with()? {
             self.set_rules(&self.rules.clone())?;
         }
         Ok(namespace)
+    }
+
+    pub fn listening_ports(&self, endpoint: Endpoint) -> Result<BTreeSet<u16>> {
+        let member =
+            self.members.get(&endpoint).with_context(|| format!("{endpoint} is not in this sandbox"))?;
+        let listeners = member.namespace.within(|| SocketTable::open()?.list(States::Listening))?;
+        Ok(listeners.iter().map(|socket| socket.ports().0).collect())
     }
 
     /// Removes the endpoint's link at once, even if a process is still in its namespace.
@@ -288,6 +295,13 @@ impl Network {
         self.links.plug_in(port, self.bridge)?;
         Ok(port)
     }
+}
+
+/// For this thread's namespace. The loopback link answers for the whole subnet of any address that it has.
+pub fn make_every_address_local() -> Result<()> {
+    let mut links = Links::open()?;
+    let loopback = links.bring_up("lo")?;
+    links.add_address(loopback, Endpoint::Node(NodeId(0)).address())
 }
 
 fn routes_to(peer: &Peer) -> impl Iterator<Item = Route> {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,12 +12,14 @@ use history::NodeId;
 use image::Image;
 use plan::{Plan, Topology};
 use sandbox::{
-    Action, AdapterSpec, ClientId, Disk, Host, Launcher, NodeSpec, Program, Sandbox, SandboxSpec, State,
+    Action, AdapterSpec, ClientId, Disk, Host, Launcher, Mirror, NodeSpec, Program, Sandbox, SandboxSpec,
+    State,
 };
 use tempfile::TempDir;
 
+use crate::conformance::relay::Relay;
 use crate::conformance::{Check, setup};
-use crate::{Operator, Target};
+use crate::{Adapter, Operator, Target};
 
 const LOG_LINES: usize = 10;
 const EXIT_POLL: Duration = Duration::from_millis(200);
@@ -86,14 +89,7 @@ impl<'a> LocalStore<'a> {
     fn start_and_check(&self) -> Result<Vec<Check>> {
         let network = self.sandbox.add_client(ClientId(0))?;
         sandbox::enter_network(&network)?;
-        let host = Host { init: std::env::current_exe()?, hidden: vec![self.folder.path().to_owned()] };
-        let launcher = Arc::new(Launcher::new(AdapterSpec {
-            cpu: Arc::default(),
-            host,
-            shipped: self.plan.store.shipped(),
-            network,
-        })?);
-        let open = |target| crate::open(&self.plan.store.adapter, target, Some(launcher.clone()));
+        let (launcher, mirror) = (self.launcher(network)?, Mirror::new()?);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let start = async |nodes: Vec<NodeId>| {
             for started in self.sandbox.act(&nodes, &Action::Start)? {
@@ -109,7 +105,9 @@ impl<'a> LocalStore<'a> {
         };
         let checks = async {
             Operator::new(self.plan, launcher.clone())?.found(start).await?;
-            setup::check(self.plan, Target::of(self.plan, sandbox::node_address), open).await
+            let target = Target::of(self.plan, sandbox::node_address);
+            let direct = crate::open(&self.plan.store.adapter, target.clone(), Some(launcher))?;
+            setup::check(self.plan, target.clone(), direct, |node| self.relayed(target, node, &mirror)).await
         };
         runtime.block_on(async {
             tokio::select! {
@@ -117,6 +115,32 @@ impl<'a> LocalStore<'a> {
                 exit = self.await_exit() => Err(exit),
             }
         })
+    }
+
+    fn launcher(&self, network: PathBuf) -> Result<Arc<Launcher>> {
+        let host = Host { init: std::env::current_exe()?, hidden: vec![self.folder.path().to_owned()] };
+        let spec = AdapterSpec { cpu: Arc::default(), host, shipped: self.plan.store.shipped(), network };
+        Ok(Arc::new(Launcher::new(spec)?))
+    }
+
+    /// A program runs in the `mirror`, where every port of every node is relayed. A built-in client shares this thread's
+    /// network with the direct one, so it is given a relay's address for the `node`.
+    fn relayed(
+        &self,
+        mut target: Target,
+        node: NodeId,
+        mirror: &Mirror,
+    ) -> Result<(Arc<dyn Adapter>, Relay)> {
+        let routes = if let plan::Adapter::Program { .. } = self.plan.store.adapter {
+            let route = |address| Ok((mirror.listen(address)?, address));
+            self.sandbox.listeners()?.into_iter().map(route).collect::<Result<_>>()?
+        } else {
+            let (listener, address) = (TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?, target.address(node));
+            target.nodes[usize::from(node.0)] = listener.local_addr()?;
+            vec![(listener, address)]
+        };
+        let launcher = self.launcher(mirror.network()?)?;
+        Ok((crate::open(&self.plan.store.adapter, target, Some(launcher))?, Relay::new(routes)?))
     }
 
     /// Returns once a node has ended by itself. With no faults, that means that its command is wrong.

@@ -1,6 +1,6 @@
-//! A TCP relay to one node, which can hold back requests, and hold back replies until it is told what to do with them.
+//! A TCP relay to the store, which can hold back requests, and hold back replies until it is told what to do with them.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -8,7 +8,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
-/// What becomes of a reply that is not passed on, and of its connection.
+/// What becomes of a reply that is not passed on, and of every connection that is open. A client with several may have its
+/// acknowledgement on another than the one whose reply was held.
 #[derive(Clone, Copy, Debug)]
 pub enum Loss {
     /// The connection stays open, and carries no more replies.
@@ -17,39 +18,45 @@ pub enum Loss {
 }
 
 /// Bytes from the node, which are forwarded when this is dropped.
-pub struct Held(oneshot::Sender<Loss>);
+pub struct Held {
+    release: oneshot::Sender<()>,
+    last_loss: watch::Sender<Option<Loss>>,
+}
 
 type Gate = Option<mpsc::Sender<Held>>;
 
 pub struct Relay {
-    address: SocketAddr,
-    gate: watch::Sender<Gate>,
-    holds_requests: watch::Sender<bool>,
+    controls: Controls,
     _accepting: JoinSet<io::Result<()>>,
 }
 
-impl Relay {
-    pub async fn to(node: SocketAddr) -> io::Result<Relay> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-        let (address, (gate, gate_view)) = (listener.local_addr()?, watch::channel(None));
-        let ((holds_requests, holds_view), mut accepting) = (watch::channel(false), JoinSet::new());
-        accepting.spawn(accept(listener, node, gate_view, holds_view));
-        Ok(Relay { address, gate, holds_requests, _accepting: accepting })
-    }
+#[derive(Clone, Default)]
+struct Controls {
+    gate: watch::Sender<Gate>,
+    holds_requests: watch::Sender<bool>,
+    last_loss: watch::Sender<Option<Loss>>,
+}
 
-    pub fn address(&self) -> SocketAddr {
-        self.address
+impl Relay {
+    /// Forwards each listener's connections to the address beside it, in this thread's network.
+    pub fn new(routes: Vec<(std::net::TcpListener, SocketAddr)>) -> io::Result<Relay> {
+        let (controls, mut accepting) = (Controls::default(), JoinSet::new());
+        for (listener, node) in routes {
+            listener.set_nonblocking(true)?;
+            accepting.spawn(accept(TcpListener::from_std(listener)?, node, controls.clone()));
+        }
+        Ok(Relay { controls, _accepting: accepting })
     }
 
     /// While requests are held, nothing that is sent through the relay reaches the node.
     pub fn hold_requests(&self, hold: bool) {
-        self.holds_requests.send_replace(hold);
+        self.controls.holds_requests.send_replace(hold);
     }
 
     /// Yields everything that the node sends, on any connection, until the receiver is dropped.
     pub fn intercept(&self) -> mpsc::Receiver<Held> {
         let (sender, held) = mpsc::channel(1);
-        self.gate.send_replace(Some(sender));
+        self.controls.gate.send_replace(Some(sender));
         held
     }
 }
@@ -57,30 +64,25 @@ impl Relay {
 impl Held {
     /// False if the adapter had already given that connection up.
     pub fn lose(self, loss: Loss) -> bool {
-        self.0.send(loss).is_ok()
+        let is_awaited = !self.release.is_closed();
+        if is_awaited {
+            self.last_loss.send_replace(Some(loss));
+        }
+        is_awaited
     }
 }
 
-async fn accept(
-    listener: TcpListener,
-    node: SocketAddr,
-    gate: watch::Receiver<Gate>,
-    hold: watch::Receiver<bool>,
-) -> io::Result<()> {
+async fn accept(listener: TcpListener, node: SocketAddr, controls: Controls) -> io::Result<()> {
     let mut connections = JoinSet::new();
     loop {
-        connections.spawn(carry(listener.accept().await?.0, node, gate.clone(), hold.clone()));
+        connections.spawn(carry(listener.accept().await?.0, node, controls.clone()));
         // How a connection ended is for the adapter to notice.
         while connections.try_join_next().is_some() {}
     }
 }
 
-async fn carry(
-    mut client: TcpStream,
-    node: SocketAddr,
-    gate: watch::Receiver<Gate>,
-    mut hold: watch::Receiver<bool>,
-) -> io::Result<()> {
+async fn carry(mut client: TcpStream, node: SocketAddr, controls: Controls) -> io::Result<()> {
+    let (mut hold, mut losses) = (controls.holds_requests.subscribe(), controls.last_loss.subscribe());
     let mut node = TcpStream::connect(node).await?;
     let ((mut from_client, to_client), (from_node, mut to_node)) = (client.split(), node.split());
     let requests = async {
@@ -94,32 +96,31 @@ async fn carry(
         to_node.shutdown().await?;
         std::future::pending().await
     };
+    let replies = async {
+        tokio::select! {
+            biased;
+            _ = losses.changed() => {}
+            ended = replies(from_node, to_client, &controls) => return ended,
+        }
+        if matches!(*losses.borrow(), Some(Loss::HangUp)) { Ok(()) } else { std::future::pending().await }
+    };
     tokio::select! {
         ended = requests => ended,
-        ended = replies(from_node, to_client, gate) => ended,
+        ended = replies => ended,
     }
 }
 
-async fn replies(
-    mut node: ReadHalf<'_>,
-    mut client: WriteHalf<'_>,
-    gate: watch::Receiver<Gate>,
-) -> io::Result<()> {
+async fn replies(mut node: ReadHalf<'_>, mut client: WriteHalf<'_>, controls: &Controls) -> io::Result<()> {
     let mut bytes = Vec::with_capacity(1 << 16);
     while node.read_buf(&mut bytes).await? > 0 {
-        let interceptor = gate.borrow().clone();
-        match fate(interceptor).await {
-            None => client.write_all(&bytes).await?,
-            Some(Loss::Silence) => std::future::pending().await,
-            Some(Loss::HangUp) => break,
+        let interceptor = controls.gate.borrow().clone();
+        if let Some(interceptor) = interceptor {
+            let (release, released) = oneshot::channel();
+            interceptor.send(Held { release, last_loss: controls.last_loss.clone() }).await.ok();
+            released.await.ok();
         }
+        client.write_all(&bytes).await?;
         bytes.clear();
     }
     Ok(())
-}
-
-async fn fate(interceptor: Gate) -> Option<Loss> {
-    let (held, fate) = oneshot::channel();
-    interceptor?.send(Held(held)).await.ok()?;
-    fate.await.ok()
 }

@@ -20,31 +20,26 @@ const LAST_TRY: Duration = Duration::from_secs(3);
 /// A store that has just become ready may not name its leader at once.
 const LEADER_QUERIES: usize = 10;
 
-/// Checks the adapters that `open` makes, against the plan's store, which must be new and at `target`. Fails if they
-/// can't get as far as one write.
+/// Checks the plan's adapter against its store, which must be new and at `target`. `through_relay` makes a second copy of
+/// the `direct` one, whose requests for a node are relayed. Fails if they can't get as far as one write.
 pub async fn check(
     plan: &Plan,
     target: Target,
-    open: impl Fn(Target) -> Result<Arc<dyn Adapter>>,
+    direct: Arc<dyn Adapter>,
+    through_relay: impl FnOnce(NodeId) -> Result<(Arc<dyn Adapter>, Relay)>,
 ) -> Result<Vec<Check>> {
-    let direct = open(target.clone())?;
     await_ready(direct.as_ref(), plan.store.ready.start).await?;
     let naming = leader_naming(direct.as_ref(), &target).await;
-    let through_relay = async |node: NodeId| {
-        let (relay, mut nodes) = (Relay::to(target.address(node)).await?, target.nodes.clone());
-        nodes[usize::from(node.0)] = relay.address();
-        anyhow::Ok((open(Target { nodes, ..target.clone() })?, relay))
-    };
     if let Some(model) = target.model.group() {
         let leaders = direct.leaders().await.unwrap_or_default();
         let node = leaders.into_iter().chain(target.node_ids()).next().context("the store has no nodes")?;
-        let (adapter, relay) = through_relay(node).await?;
+        let (adapter, relay) = through_relay(node)?;
         let answer_wait = hang_detection_time(plan).max(2 * target.timeout);
         let example = Example { model, adapter, relay, node, answer_wait, groups_used: 0 };
         return Ok(example.checks().await?.into_iter().chain(naming).collect());
     }
     let watched_key = WatchedKey::find(direct, &target).await?;
-    let (relayed, relay) = through_relay(watched_key.node()).await?;
+    let (relayed, relay) = through_relay(watched_key.node())?;
     let checks = Checker::new(plan, watched_key, relay, relayed).checks().await;
     Ok(checks.into_iter().chain(naming).collect())
 }
