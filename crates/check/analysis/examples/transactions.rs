@@ -59,6 +59,7 @@ fn main() -> Result<()> {
         key_memory: 1 << 30,
         keep_certificates: false,
         searches_violated_keys: false,
+        latency_limit: None,
         duration: Duration::from_millis(transactions / GROUPS_AT_ONCE),
     };
     let (record, pool) = (Record::open(&folder)?, rayon::ThreadPoolBuilder::new().num_threads(1).build()?);

@@ -25,8 +25,8 @@ mod signatures;
 mod store_failures;
 
 pub use analysis::{
-    Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Point, Questions, Series,
-    Service, ServiceAnswers, Wait, Writes,
+    Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Latencies, Point, Questions,
+    Series, Service, ServiceAnswers, Wait, Writes,
 };
 pub use availability::{Availability, LiveQuestions, abandoned_writes, availability};
 pub use checker::ToleratedAnomalies;

@@ -96,7 +96,7 @@ impl RunResult {
 
     /// The signature of one of the run's store failures.
     pub fn signature_of(&self, failure: &StoreFailure) -> String {
-        if failure.kind == StoreFailureKind::NoRecovery {
+        if !matches!(failure.kind, StoreFailureKind::Crash | StoreFailureKind::Check) {
             return failure.kind.to_string();
         }
         if let Some(name) = &failure.check {

@@ -75,6 +75,7 @@ fn store(plan: &Plan) -> Checked {
     let most = Tester::MAX_KEEP_DISKS;
     require!(plan.tester.keep_disks <= most, "tester.keep_disks", "give at most \"{most}\"");
     require!((0.0..=1.0).contains(&store.min_success), "store.min_success", "give a share from 0 to 1");
+    crate::objectives::check(plan)?;
     for name in NODE_NAMES {
         require!(!plan.vars.contains_key(name), format!("vars.{name}"), "`{name}` is built in; rename this");
     }

@@ -130,6 +130,8 @@ pub struct Store {
     #[serde(default = "default_min_success")]
     pub min_success: f64,
     #[serde(default)]
+    pub objectives: crate::Objectives,
+    #[serde(default)]
     pub tolerates: Tolerance,
     /// Exits that are by design. Any other is a crash, unless the node's disk was damaged on purpose.
     // A listed exit is no store failure; no gain was measured. Empty by default, since an entry also hides any crash

@@ -15,6 +15,10 @@ pub enum StoreFailureKind {
     NoRecovery,
     /// One of the plan's check commands failed, although it had passed before any fault.
     Check,
+    /// Too many operations took longer than `store.objectives.latency`.
+    Latency,
+    /// A recovery took longer than `store.objectives.recovery`.
+    SlowRecovery,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -68,7 +72,11 @@ impl StoreFailure {
 
     /// As in "after kill of n2".
     pub fn context(&self) -> String {
-        self.after_fault.as_ref().map_or("before any fault".to_owned(), |fault| format!("after {fault}"))
+        match (&self.after_fault, self.kind) {
+            (Some(fault), _) => format!("after {fault}"),
+            (None, StoreFailureKind::Latency) => "over the whole load".to_owned(),
+            (None, _) => "before any fault".to_owned(),
+        }
     }
 
     /// The first of `failures` with each evidence, and how many have that evidence.
@@ -90,6 +98,8 @@ impl fmt::Display for StoreFailureKind {
             StoreFailureKind::Crash => "crash",
             StoreFailureKind::NoRecovery => "no-recovery",
             StoreFailureKind::Check => "check",
+            StoreFailureKind::Latency => "latency",
+            StoreFailureKind::SlowRecovery => "slow-recovery",
         })
     }
 }

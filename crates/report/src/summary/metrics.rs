@@ -93,14 +93,20 @@ impl Page<'_> {
         let tally = |confirmed| faults.iter().filter(|fault| fault.confirmed == confirmed).count() as f64;
         let faults = [("confirmed", tally(true)), ("unconfirmed", tally(false))];
         self.gauges("faults", "Planned faults, by what their probes saw.", "state", faults)?;
-        let failures =
-            [StoreFailureKind::Crash, StoreFailureKind::NoRecovery, StoreFailureKind::Check].map(|kind| {
-                (
-                    kind.to_string(),
-                    result.store_failures.iter().filter(|failure| failure.kind == kind).count() as f64,
-                )
-            });
-        self.gauges("store_failures", "Crashes, missed recoveries and failed checks.", "kind", failures)?;
+        let failures = [
+            StoreFailureKind::Crash,
+            StoreFailureKind::NoRecovery,
+            StoreFailureKind::Check,
+            StoreFailureKind::Latency,
+            StoreFailureKind::SlowRecovery,
+        ]
+        .map(|kind| {
+            (
+                kind.to_string(),
+                result.store_failures.iter().filter(|failure| failure.kind == kind).count() as f64,
+            )
+        });
+        self.gauges("store_failures", "Crashes, missed limits and failed checks.", "kind", failures)?;
 
         let began = humantime::parse_rfc3339(&run.began).ok();
         let began = began.and_then(|began| began.duration_since(std::time::UNIX_EPOCH).ok());

@@ -48,6 +48,7 @@ fn main() -> Result<()> {
         key_memory: 1 << 30,
         keep_certificates: out.is_some(),
         searches_violated_keys: false,
+        latency_limit: None,
         duration: Duration::from_secs(operations / simulation::RATE),
     };
     for threads in threads {

@@ -331,6 +331,7 @@ mod tests {
             key_memory: 1 << 30,
             keep_certificates: false,
             searches_violated_keys: false,
+            latency_limit: None,
             duration: Duration::ZERO,
         };
         GroupShard::new(check_config, io::sink(), &std::env::temp_dir())

@@ -14,6 +14,7 @@ mod finished;
 mod follow;
 mod groups;
 mod keys;
+mod latencies;
 mod later_ops;
 mod live;
 mod messages;

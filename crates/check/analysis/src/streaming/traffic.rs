@@ -6,6 +6,7 @@ use record::{Margin, Timed};
 use verdict::{Analysis, CheckConfig, Compactions, Coverage, Questions, ServiceAnswers};
 
 use crate::streaming::counters::Counters;
+use crate::streaming::latencies::LatencyCounts;
 use crate::streaming::outcomes::Outcomes;
 use crate::streaming::outstanding::Outstanding;
 use crate::streaming::service::ServiceTimes;
@@ -14,6 +15,7 @@ pub struct Traffic {
     analysis: Analysis,
     outstanding: Outstanding,
     outcomes: Outcomes,
+    latencies: Option<LatencyCounts>,
     service: ServiceTimes,
     counters: Counters,
     compactions: Compactions,
@@ -25,6 +27,7 @@ impl Traffic {
             analysis: Analysis::none(check_config, &Questions::default()),
             outstanding: Outstanding::new(check_config.timeout),
             outcomes: Outcomes::new(check_config.all_keys_are_home_keys),
+            latencies: check_config.latency_limit.map(LatencyCounts::new),
             service: ServiceTimes::new(check_config.timeout),
             counters: Counters::default(),
             compactions: Compactions::default(),
@@ -54,6 +57,7 @@ impl Traffic {
                 self.analysis.cover(op.start, op.end().unwrap_or(op.start));
                 if !is_final {
                     self.outstanding.note(op);
+                    self.latencies.iter_mut().for_each(|counts| counts.note(op));
                     self.note_outcome(op, *margin);
                 }
             }
@@ -88,6 +92,10 @@ impl Traffic {
             counts_during_faults,
             coverage: Coverage {
                 compactions: self.compactions,
+                latencies: self
+                    .latencies
+                    .map(|it| it.during(&questions.coverage.fault_free))
+                    .unwrap_or_default(),
                 ..self.outcomes.conclude(&questions.coverage)
             },
             ..self.analysis
@@ -130,6 +138,7 @@ mod tests {
             key_memory: 1 << 20,
             keep_certificates: false,
             searches_violated_keys: false,
+            latency_limit: None,
             duration: Duration::from_secs(1),
             timeout: Duration::from_secs(1),
         });

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Facts, Tally, ToleratedAnomalies};
 
 pub use self::compactions::Compactions;
-pub use self::questions::{Attempts, Coverage, CoverageQuestions, Questions};
+pub use self::questions::{Attempts, Coverage, CoverageQuestions, Latencies, Questions};
 pub use self::series::{Point, Series};
 pub use self::service::{Service, ServiceAnswers, Wait};
 
@@ -35,6 +35,8 @@ pub struct CheckConfig {
     pub duration: Duration,
     /// How long a driver waited for each answer.
     pub timeout: Duration,
+    /// `store.objectives.latency`.
+    pub latency_limit: Option<Duration>,
 }
 
 impl CheckConfig {
@@ -51,6 +53,7 @@ impl CheckConfig {
                 .any(|known| known.signature.split('/').next() == Some(plan.workload.model.name())),
             duration: plan.workload.duration,
             timeout: plan.workload.timeout,
+            latency_limit: plan.store.objectives.latency,
         }
     }
 

@@ -48,6 +48,25 @@ pub struct Coverage {
     pub values_shown: u64,
     pub without_revision: u64,
     pub compactions: Compactions,
+    /// Of the fault-free intervals, if the plan limits the latency.
+    #[serde(default)]
+    pub latencies: Latencies,
+}
+
+/// Operations by whether they succeeded within `store.objectives.latency`. Those that failed are left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latencies {
+    pub within: u64,
+    pub over: u64,
+    pub unknown: u64,
+}
+
+impl std::ops::AddAssign for Latencies {
+    fn add_assign(&mut self, other: Latencies) {
+        self.within += other.within;
+        self.over += other.over;
+        self.unknown += other.unknown;
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +82,7 @@ impl Coverage {
             *self.fault_free.entry(name).or_default() += attempts;
         }
         self.answered_stops.extend(other.answered_stops);
+        self.latencies += other.latencies;
         self.swaps += other.swaps;
         self.refusals += other.refusals;
         self.values_shown += other.values_shown;

@@ -70,14 +70,19 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
     let unknown = unknown.into_iter().chain(listed(doubts));
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
-    let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
     let invalid_reasons = invalid_reasons(facts, analysis, inconclusive)
         .into_iter()
         .chain(skew_over_limit(&clock))
         .chain(listed(untimed_streams(facts, analysis)))
         .chain(closed_without_clock(manifest))
         .chain(timeline.hosts().hidden_server());
-    let invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
+    let mut invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
+    if invalid.is_empty() && record.gaps.is_empty() {
+        let objectives = availability::objectives(facts, &timeline, analysis);
+        failures.extend(objectives.missed);
+        invalid = objectives.inconclusive;
+    }
+    let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
     // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
     let unhealthy = timeline.hosts().describe(facts.load.map(|load| load.start)).into_iter();
     let (causes, survived): (Vec<_>, Vec<_>) =

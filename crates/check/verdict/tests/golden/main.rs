@@ -46,7 +46,7 @@ scripts! {
     checks: [commands],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        hung_node,
+        hung_node, objectives,
     ],
 }
 

@@ -67,6 +67,7 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
         key_memory: 1 << 30,
         keep_certificates: true,
         searches_violated_keys: false,
+        latency_limit: None,
         duration: Duration::ZERO,
     };
     let (bucket, mut evidence) = (Bucket { ops, scans: Cell::new(0) }, Vec::new());
@@ -334,6 +335,7 @@ fn an_excerpt_proves_nothing_where_a_dropped_delete_could_explain_it() {
             key_memory: 1 << 30,
             keep_certificates: false,
             searches_violated_keys: false,
+            latency_limit: None,
             duration: Duration::ZERO,
         };
         let mut recheck = Recheck::new(check_config);

@@ -1,0 +1,123 @@
+//! Did the store meet the plan's limits on latency and on the time to recover?
+//!
+//! A slow host makes any store slow, so each limit has the same three answers as a silence has. Only a run that is valid
+//! in every other way is judged.
+
+use std::time::Duration;
+
+use history::{Interval, Time, thousands};
+use results::journal::Nodes;
+use results::{StoreFailure, StoreFailureKind};
+
+use super::MIN_PROBES;
+use super::spans::{Spans, earlier, later, length};
+use super::windows::{Owes, Window, Windows};
+use crate::attribution::{Effect, Excuse, Timeline};
+use crate::{Analysis, Availability, Facts, Latencies, Service, Wait, coverage};
+
+/// A percentile is judged on so many operations that this many may exceed it.
+const MIN_TAIL: f64 = 10.0;
+
+/// What was missed, or else why the limit is not known to be met. `None` if it is.
+type Shortfall = Option<Result<StoreFailure, String>>;
+
+pub(crate) fn objectives(facts: &Facts, timeline: &Timeline, analysis: &Analysis) -> Availability {
+    let (limits, excuses, mut found) =
+        (facts.plan.store.objectives, timeline.excuses(), Availability::default());
+    let of_latency =
+        limits.latency.and_then(|limit| latency(facts, &excuses, limit, analysis.coverage.latencies));
+    let of_recovery = limits.recovery.and_then(|limit| recoveries(facts, &excuses, limit, analysis));
+    for shortfall in of_latency.into_iter().chain(of_recovery) {
+        match shortfall {
+            Ok(failure) => found.missed.push(failure),
+            Err(why) => found.inconclusive.push(why),
+        }
+    }
+    found
+}
+
+fn latency(
+    facts: &Facts,
+    excuses: &[Excuse],
+    limit: Duration,
+    Latencies { within, over, unknown }: Latencies,
+) -> Shortfall {
+    let (percentile, total) = (facts.plan.store.objectives.percentile, within + over + unknown);
+    let allowed = (100.0 - percentile) / 100.0;
+    let (needed, excess) = ((MIN_TAIL / allowed).round() as u64, over as f64 / total as f64 - allowed);
+    let objective = format!("store.objectives asks for {percentile}% within {limit:?}");
+    let of_all = format!("of {} operations with no fault in force", thousands(total));
+    if total < needed {
+        return Some(Err(format!(
+            "{objective}, which a sample {of_all} can't show; it takes {}, so raise faults.quiet or workload.duration",
+            thousands(needed)
+        )));
+    }
+    if excess <= 0.0 {
+        return ((over + unknown) as f64 > allowed * total as f64).then(|| {
+            Err(format!(
+                "{objective}, and {} {of_all} were slower or got no answer. If they met the end of a fault, raise faults.quiet",
+                thousands(over + unknown)
+            ))
+        });
+    }
+    let evidence = format!("{objective}, and {} {of_all} were slower", thousands(over));
+    let fault_free = coverage::questions(facts).fault_free;
+    let (nodes, during) =
+        (Nodes::from_iter(facts.plan.store.node_ids()), Spans::from_iter(fault_free.clone()).hull()?);
+    let mut troubles = excuses.iter().filter(|excuse| excuse.covers(Effect::Silence, &nodes, during));
+    let troubled: Spans = troubles.clone().map(|excuse| excuse.during).collect();
+    let excused: Duration = fault_free.iter().map(|&interval| troubled.length_within(interval)).sum();
+    Some(match troubles.next() {
+        Some(excuse) if excused.div_duration_f64(fault_free.into_iter().map(length).sum()) >= excess => {
+            Err(not_attributed(&excuse.why, &evidence))
+        }
+        _ => Ok(StoreFailure::new(StoreFailureKind::Latency, nodes, during, evidence)),
+    })
+}
+
+/// The longest recovery that is the store's doing, or else the longest in doubt.
+fn recoveries(facts: &Facts, excuses: &[Excuse], limit: Duration, analysis: &Analysis) -> Shortfall {
+    let (windows, nodes) = (Windows::of(facts), Nodes::from_iter(facts.plan.store.node_ids()));
+    let answers = &analysis.service.waits[analysis.service.waits.len().saturating_sub(windows.waits.len())..];
+    let late = windows.all.iter().filter(|window| window.owes == Owes::Everything).filter_map(|window| {
+        let fault = facts.journal.faults_before(window.during.from)?;
+        let writes = window.waits.clone().next().and_then(|first| answers.get(first)?.get(&Service::Writes));
+        let written = writes.and_then(|wait| wait.edge_success.or(wait.first_success));
+        // Nothing is written once the load has ended.
+        let load_end = facts.load?.end?;
+        let unserved_until = earlier(window.during.until, load_end);
+        let until = written.unwrap_or(later(unserved_until, window.ready.unwrap_or(unserved_until)));
+        let during = Interval { until, ..window.during };
+        (length(during) > limit).then_some(())?;
+        let evidence = format!(
+            "the store took {:.1?} to recover, and store.objectives allows {limit:?}",
+            length(during)
+        );
+        let shortfall = match excuses.iter().find(|excuse| excuse.covers_wait(&nodes, during)) {
+            Some(excuse) => Err(not_attributed(&excuse.why, &evidence)),
+            None if !was_asked(window, writes, limit) => {
+                Err(not_attributed("the tester was not asking the store as its limit ended", &evidence))
+            }
+            None => Ok(StoreFailure {
+                after_fault: Some(fault),
+                ..StoreFailure::new(StoreFailureKind::SlowRecovery, nodes.clone(), during, evidence)
+            }),
+        };
+        Some((length(during), shortfall))
+    });
+    late.max_by_key(|(lasted, shortfall)| (shortfall.is_ok(), *lasted)).map(|(_, shortfall)| shortfall)
+}
+
+/// Whether the store was found unready after its `limit`, or was sent writes in vain until the limit's last tenth.
+fn was_asked(window: &Window, writes: Option<&Wait>, limit: Duration) -> bool {
+    let age = |time: &Time| time.since(window.during.from);
+    let refusal = window.readiness.first().and_then(|wait| wait.refusal.as_ref());
+    let in_time = writes.iter().flat_map(|wait| &wait.attempts).map(age).filter(|&sent| sent <= limit);
+    refusal.is_some_and(|(at, _)| age(at) > limit)
+        || in_time.clone().count() >= MIN_PROBES as usize && in_time.max() >= Some(limit - limit / 10)
+}
+
+fn not_attributed(why: &str, evidence: &str) -> String {
+    format!("{why}, so this is not attributed to the store: {evidence}")
+}
