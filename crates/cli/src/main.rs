@@ -11,6 +11,7 @@ mod agent_metrics;
 mod check;
 mod ci;
 mod claim;
+mod compare;
 mod conform;
 mod corpus;
 mod doctor;
@@ -69,6 +70,8 @@ enum Command {
     Check(check::Arguments),
     /// Explain a result on one page, or list a folder of results.
     Report(report::Arguments),
+    /// Show what differs between two runs.
+    Compare(compare::Arguments),
     /// Write a run's history for other tools.
     Export(export::Arguments),
     /// Test the tester, on the reference store's seeded bugs.
@@ -132,6 +135,7 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Shrink(arguments) => shrink::run(arguments, output),
         Command::Check(arguments) => check::run(arguments, output),
         Command::Report(arguments) => report::run(arguments, output),
+        Command::Compare(arguments) => compare::run(arguments, output),
         Command::Export(arguments) => export::run(arguments, output),
         Command::Selftest(arguments) => selftest::run(arguments, output),
         Command::Init(arguments) => init::run(arguments, output),

@@ -131,3 +131,26 @@ fn the_events_of_a_record_are_judged_afresh_and_one_that_is_lost_or_unknown_is_n
         assert_eq!((code, verify(&folder)), (checked, verified), "{reply}, lost: {is_lost}");
     }
 }
+
+#[test]
+fn runs_of_different_versions_can_be_compared() {
+    let scratch = Scratch::in_memory();
+    let (passed, crashed) = (copy_of("1", &scratch), copy_of("4-crash", &scratch));
+    let json: Value =
+        serde_json::from_slice(&faultline("compare", &passed, &[text(&crashed), "--json"]).stdout).unwrap();
+    let result = read(&crashed.join("result.json"));
+    assert_eq!(json["verdicts"], json!(["pass", "store-failure"]));
+    assert_eq!(
+        json["failures"],
+        json!({ result["failures"][0]["signature"].as_str().unwrap(): [0, result["failures"][0]["count"]] })
+    );
+    let ok = [&read(&passed.join("result.json")), &result].map(|result| result["load"]["ok"].as_f64());
+    assert_eq!(json["figures"][3], json!({ "name": "ok", "values": ok }));
+
+    let summary = String::from_utf8(faultline("compare", &crashed, &[text(&passed)]).stdout).unwrap();
+    assert!(
+        summary.lines().any(|line| line.contains("crash/") && line.ends_with("not seen again")),
+        "{summary}"
+    );
+    assert_eq!(faultline("compare", &passed, &[text(&passed.join("logs"))]).status.code(), Some(2));
+}
