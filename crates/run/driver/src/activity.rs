@@ -28,7 +28,8 @@ pub struct RecentActivity {
     pub outstanding: Vec<Interval>,
     /// What the store has served, limited to operations that are certain to be in the record.
     pub served: Served,
-    /// The latest unbroken interval for which the log has this driver probing.
+    /// The latest unbroken interval for which the log has this driver probing. It is empty while a key needs more probes,
+    /// which keeps the nemesis waiting.
     pub probed: Option<Interval>,
     pub is_paused: bool,
 }

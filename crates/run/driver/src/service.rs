@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::RoleContext;
 use coordination::timeouts::{DRIVER_CLOCK_TIMEOUT, ROLE_LEASE_TTL};
-use history::{NodeId, Time};
+use history::{Interval, NodeId, Time};
 use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -375,9 +375,11 @@ impl Driver {
         let now = || self.worker_context.follower.now().middle();
         let served =
             recorded.borrow().as_ref().map(|served| served.placed(placing(now()))).unwrap_or_default();
+        let lacks_probes = self.worker_context.waits.lock().lacks_probes(Instant::now());
+        let counted = |it: Interval| if lacks_probes { Interval { until: it.from, ..it } } else { it };
         Ok(RecentActivity {
             served,
-            probed: self.wait_log.probed(),
+            probed: self.wait_log.probed().map(counted),
             is_paused: self.worker_context.pause.since().is_some(),
             ..self.worker_context.activity.recent(&self.worker_context.outstanding, now)
         })

@@ -39,8 +39,7 @@ pub(crate) use self::spans::Spans;
 use self::windows::{End, Owes, Window, Windows};
 use crate::{Facts, Service, ServiceAnswers, Wait};
 
-/// Fewer requests than this may all have been lost.
-const MIN_PROBES: u32 = 6;
+const MIN_PROBES: u32 = Subject::MIN_PROBES;
 /// The keys that the load touches this soon after the store is ready are the sample of its shards.
 const SAMPLE_TIME: Duration = Duration::from_millis(150);
 

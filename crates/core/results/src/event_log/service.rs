@@ -78,6 +78,8 @@ pub struct Subject {
 }
 
 impl Subject {
+    /// Fewer requests than this may all have been lost.
+    pub const MIN_PROBES: u32 = 6;
     /// The kind of every write of the load, and of the retries that follow it.
     pub const WRITE: &str = "write";
     /// The kind of every read and dequeue of the load.

@@ -77,6 +77,12 @@ impl Waits {
         })
     }
 
+    /// Whether the key that has waited longest, for over half of its limit, has had too few probes to be judged.
+    pub fn lacks_probes(&self, now: Instant) -> bool {
+        let oldest = self.waits.first().filter(|wait| now - wait.since > self.limit / 2);
+        oldest.is_some_and(|wait| wait.stretch.probes < results::event_log::Subject::MIN_PROBES)
+    }
+
     /// Whether a probe may be sent ahead of the fixed rate.
     pub fn take_extra_probe(&mut self) -> bool {
         self.extra_probes.checked_sub(1).inspect(|&left| self.extra_probes = left).is_some()

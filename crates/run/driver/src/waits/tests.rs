@@ -346,3 +346,16 @@ fn a_write_is_retried_once_however_many_lanes_recover_together() {
     });
     assert_eq!(retries, 1);
 }
+
+#[test]
+fn an_overdue_key_lacks_probes_until_it_has_had_six() {
+    let (mut script, subject) = (Script::new(), Subject::of(Kind::Write, Key(7), 0));
+    let ask = |script: &mut Script, pause| {
+        script.waits.answered_with_refusal(subject, Retry::Never, script.at(script.now));
+        script.idle(pause);
+        script.waits.lacks_probes(script.at(script.now))
+    };
+    assert_eq!([1500; 3].map(|pause| ask(&mut script, pause)), [false, false, true]);
+    script.waits.set_probing(true);
+    assert_eq!([900; 6].map(|pause| ask(&mut script, pause)), [true, true, true, true, true, false]);
+}

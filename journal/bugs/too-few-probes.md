@@ -1,0 +1,11 @@
+# The nemesis stopped waiting before a key had had enough probes
+
+Status: fixed.
+
+**How it showed.** On a busy host, a topic that refused every commit was `invalid`, and no store failure. A hung shard had once ended in the same way.
+
+**Cause.** Blame needs six probes, but the nemesis counted only time. A commit must wait for its consumer's next message, and got five in 2.3 s.
+
+**Fix.** A driver reports no time as probed while its oldest overdue key lacks probes, so the pause goes on, within the bound on any wait.
+
+**Test.** `an_overdue_key_lacks_probes_until_it_has_had_six`.
