@@ -128,6 +128,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [A client for Kafka and NATS logs](kafka-client.md) | Implement Kafka's protocol directly |
 | [Failures of the tester, and stores that cheat](sabotage.md) | Attack whole runs from outside, with no test hooks |
 | [A record that is wrong in ways the tester can't see](audit.md) | Compare it with a packet capture |
+| [The audit's own failures](audit-runs.md) | Which of its checks misfired, and why |
 | [Failover that is tested only against a real clock](control-plane-simulation.md) | Run the real controller and nemesis in a seeded simulation |
 | [Intermittent test failures](test-suite.md) | Treat each as a bug until shown otherwise |
 | [How many tests to run at once](test-runner.md) | cargo-nextest, with as many at once as the host has room for, and no retries |
