@@ -47,7 +47,9 @@ fn jump(episode: &Episode, injection: &Injection, last_heal: Time) -> Option<Clo
     let (Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. }) = injection.fault else { return None };
     let (from, until) = match episode.ending {
         // The journal may lack the steps of a lost nemesis, and a heal may not have reached its machine.
-        Some(Ending::Abandoned(ended) | Ending::Spoiled(ended)) => (episode.began, ended),
+        Some(Ending::Abandoned(ended) | Ending::Spoiled(ended) | Ending::Interrupted(ended)) => {
+            (episode.began, ended)
+        }
         None => (episode.began, last_heal),
         Some(_) => (injection.begun?, resumed(episode, injection).unwrap_or(last_heal)),
     };

@@ -133,14 +133,14 @@ impl Facts {
         incidents
     }
 
-    /// As [`Journal::fault_free`], but each part ends at its first such exit.
+    /// As [`Journal::fault_free`], but each part ends at its first such exit, and incidents are left out.
     pub(crate) fn fault_free(&self, load: Interval) -> Vec<Interval> {
         let exits: BTreeSet<i64> = self.timeline().incidents().map(|exit| exit.at.0).collect();
         let until_an_exit = |Interval { from, until }| Interval {
             from,
             until: exits.range(from.0..).next().map_or(until, |at| Time(until.0.min(*at))),
         };
-        self.journal.fault_free(load).into_iter().map(until_an_exit).collect()
+        self.counted(self.journal.fault_free(load).into_iter().map(until_an_exit))
     }
 
     /// The controller's events and the nemesis's retries, in order of time.

@@ -16,6 +16,7 @@ mod coverage;
 mod decision;
 mod facts;
 mod hosts;
+mod incidents;
 mod log_excerpt;
 pub mod migration;
 mod result;
@@ -36,6 +37,7 @@ pub use coverage::exceeds_allowance;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load};
 pub use hosts::Hosts;
+pub use incidents::too_many_incidents;
 pub use result::{
     ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,
     RunResult, Timing,

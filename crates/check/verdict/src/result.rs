@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Counts, Header, Model, Skew, Time, thousands};
+use history::{Counts, Header, Interval, Model, Skew, Time, thousands};
 use plan::{FaultKind, Vars};
 use record::{Gap, Manifest};
 use results::StoreFailure;
@@ -38,6 +38,9 @@ pub struct RunResult {
     pub coverage: Coverage,
     /// Unplanned events that affected the store.
     pub unplanned: Vec<Incident>,
+    /// The intervals in which the tester could not test as planned. They earn no coverage.
+    #[serde(default)]
+    pub incidents: Vec<results::incidents::Incident>,
     /// Failures of the tester that the run survived.
     pub events: Vec<Event>,
     pub clock: ClockReport,
@@ -116,12 +119,15 @@ pub struct HostClock {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct LoadReport {
-    /// Operations begun in each second of the load, whatever their outcome.
+    /// Operations begun in each second of the load outside incidents, whatever their outcome.
     pub median_ops_per_s: u64,
     /// The plan's rate, or 0 for no limit.
     pub offered_ops_per_s: u64,
     pub start: Option<Time>,
     pub seconds: f64,
+    /// The part of `seconds` that lay in incidents.
+    #[serde(default)]
+    pub uncounted_s: f64,
     /// The longest time in which no operation began.
     pub longest_stall_s: f64,
     pub ok: u64,
@@ -201,9 +207,13 @@ impl RunResult {
             failures: Vec::new(),
             faults_not_reached: journal.not_reached(),
             kinds_left_out: journal.kinds_left_out(&facts.plan),
-            coverage: Coverage::of(&journal, Duration::try_from_secs_f64(load.seconds).unwrap_or_default())
-                .after(&facts.plan.faults.prior),
+            coverage: Coverage::of(
+                &journal,
+                Duration::try_from_secs_f64(load.seconds - load.uncounted_s).unwrap_or_default(),
+            )
+            .after(&facts.plan.faults.prior),
             unplanned: facts.unplanned(),
+            incidents: facts.incidents().to_vec(),
             events: facts.all_events(),
             clock: ClockReport::of(facts, analysis),
             load,
@@ -277,12 +287,15 @@ impl LoadReport {
             Some(Load { start, end }) => (start, end.unwrap_or(start)),
             None => Default::default(),
         };
-        let steps: Vec<u64> = series.between(start, end).map(Point::total).collect();
+        let counted = facts.counted([Interval { from: start, until: end }]);
+        let steps: Vec<u64> =
+            counted.iter().flat_map(|it| series.between(it.from, it.until)).map(Point::total).collect();
         LoadReport {
             median_ops_per_s: median_rate(&steps, series.step()),
             offered_ops_per_s: facts.plan.workload.rate.into(),
             start: facts.load.map(|load| load.start),
             seconds: end.since(start).as_secs_f64(),
+            uncounted_s: facts.uncounted().as_secs_f64(),
             longest_stall_s: series.silences(start, end).into_iter().max().unwrap_or_default().as_secs_f64(),
             ok: all.ok,
             failed: all.failed,

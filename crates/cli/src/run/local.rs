@@ -12,7 +12,7 @@ use verdict::{Facts, HostProblem, RunDir, RunResult};
 
 use super::interrupts::Interrupts;
 use super::runner::Options;
-use super::salvage::{agreed_facts, salvage};
+use super::salvage::{agreed_facts, salvage, save_manifest, seal};
 use super::watch::{Ending, watch};
 
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
@@ -49,7 +49,12 @@ async fn conduct(
             never = remember_violations(&store, &log, &so_far, Some(run_dir)) => match never {},
             ending = watch(&store, &plan, Some(&mut interrupts), options) => ending,
         };
-        if let Ok(Ending::Broken(_)) = ending {
+        if let Ok(ending @ (Ending::Broken(_) | Ending::Leaderless(_))) = &ending {
+            tokio::select! {
+                biased;
+                manifest = seal(ending, &access, id, &run_spec) => save_manifest(manifest, run_dir),
+                () = interrupts.next_signal() => {}
+            }
             agreed = agreed_facts(id, &run_spec, &store).await;
         }
         anyhow::Ok(ending.unwrap_or_else(|error| Ending::Broken(error.to_string())))
@@ -66,7 +71,7 @@ async fn conduct(
             run_dir.remove_confirmed();
             run_dir.result()
         }
-        Ending::Broken(why) => {
+        Ending::Broken(why) | Ending::Leaderless(why) => {
             facts = agreed.unwrap_or_else(|| run_dir.facts().unwrap_or(facts));
             so_far.borrow().clone().add_to(&mut facts);
             facts.problems.push(why);

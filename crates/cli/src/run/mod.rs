@@ -13,6 +13,7 @@ mod remote;
 mod retrieval;
 mod runner;
 mod salvage;
+mod silence;
 mod view;
 mod watch;
 

@@ -17,6 +17,7 @@ use verdict::{RunDir, RunResult, Verdict};
 use super::interrupts::Interrupts;
 use super::retrieval::Retrieved;
 use super::runner::Options;
+use super::salvage::{save_manifest, seal};
 use super::watch::{Ending, watch};
 use crate::exit::usage;
 use crate::output::say;
@@ -149,12 +150,15 @@ async fn follow(
         ending = watch(&store, &run_spec.plan, interrupts.as_deref_mut(), options) => ending.with_context(later)?,
     };
     let conclude = async {
+        let mut manifest = None;
         if Archive::of(access, id)?.entry().await.with_context(later)?.is_none() {
+            manifest = seal(&ending, access, id, run_spec).await;
             release(access, id).await;
         }
         let retrieved = fetch(fetch_limit, access, id, Some(run_spec), run_dir).await.with_context(later)?;
+        save_manifest(manifest.filter(|_| retrieved.needs_verdict()), run_dir);
         let why = match ending {
-            Ending::Broken(why) => why,
+            Ending::Broken(why) | Ending::Leaderless(why) => why,
             Ending::Done => "the run's result is on a machine that does not answer".to_owned(),
         };
         let seen = seen.borrow().clone();

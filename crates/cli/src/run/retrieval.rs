@@ -51,7 +51,7 @@ impl Retrieved {
     }
 
     /// Whether no controller's final result is to be had. One that the archive has lost is not made up for.
-    fn needs_verdict(&self) -> bool {
+    pub fn needs_verdict(&self) -> bool {
         let Retrieval { is_from_archive, missing, .. } = &self.retrieval;
         (!is_from_archive || missing.is_empty()) && !report::html::holds_result(self.run_dir.folder())
     }

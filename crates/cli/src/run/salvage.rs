@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use controller::RunSpec;
-use coordination::{Coordinator, RunId};
+use coordination::{Access, Coordinator, RunId};
+use record::Manifest;
 use tokio::time::timeout;
 use tracing::warn;
 use verdict::{Analysis, CheckConfig, Facts, RunDir, RunResult};
+
+use super::watch::Ending;
 
 const FACTS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -15,6 +18,23 @@ const FACTS_TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn agreed_facts(id: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Option<Facts> {
     let read = async { timeout(FACTS_TIMEOUT, controller::last_known(id, run_spec, store)).await? };
     read.await.inspect_err(|error| warn!("can't tell how far the run had come: {error:#}")).ok()
+}
+
+/// The manifest of a run whose `ending` has left its recorders running, if it has recorded anything.
+pub async fn seal(ending: &Ending, access: &Access, id: &RunId, run_spec: &RunSpec) -> Option<Manifest> {
+    let Ending::Leaderless(_) = ending else { return None };
+    let sealed = controller::seal_abandoned(access, id, run_spec).await;
+    let manifest = sealed.inspect_err(|error| warn!("can't seal the record: {error:#}")).ok()?;
+    (!manifest.streams.is_empty()).then_some(manifest)
+}
+
+/// Saves the manifest from [`seal`], unless a controller has saved its own.
+pub fn save_manifest(manifest: Option<Manifest>, run_dir: &RunDir) {
+    if let Some(manifest) = manifest.filter(|_| Manifest::load(&run_dir.record()).is_err())
+        && let Err(error) = manifest.save(&run_dir.record())
+    {
+        warn!("can't save the record's manifest: {error}");
+    }
 }
 
 /// Decides the verdict from the folder alone, when no controller is left. It is never a pass.

@@ -7,6 +7,7 @@ use console::{Term, style, truncate_str};
 use history::{count, thousands};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use plan::Plan;
+use results::incidents::Incident;
 use results::{Phase, Status};
 
 use crate::output::{one_line, say};
@@ -29,6 +30,8 @@ pub struct View {
     printed: Option<(Instant, Status)>,
     cannot_pass: Option<String>,
     headline: Option<String>,
+    /// The incidents that the last status had.
+    incidents: Vec<Incident>,
 }
 
 /// Prints above the panel.
@@ -45,6 +48,7 @@ impl View {
             printed: None,
             cannot_pass: None,
             headline: None,
+            incidents: Vec::new(),
         }
     }
 
@@ -57,6 +61,7 @@ impl View {
         let quotes =
             status.cannot_pass.iter_mut().chain(&mut status.waiting_for).chain(&mut status.faults_in_force);
         quotes.for_each(|text| *text = one_line(text));
+        self.announce(&status.incidents);
         if let Some(why) = status.cannot_pass.as_ref().filter(|why| self.cannot_pass.as_ref() != Some(why)) {
             self.notices().say(&format!("this run {CANNOT_PASS}: {why}"));
             self.cannot_pass = Some(why.clone());
@@ -71,6 +76,22 @@ impl View {
             self.headline.clone_from(&status.headline);
         }
         if self.panel.is_hidden() { self.log(status) } else { self.draw(status) }
+    }
+
+    /// Gives one notice for each incident, although its interval may grow.
+    fn announce(&mut self, incidents: &[Incident]) {
+        for new in incidents {
+            let is_same = |old: &Incident| {
+                old.kind == new.kind && old.from.0 <= new.until.0 && new.from.0 <= old.until.0
+            };
+            if !self.incidents.iter().any(is_same) {
+                let (what, length) = (one_line(&new.what), new.length());
+                self.notices().say(&format!("incident: {what}. Its {length:.1?} do not count"));
+            }
+        }
+        if !incidents.is_empty() {
+            self.incidents = incidents.to_vec();
+        }
     }
 
     fn log(&mut self, status: Status) {
@@ -162,14 +183,21 @@ impl Frame<'_> {
     fn bar(&self, width: usize) -> String {
         let times = self.times();
         let cells = width.saturating_sub(times.len() + 2);
-        let share = self.status.elapsed.div_duration_f64(self.planned).min(1.0);
+        let share = self.counted().div_duration_f64(self.planned).min(1.0);
         let full = (cells as f64 * share) as usize;
         format!("{}{}  {times}", "█".repeat(full), style("░".repeat(cells - full)).for_stderr().dim())
     }
 
+    fn counted(&self) -> Duration {
+        self.status.elapsed.saturating_sub(self.status.uncounted)
+    }
+
     fn times(&self) -> String {
-        let Status { phase, elapsed, .. } = *self.status;
-        let done = format!("{} of {}", clock(elapsed), clock(self.planned));
+        let (Status { phase, uncounted, .. }, elapsed) = (self.status, self.counted());
+        let mut done = format!("{} of {}", clock(elapsed), clock(self.planned));
+        if uncounted.as_secs() > 0 {
+            done += &format!(" ({} not counted)", clock(*uncounted));
+        }
         match (phase, self.planned.as_secs().checked_sub(elapsed.as_secs())) {
             (Phase::Loading, Some(left)) => format!("{done}, {} left", clock(Duration::from_secs(left))),
             (Phase::Loading, None) => format!("{done}, finishing the faults"),

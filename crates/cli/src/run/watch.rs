@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use coordination::timeouts::{LEADERLESS_LIMIT, MAX_OUTAGE};
 use coordination::{Coordinator, Role, RoleKind, cancellation};
 use live_check::Confirmed;
 use plan::Plan;
@@ -14,8 +15,6 @@ use super::interrupts::Interrupts;
 use super::runner::Options;
 use super::view::{Notices, View};
 
-/// How long a run may have no controller: enough for one to start on a busy machine.
-const LEADERLESS_LIMIT: Duration = Duration::from_secs(15);
 const LAST_ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub enum Ending {
@@ -23,6 +22,8 @@ pub enum Ending {
     Done,
     /// No result will come, for this reason.
     Broken(String),
+    /// Likewise, and only the controllers are known to be lost.
+    Leaderless(String),
 }
 
 /// Shows the progress of the run that `store` belongs to. The first interrupt asks the run to end cleanly,
@@ -33,6 +34,7 @@ pub async fn watch(
     interrupts: Option<&mut Interrupts>,
     options: &Options,
 ) -> Result<Ending, coordination::Error> {
+    let store = &store.with_outage_limit(plan.tester.max_extension.min(MAX_OUTAGE));
     let view = View::of(plan);
     let notices = if options.progress.is_none() { view.notices() } else { Notices::NONE };
     let is_unanswered = AtomicBool::new(false);
@@ -60,6 +62,7 @@ pub async fn watch(
         ending = interrupted => ending,
         ending = leaderless(store) => ending,
         Err(error) = show_first_violation(store, &notices) => Err(error),
+        never = super::silence::explain(store, &notices) => match never {},
     };
     // The run may have ended between the interrupt and the store's answer.
     if matches!(ending, Ok(Ending::Done)) && is_unanswered.load(Ordering::Relaxed) {
@@ -112,7 +115,7 @@ async fn leaderless(store: &Coordinator) -> Result<Ending, coordination::Error> 
             false => controllers.next().await?,
             true => match timeout(LEADERLESS_LIMIT, controllers.next()).await {
                 Ok(change) => change?,
-                Err(_) => return Ok(Ending::Broken(why_leaderless(store).await?)),
+                Err(_) => return Ok(Ending::Leaderless(why_leaderless(store).await?)),
             },
         };
     }

@@ -5,10 +5,12 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use history::{Skew, count, thousands};
+use results::incidents::Incident;
 use verdict::RunResult;
 
 use crate::folder::publish;
 use crate::output::Output;
+use crate::status_line::clock;
 
 const MAX_OF_A_LABEL: usize = 3;
 const LONGEST_ERROR: usize = 150;
@@ -49,6 +51,7 @@ fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, Stri
         rows.push(("clocks", format!("within {}", Skew(clock.max_skew_ns))));
     }
     rows.extend(result.deliveries.map(|taken| ("allowed", taken.to_string())));
+    rows.extend(incidents(result));
     rows.extend(first_few("unplanned", result.unplanned.iter().map(|incident| &incident.what)));
     rows.extend(first_few("survived", result.events.iter().map(|event| &event.what)));
     rows.extend(timing.first_violation_s.map(|after| ("first seen", format!("after {after:.1} s"))));
@@ -60,6 +63,20 @@ fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, Stri
     rows.push(("seed", result.run.seed.to_string()));
     rows.extend(result.run.describe_vars().map(|vars| ("variables", vars)));
     rows.extend(folder.map(|folder| ("folder", folder.display().to_string())));
+    rows
+}
+
+fn incidents(RunResult { incidents, load, .. }: &RunResult) -> Vec<(&'static str, String)> {
+    let describe = |incident: &Incident| {
+        let when = match load.start.filter(|start| start.0 <= incident.until.0) {
+            Some(start) => format!("at {}", clock(incident.from.since(start))),
+            None => "before the load".to_owned(),
+        };
+        format!("{when}, for {:.1} s: {}", incident.length().as_secs_f64(), incident.what)
+    };
+    let mut rows = first_few("incident", Vec::from_iter(incidents.iter().map(describe)).iter());
+    let uncounted = format!("{:.1} s of the load lay in incidents", load.uncounted_s);
+    rows.extend((load.uncounted_s > 0.0).then_some(("uncounted", uncounted)));
     rows
 }
 

@@ -15,4 +15,4 @@ mod timeline;
 pub use drift::Stall;
 pub use exchange::{Bounds, DRIFT_LIMIT_PPM, Exchange};
 pub use local::{Clock, Distortion, Local};
-pub use timeline::{Backwards, Span, Timeline};
+pub use timeline::{Backwards, Span, Timeline, widest_skew};

@@ -155,6 +155,16 @@ impl Timeline {
     }
 }
 
+/// No reading between the first two of three consecutive exchanges has a wider skew bound than this.
+pub fn widest_skew([first, second, third]: [Exchange; 3]) -> Skew {
+    let causal = Bounds { earliest: first.stamp, latest: third.stamp }.skew();
+    let offsets = Segment::between(first, second).offset.zip(Segment::between(second, third).offset);
+    offsets.map_or(causal, |(before, after)| {
+        causal
+            .min(Bounds { earliest: Time(before.0.min(after.0)), latest: Time(before.1.max(after.1)) }.skew())
+    })
+}
+
 impl Segment {
     fn between(first: Exchange, second: Exchange) -> Segment {
         let drift = drift_over(first.sent, second.received);

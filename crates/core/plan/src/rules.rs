@@ -223,6 +223,7 @@ fn durations(plan: &Plan) -> Checked {
         ("tester.key_timeout", tester.key_timeout),
         ("tester.skew_limit", tester.skew_limit),
         ("tester.final_reads_timeout", tester.final_reads_timeout),
+        ("tester.max_extension", tester.max_extension),
         ("tester.clock_error.offset", tester.clock_error.offset),
         ("tester.clock_error.delay", tester.clock_error.delay),
     ] {

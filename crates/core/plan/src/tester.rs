@@ -81,7 +81,8 @@ pub struct Tester {
     #[serde(serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub key_memory: ByteSize,
-    /// A measured skew bound above this makes the run invalid.
+    /// Time in which the measured skew bound is above this does not count, and a bound that stays above it makes the run
+    /// invalid.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub skew_limit: Duration,
@@ -89,6 +90,10 @@ pub struct Tester {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub final_reads_timeout: Duration,
+    /// The most by which the load is extended to make up for incidents of the tester. A run that loses more is invalid.
+    #[serde(with = "humantime_serde")]
+    #[schemars(with = "String")]
+    pub max_extension: Duration,
     /// For testing the tester: makes the drivers' clocks wrong.
     // On, one machine can test the skew bounds: with clocks 50 ms apart and drifting, a correct store passed 8 runs of
     // 8. Off because it tests nothing of the store, and a `delay` of 1 ms hid a brief staleness on shared keys in 4
@@ -158,6 +163,7 @@ impl Default for Tester {
             key_memory: ByteSize::gib(1),
             skew_limit: Duration::from_millis(100),
             final_reads_timeout: Duration::from_secs(30),
+            max_extension: Duration::from_secs(30 * 60),
             clock_error: ClockError::default(),
         }
     }

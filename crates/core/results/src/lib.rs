@@ -9,6 +9,7 @@ pub mod events;
 mod evidence;
 mod exit;
 pub mod health;
+pub mod incidents;
 pub mod journal;
 mod node_files;
 mod payload;

@@ -27,6 +27,12 @@ pub struct Status {
     pub phase: Phase,
     /// How long the load has run.
     pub elapsed: Duration,
+    /// The part of `elapsed` that lay in incidents.
+    #[serde(default)]
+    pub uncounted: Duration,
+    /// The latest incidents, earliest first.
+    #[serde(default)]
+    pub incidents: Vec<crate::incidents::Incident>,
     pub counts: Counts,
     /// The longest that any driver has waited for a start to be recorded.
     pub record_wait_longest: Duration,

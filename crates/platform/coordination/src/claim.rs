@@ -135,6 +135,12 @@ impl Claim {
         Ok(())
     }
 
+    /// As [`renew`](Self::renew), and from now on the claim lasts for `ttl` after each renewal.
+    pub async fn renew_for(store: &Coordinator, claim: &Entry<Claim>, ttl: Duration) -> anyhow::Result<()> {
+        ensure!(store.renew_for(lease_of(claim)?, ttl).await?, "run {} has lost its claim", claim.value.run);
+        Ok(())
+    }
+
     /// Deletes the run's claim. Does nothing if `team` has no such run.
     pub async fn release(store: &Coordinator, team: &Team, run: &RunId) -> anyhow::Result<()> {
         match store.get(&Self::key(run)).await? {

@@ -1,5 +1,6 @@
 //! A role is one process of a run. This module starts it, publishes its address and holds its lease.
 
+use std::convert::Infallible;
 use std::io::BufRead;
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Deref;
@@ -13,12 +14,15 @@ use rpc::{Address, Credentials, Dialer, Identity, Listener};
 use sandbox::Isolation;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::fleet_hosts::FleetHosts;
-use crate::timeouts::ROLE_LEASE_TTL;
+use crate::heartbeat::{self, Heartbeat};
+use crate::lease::renew_on_own_thread;
+use crate::timeouts::{HEARTBEAT_TTL, MAX_OUTAGE};
 use crate::{
-    Access, Coordinator, Dir, Error, Key, Lease, Location, MachineName, Revision, RoleKind, RoleName, RunId,
+    Access, ActiveTime, Coordinator, Dir, Error, Key, Lease, Location, MachineName, Revision, RoleKind,
+    RoleName, RunId,
 };
 
 const MAX_EXIT_ERROR_CHARS: usize = 500;
@@ -74,15 +78,6 @@ impl Role {
     pub fn key(kind: RoleKind, name: &RoleName) -> Key<Role> {
         Self::of_kind(kind).key(name)
     }
-
-    /// Ends a role's lease now. If the role is alive, it may still believe in
-    /// [`Lease::holds_until`], so this is for roles that are dead or that don't rely on it.
-    pub async fn evict(run: &Coordinator, kind: RoleKind, name: &RoleName) -> Result<(), Error> {
-        match run.get(&Self::key(kind, name)).await?.and_then(|entry| entry.lease) {
-            Some(lease) => run.revoke(lease).await,
-            None => Ok(()),
-        }
-    }
 }
 
 /// What a running role has: its lease, its listener and its handle to the coordination store. It dereferences
@@ -134,38 +129,33 @@ impl RoleContext {
         let Assignment { run, name, credentials, .. } = assignment.clone();
         let team = credentials.team()?;
         let mut access = Access::new(assignment.store.clone(), credentials.clone())?;
+        access.store = access.store.with_outage_limit(MAX_OUTAGE);
         let hosts = FleetHosts::read(access.store.clone(), assignment.host).await?;
         access.dialer = access.dialer.only_to(Arc::new(hosts));
         let (socket, owner) = (SocketAddr::new(assignment.host, 0), Identity::Team(team));
         let service = format!("{run}/{name}");
         let listener = Listener::bind(socket, &service, &credentials, move |peer| *peer == owner).await?;
-        let lease = Lease::take(&access.store, ROLE_LEASE_TTL).await?;
-        Self::register(assignment, access, listener, lease).await
+        let (context, renewal) = Self::register(assignment, access, listener).await?;
+        renew_on_own_thread(renewal).map(|()| context)
     }
 
-    /// Publishes the role under `lease`, at the address of `listener`.
+    /// Publishes the role at the address of `listener`. Also returns the future that renews its lease.
     pub async fn register(
         assignment: Assignment,
         access: Access,
         listener: Listener,
-        lease: Lease,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<(Self, impl Future<Output = ()> + Send + use<>)> {
         let Assignment { run, kind, name, machine, .. } = assignment.clone();
-        let (dialer, store) = (access.dialer.clone(), access.run(&run)?.held_under(lease.id()));
-        let key = Role::key(kind, &name);
+        let (dialer, store, key) = (access.dialer.clone(), access.run(&run)?, Role::key(kind, &name));
         let role = Role { kind, name, machine, address: listener.address().clone() };
-        let publish = store.transaction().require(&key, Revision::ABSENT).put_under(lease.id(), &key, &role);
-        let revision =
-            publish.commit().await?.with_context(|| format!("{} is running already", role.name))?;
-        let store = store.fenced_by(&key, revision);
-        Ok(Self {
-            assignment: Arc::new(assignment),
-            store,
-            lease,
-            dialer,
-            access,
-            listener: Arc::new(listener),
-        })
+        let (revision, lease, renewal) = Heartbeat::start(&store, role).await?;
+        let store = store.held_under(lease.id()).fenced_by(&key, revision);
+        let (assignment, listener) = (Arc::new(assignment), Arc::new(listener));
+        Ok((Self { assignment, store, lease, dialer, access, listener }, renewal))
+    }
+
+    pub fn active_time(&self) -> &ActiveTime {
+        self.store.active_time()
     }
 
     /// Runs `serve` until it returns or the lease is lost.
@@ -178,11 +168,12 @@ impl RoleContext {
             biased;
             ended = serve(self) => ended,
             () = lease.lost() => anyhow::bail!("{name} has lost its lease, and will be replaced"),
+            never = heartbeat::watch_peers(&store, &name) => match never {},
         };
         if let Err(error) = &ended {
             // The error is also logged, so nothing is lost if the coordination store is what failed.
             let words: String = format!("{error:#}").chars().take(MAX_EXIT_ERROR_CHARS).collect();
-            timeout(ROLE_LEASE_TTL, store.put(&Role::EXIT_ERRORS.key(&name), &words)).await.ok();
+            timeout(HEARTBEAT_TTL, store.put(&Role::EXIT_ERRORS.key(&name), &words)).await.ok();
         }
         ended
     }
@@ -197,8 +188,28 @@ impl RoleContext {
     }
 
     /// Waits until this role holds `leader_key`, which it then keeps until its lease ends. Returns a handle
-    /// whose writes fail once the role is no longer the leader.
+    /// whose writes fail once the role is no longer the leader. It evicts a leader that is silent.
     pub async fn lead(&self, leader_key: &Key<RoleName>) -> Result<Coordinator, Error> {
+        tokio::select! {
+            biased;
+            won = self.campaign(leader_key) => won,
+            Err(error) = self.evict_silent_leaders(leader_key) => Err(error),
+        }
+    }
+
+    async fn evict_silent_leaders(&self, leader_key: &Key<RoleName>) -> Result<Infallible, Error> {
+        loop {
+            for role in self.active_time().await_silent_roles().await {
+                if role.kind == self.kind && self.store.value(leader_key).await?.as_ref() == Some(&role.name)
+                {
+                    self.evict_if_silent(&role).await?;
+                }
+            }
+            sleep(heartbeat::POLL_INTERVAL).await;
+        }
+    }
+
+    async fn campaign(&self, leader_key: &Key<RoleName>) -> Result<Coordinator, Error> {
         let mut holder = self.store.watch(leader_key);
         loop {
             if holder.next().await?.is_some() {

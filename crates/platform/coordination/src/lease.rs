@@ -6,13 +6,14 @@
 //! holder stopping in time, but on fenced writes and on [`Lease::holds_until`].
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use async_trait::async_trait;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
-use crate::timeouts::COORDINATION_OUTAGE_TIMEOUT;
+use crate::timeouts::MAX_OUTAGE;
 use crate::{Coordinator, Error, LeaseId};
 
 const RENEWALS_PER_TTL: u32 = 5;
@@ -30,13 +31,7 @@ pub struct Lease {
 impl Lease {
     pub async fn take(store: &Coordinator, ttl: Duration) -> anyhow::Result<Self> {
         let (lease, renewal) = Self::take_with_renewal(store, ttl).await?;
-        thread::Builder::new().name("lease".into()).spawn(move || {
-            match tokio::runtime::Builder::new_current_thread().enable_all().build() {
-                Ok(runtime) => runtime.block_on(renewal),
-                Err(error) => warn!("can't renew a lease: {error}"),
-            }
-        })?;
-        Ok(lease)
+        renew_on_own_thread(renewal).map(|()| lease)
     }
 
     /// Returns the lease, and the future that renews it for as long as the caller polls it.
@@ -46,8 +41,18 @@ impl Lease {
     ) -> anyhow::Result<(Self, impl Future<Output = ()> + Send + use<>)> {
         let asked = Instant::now();
         let id = store.grant(ttl).await?;
+        Ok(Self::kept_by(SingleLease { store: store.reopened(), id }, id, asked, ttl))
+    }
+
+    /// A lease that holds for `ttl` after `asked`, and after each `renewal` by the returned future.
+    pub(crate) fn kept_by<R: Renewal>(
+        renewal: R,
+        id: LeaseId,
+        asked: Instant,
+        ttl: Duration,
+    ) -> (Self, impl Future<Output = ()> + Send + use<R>) {
         let (status, holds_until) = watch::channel(Some(earliest_expiry(asked, ttl)));
-        Ok((Self { id, holds_until }, Renewer { store: store.reopened(), id, ttl, status }.keep()))
+        (Self { id, holds_until }, keep(renewal, ttl, status))
     }
 
     pub fn id(&self) -> LeaseId {
@@ -88,7 +93,7 @@ impl Lease {
         }
     }
 
-    /// Returns when the store reports that the lease has ended, or has been unreachable for 30 s.
+    /// Returns when the store reports that the lease has ended, or has been unreachable for [`MAX_OUTAGE`].
     pub async fn lost(&self) {
         // An error means that the renewal thread has exited, which also loses the lease.
         self.holds_until.clone().wait_for(Option::is_none).await.ok();
@@ -97,46 +102,75 @@ impl Lease {
 
 /// The earliest expiry of a lease that was renewed at `asked`. The store starts counting after the request is
 /// sent, and 10% is subtracted for clock drift.
-fn earliest_expiry(asked: Instant, ttl: Duration) -> Instant {
+pub(crate) fn earliest_expiry(asked: Instant, ttl: Duration) -> Instant {
     asked + ttl.mul_f64(0.9)
 }
 
-struct Renewer {
-    store: Coordinator,
-    id: LeaseId,
-    ttl: Duration,
-    status: watch::Sender<Option<Instant>>,
+pub(crate) fn renew_on_own_thread(renewal: impl Future<Output = ()> + Send + 'static) -> anyhow::Result<()> {
+    thread::Builder::new().name("lease".into()).spawn(move || {
+        match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+            Ok(runtime) => runtime.block_on(renewal),
+            Err(error) => warn!("can't renew a lease: {error}"),
+        }
+    })?;
+    Ok(())
 }
 
-impl Renewer {
-    async fn keep(self) {
-        tokio::select! {
-            biased;
-            () = self.renew_until_lost() => drop(self.status.send_replace(None)),
-            // If this fails, the lease runs out by itself.
-            () = self.status.closed() => drop(timeout(self.ttl, self.store.revoke(self.id)).await),
-        }
+/// The calls to the store that keep a [`Lease`].
+#[async_trait]
+pub(crate) trait Renewal: Send {
+    /// Makes one attempt. Returns false if the lease is lost.
+    async fn renew(&mut self) -> Result<bool, Error>;
+
+    async fn revoke(&mut self) -> Result<(), Error>;
+}
+
+struct SingleLease {
+    store: Coordinator,
+    id: LeaseId,
+}
+
+#[async_trait]
+impl Renewal for SingleLease {
+    async fn renew(&mut self) -> Result<bool, Error> {
+        self.store.backend.renew(self.id).await
     }
 
-    async fn renew_until_lost(&self) {
-        let mut failing_since = None;
-        loop {
-            sleep(self.ttl / if failing_since.is_some() { RETRIES_PER_TTL } else { RENEWALS_PER_TTL }).await;
-            let asked = Instant::now();
-            match self.store.backend.renew(self.id).await {
-                Ok(true) => {
-                    self.status.send_replace(Some(earliest_expiry(asked, self.ttl)));
-                    failing_since = None;
-                }
-                Ok(false) => return,
-                Err(error)
-                    if failing_since.get_or_insert_with(tokio::time::Instant::now).elapsed()
-                        > COORDINATION_OUTAGE_TIMEOUT =>
-                {
-                    return warn!("giving up a lease: {error}");
-                }
-                Err(error) => debug!("can't renew a lease yet: {error}"),
+    async fn revoke(&mut self) -> Result<(), Error> {
+        self.store.revoke(self.id).await
+    }
+}
+
+async fn keep(mut renewal: impl Renewal, ttl: Duration, status: watch::Sender<Option<Instant>>) {
+    tokio::select! {
+        biased;
+        () = renew_until_lost(&mut renewal, ttl, &status) => drop(status.send_replace(None)),
+        // If this fails, the lease runs out by itself.
+        () = status.closed() => drop(timeout(ttl, renewal.revoke()).await),
+    }
+}
+
+async fn renew_until_lost(
+    renewal: &mut impl Renewal,
+    ttl: Duration,
+    status: &watch::Sender<Option<Instant>>,
+) {
+    let mut failing_since = None;
+    loop {
+        // Quick retries can save a lease that is about to expire. Later ones would only burden a store that returns.
+        let is_urgent = failing_since.is_some_and(|since: Instant| since.elapsed() < 10 * ttl);
+        sleep(ttl / if is_urgent { RETRIES_PER_TTL } else { RENEWALS_PER_TTL }).await;
+        let asked = Instant::now();
+        match renewal.renew().await {
+            Ok(true) => {
+                status.send_replace(Some(earliest_expiry(asked, ttl)));
+                failing_since = None;
             }
+            Ok(false) => return,
+            Err(error) if failing_since.get_or_insert_with(Instant::now).elapsed() > MAX_OUTAGE => {
+                return warn!("giving up a lease: {error}");
+            }
+            Err(error) => debug!("can't renew a lease yet: {error}"),
         }
     }
 }

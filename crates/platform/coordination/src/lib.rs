@@ -6,12 +6,14 @@
 //! a [`Lease`].
 
 mod access;
+mod active_time;
 pub mod cancellation;
 mod claim;
 mod cluster;
 mod context;
 mod fleet_hosts;
 mod health;
+mod heartbeat;
 mod lease;
 mod machine;
 mod names;
@@ -21,6 +23,7 @@ mod test_cluster;
 pub mod timeouts;
 
 pub use access::Access;
+pub use active_time::{ActiveTime, DETECTION_DELAY, Pause, Stopwatch};
 pub use cancellation::CANCELLED;
 pub use claim::{Claim, Turn};
 pub use cluster::{EtcdCluster, command_tied_to_thread};

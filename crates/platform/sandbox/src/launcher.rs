@@ -24,6 +24,7 @@ use nix::unistd::Pid;
 use tracing::warn;
 
 use crate::busy_meter::BusyMeter;
+use crate::host_interference::HostInterference;
 use crate::inside::{confine, watch};
 use crate::{Host, Program, enter_network, lock};
 
@@ -52,6 +53,8 @@ impl Confined {
     /// One of the program's processes has begun to keep a whole core busy.
     pub const BUSY: i32 = -1;
     pub const NOT_BUSY: i32 = -2;
+    /// Precedes the wait status, if the host has killed the program or has kept it stopped.
+    pub const ENDED_BY_HOST: i32 = -3;
 }
 
 /// What the privileged end fixes for every program that it starts.
@@ -91,7 +94,9 @@ impl AdapterSpec {
         let mut wrapper =
             confine(&self.host, &program)?.stdin(stdin).stdout(stdout).stderr(stderr).spawn()?;
         let mut own_cpu = Duration::ZERO;
-        let waited = report_load_until_end(Pid::from_raw(wrapper.id().cast_signed()), &control, |used| {
+        let pid = Pid::from_raw(wrapper.id().cast_signed());
+        let mut interference = HostInterference::new(pid);
+        let waited = report_load_until_end(pid, &control, &mut interference, |used| {
             own_cpu += used;
             *lock(&self.cpu) += used;
         });
@@ -101,6 +106,9 @@ impl AdapterSpec {
             *lock(&self.cpu) -= own_cpu;
         }
         // The requester may have exited.
+        if waited.is_ok() && interference.explains(status) {
+            control.write_all(&Confined::ENDED_BY_HOST.to_le_bytes()).ok();
+        }
         control.write_all(&status.into_raw().to_le_bytes()).ok();
         waited
     }
@@ -155,12 +163,17 @@ impl Launcher {
     }
 }
 
-/// Returns once the `wrapper` has ended, or the requester has closed the `control` socket.
-fn report_load_until_end(wrapper: Pid, control: &UnixStream, mut spend: impl FnMut(Duration)) -> Result<()> {
+/// Returns once the `wrapper` has ended, the host keeps its program stopped, or the requester has closed the `control` socket.
+fn report_load_until_end(
+    wrapper: Pid,
+    control: &UnixStream,
+    interference: &mut HostInterference,
+    mut spend: impl FnMut(Duration),
+) -> Result<()> {
     let ended = watch(wrapper)?;
     let mut ends = [ended.as_fd(), control.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
     let (mut meter, mut was_busy) = (BusyMeter::new(wrapper), false);
-    while matches!(poll(&mut ends, BUSY_SAMPLE_MS), Ok(0) | Err(Errno::EINTR)) {
+    while matches!(poll(&mut ends, BUSY_SAMPLE_MS), Ok(0) | Err(Errno::EINTR)) && !interference.sample() {
         let (used, is_busy) = meter.sample();
         spend(used);
         let report = if is_busy { Confined::BUSY } else { Confined::NOT_BUSY };

@@ -25,6 +25,7 @@ mod exit;
 mod fault;
 mod filesystem;
 pub mod health;
+mod host_interference;
 mod inside;
 mod isolation;
 mod launcher;

@@ -53,6 +53,7 @@ struct RunDetails<'a> {
     transitions: Transitions,
     transitions_of_all_runs: Transitions,
     events: Table,
+    tester_incidents: Table,
 }
 
 impl<'a> Page<'a> {
@@ -70,6 +71,7 @@ impl<'a> Page<'a> {
             transitions: Transitions::of(&run.result.coverage.transitions),
             transitions_of_all_runs: Transitions::of_all_runs(run.result.coverage.all_runs.as_ref()),
             events: Table::events(run),
+            tester_incidents: Table::tester_incidents(run),
         };
         let gaps = source.run().map(Table::gaps).into_iter().chain([Table::unknown_keys(run_verdict)]);
         Page {

@@ -65,6 +65,13 @@ impl Table {
         Table::new("Unplanned events that affected the store", ["When and where", "What"], incidents)
     }
 
+    pub fn tester_incidents(run: &Run) -> Table {
+        let incidents = run.result.incidents.iter();
+        let incidents =
+            incidents.map(|it| (format!("{} to {}", run.clock(it.from), run.clock(it.until)), &it.what));
+        Table::new("Incidents, whose time earned no coverage", ["When", "What"], incidents)
+    }
+
     pub fn events(run: &Run) -> Table {
         let events = run.result.events.iter();
         let events =

@@ -90,16 +90,18 @@ pub struct AdapterFailure {
     /// Whether the failure is one operation that has had no answer for `lasted`. The client may be stuck at a damaged
     /// reply, or may lack a timeout.
     pub unanswered: bool,
+    /// Whether the host ended the adapter's program.
+    pub by_host: bool,
 }
 
 impl AdapterFailure {
     /// A failure that no reply of the store has caused.
     pub fn own(what: String) -> AdapterFailure {
-        AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false, unanswered: false }
+        AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false, unanswered: false, by_host: false }
     }
 
     pub fn lost_reply(what: String) -> AdapterFailure {
-        AdapterFailure { what, lasted: Duration::ZERO, lost_reply: true, unanswered: false }
+        AdapterFailure { lost_reply: true, ..AdapterFailure::own(what) }
     }
 }
 

@@ -22,7 +22,7 @@ const POLL: Duration = Duration::from_secs(1);
 const AGENTS_TRIED: usize = 8;
 
 /// Renews a run's claim until it is dropped. After that the claim lasts while any agent hosts one of the
-/// run's controllers, and for [`Claim::TTL`] more.
+/// run's controllers, and until the run's command has had time to seal the record without them.
 pub struct Reservation {
     /// Empty while the run waits.
     pub agents: Vec<Agent>,

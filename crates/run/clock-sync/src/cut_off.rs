@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use coordination::timeouts::ROLE_LEASE_TTL;
+use coordination::timeouts::HEARTBEAT_TTL;
 use coordination::{Role, RoleContext, RoleKind};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -48,7 +48,7 @@ impl Follower {
             }
         };
         let is_suspect =
-            || !self.has_exchanged_within(SILENCE) && !context.lease.is_being_renewed(ROLE_LEASE_TTL);
+            || !self.has_exchanged_within(SILENCE) && !context.lease.is_being_renewed(HEARTBEAT_TTL);
         let detect = async {
             loop {
                 sleep(INTERVAL).await;
@@ -63,7 +63,7 @@ impl Follower {
     }
 }
 
-async fn any_reaches_store(clocks: Vec<rpc::Client>) -> bool {
+pub(crate) async fn any_reaches_store(clocks: Vec<rpc::Client>) -> bool {
     let ask = |clock: rpc::Client| async move { clock.call_within(&ReachesStore, ANSWER_LIMIT).await };
     let mut answers: JoinSet<_> = clocks.into_iter().map(ask).collect();
     while let Some(answer) = answers.join_next().await {

@@ -11,7 +11,7 @@ const MIN_HOLD: Duration = Duration::from_millis(500);
 const MAX_HOLD: Duration = Duration::from_secs(3);
 const JITTER: Duration = Duration::from_micros(200);
 
-/// Learns what round trip is usual with one reference.
+/// Learns what round trip is usual.
 #[derive(Default)]
 pub struct RoundTripFilter {
     usual: Option<Duration>,

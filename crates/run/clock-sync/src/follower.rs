@@ -9,8 +9,8 @@ use std::thread;
 use std::time::Duration;
 
 use clock::{Bounds, Clock, Exchange};
-use coordination::RoleContext;
 use coordination::timeouts::CLOCK_FRESHNESS;
+use coordination::{Coordinator, RoleContext};
 use history::Time;
 use parking_lot::Mutex;
 use rpc::{Dialer, Link};
@@ -48,26 +48,22 @@ struct Shared {
 impl Follower {
     /// Must be called within a runtime, which it uses to learn who the reference is.
     pub fn start(context: &RoleContext, clock: Clock) -> anyhow::Result<Follower> {
-        Follower::start_with_delay(context, clock, Duration::ZERO)
+        Follower::of_run(&context.store, &context.dialer, clock, Duration::ZERO)
     }
 
-    /// As [`start`](Self::start), with an artificial `delay` each way.
-    pub fn start_with_delay(
-        context: &RoleContext,
+    /// As [`start`](Self::start), with an artificial `delay` each way. The caller need not be a role.
+    pub fn of_run(
+        store: &Coordinator,
+        dialer: &Dialer,
         clock: Clock,
         delay: Duration,
     ) -> anyhow::Result<Follower> {
         let (publisher, last) = watch::channel(None);
         let shared = Arc::<Shared>::default();
-        let exchanger = Exchanger {
-            clock,
-            delay,
-            dialer: context.dialer.clone(),
-            last: publisher,
-            shared: shared.clone(),
-        };
+        let exchanger =
+            Exchanger { clock, delay, dialer: dialer.clone(), last: publisher, shared: shared.clone() };
         let (epochs, runtime) =
-            (epochs(context), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+            (epochs(store), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
         thread::Builder::new()
             .name("follower".into())
             .spawn(move || runtime.block_on(exchanger.follow(epochs)))?;
@@ -149,9 +145,9 @@ impl Follower {
 }
 
 /// Each new epoch, for as long as anybody listens.
-fn epochs(context: &RoleContext) -> mpsc::Receiver<Epoch> {
+fn epochs(store: &Coordinator) -> mpsc::Receiver<Epoch> {
     let (sender, epochs) = mpsc::channel(1);
-    let mut changes = context.store.watch(&EPOCH);
+    let mut changes = store.watch(&EPOCH);
     tokio::spawn(async move {
         loop {
             tokio::select! {
@@ -181,19 +177,20 @@ struct Exchanger {
 impl Exchanger {
     async fn follow(self, mut epochs: mpsc::Receiver<Epoch>) {
         let (mut next, mut probation) = (epochs.recv().await, Probation::default());
+        // The filter outlives an epoch, since the first exchanges with a new reference are often slow.
+        let mut filter = RoundTripFilter::default();
         while let Some(epoch) = next {
             next = tokio::select! {
                 next = epochs.recv() => next,
                 () = self.last.closed() => None,
-                never = self.follow_one(&epoch, &mut probation) => never,
+                never = self.follow_one(&epoch, &mut filter, &mut probation) => never,
             };
         }
     }
 
-    async fn follow_one(&self, epoch: &Epoch, probation: &mut Probation) -> ! {
-        let mut filter = RoundTripFilter::default();
+    async fn follow_one(&self, epoch: &Epoch, filter: &mut RoundTripFilter, probation: &mut Probation) -> ! {
         loop {
-            let Err(error) = self.serve_link(epoch, &mut filter, probation).await;
+            let Err(error) = self.serve_link(epoch, filter, probation).await;
             debug!("no time from {}: {error:#}", epoch.address);
             sleep(INTERVAL).await;
         }

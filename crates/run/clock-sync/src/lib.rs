@@ -16,7 +16,7 @@ use rpc::Address;
 use serde::{Deserialize, Serialize};
 
 pub use follower::Follower;
-pub use reference::serve;
+pub use reference::{can_spare, serve};
 
 const EPOCH: Key<Epoch> = Key::new("clock/epoch");
 

@@ -8,13 +8,13 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
 use clock::{Clock, Exchange, Local};
-use coordination::timeouts::ROLE_LEASE_TTL;
-use coordination::{Key, Lease, Revision, RoleContext, RoleName};
+use coordination::timeouts::HEARTBEAT_TTL;
+use coordination::{Key, Lease, Revision, Role, RoleContext, RoleName};
 use history::Time;
 use rpc::{Connection, Router};
 use tracing::info;
 
-use crate::cut_off::ReachesStore;
+use crate::cut_off::{ReachesStore, any_reaches_store};
 use crate::{EPOCH, Epoch, Follower, Stamp};
 
 const LEADER_KEY: Key<RoleName> = Key::new("clock/leader");
@@ -34,6 +34,12 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
         failed = lead => failed,
         never = context.listener.serve_with_links(router, |link| reference.clone().answer(link)) => never,
     }
+}
+
+/// Whether the run's timeline would outlast this `silent` clock: another is the reference and answers, or none has been.
+pub async fn can_spare(context: &RoleContext, silent: &Role) -> anyhow::Result<bool> {
+    let Some(epoch) = context.store.value(&EPOCH).await? else { return Ok(true) };
+    Ok(epoch.address != silent.address && any_reaches_store(vec![context.dialer.client(epoch.address)]).await)
 }
 
 /// Stands by, and returns once this process is the reference.
@@ -93,7 +99,7 @@ struct Reference {
 
 impl Reference {
     async fn reaches_store(self: Arc<Self>, _: ReachesStore) -> anyhow::Result<bool> {
-        Ok(self.lease.is_being_renewed(ROLE_LEASE_TTL))
+        Ok(self.lease.is_being_renewed(HEARTBEAT_TTL))
     }
 
     async fn answer(self: Arc<Self>, connection: Connection) -> anyhow::Result<()> {

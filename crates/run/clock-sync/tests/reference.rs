@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clock::{Clock, Distortion, Local, Timeline};
 use clock_sync::{Follower, serve};
-use coordination::timeouts::ROLE_LEASE_TTL;
+use coordination::timeouts::HEARTBEAT_TTL;
 use coordination::{Lease, RoleContext, RoleKind, TestCluster};
 use tokio::time::{sleep, timeout};
 
@@ -56,7 +56,7 @@ async fn wrong_clocks_never_reverse_two_readings_even_when_the_reference_is_lost
 
 /// Gives the role a lease that is never renewed, as if it could not reach the store. The role stays registered.
 async fn cut_off(run: &TestCluster, context: &mut RoleContext) {
-    let (lease, renewal) = Lease::take_with_renewal(&run.store, ROLE_LEASE_TTL).await.unwrap();
+    let (lease, renewal) = Lease::take_with_renewal(&run.store, HEARTBEAT_TTL).await.unwrap();
     std::mem::forget((std::mem::replace(&mut context.lease, lease), renewal));
 }
 

@@ -74,7 +74,8 @@ impl Run {
     }
 
     async fn drain_overdue_queues(&self) -> Result<()> {
-        let held_by = Instant::now() + nemesis::finish_timeout(&self.run_spec.plan);
+        let time = self.context.active_time();
+        let (holding, limit) = (time.stopwatch(), nemesis::finish_timeout(&self.run_spec.plan));
         loop {
             if self.overdue(None).await?.is_none() {
                 return Ok(());
@@ -83,10 +84,10 @@ impl Run {
             if self.hold_nemesis().await?.1 {
                 break;
             }
-            ensure!(Instant::now() < held_by, "the faults were not healed in time");
+            ensure!(holding.elapsed() < limit, "the faults were not healed in time");
             sleep(POLL_INTERVAL).await;
         }
-        let began = Instant::now();
+        let began = time.stopwatch();
         let outcome = self.drain_while_suspended().await;
         let lost = outcome.as_ref().cloned().unwrap_or_default();
         self.update_state(|state| {
@@ -144,7 +145,8 @@ impl Run {
         // Most late messages come at once, and then need no probes.
         let search = Search { keys: keys.clone(), waiting: "an overdue message".into(), is_early: true };
         self.ask_while_busy(DRIVER, &search).await?;
-        let (began, missing) = (Instant::now(), self.sought(&scope, self.stamp().await?).await?);
+        let (began, missing) =
+            (self.context.active_time().stopwatch(), self.sought(&scope, self.stamp().await?).await?);
         if missing.is_empty() {
             return Ok(BTreeMap::new());
         }

@@ -76,7 +76,7 @@ impl Run {
         let mut since = self.state().healed.context("the store was never healed")?;
         let (mut starts_before, mut has_unread_restart) = (None, false);
         for pass in 1..=MAX_PASSES {
-            while let Err(problem) = self.read_everything(since).await {
+            while let Err(problem) = self.retry_if_paused(|| self.read_everything(since)).await {
                 // This controller may not see the end of the second try.
                 let given_up = shorten(format!("{problem:#}"));
                 self.update_state(|state| state.reads_given_up = Some(given_up)).await?;
@@ -86,7 +86,7 @@ impl Run {
                 self.update_state(|state| state.reads_given_up = None).await?;
             }
             // A restart may have lost what had been read already. A queue that has been drained holds nothing to lose.
-            let (starts, last_start) = self.collect_exits().await?;
+            let (starts, last_start) = self.retry_if_paused(|| self.collect_exits()).await?;
             if last_start.0 <= since.0 || plan.workload.model.properties().needs_drain {
                 break;
             }

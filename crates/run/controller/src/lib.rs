@@ -10,14 +10,17 @@
 //! The leader takes the run through its `phases`. Meanwhile its `supervisor` keeps the `placement` filled from the
 //! `machines` that are left, and it publishes the run's `status`. The `simulation` tests all of that from a seed.
 
+mod abandoned;
 mod abilities;
 mod availability;
 mod checking;
 mod disk_room;
 mod drain;
 mod early_drain;
+mod evictions;
 mod fallback;
 mod final_reads;
+mod incidents;
 mod last_retries;
 mod machine_polls;
 mod machines;
@@ -47,6 +50,7 @@ use self::run::Run;
 use self::supervisor::Supervisor;
 use self::world::{RealWorld, World};
 
+pub use abandoned::seal_abandoned;
 pub use agent::WORK;
 pub use fallback::{fallback_copies, remember_violations};
 pub use provision::{Unfit, machines_for, provision};
@@ -85,6 +89,7 @@ async fn serve_in<W: World + 'static>(
     tokio::select! {
         biased;
         Err(error) = Supervisor::supervise(&run) => Err(error),
+        Err(error) = run.evict_silent_roles() => Err(error),
         Err(error) = run.world.maintain_record() => Err(error),
         Err(error) = run.publish_statuses() => Err(error),
         Err(error) = run.date_logs() => Err(error),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use agent::{Agent, Layout, Place, Usage};
 use anyhow::{Context, Result};
 use coordination::timeouts::MACHINE_SUSPICION;
-use coordination::{Coordinator, Health, Machine, MachineName, RoleContext, RoleKind};
+use coordination::{Coordinator, Health, Machine, MachineName, Role, RoleContext, RoleKind};
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
 use parking_lot::Mutex;
@@ -110,7 +110,7 @@ impl Machines {
     /// Drops the tester's machines that have left the fleet, and readmits any machine that has rejoined it as a new
     /// incarnation. The nemesis decides whether a node that died there is recreated. Returns the layout to commit,
     /// and a description of each change.
-    pub async fn review(&self, run_spec: &RunSpec) -> Result<(Layout, Vec<String>)> {
+    pub async fn review(&self, run_spec: &RunSpec, roles: &[Role]) -> Result<(Layout, Vec<String>)> {
         let (mut layout, mut changes) = (self.layout(), Vec::new());
         let look_up =
             async |was: &Machine| self.context.access.store.value(&Machine::ALL.key(&was.name)).await;
@@ -121,6 +121,10 @@ impl Machines {
             let now = now?.filter(|now| now.build == was.build);
             match (layout.places.iter().position(|place| place.machine.name == *name), now) {
                 (Some(at), Some(now)) if now == layout.places[at].machine => {}
+                // The run is waiting for a role there, and the agent may wake with it.
+                (Some(_), None) if roles.iter().any(|role| role.machine == *name) => {
+                    self.suspect(name, Suspicion::FailedRole)
+                }
                 (Some(at), _) if layout.places[at].nodes.is_empty() => {
                     layout.places.remove(at);
                     changes.push(format!("machine {name} was lost"));

@@ -86,26 +86,28 @@ impl Run {
     pub(crate) async fn load(&self) -> Result<()> {
         let plan = &self.run_spec.plan;
         let start = self.state().load.context("the load has no start")?.start;
-        let end = start + plan.workload.duration;
-        let overdue = end + nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
-        let (load, faults) = (driver::Begin { since: start }, nemesis::Begin { start, end });
-        let (mut driven, mut first_due) = (Instant::now(), None);
+        let (load, time) = (driver::Begin { since: start }, self.context.active_time());
+        let (mut driven, mut first_due) = (time.stopwatch(), None);
+        let longest_overrun = nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
         let mut paced = None;
         let mut undelivered = driver::Undelivered { oldest: None };
         let mut shares = shares::initial(plan).map(|shares| (shares, Instant::now()));
         loop {
-            driven = if self.drive(&load).await { Instant::now() } else { driven };
+            driven = if self.drive(&load).await { time.stopwatch() } else { driven };
             self.share_undelivered(&mut undelivered).await;
             if let Some((current, _)) = shares.as_ref().filter(|(_, at)| at.elapsed() > shares::INTERVAL) {
                 shares = Some((self.share_load(current).await, Instant::now()));
             }
+            let uncounted = self.uncounted();
+            let end = start + plan.workload.duration + uncounted.min(plan.tester.max_extension);
             let now = match self.now() {
                 Some(now) if now.0 < end.0 => now,
                 _ => self.stamp().await?,
             };
             // Poll the nemesis after reading `now`, so that `done` covers everything up to `now` even if this task
             // stalls.
-            let nemesis = self.roles.poll(RoleKind::Nemesis, &faults, POLL_TIMEOUT).await;
+            let nemesis =
+                self.roles.poll(RoleKind::Nemesis, &nemesis::Begin { start, end }, POLL_TIMEOUT).await;
             ensure!(
                 driven.elapsed() < ROLE_FAILOVER_TIMEOUT,
                 "no driver has answered for {ROLE_FAILOVER_TIMEOUT:?}"
@@ -139,13 +141,21 @@ impl Run {
             }
             let (is_draining, suspended_for) = (self.reports().is_draining_early, self.state().suspended_for);
             let is_due = nemesis.done && !is_draining && now.0 >= (end + suspended_for).0;
+            let is_overdue = !is_draining && now.0 >= (end + longest_overrun + suspended_for).0;
+            let counted = now.since(start).saturating_sub(uncounted);
             if is_due
-                && !self.has_load_to_make_up(now.since(start), now.since(*first_due.get_or_insert(now))).await
+                && !self
+                    .has_load_to_make_up(
+                        now.since(start),
+                        counted.saturating_sub(*first_due.get_or_insert(counted)),
+                    )
+                    .await
+                && self.has_no_further_incident(uncounted).await
             {
                 return self.update_state(|state| state.load = Some(Load { start, end: Some(now) })).await;
             }
             ensure!(
-                is_draining || now.0 < (overdue + suspended_for).0,
+                !is_overdue || !self.has_no_further_incident(uncounted).await,
                 "the nemesis never finished its schedule"
             );
             self.await_next_round().await;
@@ -209,6 +219,7 @@ impl Run {
         report.is_partial = Slot::all(RoleKind::Driver, &self.run_spec.plan)
             .any(|slot| !has_reported(slot) && !self.roles.abandoned.borrow().contains(&slot));
         report.probed.take_if(|_| report.is_partial);
+        report.last_incident = self.incidents().iter().map(|it| it.until).max_by_key(|until| until.0);
         self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
         !drivers.is_empty()
     }

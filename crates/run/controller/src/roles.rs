@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use coordination::RoleKind;
+use coordination::{ActiveTime, RoleKind};
 use futures::future::join_all;
 use humantime::format_duration;
 use parking_lot::Mutex;
 use rpc::Request;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tracing::debug;
 
 use crate::placement::{RoleInstance, Slot};
@@ -25,6 +25,7 @@ pub(crate) struct Roles {
     /// The slots that are crash-looping or have no machine left, and will not be filled again.
     pub abandoned: watch::Sender<BTreeSet<Slot>>,
     pub waits: Waits,
+    pub active_time: ActiveTime,
 }
 
 /// A role instance that holds its lease.
@@ -35,7 +36,7 @@ pub(crate) struct LiveRole {
 }
 
 impl Roles {
-    /// Asks the role in `slot`, and if necessary its successors, until one answers or `limit` has passed.
+    /// Asks the role in `slot`, and if necessary its successors, until one answers or `limit` of active time has passed.
     pub async fn ask<R: Request>(
         &self,
         slot: Slot,
@@ -67,7 +68,7 @@ impl Roles {
         let mut abandoned = self.abandoned.subscribe();
         let answer = tokio::select! {
             biased;
-            answer = timeout(limit, keep_asking) => answer.ok().flatten(),
+            answer = self.active_time.timeout(limit, keep_asking) => answer.flatten(),
             _ = abandoned.wait_for(|slots| slots.contains(&slot)) => None,
         };
         answer.ok_or_else(|| last_error.context(format!("no {} answered {}", slot.kind, R::NAME)))

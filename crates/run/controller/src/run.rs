@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coordination::timeouts::CLOCK_STAMP_TIMEOUT;
-use coordination::{Coordinator, Key, MachineName, Role, RoleContext, RunId, Transaction};
+use coordination::{Coordinator, Key, MachineName, Role, RoleContext, RunId, Stopwatch, Transaction};
 use history::{NodeId, Time};
 use live_check::Confirmed;
 use parking_lot::{Mutex, MutexGuard};
@@ -14,11 +14,11 @@ use results::event_log::EventLog;
 use results::{Counts, Phase};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
 use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
 use crate::RunSpec;
+use crate::incidents::KnownIncidents;
 use crate::machines::Machines;
 use crate::placement::RoleInstance;
 use crate::roles::Roles;
@@ -32,6 +32,7 @@ const EVENTS_KEPT: usize = 2000;
 const EVENTS_BYTES: usize = 512 << 10;
 const PROBLEMS_BYTES: usize = 64 << 10;
 const MAX_TEXT_BYTES: usize = 16 << 10;
+const RETRIES_AFTER_PAUSES: usize = 5;
 
 /// All that a successor must know, apart from the placement and the layout.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -144,6 +145,7 @@ pub(crate) struct Run {
     /// Held from reading the state until its update is committed.
     updating: tokio::sync::Mutex<()>,
     reports: Mutex<Reports>,
+    pub known_incidents: Mutex<KnownIncidents>,
 }
 
 impl Run {
@@ -155,7 +157,8 @@ impl Run {
     ) -> Result<Run> {
         Ok(Run {
             machines: Machines::open(&context, &store).await?,
-            roles: Roles::default(),
+            roles: Roles { active_time: context.active_time().clone(), ..Roles::default() },
+            known_incidents: Mutex::default(),
             log: world.log(),
             run_dir: RunDir::at(&context.run_folder),
             state: watch::Sender::new(store.value(&STATE).await?.unwrap_or_default()),
@@ -174,6 +177,10 @@ impl Run {
 
     pub fn phase(&self) -> Phase {
         self.state.borrow().phase
+    }
+
+    pub fn load_so_far(&self) -> Option<Load> {
+        self.state.borrow().load
     }
 
     /// Returns once the state is as `wanted`.
@@ -257,7 +264,22 @@ impl Run {
 
     /// A time that is certainly after this call began.
     pub async fn stamp(&self) -> Result<Time> {
-        timeout(CLOCK_STAMP_TIMEOUT, self.world.stamp()).await.context("no reference clock answers")
+        let stamp = self.context.active_time().timeout(CLOCK_STAMP_TIMEOUT, self.world.stamp());
+        stamp.await.context("no reference clock answers")
+    }
+
+    /// Repeats `work` if it fails and the tester has paused meanwhile, since a role's own timeout may have run out then.
+    pub async fn retry_if_paused<T, F: Future<Output = Result<T>>>(&self, work: impl Fn() -> F) -> Result<T> {
+        let time = self.context.active_time();
+        for _ in 0..RETRIES_AFTER_PAUSES {
+            let stopwatch = time.stopwatch();
+            match work().await {
+                Err(error) if stopwatch.was_interrupted() => info!("trying again after a pause: {error:#}"),
+                outcome => return outcome,
+            }
+            time.resumed().await;
+        }
+        work().await
     }
 }
 
@@ -277,7 +299,7 @@ pub(crate) struct Reports {
     /// When the last health check that each machine answered was sent.
     pub health_checked: BTreeMap<MachineName, Time>,
     pub invalid_reason: Option<String>,
-    pub gap_since: Option<Instant>,
+    pub gap_since: Option<Stopwatch>,
     pub is_draining_early: bool,
 }
 
@@ -305,7 +327,7 @@ impl Reports {
 
     /// For how long the record has had a gap, if it has one.
     pub fn gap_age(&self) -> Duration {
-        self.gap_since.map(|since| since.elapsed()).unwrap_or_default()
+        self.gap_since.as_ref().map(Stopwatch::elapsed).unwrap_or_default()
     }
 }
 

@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use history::NodeId;
 use plan::Topology;
 use sandbox::Action;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use verdict::Load;
 
 use crate::placement::Slot;
@@ -32,12 +32,12 @@ impl Run {
         let slots = [RoleKind::Recorder, RoleKind::Driver, RoleKind::Nemesis, RoleKind::Clock]
             .map(|kind| Slot::all(kind, plan));
         let everyone = join_all(slots.into_iter().flatten().map(|slot| self.roles.live_role(slot)));
-        timeout(ROLE_FAILOVER_TIMEOUT, everyone)
+        (self.context.active_time().timeout(ROLE_FAILOVER_TIMEOUT, everyone))
             .await
             .context("the tester's processes did not all start; see logs/")?;
         tokio::select! {
             biased;
-            ready = self.prepare(plan.store.ready.start) => ready?,
+            ready = self.retry_if_paused(|| self.prepare(plan.store.ready.start)) => ready?,
             exit = self.early_exit() => bail!("{exit}"),
         }
         try_join_all(self.machines.layout().places.iter().map(|place| self.end_founding(place))).await?;

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::Result;
-use coordination::timeouts::GAP_CERTAINTY;
+use coordination::timeouts::{GAP_CERTAINTY, MAX_SILENCE};
 use coordination::{Key, RoleKind};
 use history::{Skew, Time};
 use results::{Phase, Status};
@@ -17,6 +17,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the drivers' counts are committed, and the status is published.
 const PUBLISH_INTERVAL: Duration = Duration::from_secs(1);
+const INCIDENTS_SHOWN: usize = 10;
 
 pub const STATUS: Key<Status> = Key::new("status");
 
@@ -57,7 +58,8 @@ impl Run {
             let mut reports = self.reports();
             let has_gap =
                 self.world.record_health().has_gap || reports.checkers.values().any(|one| one.has_gap);
-            reports.gap_since = has_gap.then(|| reports.gap_since.unwrap_or_else(Instant::now));
+            let since = reports.gap_since.take().unwrap_or_else(|| self.context.active_time().stopwatch());
+            reports.gap_since = has_gap.then_some(since);
             reports.waiting = drivers.iter().find_map(|(_, progress)| progress.waiting.clone());
             reports.note_drivers(drivers);
             reports
@@ -74,7 +76,15 @@ impl Run {
         Ok(self.store.put(&STATUS, &self.status()).await?)
     }
 
+    fn awaited_roles(&self) -> Option<String> {
+        let time = self.context.active_time();
+        let names = time.silent_roles().into_iter().map(|role| role.name.to_string());
+        let names = names.reduce(|list, next| list + ", " + &next).filter(|_| time.is_paused())?;
+        Some(format!("{names} to answer again (for at most {MAX_SILENCE:?})"))
+    }
+
     fn status(&self) -> Status {
+        let (incidents, uncounted) = (self.incidents(), self.uncounted());
         let (state, reports, now) = (self.state(), self.reports(), self.now());
         let since = |then: i128, now: Time| {
             u64::try_from(now.latest(Skew(0)).0 - then).ok().map(Duration::from_nanos)
@@ -91,6 +101,8 @@ impl Run {
                 .load
                 .and_then(|load| since(load.start.0.into(), load.end.or(now)?))
                 .unwrap_or_default(),
+            uncounted,
+            incidents: incidents[incidents.len().saturating_sub(INCIDENTS_SHOWN)..].to_vec(),
             acknowledged: self.world.record_health().acknowledged,
             faults_in_force: reports.faults_in_force.clone(),
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
@@ -100,8 +112,13 @@ impl Run {
                 .or(store_failure)
                 .or(reports.invalid_reason.clone())
                 .or(state.problems.first().cloned())
+                .or(verdict::too_many_incidents(&self.run_spec.plan, uncounted))
                 .map(shorten),
-            waiting_for: reports.waiting.clone().or_else(|| self.roles.waits.longest()).map(shorten),
+            waiting_for: self
+                .awaited_roles()
+                .or(reports.waiting.clone())
+                .or_else(|| self.roles.waits.longest())
+                .map(shorten),
             headline: reports.headline.clone(),
             ..Status::default()
         };

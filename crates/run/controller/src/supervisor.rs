@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use coordination::timeouts::{
     AGENT_SILENCE_TIMEOUT, CrashLoop, ERROR_EXITS, LOSSES, MACHINE_REVIEW_INTERVAL, ROLE_START_TIMEOUT,
 };
-use coordination::{Entries, MachineName, Role, RoleKind, RoleName};
+use coordination::{Entries, MachineName, Role, RoleKind, RoleName, Stopwatch};
 use futures::future::join_all;
 use results::Phase;
 use tokio::sync::watch;
@@ -31,7 +31,7 @@ pub(crate) struct Supervisor<'a> {
     evacuated: BTreeSet<RoleName>,
     /// The machines, by incarnation, for whose sake a role of each kind has been stopped.
     spread_to: BTreeSet<(RoleKind, MachineName, u32)>,
-    launched: BTreeMap<RoleName, Instant>,
+    launched: BTreeMap<RoleName, Stopwatch>,
     losses: BTreeMap<Slot, Vec<Instant>>,
     failures: BTreeMap<Slot, Vec<Instant>>,
 }
@@ -62,7 +62,7 @@ impl<'a> Supervisor<'a> {
                 supervisor.update_live_roles(&roles);
                 let refilled = supervisor.fill_empty_slots().await?;
                 if reviewed.elapsed() > MACHINE_REVIEW_INTERVAL {
-                    let (layout, changes) = run.machines.review(&run.run_spec).await?;
+                    let (layout, changes) = run.machines.review(&run.run_spec, &roles).await?;
                     if !changes.is_empty() {
                         supervisor.commit(layout, changes).await?;
                     }
@@ -124,7 +124,9 @@ impl<'a> Supervisor<'a> {
             |instance: &&RoleInstance| !held.contains_key(&instance.slot) && self.is_needed(instance.slot);
         let vacant: Vec<RoleInstance> = self.placement.instances.iter().filter(is_vacant).cloned().collect();
         for instance in &vacant {
-            self.launched.entry(instance.name()).or_insert_with(Instant::now);
+            self.launched
+                .entry(instance.name())
+                .or_insert_with(|| self.run.context.active_time().stopwatch());
         }
         let launches = join_all(vacant.iter().map(|instance| self.ensure_launched(instance))).await;
         let lost: Vec<_> =

@@ -11,7 +11,8 @@ use anyhow::Result;
 use async_trait::async_trait;
 use clock::{Bounds, Clock};
 use clock_sync::Follower;
-use coordination::{MachineName, RoleContext};
+use coordination::{MachineName, Role, RoleContext};
+use futures::future::BoxFuture;
 use history::Time;
 use record::Manifest;
 use recorder::{Policy, RecordedLog, StreamManager};
@@ -31,6 +32,8 @@ pub(crate) trait World: Send + Sync {
     fn record_health(&self) -> recorder::Health;
     /// Acknowledges the record and restores its copies. Returns only if the coordination store fails.
     async fn maintain_record(&self) -> Result<Infallible>;
+    /// Whether the record would stay whole without these recorders.
+    async fn can_spare_recorders(&self, silent: &[Role]) -> Result<bool>;
     async fn seal_record(&self) -> Result<Manifest>;
     /// Copies the sealed record's operations and manifest from the recorders into `folder`.
     async fn collect_record(&self, manifest: &Manifest, folder: &Path) -> Result<()>;
@@ -55,17 +58,20 @@ pub(crate) struct RealWorld {
 impl RealWorld {
     pub fn start(context: &RoleContext, policy: Policy) -> Result<RealWorld> {
         let follower = Follower::start(context, Clock::default())?;
-        let stamper = follower.clone();
-        let stamp = move || {
-            let follower = stamper.clone();
-            async move { follower.stamp().await }
-        };
+        let stamp = stamps_of(follower.clone());
         Ok(RealWorld {
             context: context.clone(),
             follower,
             log: Arc::new(RecordedLog::open(context, policy)),
-            streams: StreamManager::new(context, policy, stamp),
+            streams: StreamManager::of_run(&context.store, &context.dialer, policy, stamp),
         })
+    }
+}
+
+pub(crate) fn stamps_of(follower: Follower) -> impl Fn() -> BoxFuture<'static, Time> {
+    move || {
+        let follower = follower.clone();
+        Box::pin(async move { follower.stamp().await })
     }
 }
 
@@ -97,6 +103,10 @@ impl World for RealWorld {
             failed = self.streams.tend() => failed,
             error = self.log.broken() => Err(error),
         }
+    }
+
+    async fn can_spare_recorders(&self, silent: &[Role]) -> Result<bool> {
+        self.streams.can_spare(silent).await
     }
 
     async fn seal_record(&self) -> Result<Manifest> {

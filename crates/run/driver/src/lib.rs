@@ -48,6 +48,7 @@ mod unacknowledged;
 mod wait_log;
 mod wait_time;
 mod waits;
+mod wide_skew;
 mod worker;
 mod worker_pool;
 mod workload;

@@ -52,11 +52,15 @@ struct Batch {
 type Values = Vec<(i64, Option<i64>)>;
 
 impl Replies {
-    pub fn note_failure(&self, AdapterFailure { what, lasted, lost_reply, unanswered }: AdapterFailure) {
+    pub fn note_failure(
+        &self,
+        AdapterFailure { what, lasted, lost_reply, unanswered, by_host }: AdapterFailure,
+    ) {
         let (now, detail) = (Instant::now(), format!("{what:.LONGEST_TEXT$}"));
         let event = match (lost_reply, unanswered) {
             (true, _) => ReplyEvent::Unreadable { detail },
             (false, true) => ReplyEvent::Unanswered { detail },
+            (false, false) if by_host => ReplyEvent::AdapterKilled { detail },
             (false, false) => ReplyEvent::ClientFailed { detail },
         };
         self.note(now - lasted..now, event);

@@ -9,15 +9,15 @@ use std::time::Duration;
 use adapters::{Adapter, Key, Retries, Unsupported};
 use anyhow::{Context, anyhow};
 use clock_sync::Follower;
-use coordination::RoleContext;
-use coordination::timeouts::{DRIVER_CLOCK_TIMEOUT, ROLE_LEASE_TTL};
+use coordination::timeouts::{DRIVER_CLOCK_TIMEOUT, HEARTBEAT_TTL};
+use coordination::{ActiveTime, RoleContext};
 use history::{Interval, NodeId, Time};
 use plan::HomeKeys;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use recorder::{RecordedLog, Writer};
 use results::Payloads;
-use results::event_log::EventLog;
+use results::event_log::{EventLog, IncidentKind, RunEvent};
 use rpc::Router;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{Mutex, MutexGuard, Notify, mpsc, watch};
@@ -38,6 +38,7 @@ use crate::unacknowledged::Unacknowledged;
 use crate::wait_log::WaitLog;
 use crate::wait_time::WaitTime;
 use crate::waits::{self, Kind, Part, Subject, Waits};
+use crate::wide_skew::WideSkew;
 use crate::worker::WorkerContext;
 use crate::workload::{Resources, Workload};
 use crate::workloads::{self, Compactions};
@@ -122,7 +123,7 @@ async fn serve_as_given(
             never = context.listener.serve(router) => never,
             never = outstanding.detect_stalls() => never,
             never = follower.detect_cut_off(&context) => never,
-            failed = driver.keep_stream() => failed,
+            failed = driver.keep_stream(context.active_time()) => failed,
             error = driver.log.broken() => Err(error),
             never = driver.record_service() => never,
             never = driver.wait_log.run(&driver.worker_context) => never,
@@ -130,7 +131,7 @@ async fn serve_as_given(
             never = check_readiness => never,
             Some(error) = errors.recv() => Err(error),
         };
-        timeout(ROLE_LEASE_TTL, replies.flush()).await.ok();
+        timeout(HEARTBEAT_TTL, replies.flush()).await.ok();
         failed
     };
     tokio::select! {
@@ -199,7 +200,12 @@ impl Driver {
             log: log.clone(),
             replies,
             late_replies: Default::default(),
-            follower: Follower::start_with_delay(context, clock, plan.tester.clock_error.delay)?,
+            follower: Follower::of_run(
+                &context.store,
+                &context.dialer,
+                clock,
+                plan.tester.clock_error.delay,
+            )?,
             clock,
             payloads,
             checks_revisions: plan.checks_revisions(),
@@ -266,14 +272,22 @@ impl Driver {
     }
 
     /// Writes the clock's exchanges into the stream, and at the end closes it.
-    async fn keep_stream(&self) -> anyhow::Result<()> {
+    async fn keep_stream(&self, time: &ActiveTime) -> anyhow::Result<()> {
         let mut exchanges = self.worker_context.follower.exchanges();
+        let plan = &self.settings.plan;
+        let mut wide_skew = WideSkew::new(plan.tester.skew_limit, plan.workload.duration);
+        let mut write = |exchange| {
+            self.writer.exchange(exchange);
+            if let Some(during) = wide_skew.push(exchange) {
+                self.log.append(during, RunEvent::incident(IncidentKind::WideSkew, WideSkew::WHAT));
+            }
+        };
         loop {
             tokio::select! {
-                next = timeout(DRIVER_CLOCK_TIMEOUT, exchanges.recv()) => {
+                next = time.timeout(DRIVER_CLOCK_TIMEOUT, exchanges.recv()) => {
                     let next = next.with_context(|| format!("no clock has answered for {DRIVER_CLOCK_TIMEOUT:?}"))?;
                     let exchange = next.context("the clock's follower has died")?;
-                    self.writer.exchange(exchange);
+                    write(exchange);
                     self.exchanged.send_replace(exchange.stamp);
                 }
                 stopped = self.writer.stopped() => return Err(stopped.into()),
@@ -283,7 +297,7 @@ impl Driver {
         // The last operations have no bounds until an exchange follows them.
         let closed_at = self.worker_context.follower.stamp().await;
         while let Ok(exchange) = exchanges.try_recv() {
-            self.writer.exchange(exchange);
+            write(exchange);
         }
         self.writer.close(closed_at).await?;
         let recorder::Waits { median, p99, longest, failovers, .. } = self.writer.waits();

@@ -29,6 +29,7 @@ mod episode {
     pub mod binding;
     mod checks;
     mod final_reads;
+    mod incidents;
     pub mod load_end;
     mod node_event;
     mod readiness;

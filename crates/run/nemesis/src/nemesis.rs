@@ -10,7 +10,7 @@ use plan::Plan;
 use results::event_log::{EventLog, Hazard, ServiceEvent};
 use results::journal::{Ending, Episode, Journal};
 use sandbox::Evidence;
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
 
 use crate::batch::run_batch;
@@ -28,6 +28,8 @@ pub struct Nemesis {
     inherited: Journal,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
+    /// By how much incidents of the tester have put off the end in `load`.
+    extension: watch::Sender<Duration>,
     load_end: LoadEnd,
     finished: SetOnce<Evidence>,
     executor: Executor,
@@ -47,6 +49,7 @@ impl Nemesis {
             inherited: journal,
             taken_over: SetOnce::new(),
             load: SetOnce::new(),
+            extension: watch::Sender::default(),
             load_end: LoadEnd::default(),
             finished: SetOnce::new(),
         })
@@ -55,6 +58,10 @@ impl Nemesis {
     /// Answers [`Begin`].
     pub fn begin(&self, load: Begin) -> Progress {
         self.load.set(load).ok();
+        let extension = self.load.get().map(|first| load.end.since(first.end)).unwrap_or_default();
+        if extension > *self.extension.borrow() {
+            self.extension.send_replace(extension);
+        }
         let planned = self.executor.running.faults_in_force();
         let outages = self
             .executor
@@ -153,17 +160,22 @@ impl Nemesis {
             self.executor.watchdog.run().await
         };
         let work = async {
-            let mut past = self.take_over().await?;
+            let mut past = ScheduleState::new(&self.executor.plan);
+            self.take_over(&self.inherited, &mut past).await?;
             self.taken_over.set(()).ok();
             let load = load().await;
-            if let Some(load) = load {
+            while let Some(load) = load {
+                let mut extended = self.extension.subscribe();
                 tokio::select! {
                     biased;
                     followed = self.follow_schedule(*load, &mut past) => followed?,
                     never = self.executor.leaders.keep_surveying(), if !self.executor.plan.faults.planned_kinds().is_empty() => never,
                 }
+                if !self.guard_end_of_load(&mut extended, &mut past).await? {
+                    break;
+                }
             }
-            self.guard_end_of_load(&mut past).await?;
+            self.load_end.allow();
             self.recover_from_outages_until(self.executor.finishing.cancelled(), &mut past).await?;
             self.executor.finish_trials(&past.actions).await?;
             let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
@@ -184,24 +196,23 @@ impl Nemesis {
 
     /// Heals what a predecessor may have left in force. How much of its open episodes happened is unknown, so none of
     /// them counts, and their turns are repeated.
-    async fn take_over(&self) -> Result<ScheduleState<'_>> {
-        let mut past = ScheduleState::new(&self.executor.plan);
-        for batch in self.inherited.batches() {
+    async fn take_over(&self, journal: &Journal, past: &mut ScheduleState<'_>) -> Result<()> {
+        for batch in journal.batches() {
             let (first, mut episodes) = (past.episodes(), batch.episodes().to_vec());
-            episodes.iter().for_each(|episode| self.executor.open(episode, &mut past));
+            episodes.iter().for_each(|episode| self.executor.open(episode, past));
             let ending = match batch.last_to_end().ending.clone() {
                 Some(ending) => ending,
-                None => self.abandon(&mut episodes, first, &mut past).await?,
+                None => self.abandon(&mut episodes, first, past).await?,
             };
-            episodes.iter().for_each(|episode| self.executor.conclude(episode, &mut past));
-            self.executor.conclude_batch(Some(&ending), &mut past);
+            episodes.iter().for_each(|episode| self.executor.conclude(episode, past));
+            self.executor.conclude_batch(Some(&ending), past);
         }
         let unplanned = FaultBudget::read(&self.executor.store).await?;
         past.stuck |= unplanned.is_fresh();
         past.fault_budget.add(unplanned);
         self.executor.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
         self.executor.failures.note_repairs().await;
-        Ok(past)
+        Ok(())
     }
 
     /// Ends those `episodes` that a predecessor left open. They begin at the place `first` in the journal.
@@ -233,47 +244,75 @@ impl Nemesis {
     }
 
     async fn follow_schedule(&self, load: Begin, past: &mut ScheduleState<'_>) -> Result<()> {
-        let end = self.instant(load.end);
+        let end = || self.instant(load.end + *self.extension.borrow());
         if !self.executor.plan.faults.kinds.is_empty() {
             self.executor.finishing.run_until_cancelled(self.executor.shards()).await;
         }
         past.events.begin(&*self.executor.cluster, &self.executor.all()).await;
-        while self.can_inject_more(end, past).await? {
-            let time_left = past.time_for_faults(end.saturating_duration_since(Instant::now()));
-            let shards = self.executor.leaders.last_known();
-            let Some(turn) = past.propose(&Situation::alone(time_left, &shards)) else { break };
-            let earliest = self.instant(load.start) + turn.script.start.unwrap_or_default();
-            let begins = earliest.max(Instant::now() + turn.quiet);
-            match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
-                Some(true) => Box::pin(run_batch(&self.executor, past, turn, end)).await?,
-                Some(false) => break,
-                None => {}
+        loop {
+            self.inject_faults(load.start, &end, past).await?;
+            if self.executor.given_up.initialized() {
+                return Ok(());
+            }
+            // A recovery window that an outage interrupted may show no service, so it is repeated.
+            let until = end().max(Instant::now() + past.last_window());
+            if self
+                .executor
+                .machine_monitor
+                .unless_outage(self.hold_recovery_window(until, past))
+                .await
+                .is_some()
+            {
+                return Ok(());
             }
         }
-        // A recovery window that an outage interrupted may show no service, so it is repeated.
-        while self.executor.given_up.get().is_none() {
-            let until = end.max(Instant::now() + past.last_window());
-            match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(until, past)).await {
-                Some(_) => break,
-                None => self.await_recovery(past).await?,
+    }
+
+    /// Runs batches until the scheduler has none that fits before the load's `end`.
+    async fn inject_faults(
+        &self,
+        start: Time,
+        end: impl Fn() -> Instant,
+        past: &mut ScheduleState<'_>,
+    ) -> Result<()> {
+        while self.can_inject_more(end(), past).await? {
+            let time_left = past.time_for_faults(end().saturating_duration_since(Instant::now()));
+            let shards = self.executor.leaders.last_known();
+            let Some(turn) = past.propose(&Situation::alone(time_left, &shards)) else { break };
+            let earliest = self.instant(start) + turn.script.start.unwrap_or_default();
+            let begins = earliest.max(Instant::now() + turn.quiet);
+            match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
+                Some(true) => Box::pin(run_batch(&self.executor, past, turn, end())).await?,
+                Some(false) => break,
+                None => {}
             }
         }
         Ok(())
     }
 
-    /// Returns once the run is finishing, or can no longer pass.
-    async fn guard_end_of_load(&self, past: &mut ScheduleState<'_>) -> Result<()> {
+    /// Returns false once the run is finishing or can no longer pass, and true if the load has been `extended`.
+    async fn guard_end_of_load(
+        &self,
+        extended: &mut watch::Receiver<Duration>,
+        past: &mut ScheduleState<'_>,
+    ) -> Result<bool> {
         while !past.stuck && self.executor.given_up.get().is_none() {
             let guard = self.unless_suspended(|| self.load_end.guard(&self.executor));
             let guard = self.executor.machine_monitor.unless_outage(guard);
-            match self.executor.finishing.run_until_cancelled(guard).await {
-                Some(Some(())) => break,
+            let guarded = tokio::select! {
+                biased;
+                guarded = self.executor.finishing.run_until_cancelled(guard) => guarded,
+                _ = extended.changed() => {
+                    self.load_end.forbid();
+                    return Ok(true);
+                }
+            };
+            match guarded {
                 Some(None) => self.await_recovery(past).await?,
-                None => break,
+                Some(Some(())) | None => break,
             }
         }
-        self.load_end.allow();
-        Ok(())
+        Ok(false)
     }
 
     /// Injects nothing `until` then, and longer if the store has not served. Returns false if the run is finishing.
@@ -323,7 +362,14 @@ impl Nemesis {
     }
 
     async fn await_recovery(&self, past: &mut ScheduleState<'_>) -> Result<()> {
+        let is_interrupted = self.executor.is_last_batch_interrupted();
         past.stuck = !self.executor.recover_with_retries(&[], &mut past.fault_budget).await?.confirmed;
+        if is_interrupted && !past.stuck && !self.executor.finishing.is_cancelled() {
+            // The scheduler has counted that batch, so it starts again from the journal.
+            let journal = self.executor.void_last_batch().await?;
+            past.forget_episodes();
+            Box::pin(self.take_over(&journal, past)).await?;
+        }
         Ok(())
     }
 

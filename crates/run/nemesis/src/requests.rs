@@ -33,7 +33,7 @@ pub struct FoundCluster;
 pub struct Begin {
     /// When the load began.
     pub start: Time,
-    /// When the load is planned to end. Only a required turn may outlast it.
+    /// When the load is planned to end, which an incident of the tester puts off. Only a required turn may outlast it.
     pub end: Time,
 }
 
@@ -69,6 +69,8 @@ pub struct DriverReport {
     pub as_of: Option<Time>,
     /// Whether some driver did not report, so that its keys may be waiting unseen.
     pub is_partial: bool,
+    /// When the latest of the tester's incidents ended.
+    pub last_incident: Option<Time>,
 }
 
 /// Returns true as soon as the next fault is waiting for a [`DriverReport`], or false if it is not `within` that time.

@@ -75,6 +75,11 @@ impl<'a> ScheduleState<'a> {
         }
     }
 
+    /// Forgets all that follows from the journal, so that it can be replayed.
+    pub fn forget_episodes(&mut self) {
+        *self = ScheduleState { events: std::mem::take(&mut self.events), ..ScheduleState::new(self.plan) };
+    }
+
     /// How many have begun, which is the next one's place in the journal.
     pub fn episodes(&self) -> usize {
         self.turns.episodes

@@ -82,7 +82,11 @@ impl Windows {
     }
 
     pub fn append(&self, during: Interval, event: ServiceEvent) {
-        self.log.append(during, RunEvent::Service(event));
+        self.log_event(during, RunEvent::Service(event));
+    }
+
+    pub fn log_event(&self, during: Interval, event: RunEvent) {
+        self.log.append(during, event);
         self.appended.notify_one();
     }
 
@@ -165,8 +169,7 @@ impl Windows {
     /// so no heal is delayed.
     pub async fn log_check(&self, during: Interval, event: CheckEvent) -> Result<(), LogError> {
         let has_passed = event.ending == CheckEnding::PASSED;
-        self.log.append(during, RunEvent::Check(event));
-        self.appended.notify_one();
+        self.log_event(during, RunEvent::Check(event));
         if has_passed { Ok(()) } else { self.log.flush().await }
     }
 

@@ -622,14 +622,15 @@ async fn a_fault_that_misfires_as_the_load_ends_is_still_retried_and_a_run_that_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_fault_that_took_effect_and_whose_heal_is_unconfirmed_is_not_retried() {
+async fn a_fault_that_took_effect_and_whose_heal_had_to_be_repeated_does_not_count_and_is_retried() {
     let run = Run::new(&script("", r#"{ at = "0s", until = "1s", fault.pause = "n1" }"#)).await;
     let nemesis = run.start_nemesis().await;
     run.until_journalled(|journal| journal.injections().any(|fault| fault.held.is_some())).await;
     run.model.facts().refuses_once = Some(Action::Resume);
     let journal = run.run_to_end(nemesis).await;
-    run.assert_invalid(&journal, "NOT healed");
-    assert_eq!(journal.episodes.len(), 1);
+    run.assert_valid(&journal);
+    let [first, _] = &journal.episodes[..] else { panic!("{:#?}", journal.episodes) };
+    run.assert_invalid(&Journal { episodes: vec![first.clone()], ..Journal::default() }, "NOT healed");
 }
 
 #[tokio::test(start_paused = true)]

@@ -83,7 +83,8 @@ async fn measure(options: Options) -> Result<()> {
         sleep(Duration::from_millis(10)).await;
     }
 
-    let stream_manager = StreamManager::new(&context, options.policy(), || async { stamp() });
+    let stream_manager =
+        StreamManager::of_run(&context.store, &context.dialer, options.policy(), || async { stamp() });
     let tending = stream_manager.clone();
     tokio::spawn(async move { tending.tend().await });
     let tail = tokio::spawn(follow(Tail::follow(&context)));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coordination::{Role, RoleKind};
 use futures::stream::{FuturesUnordered, StreamExt};
 use record::{FrameNo, Frames};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::catalog::View;
 use crate::message::{Read, Request, Response};
@@ -71,7 +71,7 @@ impl Reader {
     }
 
     async fn search(&mut self, read: Read) -> Result<Found> {
-        let (began, world, mut missing_reports) = (Instant::now(), &*self.world, 0);
+        let (began, world, mut missing_reports) = (self.world.active_time().stopwatch(), &*self.world, 0);
         let one_frame = Read { bytes: 1, ..read };
         while missing_reports < MISSING_REPORTS {
             let ask_one =

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use coordination::{Coordinator, Dir, Key, Role, RoleContext, RoleKind, RoleName};
+use coordination::{ActiveTime, Coordinator, Dir, Key, Role, RoleContext, RoleKind, RoleName};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use rpc::{Dialer, Link};
@@ -32,6 +32,11 @@ pub trait World: Send + Sync {
 
     /// Raises the published positions. It never lowers one.
     fn publish(&self, positions: Published) -> BoxFuture<'_, Result<()>>;
+
+    /// The clock for the timeouts after which a recorder is given up.
+    fn active_time(&self) -> ActiveTime {
+        ActiveTime::default()
+    }
 }
 
 /// The processes that hold a lease and may write a stream.
@@ -127,6 +132,10 @@ impl World for RealWorld {
             Ok(())
         }
         .boxed()
+    }
+
+    fn active_time(&self) -> ActiveTime {
+        self.store.active_time().clone()
     }
 }
 

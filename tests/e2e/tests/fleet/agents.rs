@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use agent::{Bundle, RelativePath, Reservation};
-use coordination::{Key, Machine, RoleKind};
+use coordination::{Key, Machine, Role, RoleKind};
 use e2e::Process;
 use nix::sys::signal::Signal;
 
@@ -60,8 +60,9 @@ async fn as_root_an_agent_that_wakes_without_its_lease_kills_what_it_hosted_and_
     let red = fleet.access("team-red");
     let (run, reservation) = admitted(&red, 2).await;
     let (agent, key) = (&reservation.agents[1], Machine::ALL.key("m2"));
-    populate(&red, &run, agent).await;
+    let role = populate(&red, &run, agent).await;
     fleet.agent("m2").signal(Signal::SIGSTOP);
+    Role::evict(&red.run(&run).unwrap(), role.kind, &role.name).await.unwrap();
     eventually("it has left the fleet", async || red.store.get(&key).await.unwrap().is_none()).await;
     fleet.agent("m2").signal(Signal::SIGCONT);
 

@@ -1,7 +1,7 @@
 //! Losses after which no run can pass. The run must report that, and end.
 
 use coordination::RoleKind;
-use verdict::Verdict;
+use verdict::{RunResult, Verdict};
 
 use crate::machine::Loss;
 use crate::rack::Rack;
@@ -24,15 +24,16 @@ async fn as_root_a_store_nodes_machine_that_is_lost_is_an_unplanned_fault() {
 
 #[tokio::test]
 async fn as_root_wiping_every_recorder_at_once_is_incomplete() {
-    is_incomplete_without_any(RoleKind::Recorder, "20s").await;
+    lose_every(RoleKind::Recorder, "20s", Verdict::Incomplete).await;
 }
 
 #[tokio::test]
-async fn as_root_wiping_both_controllers_at_once_is_incomplete() {
-    is_incomplete_without_any(RoleKind::Controller, "10m").await;
+async fn as_root_wiping_both_controllers_at_once_is_no_pass_and_every_key_is_decided() {
+    let keys = lose_every(RoleKind::Controller, "10m", Verdict::Invalid).await.run_verdict.keys();
+    assert!(keys.total > 0 && keys.passed == keys.total, "{keys:?}");
 }
 
-async fn is_incomplete_without_any(kind: RoleKind, duration: &str) {
+async fn lose_every(kind: RoleKind, duration: &str, verdict: Verdict) -> RunResult {
     let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, duration).await;
     let roles = run.roles(kind).await;
     for loss in [Loss::Freeze, Loss::Wipe] {
@@ -40,8 +41,9 @@ async fn is_incomplete_without_any(kind: RoleKind, duration: &str) {
             run.lose(&role.machine, loss).await;
         }
     }
-    let run_verdict = run.result().await.run_verdict;
-    assert_eq!(run_verdict.verdict(), Verdict::Incomplete, "{:#?}", run_verdict.reasons());
-    assert_eq!(run_verdict.violations(), []);
-    run.assert_checks_again_as(Verdict::Incomplete);
+    let result = run.result().await;
+    assert_eq!(result.run_verdict.verdict(), verdict, "{:#?}", result.run_verdict.reasons());
+    assert_eq!(result.run_verdict.violations(), []);
+    run.assert_checks_again_as(verdict);
+    result
 }

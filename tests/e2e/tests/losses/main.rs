@@ -8,6 +8,7 @@ mod fatal;
 mod load;
 mod machine;
 mod nodes;
+mod outages;
 mod rack;
 mod run;
 mod sickness;

@@ -19,6 +19,7 @@ mod home;
 mod hosts;
 mod idle_stores;
 mod images;
+mod incidents;
 mod kept_violations;
 mod leftovers;
 mod lifecycle;

@@ -17,7 +17,7 @@ const FAULTS: &str = r#"
 "#;
 
 /// One write is lost early on, and only its final read can show that.
-const ONE_LOST_WRITE: &str = r#"
+pub const ONE_LOST_WRITE: &str = r#"
     vars.bug = "dropped-write:always,once,cold"
     workload = { mix = { write = 1 }, keys = 1000000000, distribution = "uniform", duration = "8s" }
 "#;
@@ -145,11 +145,14 @@ fn freezing_the_controller() {
 }
 
 #[test]
-fn freezing_both_controllers_for_good_is_incomplete() {
+fn freezing_both_controllers_for_good_is_no_pass_and_every_key_is_decided() {
     let run = Setup::new("workload.duration = '10m'").under_load();
     let controllers = ["controller-0", "controller-1"].map(|name| run.process(name));
     controllers.iter().for_each(|controller| controller.signal(Signal::SIGSTOP));
-    run.finish().assert_because(Verdict::Incomplete, &["no manifest"]);
+    let outcome = run.finish();
+    outcome.assert_because(Verdict::Invalid, &["the controller and its standby were both lost"]);
+    let keys = outcome.result.run_verdict.keys();
+    assert!(keys.total > 0 && keys.passed == keys.total, "{keys:?}");
     assert!(!controllers.iter().any(Process::is_alive));
 }
 

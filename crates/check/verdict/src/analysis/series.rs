@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Op, Outcome, Time};
+use history::{Op, Outcome, Skew, Time};
 use record::Timed;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,9 @@ pub struct Point {
     pub ok: u64,
     pub failed: u64,
     pub unknown: u64,
+    /// The widest skew bound of any of them.
+    #[serde(default)]
+    pub max_skew: Skew,
     /// A histogram of the latencies of the `ok` operations.
     latencies: Vec<u64>,
 }
@@ -52,7 +55,8 @@ impl Series {
 
     /// The whole steps from `from` to `until`, the empty ones too.
     pub fn between(&self, from: Time, until: Time) -> impl Iterator<Item = &Point> {
-        static EMPTY: Point = Point { ok: 0, failed: 0, unknown: 0, latencies: Vec::new() };
+        static EMPTY: Point =
+            Point { ok: 0, failed: 0, unknown: 0, max_skew: Skew(0), latencies: Vec::new() };
         (from.0 / self.step_ns + 1..until.0 / self.step_ns)
             .map(|step| self.points.get(&step).unwrap_or(&EMPTY))
     }
@@ -111,12 +115,14 @@ impl Point {
         self.ok += other.ok;
         self.failed += other.failed;
         self.unknown += other.unknown;
+        self.max_skew = self.max_skew.max(other.max_skew);
         for (bin, &count) in other.latencies.iter().enumerate() {
             self.count_latency(bin, count);
         }
     }
 
     fn note(&mut self, op: &Op) {
+        self.max_skew = self.max_skew.max(op.skew);
         match op.outcome {
             Outcome::Ok { end, .. } => {
                 self.ok += 1;

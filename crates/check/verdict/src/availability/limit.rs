@@ -14,7 +14,7 @@ use super::spans::{Spans, earlier, length};
 use super::windows::{End, Window};
 use crate::{Facts, Service};
 
-/// How much longer a limit can become because the tester sent nothing. Replacing a driver takes less.
+/// How much longer a limit can become because the tester sent nothing, outside incidents. Replacing a driver takes less.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);
 /// The least by which one interval that may prove a miss is longer than the one before.
 const MIN_STEP: Duration = Duration::from_millis(250);
@@ -52,6 +52,7 @@ pub(super) struct Limit<'a> {
     length: Duration,
     /// When the tester sent nothing, for longer than a store that hangs could have made it.
     idle: Spans,
+    incidents: Spans,
     watched: Spans,
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
     probing: Vec<(Interval, u32, &'a Nodes)>,
@@ -82,6 +83,7 @@ impl<'a> Limit<'a> {
             plan,
             length: plan.store.ready.heal,
             idle,
+            incidents: facts.incident_spans(),
             watched: Spans::from_iter(watched),
             probing,
             served,
@@ -114,10 +116,12 @@ impl<'a> Limit<'a> {
     fn is_overdue(&self, silence: &Silence) -> bool {
         let counted = || silence.counted.within(silence.during);
         let idle: Duration = counted().map(|part| self.idle.length_within(part)).sum();
+        let in_incidents: Duration = counted().map(|part| self.incidents.length_within(part)).sum();
         // A readiness check needs no driver, so its refusal stands whatever the drivers did.
         let was_refused_late = matches!(silence.what, What::Readiness { .. })
             && silence.last_failure.is_some_and(|at| at.since(silence.during.from) > self.length);
-        was_refused_late || counted().map(length).sum::<Duration>() > self.length + idle.min(MAX_EXTENSION)
+        was_refused_late
+            || counted().map(length).sum::<Duration>() > self.length + idle.min(MAX_EXTENSION + in_incidents)
     }
 
     /// The first interval that shows the store to have missed a whole limit by its own fault, or else the first thing

@@ -8,7 +8,7 @@ use plan::{Fault, FaultKind, NodeGroup};
 use results::journal::{Injection, Journal};
 
 use super::load;
-use crate::{Analysis, Facts};
+use crate::{Analysis, Facts, incidents};
 
 /// When each fault was in force. These are the [`intervals`](crate::Questions::intervals).
 pub(crate) fn fault_windows(facts: &Facts) -> impl Iterator<Item = (&Injection, Interval)> {
@@ -16,13 +16,16 @@ pub(crate) fn fault_windows(facts: &Facts) -> impl Iterator<Item = (&Injection, 
     injections.filter_map(|injection| Some((injection, injection.window?)))
 }
 
-/// The faults during which the record has no request outstanding.
+/// The faults during which the record has no request outstanding, or none outside an incident.
 fn missed_by_the_load<'a>(
     facts: &'a Facts,
     analysis: &Analysis,
 ) -> impl Iterator<Item = (&'a Injection, Interval)> {
     let had_request = |index| analysis.had_request.get(index) == Some(&true);
-    fault_windows(facts).enumerate().filter(move |(index, _)| !had_request(*index)).map(|(_, fault)| fault)
+    let spans = facts.incident_spans();
+    (fault_windows(facts).enumerate())
+        .filter(move |(index, (_, window))| !had_request(*index) || incidents::covers_fault(&spans, *window))
+        .map(|(_, fault)| fault)
 }
 
 /// The journal as the record bears it out. A step that the plan does not ask for, and that no request overlapped, counts
@@ -39,9 +42,12 @@ pub(crate) fn counted_journal<'a>(facts: &'a Facts, analysis: &Analysis) -> Cow<
 
 /// A reason for each fault that the plan asks for, and that no request overlapped.
 pub(super) fn without_requests(facts: &Facts, analysis: &Analysis) -> impl Iterator<Item = String> {
-    missed_by_the_load(facts, analysis)
-        .filter(|(missed, _)| dispensable_step(facts, missed).is_none())
-        .map(|(missed, _)| format!("no request was outstanding during {missed}"))
+    missed_by_the_load(facts, analysis).filter(|(missed, _)| dispensable_step(facts, missed).is_none()).map(
+        |(missed, window)| match incidents::covers_fault(&facts.incident_spans(), window) {
+            true => format!("{missed} lay within an incident, and was not repeated"),
+            false => format!("no request was outstanding during {missed}"),
+        },
+    )
 }
 
 /// The indices of a confirmed fault's episode and step, if the plan can do without it.

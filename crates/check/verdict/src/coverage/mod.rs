@@ -30,6 +30,7 @@ pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     let mut reasons = Vec::from_iter(load_cut_short(facts));
     reasons.extend(listed(counted_journal(facts, analysis).invalid_reasons(&facts.plan)));
     let Some(load) = load(facts) else { return reasons };
+    reasons.extend(crate::incidents::not_made_up(facts, load));
     reasons.extend(listed(faults::without_requests(facts, analysis)));
     reasons.extend(faults::answers_from_stopped_nodes(facts, analysis));
     reasons.extend(load::shortfalls(facts, analysis, load));

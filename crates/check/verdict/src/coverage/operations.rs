@@ -81,7 +81,8 @@ fn missing_revisions(facts: &Facts, analysis: &Analysis) -> Option<String> {
 /// An operator action may compact too, and the record does not say how far.
 fn unrequested_compaction(facts: &Facts, analysis: &Analysis) -> Option<String> {
     let Model::Group(GroupModel::Watch(settings)) = facts.plan.workload.model else { return None };
-    let had_actions = facts.journal.injections().any(|injection| injection.fault.kind() == FaultKind::Action);
+    let had_actions =
+        facts.journal.all_injections().any(|injection| injection.fault.kind() == FaultKind::Action);
     let revision = analysis
         .coverage
         .compactions

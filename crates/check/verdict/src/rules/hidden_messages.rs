@@ -41,7 +41,7 @@ fn latest_time_shown(facts: &Facts) -> Option<Time> {
 /// The latest time that a node's wall clock showed while it was ahead. A store that timed a redelivery by that clock
 /// hides the message until the true time gets there.
 pub fn hidden_until(journal: &Journal, last_heal: Option<Time>) -> Option<Time> {
-    let shown = journal.injections().filter_map(|injection| {
+    let shown = journal.all_injections().filter_map(|injection| {
         let (Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. }) = injection.fault else {
             return None;
         };

@@ -23,7 +23,7 @@ use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;
 use crate::{
     Analysis, Availability, ClockReport, Facts, Questions, Reason, RecordReport, RunResult, RunVerdict,
-    availability, coverage, signatures, store_failures,
+    availability, coverage, incidents, signatures, store_failures,
 };
 
 /// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
@@ -72,8 +72,8 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
     let invalid_reasons = invalid_reasons(facts, analysis, inconclusive)
         .into_iter()
-        .chain(skew_over_limit(&clock))
-        .chain(listed(untimed_streams(facts, analysis)))
+        .chain(skew_over_limit(&clock).filter(|_| !incidents::account_for_skew(facts, analysis)))
+        .chain(listed(untimed_streams(facts, manifest, analysis)))
         .chain(closed_without_clock(manifest))
         .chain(timeline.hosts().hidden_server());
     let mut invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
@@ -198,7 +198,7 @@ fn skew_over_limit(clock: &ClockReport) -> Option<String> {
 }
 
 /// Operations that no clock exchange followed have no skew bound, and are all concurrent with each other.
-fn untimed_streams(facts: &Facts, analysis: &Analysis) -> Vec<String> {
+fn untimed_streams(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<String> {
     let limit = UNTIMED_ALLOWANCE + facts.plan.tester.skew_limit;
     let reason = |stream: &record::Summary| {
         format!(
@@ -207,7 +207,14 @@ fn untimed_streams(facts: &Facts, analysis: &Analysis) -> Vec<String> {
             stream.stream, stream.untimed_for
         )
     };
-    analysis.streams.iter().filter(|stream| stream.untimed_for > limit).map(reason).collect()
+    let in_incidents = |stream: &record::Summary| {
+        let sealed = manifest?.streams.iter().find(|sealed| sealed.stream.id == stream.stream)?;
+        Some(incidents::before_closing(facts, sealed.closure.at?))
+    };
+    let is_over = |stream: &&record::Summary| {
+        stream.untimed_for > limit && stream.untimed_for > limit + in_incidents(stream).unwrap_or_default()
+    };
+    analysis.streams.iter().filter(is_over).map(reason).collect()
 }
 
 /// What even a pass does not cover.

@@ -3,6 +3,7 @@
 //! | Short form | Is |
 //! | --- | --- |
 //! | `ready`, `unready` | `Readiness` |
+//! | `incident KIND` | An incident of the tester |
 //! | `watched` | `ClusterWatched` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
 //! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [sporadic=SECONDS]` | That event, for that subject |
@@ -25,6 +26,7 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
     let service = match name {
         "exit" => return vec![exit(rest)],
         "check" => return vec![check(rest)],
+        "incident" => return vec![RunEvent::incident(serde_json::from_value(json!(rest)).unwrap(), rest)],
         "watched" => return vec![RunEvent::Health(HealthEvent::ClusterWatched)],
         "probing" if rest.is_empty() => {
             let probing = |slot| RunEvent::Health(HealthEvent::Probing { slot, unreachable: [].into() });

@@ -5,6 +5,7 @@
 //! | Fate | The operation |
 //! | --- | --- |
 //! | `succeed` | Is answered in 1 ms |
+//! | `skewed` | The same, with a skew bound of 200 ms |
 //! | `fail` | Is refused |
 //! | `hang` | Times out |
 //! | `wait` | Is answered at `UNTIL` |
@@ -28,6 +29,7 @@ pub struct Rule {
 #[derive(Clone, Copy)]
 enum Fate {
     Succeed,
+    Skewed,
     Fail,
     Hang,
     Wait,
@@ -39,6 +41,7 @@ impl Rule {
     pub fn parse(during: Interval, name: &str, rest: &str) -> Option<Rule> {
         let fate = match name {
             "succeed" => Fate::Succeed,
+            "skewed" => Fate::Skewed,
             "fail" => Fate::Fail,
             "hang" => Fate::Hang,
             "wait" => Fate::Wait,
@@ -70,7 +73,7 @@ pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed
         for (call, reply) in requests.clone() {
             let rule = rules.iter().rev().find(|rule| rule.covers(&call, node, start));
             let outcome = match rule.map(|rule| (rule.fate, rule.during.until)) {
-                None | Some((Fate::Succeed, _)) => Outcome::Ok { end: start + LATENCY, reply },
+                None | Some((Fate::Succeed | Fate::Skewed, _)) => Outcome::Ok { end: start + LATENCY, reply },
                 Some((Fate::Wait, end)) => Outcome::Ok { end, reply },
                 Some((Fate::Fail, _)) => Outcome::Failed,
                 Some((Fate::Hang, _)) => Outcome::Unknown,
@@ -78,7 +81,12 @@ pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed
             };
             let (key, node) = (ops.len() as u64, Some(node));
             let id = OpId { worker: 0, seq: key };
-            let op = Op { id, call, start, outcome, skew: Skew(1), host: None, node, revisions: None };
+            let skew = Skew(if rule.is_some_and(|rule| matches!(rule.fate, Fate::Skewed)) {
+                200_000_000
+            } else {
+                1
+            });
+            let op = Op { id, call, start, outcome, skew, host: None, node, revisions: None };
             ops.push(Timed { key, op, is_final: false, orphan: false, is_late: false, margin: Margin::None });
         }
     }

@@ -147,7 +147,7 @@ impl Run {
             in_flight: 0,
             orphans: 0,
             untimed_for: Duration::ZERO,
-            max_skew: Skew(1),
+            max_skew: ops.iter().map(|timed| timed.op.skew).fold(Skew(1), Skew::max),
             contradictions: 0,
             stalls: Vec::new(),
             gap: None,

@@ -7,6 +7,7 @@
 
 mod check;
 mod health;
+mod incident;
 mod memory;
 mod process;
 mod reply;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::check::{CheckEnding, CheckEvent};
 pub use self::health::HealthEvent;
+pub use self::incident::{IncidentEvent, IncidentKind};
 pub use self::memory::MemoryLog;
 pub use self::process::{Conclusion, Hazard, ProcessEvent, Roles};
 pub use self::reply::{Arrival, ReplyEvent};
@@ -55,6 +57,13 @@ pub enum RunEvent {
     Health(HealthEvent),
     Reply(ReplyEvent),
     Check(CheckEvent),
+    Incident(IncidentEvent),
+}
+
+impl RunEvent {
+    pub fn incident(kind: IncidentKind, what: impl Into<String>) -> RunEvent {
+        RunEvent::Incident(IncidentEvent { kind, what: what.into() })
+    }
 }
 
 /// The future of an [`EventLog`]'s method.

@@ -12,6 +12,8 @@ pub enum ReplyEvent {
     ClientFailed { detail: String },
     /// The same, and it may have dropped a reply for what it held, which rules out a pass.
     Unreadable { detail: String },
+    /// The host ended the adapter's program, so no reply is to blame. That is an incident.
+    AdapterKilled { detail: String },
     /// The adapter left one operation unanswered throughout the event's interval. It may be stuck at a damaged reply.
     Unanswered { detail: String },
     /// Intact values that calls on `group` received, and that their outcomes lack. A transaction's value has its key.
@@ -33,6 +35,7 @@ impl ReplyEvent {
     pub fn client_failure(&self) -> Option<&str> {
         match self {
             ReplyEvent::ClientFailed { detail }
+            | ReplyEvent::AdapterKilled { detail }
             | ReplyEvent::Unreadable { detail }
             | ReplyEvent::BrokenModel { detail }
             | ReplyEvent::Unanswered { detail } => Some(detail),

@@ -110,6 +110,9 @@ pub enum Ending {
     /// The store had recovered by this time, but one of the faults was unconfirmed, overlapped no request, or missed a step
     /// that it was to overlap. The episode was retried.
     Retried(Time),
+    /// An incident of the tester overlapped the episode, or the wait for the store to serve after it. The store had
+    /// recovered by this time, and the episode was retried.
+    Interrupted(Time),
 }
 
 /// One fault, and what its probes saw.
@@ -206,18 +209,17 @@ impl Episode {
         self.faults.iter_mut().filter(|_| self.script.optional).for_each(|fault| fault.forgo(why));
     }
 
-    /// A fault that took effect and whose heal was not confirmed is not retried: it may have outlasted its window.
+    /// An operator action that was not seen to be undone is not retried: that may be the store's doing.
     pub fn needs_retry(&self) -> bool {
         let misfired = |fault: &Injection| {
             !(fault.took_effect() || fault.not_reached)
                 || fault.missed_the_load
                 || !fault.missed_steps.is_empty()
         };
-        let heal_failed =
-            |fault: &Injection| (fault.took_effect() || fault.not_reached) && !fault.is_settled();
+        let mut unhealed = self.faults.iter().filter(|fault| fault.has_unconfirmed_heal());
         matches!(self.ending, Some(Ending::Recovered(_)))
-            && self.faults.iter().any(misfired)
-            && !self.faults.iter().any(heal_failed)
+            && self.faults.iter().any(|fault| misfired(fault) || fault.has_unconfirmed_heal())
+            && !unhealed.any(|fault| matches!(fault.fault, Fault::Action { .. }))
     }
 
     /// From the start of its last heal until the store was ready again, if it was.
@@ -257,7 +259,9 @@ impl Episode {
 
     pub fn voided_at(&self) -> Option<Time> {
         match self.ending {
-            Some(Ending::Abandoned(at) | Ending::Spoiled(at) | Ending::Retried(at)) => Some(at),
+            Some(
+                Ending::Abandoned(at) | Ending::Spoiled(at) | Ending::Retried(at) | Ending::Interrupted(at),
+            ) => Some(at),
             _ => None,
         }
     }
@@ -313,6 +317,11 @@ impl Injection {
     /// Whether the fault was seen to take effect and to hold, whatever came of its heal.
     pub fn took_effect(&self) -> bool {
         [&self.injected, &self.held].iter().all(|probe| probe.as_ref().is_some_and(|probe| probe.confirmed))
+    }
+
+    /// Whether the fault was in place, and its own step did not see it healed.
+    pub fn has_unconfirmed_heal(&self) -> bool {
+        (self.took_effect() || self.not_reached) && !self.is_settled()
     }
 
     /// The fault's victims. Those of a partition are the smaller side of each cut, and those of a crash point are the

@@ -69,6 +69,13 @@ impl Journal {
         self.turns().flat_map(|(last, _)| &last.faults).filter(|injection| !injection.is_unused())
     }
 
+    /// Every fault that may have left a mark on the store: those that count, and those that were begun in a void episode.
+    pub fn all_injections(&self) -> impl Iterator<Item = &Injection> {
+        let void =
+            self.episodes.iter().filter(|episode| !episode.stands()).flat_map(|episode| &episode.faults);
+        self.injections().chain(void.filter(|injection| injection.begun.is_some()))
+    }
+
     /// The faults that were put in place and removed again without affecting the store. They count for nothing.
     pub fn not_reached(&self) -> Vec<FaultReport> {
         let mut faults = Vec::new();
@@ -144,7 +151,7 @@ impl Journal {
     /// A description of each episode that was retried. These are events of the tester, and not of the store.
     pub fn retries(&self) -> impl Iterator<Item = (Time, String)> {
         self.episodes.iter().filter_map(|episode| {
-            let Some(Ending::Retried(at)) = episode.ending else { return None };
+            let Some(Ending::Retried(at) | Ending::Interrupted(at)) = episode.ending else { return None };
             Some((at, format!("an attempt at {} was retried: {}", list(episode), episode.why_void()?)))
         })
     }
@@ -326,6 +333,7 @@ impl Episode {
             Some(Ending::Retried(_)) => Some(self.invalid_reasons().join("; ")),
             Some(Ending::Abandoned(_)) => Some(format!("the nemesis was lost during {}", list(self))),
             Some(Ending::Spoiled(_)) => Some(format!("a machine was out during {}", list(self))),
+            Some(Ending::Interrupted(_)) => Some("an incident of the tester interrupted it".to_owned()),
             _ => None,
         }
     }

@@ -7,8 +7,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::{Entry, LeaseId, Revision};
-use crate::timeouts::COORDINATION_OUTAGE_TIMEOUT;
+use super::{Coordinator, Entry, LeaseId, Revision};
 
 /// The longest that [`Backend::await_change`] waits when nothing changes.
 pub const QUIET_LIMIT: Duration = Duration::from_secs(3);
@@ -30,6 +29,11 @@ pub trait Backend: Send + Sync {
 
     /// Renews a lease. Returns false if it has already ended.
     async fn renew(&self, lease: LeaseId) -> Result<bool, Error>;
+
+    /// Renews a lease and changes its TTL. Only an agent can, since the gateway limits the TTLs of others.
+    async fn renew_for(&self, _lease: LeaseId, _ttl: Duration) -> Result<bool, Error> {
+        Err(Error::Refused("only an agent can change the TTL of a lease".into()))
+    }
 
     async fn revoke(&self, lease: LeaseId) -> Result<(), Error>;
 
@@ -120,23 +124,49 @@ impl Error {
 
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Sleeps for a random time that grows with the length of the outage.
-pub(super) async fn back_off(outage_began: Instant) {
-    let pause = (outage_began.elapsed() / 8).clamp(RETRY_PAUSE, Duration::from_secs(1));
-    sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+/// No attempt takes longer than this, unless its process was frozen.
+const LONGEST_ATTEMPT: Duration = Duration::from_secs(10);
+
+/// How long one call has waited for the store.
+pub(super) struct Outage {
+    limit: Duration,
+    waited: Duration,
+    counted_until: Instant,
 }
 
-/// Repeats an attempt that is safe to repeat, while the store is unavailable.
-pub(super) async fn retry_while_unavailable<T, F: Future<Output = Result<T, Error>>>(
-    attempt: impl Fn() -> F,
-) -> Result<T, Error> {
-    let began = Instant::now();
-    loop {
-        match attempt().await {
-            Err(Error::Unavailable(_)) if began.elapsed() < COORDINATION_OUTAGE_TIMEOUT => {
-                back_off(began).await
+impl Outage {
+    pub fn begin(store: &Coordinator) -> Self {
+        Self { limit: store.outage_limit, waited: Duration::ZERO, counted_until: Instant::now() }
+    }
+
+    /// Returns false if the limit is reached. Otherwise sleeps for a random time that grows with the outage.
+    pub async fn back_off(&mut self) -> bool {
+        self.waited +=
+            std::mem::replace(&mut self.counted_until, Instant::now()).elapsed().min(LONGEST_ATTEMPT);
+        if self.waited >= self.limit {
+            return false;
+        }
+        let pause = (self.waited / 8).clamp(RETRY_PAUSE, Duration::from_secs(1));
+        sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+        true
+    }
+}
+
+impl Coordinator {
+    /// Repeats an attempt that is safe to repeat, while the store is unavailable.
+    pub(super) async fn retry<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut outage = Outage::begin(self);
+        loop {
+            let silence = match attempt().await {
+                Err(silence @ Error::Unavailable(_)) => silence,
+                result => return result,
+            };
+            if !outage.back_off().await {
+                return Err(silence);
             }
-            result => return result,
         }
     }
 }

@@ -27,7 +27,7 @@ use super::{Backend, Coordinator, Error, LeaseId, Revision};
 /// The service name of every agent's listener.
 pub const AGENT_SERVICE: &str = "agent";
 
-const MAX_TTL: Duration = Duration::from_secs(60);
+const MAX_TTL: Duration = crate::timeouts::MAX_SILENCE;
 /// For each identity. A team chooses the size of its keys, and each read is held in the agent's memory.
 const READS_AT_ONCE: usize = 8;
 

@@ -2,7 +2,7 @@
 //!
 //! Every call retries through an election or the loss of a member, and a transaction takes effect at most
 //! once however often it is sent. So callers need not retry: an error means that the store has been
-//! unreachable for [`COORDINATION_OUTAGE_TIMEOUT`](crate::timeouts::COORDINATION_OUTAGE_TIMEOUT), or that the caller is fenced.
+//! unreachable for the handle's [limit](Coordinator::with_outage_limit), or that the caller is fenced.
 
 pub mod backend;
 mod embedded;
@@ -24,10 +24,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::sleep;
 
-use self::backend::{Condition, RETRY_PAUSE, Snapshot, Span, retry_while_unavailable};
+use self::backend::{Condition, RETRY_PAUSE, Snapshot, Span};
 use self::key::ROOT;
 use self::transaction::Receipt;
-use crate::RunId;
+use crate::{ActiveTime, RunId};
 
 pub(crate) use backend::Backend;
 pub use backend::Error;
@@ -39,6 +39,8 @@ pub use transaction::Transaction;
 const MAX_PAGE_DEPTH: usize = 16;
 /// After this many reads in a row at an earlier revision, a watch believes them: etcd was restored from a backup.
 const STALE_READS: usize = 3;
+/// Long enough for an election in etcd, and short enough for a command that someone waits for.
+const DEFAULT_OUTAGE_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct Coordinator {
@@ -50,6 +52,8 @@ pub struct Coordinator {
     /// ends.
     lease: Option<LeaseId>,
     receipts: Arc<Mutex<Vec<Receipt>>>,
+    outage_limit: Duration,
+    active_time: ActiveTime,
 }
 
 impl Coordinator {
@@ -81,7 +85,20 @@ impl Coordinator {
             fences: Vec::new(),
             lease: None,
             receipts: Arc::default(),
+            outage_limit: DEFAULT_OUTAGE_LIMIT,
+            active_time: ActiveTime::default(),
         }
+    }
+
+    /// A handle whose calls fail only once the store has been unreachable for `limit`, or for the default of 30 s if that
+    /// is longer.
+    pub fn with_outage_limit(&self, limit: Duration) -> Self {
+        Self { outage_limit: limit.max(DEFAULT_OUTAGE_LIMIT), ..self.clone() }
+    }
+
+    /// The clock of the role that this handle belongs to. Outside a role it never pauses.
+    pub fn active_time(&self) -> &ActiveTime {
+        &self.active_time
     }
 
     /// Expires leases that are not renewed. Every agent must keep this running.
@@ -216,7 +233,7 @@ impl Coordinator {
     pub async fn clear(&self) -> Result<(), Error> {
         let writes = vec![backend::Write::Delete(Span::Prefix(self.prefix.clone()))];
         let batch = backend::Batch { conditions: self.fences.clone(), writes };
-        retry_while_unavailable(|| self.backend.apply(&batch)).await?.map(drop).ok_or(Error::Fenced)
+        self.retry(|| self.backend.apply(&batch)).await?.map(drop).ok_or(Error::Fenced)
     }
 
     pub fn watch<T: DeserializeOwned>(&self, key: &Key<T>) -> Watch<Option<Entry<T>>> {
@@ -247,20 +264,24 @@ impl Coordinator {
 
     /// Ends a lease now, and deletes what is kept under it.
     pub async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {
-        retry_while_unavailable(|| self.backend.revoke(lease)).await
+        self.retry(|| self.backend.revoke(lease)).await
     }
 
     /// Grants a lease without renewing it. [`Lease::take`](crate::Lease::take) also renews it.
     pub async fn grant(&self, ttl: Duration) -> Result<LeaseId, Error> {
-        retry_while_unavailable(|| self.backend.grant(ttl)).await
+        self.retry(|| self.backend.grant(ttl)).await
     }
 
     pub(crate) async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
-        retry_while_unavailable(|| self.backend.renew(lease)).await
+        self.retry(|| self.backend.renew(lease)).await
+    }
+
+    pub(crate) async fn renew_for(&self, lease: LeaseId, ttl: Duration) -> Result<bool, Error> {
+        self.retry(|| self.backend.renew_for(lease, ttl)).await
     }
 
     async fn read(&self, span: &Span) -> Result<Snapshot, Error> {
-        retry_while_unavailable(|| self.backend.read(span)).await
+        self.retry(|| self.backend.read(span)).await
     }
 
     fn path<T>(&self, key: &Key<T>) -> String {

@@ -6,11 +6,9 @@
 //! receipt. Only one of the two writes can succeed, and the receipt then says which did.
 
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 
-use super::backend::{Batch, Condition, RETRY_PAUSE, Span, Write, back_off, retry_while_unavailable};
-use super::{Coordinator, Dir, Error, Key, LeaseId, Revision};
-use crate::timeouts::COORDINATION_OUTAGE_TIMEOUT;
+use super::backend::{Batch, Condition, Outage, Span, Write};
+use super::{Coordinator, DEFAULT_OUTAGE_LIMIT, Dir, Error, Key, LeaseId, Revision};
 
 const RECEIPTS: Dir<Outcome> = Dir::new("receipts");
 
@@ -99,7 +97,7 @@ impl Receipt {
     }
 
     async fn apply_once(&mut self, store: &Coordinator, batch: &Batch) -> Result<Option<Revision>, Error> {
-        let began = Instant::now();
+        let mut outage = Outage::begin(store);
         loop {
             let silence =
                 match store.backend.apply(&self.attach(store, batch.clone(), Outcome::Applied)?).await {
@@ -111,18 +109,17 @@ impl Receipt {
             if self.settle(store).await? == Outcome::Applied {
                 return Ok(Some(self.revision));
             }
-            if began.elapsed() > COORDINATION_OUTAGE_TIMEOUT {
+            if !outage.back_off().await {
                 return Err(silence);
             }
-            back_off(began).await;
         }
     }
 
     /// Finds out whether the last attempt was applied, and if not, makes sure that it never is.
     async fn settle(&mut self, store: &Coordinator) -> Result<Outcome, Error> {
         let void = self.attach(store, Batch::default(), Outcome::Void)?;
-        retry_while_unavailable(|| store.backend.apply(&void)).await?;
-        let deadline = Instant::now() + COORDINATION_OUTAGE_TIMEOUT;
+        store.retry(|| store.backend.apply(&void)).await?;
+        let mut staleness = Outage::begin(&store.with_outage_limit(DEFAULT_OUTAGE_LIMIT));
         loop {
             // Some write has replaced the old receipt by now, so a read that shows it is stale.
             match store.get(&self.key).await? {
@@ -132,10 +129,9 @@ impl Receipt {
                 }
                 _ => store.check_fences().await?,
             }
-            if Instant::now() > deadline {
+            if !staleness.back_off().await {
                 return Err(Error::Unavailable("a transaction's receipt has vanished".into()));
             }
-            sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -151,6 +147,6 @@ impl Coordinator {
             return Ok(());
         }
         let batch = Batch { conditions: self.fences.clone(), writes: Vec::new() };
-        retry_while_unavailable(|| self.backend.apply(&batch)).await?.map(drop).ok_or(Error::Fenced)
+        self.retry(|| self.backend.apply(&batch)).await?.map(drop).ok_or(Error::Fenced)
     }
 }

@@ -15,7 +15,7 @@ use history::NodeId;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::{Signal, kill, raise};
 use nix::sys::stat::{Mode, umask};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{Pid, getppid, setsid};
@@ -53,18 +53,24 @@ pub fn run() -> Result<ExitCode> {
 
     let ended = watch(child)?;
     let mut ends = [caller.as_fd(), ended.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
-    loop {
+    let is_over_limit = loop {
         if let Some(limit) = limiter.check_namespace(child)? {
             eprintln!("faultline node: the program has over {} MiB of memory, and is killed", limit >> 20);
-            break;
+            break true;
         }
         let pause = limiter.next_check().saturating_duration_since(Instant::now());
         if !matches!(poll(&mut ends, pause.as_millis() as u16 + 1), Ok(0) | Err(Errno::EINTR)) {
-            break;
+            break false;
         }
-    }
+    };
+    let has_ended = !is_over_limit && ends[1].any() == Some(true);
     kill(child, Signal::SIGKILL)?;
-    Ok(ExitCode::from(match waitpid(child, None)? {
+    let status = waitpid(child, None)?;
+    // An exit code could be the program's own, so a SIGKILL from outside is passed on as a signal.
+    if has_ended && matches!(status, WaitStatus::Signaled(_, Signal::SIGKILL, _)) {
+        raise(Signal::SIGKILL)?;
+    }
+    Ok(ExitCode::from(match status {
         WaitStatus::Exited(_, code) => code as u8,
         WaitStatus::Signaled(_, signal, _) => 128 + signal as u8,
         _ => launch::TESTER_FAILURE,

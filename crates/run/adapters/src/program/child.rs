@@ -23,6 +23,8 @@ pub struct Child {
     pub(crate) exit: Exit,
     /// Whether the program keeps a core busy. Only a launcher measures that.
     pub(crate) is_busy: Arc<AtomicBool>,
+    /// Whether the host has killed the program, or kept it stopped. Only a launcher can tell, once `exit` is ready.
+    pub(crate) was_ended_by_host: Arc<AtomicBool>,
 }
 
 pub(crate) type Exit = BoxFuture<'static, io::Result<ExitStatus>>;
@@ -35,6 +37,7 @@ impl Child {
             stderr: Receiver::from_owned_fd(stderr)?,
             exit,
             is_busy: Arc::default(),
+            was_ended_by_host: Arc::default(),
         })
     }
 }
@@ -45,19 +48,25 @@ impl TryFrom<Confined> for Child {
     fn try_from(Confined { stdin, stdout, stderr, control }: Confined) -> io::Result<Child> {
         control.set_nonblocking(true)?;
         let mut control = UnixStream::from_std(control)?;
-        let is_busy = Arc::<AtomicBool>::default();
-        let reported = is_busy.clone();
+        let (is_busy, was_ended_by_host) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
+        let (busy, by_host) = (is_busy.clone(), was_ended_by_host.clone());
         let reader = AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
                 let report = control.read_i32_le().await?;
-                reported.store(report == Confined::BUSY, Ordering::Relaxed);
-                if ![Confined::BUSY, Confined::NOT_BUSY].contains(&report) {
-                    return Ok(ExitStatus::from_raw(report));
+                busy.store(report == Confined::BUSY, Ordering::Relaxed);
+                match report {
+                    Confined::BUSY | Confined::NOT_BUSY => {}
+                    Confined::ENDED_BY_HOST => by_host.store(true, Ordering::Relaxed),
+                    status => return Ok(ExitStatus::from_raw(status)),
                 }
             }
         }));
         let exit = async move { reader.await? };
-        Ok(Child { is_busy, ..Child::new([stdin.into(), stdout.into(), stderr.into()], exit.boxed())? })
+        Ok(Child {
+            is_busy,
+            was_ended_by_host,
+            ..Child::new([stdin.into(), stdout.into(), stderr.into()], exit.boxed())?
+        })
     }
 }
 

@@ -31,6 +31,8 @@ const OVERDUE: Duration = Duration::from_secs(5);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often the program is checked for a hang.
 const WATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// A longer gap between two checks shows that this process was frozen, and perhaps the program with it.
+const MIN_FREEZE: Duration = Duration::from_secs(2);
 const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LONGEST_LINE: usize = 64 << 20;
 const SIGKILL: i32 = 9;
@@ -170,6 +172,12 @@ struct Sent {
 }
 
 impl Pending {
+    fn discount(&mut self, frozen_for: Duration) {
+        for time in self.requests.values_mut().map(|sent| &mut sent.at).chain(&mut self.last_answer) {
+            *time = Instant::now().min(*time + frozen_for);
+        }
+    }
+
     fn oldest_age(&self) -> Duration {
         self.requests.first_key_value().map(|(_, sent)| sent.at.elapsed()).unwrap_or_default()
     }
@@ -186,7 +194,7 @@ impl Pending {
     fn report_overdue(&self, limit: Duration, shared: &Shared) {
         if let Some(lasted) = self.oldest_operation().filter(|age| *age >= limit + OVERDUE) {
             let what = format!("the adapter's program left an operation unanswered for {lasted:.0?}");
-            shared.report(AdapterFailure { what, lasted, lost_reply: false, unanswered: true });
+            shared.report(AdapterFailure { lasted, unanswered: true, ..AdapterFailure::own(what) });
         }
     }
 
@@ -204,20 +212,24 @@ async fn supervise(
     limit: Duration,
     shared: Arc<Shared>,
 ) {
-    let Child { stdin, stdout, stderr, mut exit, .. } = child;
+    let Child { stdin, stdout, stderr, mut exit, was_ended_by_host, .. } = child;
     let last_logged = tokio::spawn(shared.log.clone().pass_on(stderr));
     let (error, lost_reply) = tokio::select! {
         () = feed(stdin, &mut unsent, &pending) => return,
         heard = listen(stdout, &pending, &shared) => {
             let lost_reply = pending.lock().may_have_lost_a_reply();
             match heard {
-                Ok(()) => (exit_of(&mut exit).await, lost_reply),
+                Ok(()) => match exit_of(&mut exit, lost_reply).await {
+                    _ if was_ended_by_host.load(Ordering::Relaxed) => (EndedByHost.into(), false),
+                    error => (error, lost_reply),
+                },
                 Err(error) => (error, lost_reply),
             }
         }
         Err(error) = watch(&pending, limit, &shared) => (error, false),
     };
     drop(exit);
+    let by_host = error.is::<EndedByHost>();
     pending.lock().report_overdue(limit, &shared);
     let mut why = format!("the adapter's program {error:#}");
     if let Ok(Ok(Some(line))) = timeout(EXIT_TIMEOUT, last_logged).await {
@@ -230,6 +242,7 @@ async fn supervise(
         lasted: pending.silence(),
         lost_reply,
         unanswered: false,
+        by_host,
     });
     unsent.close();
     let sent = pending.requests.into_values().map(|sent| sent.reply);
@@ -271,22 +284,33 @@ async fn listen(stdout: Receiver, pending: &Mutex<Pending>, shared: &Arc<Shared>
 /// Fails once the program has hung. A silence is reported much sooner, since the store's limit for a recovery may
 /// end first. A request may take `limit` to connect, and as long again to be answered.
 async fn watch(pending: &Mutex<Pending>, limit: Duration, shared: &Shared) -> anyhow::Result<Infallible> {
+    let mut watched = Instant::now();
     loop {
         sleep(WATCH_INTERVAL).await;
-        let pending = pending.lock();
+        let mut pending = pending.lock();
+        let gap = std::mem::replace(&mut watched, Instant::now()).elapsed();
+        if gap > MIN_FREEZE {
+            pending.discount(gap);
+        }
         if pending.oldest_age() >= limit + GRACE {
             bail!("hung: it left a request unanswered for {:?}", limit + GRACE);
         }
         let (lasted, tolerated) = (pending.silence(), 2 * limit + WATCH_INTERVAL);
         if lasted > tolerated {
             let what = format!("the adapter's program answered no request for over {tolerated:?}");
-            shared.report(AdapterFailure { what, lasted, lost_reply: false, unanswered: false });
+            shared.report(AdapterFailure { lasted, ..AdapterFailure::own(what) });
         }
     }
 }
 
-async fn exit_of(exit: &mut Exit) -> anyhow::Error {
-    let status = timeout(EXIT_TIMEOUT, exit).await.ok().and_then(Result::ok);
+#[derive(Debug, thiserror::Error)]
+#[error("was killed or stopped by the host")]
+struct EndedByHost;
+
+/// Waits longer for the status if the run's verdict `depends_on_it`.
+async fn exit_of(exit: &mut Exit, depends_on_it: bool) -> anyhow::Error {
+    let status =
+        timeout(EXIT_TIMEOUT * if depends_on_it { 5 } else { 1 }, exit).await.ok().and_then(Result::ok);
     // A sandbox reports its program's signal as a shell does.
     if status.is_none_or(|status| status.signal() == Some(SIGKILL) || status.code() == Some(128 + SIGKILL)) {
         // If the machine is going down, this process is next, and a run survives that.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use coordination::timeouts::{LEADERLESS_LIMIT, MAX_SILENCE};
 use coordination::{Claim, Coordinator, Entry, Health, Lease, MachineName, Membership, RunId, Team};
 use parking_lot::Mutex as SyncMutex;
 use sandbox::health::{Cause, Monitor, Problem};
@@ -72,9 +73,9 @@ impl Host {
         *self.membership.lock() = membership;
     }
 
-    pub async fn has_only_nodes(&self) -> bool {
+    pub async fn is_still_needed(&self) -> bool {
         match &*self.occupancy.lock().await {
-            Occupancy::Let(hosting) => hosting.hosted_run.has_only_nodes().await,
+            Occupancy::Let(hosting) => hosting.hosted_run.is_still_needed().await,
             Occupancy::Free | Occupancy::Closed => false,
         }
     }
@@ -297,12 +298,16 @@ impl Host {
     }
 
     async fn keep_renewing(&self, hosted_run: &HostedRun) {
-        let renew = async || {
+        let mut was_controlled = false;
+        let mut renew = async || {
             // A local agent lives exactly as long as its run is wanted.
-            if matches!(self.config.folders, Folders::Local(_))
-                || hosted_run.is_controlled_from_here().await?
-            {
-                Claim::renew(&self.store(), &hosted_run.claim).await?;
+            let is_controlled = matches!(self.config.folders, Folders::Local(_))
+                || hosted_run.is_controlled_from_here().await?;
+            // The run's command needs the recorders once it has given the controllers up, which is later if they freeze.
+            if std::mem::replace(&mut was_controlled, is_controlled) || is_controlled {
+                let ttl =
+                    Claim::TTL + LEADERLESS_LIMIT + if is_controlled { MAX_SILENCE } else { Duration::ZERO };
+                Claim::renew_for(&self.store(), &hosted_run.claim, ttl).await?;
             }
             anyhow::Ok(())
         };

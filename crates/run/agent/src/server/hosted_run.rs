@@ -333,9 +333,12 @@ impl HostedRun {
         .await
     }
 
-    pub async fn has_only_nodes(&self) -> bool {
-        self.roles().is_empty()
-            && self.sandbox.read().await.as_ref().is_some_and(|sandbox| !sandbox.nodes().is_empty())
+    /// Whether there are only nodes here, or a role that has not been replaced.
+    pub async fn is_still_needed(&self) -> bool {
+        if self.roles().is_empty() {
+            return self.sandbox.read().await.as_ref().is_some_and(|sandbox| !sandbox.nodes().is_empty());
+        }
+        self.has_registered_role(|_| true).await.unwrap_or(false)
     }
 
     fn disk_of(&self, node: NodeId) -> Option<KeptDisk> {
@@ -543,7 +546,11 @@ impl HostedRun {
 
     /// Whether a controller runs here and still holds its lease.
     pub async fn is_controlled_from_here(&self) -> anyhow::Result<bool> {
-        for role in self.roles().iter().filter(|role| role.kind == RoleKind::Controller && role.is_alive()) {
+        self.has_registered_role(|kind| kind == RoleKind::Controller).await
+    }
+
+    async fn has_registered_role(&self, is_wanted: fn(RoleKind) -> bool) -> anyhow::Result<bool> {
+        for role in self.roles().iter().filter(|role| is_wanted(role.kind) && role.is_alive()) {
             if self.store.get(&Role::key(role.kind, &role.name)).await?.is_some() {
                 return Ok(true);
             }

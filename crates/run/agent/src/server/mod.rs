@@ -133,15 +133,18 @@ async fn join(config: &Config, machine: &Machine) -> anyhow::Result<Membership> 
     }
 }
 
-/// Returns when this incarnation must end. A lost lease ends it if there are roles here, since they have been
-/// replaced. A node is never recreated elsewhere, so it needs no fencing and keeps running.
+/// Returns when this incarnation must end. A lost lease ends it if the roles here have been replaced. A node is never
+/// recreated elsewhere, so it needs no fencing and keeps running, and so does a role that its run has waited for.
 async fn keep_membership(host: &Host, machine: &Machine) {
     loop {
         host.lease().lost().await;
-        if !host.has_only_nodes().await {
+        if !host.is_still_needed().await {
             return;
         }
-        warn!("{} has lost its lease in the fleet, and keeps its nodes while it joins again", machine.name);
+        warn!(
+            "{} has lost its lease in the fleet, and keeps what it hosts while it joins again",
+            machine.name
+        );
         match timeout(ABSENCE_LIMIT, join(&host.config, machine)).await.context("joining timed out").flatten()
         {
             Ok(membership) => host.rejoin(membership),

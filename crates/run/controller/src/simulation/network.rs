@@ -22,9 +22,8 @@ use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-/// Longer than the store's own retry limit, so that its retries, whose pauses are not seeded, never run.
-const STORE_CALL_TIMEOUT: Duration =
-    coordination::timeouts::COORDINATION_OUTAGE_TIMEOUT.saturating_add(Duration::from_secs(1));
+/// Longer than a role waits for the store, so that the store's retries, whose pauses are not seeded, never run.
+const STORE_CALL_TIMEOUT: Duration = coordination::timeouts::MAX_OUTAGE.saturating_mul(2);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Answers calls by name, in JSON.

@@ -200,7 +200,10 @@ impl Oracle {
         for write in &batch.writes {
             let Write::Put { key, json, .. } = write else { continue };
             let key = key.split_once("/runs/run/").expect("a role writes only within its run").1;
-            if ["receipts/", "roles/", "exit-errors/", "violations/"].iter().any(|own| key.starts_with(own)) {
+            if ["receipts/", "roles/", "heartbeats/", "exit-errors/", "violations/"]
+                .iter()
+                .any(|own| key.starts_with(own))
+            {
                 continue;
             }
             let (leader, truth) = (self.leader(kind), &mut *self.truth.lock());
@@ -299,7 +302,11 @@ impl Oracle {
             before.is_some_and(|before| before.began != episode.began && before.ending.is_none());
         truth.require(!follows_open_episode, || "heal: an episode began before the last had ended".into());
         if let Some(
-            ending @ (Ending::Recovered(_) | Ending::Abandoned(_) | Ending::Spoiled(_) | Ending::Retried(_)),
+            ending @ (Ending::Recovered(_)
+            | Ending::Abandoned(_)
+            | Ending::Spoiled(_)
+            | Ending::Retried(_)
+            | Ending::Interrupted(_)),
         ) = &episode.ending
         {
             let left = truth.effects_at(self.network.now());

@@ -16,8 +16,8 @@ use agent::{Agent, Launch, RelativePath, RoleId};
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
 use clock::Bounds;
-use coordination::timeouts::{CLOCK_FRESHNESS, ROLE_LEASE_TTL};
-use coordination::{Access, Assignment, Coordinator, Lease, RoleContext, RoleKind};
+use coordination::timeouts::CLOCK_FRESHNESS;
+use coordination::{Access, Assignment, Coordinator, RoleContext, RoleKind};
 use futures::FutureExt;
 use history::{Anomaly, Interval, Moment, NodeId, Time};
 use live_check::Assembly;
@@ -111,12 +111,9 @@ impl Process {
             settings: launch.settings,
         };
         fs::create_dir_all(&assignment.folder)?;
-        let (lease, renewal) = Lease::take_with_renewal(&access.store, ROLE_LEASE_TTL).await?;
-        let serve = async {
-            let listener = Listener::unbound(address(name.as_str()));
-            let context = RoleContext::register(assignment, access, listener, lease).await?;
-            context.hold(|context| self.serve(context)).await
-        };
+        let listener = Listener::unbound(address(name.as_str()));
+        let (context, renewal) = RoleContext::register(assignment, access, listener).await?;
+        let serve = context.hold(|context| self.serve(context));
         tokio::select! {
             biased;
             ended = fleet.network.run_unless_hung(&name, serve) => ended,
@@ -518,6 +515,10 @@ impl crate::world::World for Process {
 
     async fn maintain_record(&self) -> Result<Infallible> {
         pending().await
+    }
+
+    async fn can_spare_recorders(&self, _: &[coordination::Role]) -> Result<bool> {
+        Ok(self.can_reach(RoleKind::Recorder))
     }
 
     async fn seal_record(&self) -> Result<Manifest> {

@@ -249,6 +249,7 @@ impl BatchRun<'_, '_> {
         if matches!(episode.ending.insert(ending), Ending::Recovered(_)) {
             self.check_overlap(&mut episode).await;
         }
+        executor.discount_incidents(&mut episode);
         if !executor.finishing.is_cancelled() && self.past.plan_retry(&episode, turn) {
             episode.ending = Some(Ending::Retried(executor.cluster.now().latest));
         } else if episode.script.optional {
@@ -307,6 +308,7 @@ impl Executor {
 
     pub(crate) fn conclude_batch(&self, ending: Option<&Ending>, past: &mut ScheduleState<'_>) {
         past.end_batch(ending);
+        self.awaits_service.store(true, std::sync::atomic::Ordering::Relaxed);
         self.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
     }
 }

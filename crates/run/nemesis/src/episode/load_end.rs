@@ -55,6 +55,11 @@ impl LoadEnd {
         *self.0.lock() = Gate::Open;
     }
 
+    /// For a schedule that goes on after all.
+    pub fn forbid(&self) {
+        *self.0.lock() = Gate::Closed;
+    }
+
     /// Returns once the nemesis has stopped waiting for the store, and the load may end at any time.
     pub async fn guard(&self, executor: &Executor) {
         let (Executor { traffic, plan, .. }, now) = (executor, || -> Time { executor.cluster.now().latest });

@@ -49,7 +49,11 @@ impl Executor {
         Ok(match self.machine_monitor.unless_outage(recover).await {
             Some(recovered) if self.log_if_unready(healed, &recovered).await => Ending::NoRecovery,
             Some(recovered) => self.ending(recovered, Ending::Recovered),
-            None => self.ending(self.recover_with_retries(faults, fault_budget).await?, Ending::Spoiled),
+            None => {
+                let void =
+                    if self.machine_monitor.was_paused() { Ending::Interrupted } else { Ending::Spoiled };
+                self.ending(self.recover_with_retries(faults, fault_budget).await?, void)
+            }
         })
     }
 
@@ -240,8 +244,9 @@ impl Executor {
         }
         let (limit, mut last_error) =
             (outage_timeout(&self.plan), "the nodes' machines kept becoming unreachable".to_owned());
-        let why = match timeout(limit, self.heal_until_ready(faults, fault_budget, &mut last_error)).await {
-            Ok(outcome) => match outcome? {
+        let heal = self.heal_until_ready(faults, fault_budget, &mut last_error);
+        let why = match self.store.active_time().timeout(limit, Box::pin(heal)).await {
+            Some(outcome) => match outcome? {
                 Ok(evidence) => {
                     fault_budget.note_recovery(&self.plan);
                     fault_budget.write(&self.store).await?;
@@ -251,7 +256,7 @@ impl Executor {
                 }
                 Err(refusal) => refusal,
             },
-            Err(_) => match names(&self.machine_monitor.missing()).as_slice() {
+            None => match names(&self.machine_monitor.missing()).as_slice() {
                 [] => format!("the store was still not ready after {limit:?}: {last_error}"),
                 missing => format!("{} did not come back within {limit:?}", missing.join(" ")),
             },

@@ -5,6 +5,7 @@ mod running;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use adapters::{Retries, Shard};
@@ -59,6 +60,8 @@ pub(crate) struct Executor {
     pub unhealed: Mutex<Vec<Injection>>,
     /// Set once a recovery of this nemesis has undone every fault.
     pub has_undone_faults: SetOnce<()>,
+    /// Whether the whole store has yet to serve after the last batch.
+    pub awaits_service: AtomicBool,
     pub suspension: Suspension,
     pub finishing: CancellationToken,
 }
@@ -99,7 +102,13 @@ impl Executor {
             ),
             desired,
             failures,
-            machine_monitor: MachineMonitor::new(cluster.clone(), incidents, nodes.collect(), last_seen),
+            machine_monitor: MachineMonitor::new(
+                cluster.clone(),
+                incidents,
+                nodes.collect(),
+                last_seen,
+                store.active_time(),
+            ),
             windows: Windows::new(cluster.clone(), log.clone(), !episodes.is_empty()).await?,
             leaders,
             plan,
@@ -114,6 +123,7 @@ impl Executor {
             in_force: watch::Sender::default(),
             unhealed: Mutex::new(unhealed),
             has_undone_faults: SetOnce::new(),
+            awaits_service: AtomicBool::new(false),
             suspension: Suspension::default(),
             finishing: CancellationToken::new(),
         })

@@ -91,6 +91,7 @@ pub(crate) struct Reports {
     last_paused: Option<Time>,
     is_paused: bool,
     last_stall: Option<Time>,
+    last_incident: Option<Time>,
 }
 
 impl Traffic {
@@ -125,6 +126,11 @@ impl Traffic {
     /// See [`DriverReport::probed`].
     pub fn probed(&self) -> Option<Interval> {
         self.reports.borrow().probed
+    }
+
+    /// See [`DriverReport::last_incident`].
+    pub fn last_incident(&self) -> Option<Time> {
+        self.reports.borrow().last_incident
     }
 
     /// When a driver last stalled, or a report lacked one.
@@ -230,6 +236,7 @@ impl Reports {
         let DriverReport { stretches, outstanding, reads, writes, nodes, .. } = report;
         (self.as_of, self.probed) = (report.as_of.or(self.as_of), report.probed);
         self.last_stall = report.last_stall.or(self.last_stall);
+        self.last_incident = report.last_incident.or(self.last_incident);
         self.last_absence = report.is_partial.then_some(now).or(self.last_absence);
         if std::mem::replace(&mut self.is_paused, report.is_paused) || report.is_paused {
             self.last_paused = Some(now);

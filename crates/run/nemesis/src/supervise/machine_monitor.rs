@@ -2,12 +2,16 @@
 //!
 //! It polls even while a fault holds the node, since that is when an outage matters most. Its alarm stays raised after
 //! the machine has returned, so that no outage is missed between two checks.
+//!
+//! A pause of the tester raises the alarm too. Nobody watched the nodes or timed the faults meanwhile, so it calls for the
+//! same steps: stop the episode, fence, heal everything, and start again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use agent::SurvivingState;
+use coordination::ActiveTime;
 use futures::future::join_all;
 use history::{NodeId, Time};
 use parking_lot::Mutex;
@@ -29,6 +33,9 @@ pub(crate) struct MachineMonitor {
     view: watch::Sender<View>,
     /// When each node was last known to exist.
     last_seen: Mutex<BTreeMap<NodeId, Time>>,
+    active_time: ActiveTime,
+    /// Earlier pauses of the tester have been dealt with.
+    calm_since: Mutex<Instant>,
 }
 
 #[derive(Default)]
@@ -47,9 +54,19 @@ impl MachineMonitor {
         incidents: Incidents,
         nodes: Nodes,
         last_seen: Time,
+        active_time: &ActiveTime,
     ) -> MachineMonitor {
         let last_seen = Mutex::new(nodes.iter().map(|node| (*node, last_seen)).collect());
-        MachineMonitor { cluster, incidents, nodes, view: watch::Sender::default(), last_seen }
+        let (active_time, calm_since) = (active_time.clone(), Mutex::new(Instant::now()));
+        MachineMonitor {
+            cluster,
+            incidents,
+            nodes,
+            view: watch::Sender::default(),
+            last_seen,
+            active_time,
+            calm_since,
+        }
     }
 
     /// The last time at which all these `nodes` are known to have existed. `None` if there are none.
@@ -68,16 +85,35 @@ impl MachineMonitor {
     }
 
     pub fn is_alarmed(&self) -> bool {
-        self.view.borrow().alarm
+        self.was_paused() || self.view.borrow().alarm
     }
 
-    /// The latest alarm's outage began after this.
+    /// Whether a pause of the tester is among the causes of the alarm.
+    pub fn was_paused(&self) -> bool {
+        self.first_pause().is_some()
+    }
+
+    fn first_pause(&self) -> Option<Instant> {
+        self.active_time.first_pause_since(*self.calm_since.lock())
+    }
+
+    /// What raised the alarm began after this.
     pub fn first_silence(&self) -> Option<Time> {
-        self.view.borrow().first_silence
+        let place = |pause: Instant| {
+            Time(self.cluster.now().earliest.0.saturating_sub_unsigned(pause.elapsed().as_nanos() as u64))
+        };
+        let view = self.view.borrow();
+        let outage = view.first_silence.filter(|_| view.alarm);
+        self.first_pause().map(place).into_iter().chain(outage).min_by_key(|time| time.0)
     }
 
     pub async fn alarm(&self) {
-        self.view.subscribe().wait_for(|view| view.alarm).await.expect("we are the sender");
+        let (mut view, calm_since) = (self.view.subscribe(), *self.calm_since.lock());
+        tokio::select! {
+            biased;
+            _ = view.wait_for(|view| view.alarm) => {}
+            () = self.active_time.await_pause_since(calm_since) => {}
+        }
     }
 
     /// Does `work`, and returns `None` if an outage began before it ended or is found just afterwards.
@@ -95,14 +131,16 @@ impl MachineMonitor {
         tokio::select! {
             biased;
             () = self.alarm() => None,
-            outcome = work => Some(outcome),
+            outcome = work => Some(outcome).filter(|_| !self.was_paused()),
         }
     }
 
-    /// Waits until every machine answers, and returns the nodes that died there. If there are none, the
+    /// Waits until the tester runs and every machine answers, and returns the nodes that died there. If there are none, the
     /// outage is over and the alarm is lowered.
     pub async fn lost_nodes(&self) -> BTreeMap<NodeId, SurvivingState> {
         let all_answer = |view: &View| view.missing.values().all(Option::is_some);
+        self.active_time.resumed().await;
+        *self.calm_since.lock() = Instant::now();
         self.view.subscribe().wait_for(all_answer).await.expect("we are the sender");
         let mut lost_nodes = BTreeMap::new();
         self.view.send_modify(|view| {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use record::{CHUNK_BYTES, FrameNo, Frames, StreamId};
 use results::event_log::LoggedEvent;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tracing::warn;
 
 use crate::catalog::{Catalog, View};
@@ -53,17 +53,13 @@ impl Follower {
 
     /// Asks until some recorder of each quorum has answered, or every recorder that is left.
     async fn survey(&self) -> Result<(Survey, Catalog)> {
-        let began = Instant::now();
+        let began = self.world.active_time().stopwatch();
         loop {
             // The catalog comes second, since a writer that moves to other recorders lists how far it had come.
             let survey = Survey::take(&*self.world, false).await?;
             let catalog = Catalog::read(&*self.world).await?;
             let is_known = |listing: &Listing| {
-                let answers =
-                    listing.segment.recorders.iter().filter(|recorder| survey.has_answer_of(recorder));
-                !listing.holds_events()
-                    || listing.closure().is_some()
-                    || answers.count() >= listing.segment.fences_needed()
+                !listing.holds_events() || listing.closure().is_some() || survey.can_fence(&listing.segment)
             };
             if survey.silent == 0 || catalog.listings.iter().all(is_known) {
                 return Ok((survey, catalog));

@@ -12,7 +12,7 @@ use coordination::timeouts::CLOCK_STAMP_TIMEOUT;
 use coordination::{Role, RoleKind, RoleName};
 use futures::future::{join_all, try_join_all};
 use record::{Closure, Position, Proof};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use super::StreamManager;
@@ -48,7 +48,7 @@ impl StreamManager {
 
     /// Returns a catalog in which all the chosen streams are closed.
     pub(super) async fn close_all(&self, chosen: impl Fn(&Listing) -> bool) -> Result<Catalog> {
-        let began = Instant::now();
+        let began = self.world.active_time().stopwatch();
         loop {
             let catalog = Catalog::read(&*self.world).await?;
             let open =
@@ -94,7 +94,9 @@ impl StreamManager {
         let at = match urgency {
             _ if listing.holds_events() => None,
             Urgency::None => Some((self.stamp)().await),
-            Urgency::Soon | Urgency::LastTry => timeout(CLOCK_STAMP_TIMEOUT, (self.stamp)()).await.ok(),
+            Urgency::Soon | Urgency::LastTry => {
+                world.active_time().timeout(CLOCK_STAMP_TIMEOUT, (self.stamp)()).await
+            }
         };
         let state = State::Closed(Closure { end, proof, at });
 

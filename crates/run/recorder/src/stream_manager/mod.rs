@@ -11,12 +11,13 @@ mod survey;
 use std::sync::Arc;
 
 use anyhow::Result;
-use coordination::RoleContext;
 use coordination::timeouts::RECORD_SURVEY_INTERVAL;
+use coordination::{Coordinator, Role, RoleKind};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use history::Time;
 use record::{FrameNo, Proof};
+use rpc::Dialer;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
@@ -54,15 +55,16 @@ pub struct Health {
 
 impl StreamManager {
     /// `stamp` gives a reading of the reference clock that was taken after it was called.
-    pub fn new<F>(
-        context: &RoleContext,
+    pub fn of_run<F>(
+        store: &Coordinator,
+        dialer: &Dialer,
         policy: Policy,
         stamp: impl Fn() -> F + Send + Sync + 'static,
     ) -> StreamManager
     where
         F: Future<Output = Time> + Send + 'static,
     {
-        StreamManager::new_in(RealWorld::around(context), policy, stamp)
+        StreamManager::new_in(Arc::new(RealWorld::of_run(store, dialer)), policy, stamp)
     }
 
     pub(crate) fn new_in<F>(
@@ -110,6 +112,18 @@ impl StreamManager {
 
     pub fn health(&self) -> Health {
         *self.health.borrow()
+    }
+
+    /// Whether the record would stay whole without the `silent` recorders: the others show that they have every settled
+    /// frame, and are enough to prove where each open stream ends.
+    pub async fn can_spare(&self, silent: &[Role]) -> Result<bool> {
+        let catalog = Catalog::read(&*self.world).await?;
+        let mut others = self.world.live(RoleKind::Recorder).await?;
+        others.retain(|recorder| !silent.contains(recorder));
+        let survey = Survey::of(&*self.world, others, false).await;
+        let is_provable =
+            |listing: &Listing| listing.closure().is_some() || survey.can_fence(&listing.segment);
+        Ok(catalog.listings.iter().all(is_provable) && self.assess(&catalog, &survey).missing_frames == 0)
     }
 
     async fn keep_copies(&self) -> Result<()> {

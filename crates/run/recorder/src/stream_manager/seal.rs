@@ -101,7 +101,7 @@ impl StreamManager {
 
     /// Surveys audited disks, until all copies are there or no more can be done about it.
     async fn audit(&self, catalog: &Catalog) -> Result<Survey> {
-        let (began, mut deadline) = (Instant::now(), None);
+        let (began, mut deadline) = (self.world.active_time().stopwatch(), None);
         loop {
             let survey = Survey::take(&*self.world, true).await?;
             // The first survey may have waited as long for a silent recorder.

@@ -12,6 +12,7 @@ use record::{FrameNo, Position, Stream};
 use tokio::time::Instant;
 use tracing::debug;
 
+use crate::listing::Segment;
 use crate::message::{Holding, Inventory, Request, Response};
 use crate::world::{World, ask};
 use crate::{Policy, lock};
@@ -38,7 +39,11 @@ pub struct Extent<'a> {
 impl Survey {
     /// With `audit`, each recorder checks its disk before it answers.
     pub async fn take(world: &dyn World, audit: bool) -> Result<Survey> {
-        let live = world.live(RoleKind::Recorder).await?;
+        Ok(Survey::of(world, world.live(RoleKind::Recorder).await?, audit).await)
+    }
+
+    /// As [`take`](Self::take), as if only these recorders were `live`.
+    pub async fn of(world: &dyn World, live: Vec<Role>, audit: bool) -> Survey {
         let limit = if audit { AUDIT_LIMIT } else { INVENTORY_LIMIT };
         let answers =
             join_all(live.iter().map(|one| ask(world, one, Request::Inventory { audit }, limit))).await;
@@ -54,11 +59,13 @@ impl Survey {
                 _ => survey.silent += 1,
             }
         }
-        Ok(survey)
+        survey
     }
 
-    pub fn has_answer_of(&self, recorder: &Role) -> bool {
-        self.answers.iter().any(|(answered, _)| answered == recorder)
+    /// Whether some recorder of each of the segment's quorums has answered.
+    pub fn can_fence(&self, segment: &Segment) -> bool {
+        let answers = self.answers.iter().filter(|(recorder, _)| segment.recorders.contains(recorder));
+        answers.count() >= segment.fences_needed()
     }
 
     /// The furthest that the stream's writer has told any recorder it is acknowledged.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coordination::timeouts::DRIVER_RECORD_TIMEOUT;
-use coordination::{Role, RoleKind, RoleName};
+use coordination::{Role, RoleKind, RoleName, Stopwatch};
 use futures::stream::{FuturesUnordered, StreamExt};
 use history::Time;
 use record::{Closure, FrameNo, Position, Proof};
@@ -44,7 +44,7 @@ pub struct Replicator {
     append_limit: Duration,
     last_failure: Option<Instant>,
     /// When the stream stalled for lack of recorders, and the latest reason.
-    stalled: Option<(Instant, String)>,
+    stalled: Option<(Stopwatch, String)>,
 }
 
 struct Copy {
@@ -222,7 +222,8 @@ impl Replicator {
         if self.buffer.is_settled() || self.listing.holds_events() {
             return;
         }
-        let since = self.stalled.take().map_or_else(Instant::now, |(since, _)| since);
+        let since =
+            self.stalled.take().map_or_else(|| self.world.active_time().stopwatch(), |(since, _)| since);
         self.stalled = Some((since, why));
     }
 

@@ -51,7 +51,8 @@ impl Stage {
         let (test_cluster, folder) = (TestCluster::start().await.unwrap(), tempfile::tempdir().unwrap());
         let context =
             test_cluster.context(RoleKind::Controller, "controller", "m", folder.path(), &()).await.unwrap();
-        let stream_manager = StreamManager::new(&context, policy, || async { stamp() });
+        let stream_manager =
+            StreamManager::of_run(&context.store, &context.dialer, policy, || async { stamp() });
         let tending = stream_manager.clone();
         let mut stage = Stage {
             tail: tokio::spawn(follow(Tail::follow(&context))),

@@ -62,7 +62,11 @@ impl Backend for Embedded {
     }
 
     async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
-        Ok(self.change(|table| table.renew(lease)))
+        Ok(self.change(|table| table.renew(lease, None)))
+    }
+
+    async fn renew_for(&self, lease: LeaseId, ttl: Duration) -> Result<bool, Error> {
+        Ok(self.change(|table| table.renew(lease, Some(ttl))))
     }
 
     async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {

@@ -85,8 +85,11 @@ impl Table {
         lease
     }
 
-    pub fn renew(&mut self, lease: LeaseId) -> bool {
-        self.leases.get_mut(&lease).map(|ttl| ttl.left = ttl.whole).is_some()
+    pub fn renew(&mut self, lease: LeaseId, new_ttl: Option<Duration>) -> bool {
+        let Some(term) = self.leases.get_mut(&lease) else { return false };
+        term.whole = new_ttl.unwrap_or(term.whole);
+        term.left = term.whole;
+        true
     }
 
     pub fn revoke(&mut self, lease: LeaseId) {

@@ -51,6 +51,27 @@ impl Etcd {
     async fn call<M: Method>(&self, request: M) -> Result<M::Reply, Error> {
         self.members.attempt(|client| async move { client.call(request).await }).await
     }
+
+    async fn write_heartbeat(&self, lease: LeaseId, new_ttl: Option<Duration>) -> Result<bool, Error> {
+        let key = heartbeat(lease);
+        let value = new_ttl.map(|ttl| ttl.as_millis().to_string().into()).unwrap_or_default();
+        let beat = kv::Put {
+            key: key.clone().into(),
+            value,
+            ignore_value: new_ttl.is_none(),
+            ignore_lease: true,
+            ..Default::default()
+        };
+        let compare = vec![Compare::holds_other_than(&*key, ENDED)];
+        let success = vec![Request::Put(beat).into(), read_step(&key), read_step(RESTORED)];
+        let reply = self.write(Txn { compare, success, failure: Vec::new() }).await?;
+        match reply.found(&key).zip(reply.found(RESTORED)) {
+            Some((beat, restored)) if beat.create_revision < restored.mod_revision => {
+                self.revoke(lease).await.map(|()| false)
+            }
+            _ => Ok(reply.succeeded),
+        }
+    }
 }
 
 #[async_trait]
@@ -112,18 +133,11 @@ impl Backend for Etcd {
     }
 
     async fn renew(&self, lease: LeaseId) -> Result<bool, Error> {
-        let key = heartbeat(lease);
-        let beat =
-            kv::Put { key: key.clone().into(), ignore_value: true, ignore_lease: true, ..Default::default() };
-        let compare = vec![Compare::holds_other_than(&*key, ENDED)];
-        let success = vec![Request::Put(beat).into(), read_step(&key), read_step(RESTORED)];
-        let reply = self.write(Txn { compare, success, failure: Vec::new() }).await?;
-        match reply.found(&key).zip(reply.found(RESTORED)) {
-            Some((beat, restored)) if beat.create_revision < restored.mod_revision => {
-                self.revoke(lease).await.map(|()| false)
-            }
-            _ => Ok(reply.succeeded),
-        }
+        self.write_heartbeat(lease, None).await
+    }
+
+    async fn renew_for(&self, lease: LeaseId, ttl: Duration) -> Result<bool, Error> {
+        self.write_heartbeat(lease, Some(ttl)).await
     }
 
     async fn revoke(&self, lease: LeaseId) -> Result<(), Error> {

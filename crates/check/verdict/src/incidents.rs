@@ -1,0 +1,91 @@
+//! What follows from the tester's [incidents](results::incidents): their time is not counted, and the limits on the
+//! clocks apply only to the time that is.
+//!
+//! An operation with wide time bounds is still checked, under those bounds. It may hide a stale read, which is why its
+//! time earns nothing, but it can't make a correct store look wrong.
+
+use std::time::Duration;
+
+use history::{Interval, Skew, Time};
+use plan::Plan;
+use results::event_log::IncidentKind;
+use results::incidents::{Incident, Incidents};
+
+use crate::availability::Spans;
+use crate::{Analysis, Facts, Load};
+
+/// How long the tester may take to notice an incident. The load may end, and so may a fault, before it has.
+const DETECTION_ALLOWANCE: Duration = Duration::from_secs(6);
+/// How long after an incident the stream of a driver that was lost in it may be closed.
+const CLOSING_ALLOWANCE: Duration = Duration::from_secs(15);
+
+impl Facts {
+    pub fn incidents(&self) -> Incidents {
+        Incidents::of(&self.log)
+    }
+
+    /// How much of the load lay in incidents.
+    pub fn uncounted(&self) -> Duration {
+        let Some(Load { start, end: Some(end) }) = self.load else { return Duration::ZERO };
+        self.incidents().within(Interval { from: start, until: end })
+    }
+
+    /// The parts of the `intervals` that lie in no incident.
+    pub(crate) fn counted(&self, intervals: impl IntoIterator<Item = Interval>) -> Vec<Interval> {
+        let calm = self.incident_spans().gaps_after(Duration::ZERO);
+        intervals.into_iter().flat_map(|interval| calm.within(interval)).collect()
+    }
+
+    pub(crate) fn incident_spans(&self) -> Spans {
+        self.incidents().iter().map(Incident::during).collect()
+    }
+}
+
+/// Why a run of `plan` can't pass, if it has lost too much time to incidents.
+pub fn too_many_incidents(plan: &Plan, uncounted: Duration) -> Option<String> {
+    let limit = plan.tester.max_extension;
+    (uncounted > limit).then(|| {
+        format!(
+            "incidents took {uncounted:.1?} of the load, and tester.max_extension lets it make up for only {limit:.0?}"
+        )
+    })
+}
+
+/// Why the load did not make up for its incidents, if it did not.
+pub(crate) fn not_made_up(facts: &Facts, load: Interval) -> Option<String> {
+    let (lasted, uncounted) = (load.until.since(load.from), facts.uncounted());
+    let (counted, planned) = (lasted.saturating_sub(uncounted), facts.plan.workload.duration);
+    // A load that was cut short has a reason of its own.
+    let is_short = lasted >= planned && counted + DETECTION_ALLOWANCE.min(planned / 2) < planned;
+    too_many_incidents(&facts.plan, uncounted).or_else(|| {
+        is_short
+            .then(|| format!("only {counted:.1?} of the planned {planned:.0?} of load lay outside incidents"))
+    })
+}
+
+/// Whether a fault that was in force during `window` lay wholly in an incident that the tester had noticed.
+pub(crate) fn covers_fault(incidents: &Spans, window: Interval) -> bool {
+    let covers = |span: &Interval| {
+        (span.from + DETECTION_ALLOWANCE).0 <= window.from.0 && window.until.0 <= span.until.0
+    };
+    incidents.touching(window).iter().any(covers)
+}
+
+/// Whether each operation whose skew bound is over the plan's limit began in an incident, or may have lasted into one.
+pub(crate) fn account_for_skew(facts: &Facts, analysis: &Analysis) -> bool {
+    let (limit, spans) = (Skew(facts.plan.tester.skew_limit.as_nanos() as u64), facts.incident_spans());
+    let longest = analysis.series.step() + 2 * facts.plan.workload.timeout;
+    let mut wide = analysis.series.points().filter(|(_, point)| point.max_skew > limit);
+    facts.incidents().iter().any(|incident| incident.kind == IncidentKind::WideSkew)
+        && wide.all(|(start, point)| {
+            let from = Time(start.0.saturating_sub_unsigned(point.max_skew.0));
+            !spans.touching(Interval { from, until: start + longest }).is_empty()
+        })
+}
+
+/// The length of the incidents that a driver may have been lost in, if its stream was `closed` then.
+pub(crate) fn before_closing(facts: &Facts, closed: Time) -> Duration {
+    let from = Time(closed.0.saturating_sub_unsigned(CLOSING_ALLOWANCE.as_nanos() as u64));
+    let spans = facts.incident_spans();
+    spans.touching(Interval { from, until: closed }).iter().map(|span| span.until.since(span.from)).sum()
+}
