@@ -36,14 +36,14 @@ pub struct CiFlags {
 /// The verdict of one command, however many runs it made.
 #[derive(Serialize)]
 pub struct Outcome<'a> {
-    plan: &'a str,
-    verdict: Verdict,
+    pub plan: &'a str,
+    pub verdict: Verdict,
     /// The verdict without the known failures.
-    verdict_of_new_failures: Verdict,
-    runs: usize,
+    pub verdict_of_new_failures: Verdict,
+    pub runs: usize,
     /// The first failure of each signature.
-    failures: Vec<&'a Failure>,
-    folder: &'a Path,
+    pub failures: Vec<&'a Failure>,
+    pub folder: &'a Path,
 }
 
 impl<'a> Outcome<'a> {

@@ -24,9 +24,10 @@ const MAX_FAILURES: usize = 5;
 /// A shrunk failure often depends on a race.
 const REPLAYS: usize = 3;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Corpus {
     /// `None` if it lasts only as long as the command.
+    #[serde(skip)]
     folder: Option<PathBuf>,
     contents: Contents,
 }
@@ -110,6 +111,18 @@ impl Corpus {
                 .failures
                 .insert(0, Failure { signatures: signatures.to_vec(), limits: limits(plan), scripts });
             contents.failures.truncate(MAX_FAILURES);
+            Ok(())
+        });
+    }
+
+    pub fn covered(&self) -> &results::transitions::AllRuns {
+        self.contents.learned.covered()
+    }
+
+    /// Takes what was learned by a fleet's hunt, which began from a copy of this corpus.
+    pub fn take_learning_of(&mut self, other: Corpus) {
+        self.change(|contents| {
+            contents.learned = other.contents.learned;
             Ok(())
         });
     }

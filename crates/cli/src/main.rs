@@ -126,6 +126,9 @@ enum Command {
     /// Serve a run's reference clock. Agents start this.
     #[command(hide = true)]
     Clock(role::Arguments),
+    /// Make a hunt's runs on one machine of a fleet. Agents start this.
+    #[command(hide = true)]
+    Hunter(hunt::fleet::hunter::Arguments),
 }
 
 fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
@@ -154,6 +157,7 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Checker(_) => role::run(RoleKind::Checker),
         Command::Nemesis(_) => role::run(RoleKind::Nemesis),
         Command::Clock(_) => role::run(RoleKind::Clock),
+        Command::Hunter(_) => hunt::fleet::hunter::run(),
     }
 }
 

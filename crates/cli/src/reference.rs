@@ -53,7 +53,7 @@ pub fn schema(document: Document) -> Result<ExitCode> {
         Document::Result => as_written::<verdict::RunResult>(),
         Document::Check => as_written::<analysis::batch::Checked>(),
         Document::Batch => as_written::<report::summary::Batch>(),
-        Document::Hunt => as_written::<crate::hunt::Hunt>(),
+        Document::Hunt => as_written::<crate::hunt::HuntResult>(),
         Document::Shrink => as_written::<crate::shrink::Shrunk>(),
     };
     let text = serde_json::to_string_pretty(&schema)? + "\n";

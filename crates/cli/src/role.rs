@@ -44,7 +44,7 @@ where
 }
 
 /// An agent whose program has been replaced on disk starts roles of the new build, while it reports the old one.
-fn require_build(of_agent: &str) -> anyhow::Result<()> {
+pub fn require_build(of_agent: &str) -> anyhow::Result<()> {
     anyhow::ensure!(
         of_agent == BUILD,
         "the program on this machine is build {BUILD}, and its agent is build {of_agent}: restart the agent"

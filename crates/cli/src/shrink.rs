@@ -2,6 +2,9 @@
 //!
 //! The crate `shrink` chooses the runs. This makes them, and keeps the best plan so far on disk.
 
+pub mod in_hunt;
+pub mod plan_file;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
@@ -21,6 +24,7 @@ use shrink::{Best, Origin, Search, Trial};
 use tokio::time::Instant;
 use verdict::{Failure, RunDir, RunResult, Verdict};
 
+use self::plan_file::{HEADER, Heading};
 use crate::claim::require_utf8;
 use crate::exit::usage;
 use crate::flags::{self, ModeFlags};
@@ -31,8 +35,6 @@ use crate::status_line::{StatusLine, clock};
 use crate::summary::row;
 
 const DEFAULT_FILE: &str = "shrunk.toml";
-/// How each plan that shrinking writes begins.
-const HEADER: &str = "# Failed with ";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -142,10 +144,8 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
         signatures.join(" or ")
     );
 
-    // A trial that ended at a known failure might never come to the one that is wanted.
-    let is_other = |failure: &Failure| failure.known.is_some() && !signatures.contains(&failure.signature);
     let on_failure =
-        if result.failures.iter().any(is_other) { OnFailure::Continue } else { OnFailure::ReadBack };
+        if has_other_known_failure(&result, &signatures) { OnFailure::Continue } else { OnFailure::ReadBack };
     let record = Record::in_run_folder(request.run).ok();
     let search = Search::new(plan, Origin::of(&facts, &result, &signatures, record.as_ref()), request.time);
     let (plan, kinds, reproduced, tries, run, runs, seconds, interrupted) = Default::default();
@@ -171,6 +171,15 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
     Shrinker { search, group, on_failure, shrunk, out: &out, scratch, began, time, example: None, seen, line }
         .run()
         .await
+}
+
+/// A trial that ended at such a failure might never come to the one that is wanted.
+fn has_other_known_failure(result: &RunResult, wanted: &[String]) -> bool {
+    result.failures.iter().any(|failure| failure.known.is_some() && !wanted.contains(&failure.signature))
+}
+
+fn kinds_of(plan: &Plan) -> Vec<String> {
+    plan.faults.planned_kinds().iter().map(|kind| kind.name().to_owned()).collect()
 }
 
 fn require_replaceable(out: &Path) -> Result<()> {
@@ -328,13 +337,9 @@ impl Shrinker<'_> {
                 clock(self.began.elapsed())
             ));
         }
-        let (path, signatures) = (std::path::absolute(self.out)?, self.shrunk.signatures.join(" or "));
-        let (folder, name) = path.parent().zip(path.file_name()).context("--out names no file")?;
-        let text =
-            format!("{HEADER}{signatures} in {reproduced} of {tries} runs.\n\n{}", plan.to_concise_toml()?);
-        verdict::write_derived(folder, &name.to_string_lossy(), &text)?;
-        plan.store.link_shipped_for(&path)?;
-        let kinds = plan.faults.planned_kinds().iter().map(|kind| kind.name().to_owned()).collect();
+        Heading { signatures: self.shrunk.signatures.clone(), reproduced, tries, fresh }
+            .write(plan, self.out)?;
+        let kinds = kinds_of(plan);
         self.shrunk = Shrunk {
             plan: Some(self.out.to_owned()),
             steps,
@@ -410,14 +415,12 @@ impl Shrunk {
         lines.extend(
             self.run.iter().map(|run| row("report", &run.join(report::html::FILE).display().to_string())),
         );
-        lines.extend(self.other_failure_rows());
+        lines.extend(self.describe_other_failures().map(|other| row("also", &other)));
         lines.join("\n") + "\n"
     }
 
-    pub fn other_failure_rows(&self) -> impl Iterator<Item = String> {
-        let also =
-            |other: &OtherFailure| row("also", &format!("{}, in {}", other.signature, other.run.display()));
-        self.other_failures.iter().map(also)
+    pub fn describe_other_failures(&self) -> impl Iterator<Item = String> {
+        self.other_failures.iter().map(|other| format!("{}, in {}", other.signature, other.run.display()))
     }
 }
 

@@ -36,6 +36,10 @@ pub struct RunResult {
     pub kinds_left_out: BTreeMap<FaultKind, String>,
     #[serde(default)]
     pub coverage: Coverage,
+    /// Whether every reason against a pass is a shortfall of the tester's load, faults or clocks, such as a saturated
+    /// machine causes. None of those can hide a failure of the store.
+    #[serde(default)]
+    pub only_lacks_coverage: bool,
     /// Unplanned events that affected the store.
     pub unplanned: Vec<Incident>,
     /// The intervals in which the tester could not test as planned. They earn no coverage.
@@ -212,6 +216,7 @@ impl RunResult {
                 Duration::try_from_secs_f64(load.seconds - load.uncounted_s).unwrap_or_default(),
             )
             .after(&facts.plan.faults.prior),
+            only_lacks_coverage: false,
             unplanned: facts.unplanned(),
             incidents: facts.incidents().to_vec(),
             events: facts.all_events(),

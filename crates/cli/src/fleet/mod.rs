@@ -2,6 +2,7 @@
 
 mod certs;
 mod drain;
+mod quota;
 mod runs;
 mod status;
 mod up;
@@ -23,15 +24,17 @@ pub enum Command {
     Drain(drain::Arguments),
     /// Let drained machines take runs again. For the operator.
     Resume(drain::Machines),
-    /// List your team's runs: waiting, running, unarchived and archived.
+    /// Limit the machines of a team's hunts. For the operator.
+    Quota(quota::Arguments),
+    /// List your team's hunts, and its runs: waiting, running, unarchived and archived.
     Runs(FleetFlags),
-    /// Follow a run to its verdict, and fetch its folder. Ctrl-C leaves the run alone.
+    /// Follow a run or a hunt to its verdict, and fetch its folder. Ctrl-C leaves it alone.
     Attach(crate::run::Attach),
-    /// End a run early, or take it out of the queue.
+    /// End a run or a hunt early, or take a run out of the queue.
     Cancel(runs::Cancel),
     /// Copy a run's folder to this machine, to read it or to check it again.
     Fetch(runs::Fetch),
-    /// Permanently delete a run that has ended, with its archive and any evidence.
+    /// Permanently delete a run or a hunt that has ended, with its archive and any evidence.
     Delete(runs::Delete),
 }
 
@@ -45,6 +48,7 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<ExitCode> {
             Command::Status(flags) => status::machines(&flags.access()?, output).await,
             Command::Drain(arguments) => drain::drain(&arguments, output).await,
             Command::Resume(machines) => drain::resume(&machines, output).await,
+            Command::Quota(arguments) => quota::run(&arguments, output).await,
             Command::Runs(flags) => status::runs(&flags.access()?, output).await,
             Command::Cancel(arguments) => runs::cancel(&arguments, output).await,
             Command::Delete(arguments) => runs::delete(&arguments, output).await,

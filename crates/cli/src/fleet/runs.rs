@@ -16,6 +16,7 @@ use crate::claim::{self, Purpose};
 use crate::exit;
 use crate::flags::FleetFlags;
 use crate::folder::add_report;
+use crate::hunt::fleet::{is_hunt, manage};
 use crate::output::Output;
 use crate::run::Retrieved;
 
@@ -72,14 +73,29 @@ pub async fn delete(Delete { run, team, flags }: &Delete, output: Output) -> any
     let access = flags.access()?;
     let team = team.clone().or(access.credentials.team().ok());
     let team = team.ok_or_else(|| exit::usage("give --team, to say whose run it is"))?;
-    if claim_of(&access, run).await?.is_some_and(|claim| claim.team == team) {
+    if !is_hunt(run) {
+        if !delete_run(&access, &team, run).await? {
+            return Err(exit::usage(format!("no machine has anything of run {run} of team {team}")));
+        }
+        return output.print(&json!({"deleted": run}), || format!("Run {run} has been deleted.\n"));
+    }
+    for kept in manage::kept_runs(&access, &team, run).await? {
+        delete_run(&access, &team, &kept).await?;
+    }
+    manage::forget(&access.store, &team, run).await?;
+    output.print(&json!({"deleted": run}), || format!("{run} has been deleted, with its runs.\n"))
+}
+
+/// Returns whether the fleet had anything of the run.
+async fn delete_run(access: &Access, team: &Team, run: &RunId) -> anyhow::Result<bool> {
+    if claim_of(access, run).await?.is_some_and(|claim| claim.team == *team) {
         return Err(exit::usage(format!("run {run} has not ended; cancel it first")));
     }
     // A spec that another build wrote may be unreadable, and the run must still be deletable.
-    let run_spec = RunSpec::load(&access.store.of_run(&team, run)).await.unwrap_or_default();
+    let run_spec = RunSpec::load(&access.store.of_run(team, run)).await.unwrap_or_default();
     let machines = run_spec.as_ref().map(RunSpec::machine_names).unwrap_or_default();
     let Deletion { was_found, pending } =
-        Archive::of_team(&access, &team, run).delete(&machines).await.map_err(exit::usage)?;
+        Archive::of_team(access, team, run).delete(&machines).await.map_err(exit::usage)?;
     let pending: Vec<_> = pending.iter().map(MachineName::as_str).collect();
     ensure!(
         pending.is_empty(),
@@ -87,14 +103,17 @@ pub async fn delete(Delete { run, team, flags }: &Delete, output: Output) -> any
          A machine that was away deletes its files by itself; run this command again once they are all back",
         pending.join(", ")
     );
-    if !was_found {
-        return Err(exit::usage(format!("no machine has anything of run {run} of team {team}")));
-    }
-    output.print(&json!({"deleted": run}), || format!("Run {run} has been deleted.\n"))
+    Ok(was_found)
 }
 
 pub async fn cancel(Cancel { run, force, flags }: &Cancel, output: Output) -> anyhow::Result<()> {
     let access = flags.access()?;
+    if is_hunt(run) {
+        manage::cancel(&access, run).await?;
+        return output.print(&json!({"cancelled": run, "freed": false}), || {
+            format!("{run} will end its runs and stop.\n")
+        });
+    }
     let Some(claim) = claim_of(&access, run).await? else {
         return Err(exit::usage(format!(
             "you have no run {run} under way; `faultline fleet runs` lists them"
@@ -120,6 +139,9 @@ pub async fn cancel(Cancel { run, force, flags }: &Cancel, output: Output) -> an
 pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -> anyhow::Result<()> {
     let access = flags.access()?;
     access.credentials.team().map_err(exit::usage)?;
+    if is_hunt(run) {
+        return Err(exit::usage(format!("{run} is a hunt; `faultline fleet attach {run}` fetches it")));
+    }
     let folder = out.clone().unwrap_or_else(|| Path::new("runs").join(run.as_str()));
     let _claim = claim::Claim::of(&folder, Purpose::Runs)?;
     if Archive::of(&access, run)?.entry().await?.is_none() && claim_of(&access, run).await?.is_some() {

@@ -6,12 +6,13 @@ use std::time::SystemTime;
 
 use agent::Survey;
 use agent::archive::{Archived, UNARCHIVED};
-use coordination::{Access, Machine, MachineName, Member, State, Team, describe};
+use coordination::{Access, Machine, MachineName, Member, Quota, State, Team, describe};
 use rpc::Identity;
 use serde::Serialize;
 use serde_json::json;
 use tracing::warn;
 
+use crate::hunt::fleet::manage::{self, ListedHunt};
 use crate::output::Output;
 
 /// One line of `faultline fleet status`.
@@ -40,6 +41,10 @@ pub async fn machines(access: &Access, output: Output) -> anyhow::Result<()> {
             let r#use = match survey.claims.iter().find(|claim| claim.holds(name)) {
                 Some(claim) => format!("run {}", claim.run),
                 None if survey.held.contains(name) => "another team".into(),
+                None if survey.lent.contains(name) => {
+                    let loan = survey.loans.iter().find(|loan| loan.machines.contains(name));
+                    loan.map_or("another team's hunt".into(), |loan| loan.hunt.to_string())
+                }
                 None if member.state().is_in_service() => "free".into(),
                 None => "none".into(),
             };
@@ -50,11 +55,21 @@ pub async fn machines(access: &Access, output: Output) -> anyhow::Result<()> {
         })
         .collect();
 
-    let free = machines.iter().filter(|machine| machine.r#use == "free").count();
+    // A machine that a hunt has is free for any run.
+    let free = machines
+        .iter()
+        .filter(|machine| machine.state.is_in_service() && !survey.held.contains(machine.name));
+    let (hunting, free) =
+        (free.clone().filter(|machine| survey.lent.contains(machine.name)).count(), free.count());
+    let quotas = access.store.list(&Quota::ALL).await?;
+    let quotas: BTreeMap<_, _> =
+        quotas.into_iter().map(|(team, quota)| (team, quota.value.machines)).collect();
     let checks = count(machines.iter().flat_map(|machine| machine.reasons.keys().copied()));
     let result = json!({
         "machines": machines,
         "free": free,
+        "hunting": hunting,
+        "quotas": quotas,
         "runs_waiting": survey.waiting,
         "builds": builds,
         "checks": checks,
@@ -72,8 +87,14 @@ pub async fn machines(access: &Access, output: Output) -> anyhow::Result<()> {
         let shared = checks.iter().filter(|(_, count)| **count > 1);
         let shared: String =
             shared.map(|(check, count)| format!("{check}: {count} of {total} machines\n")).collect();
+        let quotas: String =
+            quotas.iter().map(|(team, most)| format!("quota of {team}'s hunts: {most}\n")).collect();
+        let hunts = if hunting > 0 { format!(", of which hunts have {hunting}") } else { String::new() };
         table(["MACHINE", "ADDRESS", "BUILD", "CORES", "MEMORY", "STATE", "USE", "REASON"], rows)
-            + &format!("\n{shared}{free} of {total} machines free; runs waiting: {}\n", survey.waiting)
+            + &format!(
+                "\n{shared}{quotas}{free} of {total} machines free{hunts}; runs waiting: {}\n",
+                survey.waiting
+            )
     })
 }
 
@@ -99,7 +120,7 @@ fn why_no_pass(results::Status { cannot_pass, violated_keys, .. }: results::Stat
 }
 
 pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
-    let claims = Survey::take(access).await?.claims;
+    let Survey { claims, loans, .. } = Survey::take(access).await?;
     let mut runs = Vec::new();
     for claim in &claims {
         let status = access.store.of_run(&claim.team, &claim.run).value(&controller::STATUS).await;
@@ -115,6 +136,9 @@ pub async fn runs(access: &Access, output: Output) -> anyhow::Result<()> {
             },
             cannot_pass: status.and_then(why_no_pass),
         });
+    }
+    for ListedHunt { id: run, team, state, detail, cannot_pass } in manage::list(access, &loans).await? {
+        runs.push(Listed { run, team, state, detail, cannot_pass });
     }
     if let Identity::Team(team) = access.credentials.identity()? {
         let mut died = access.team()?.list_in_pages(&UNARCHIVED).await?;

@@ -106,16 +106,17 @@ async fn start_all(
     agents: &mut Vec<Child>,
 ) -> anyhow::Result<Vec<Machine>> {
     let (numbers, mut joined): (Vec<u16>, _) = ((1..=count).collect(), Vec::new());
+    let cores = (std::thread::available_parallelism()?.get() / numbers.len()).max(1);
     for wave in numbers.chunks(STARTED_AT_ONCE) {
         for &number in wave {
-            agents.push(start_agent(folder, number, cluster)?);
+            agents.push(start_agent(folder, number, cores, cluster)?);
         }
         joined = all_joined(store, agents).await?;
     }
     Ok(joined)
 }
 
-fn start_agent(folder: &Path, number: u16, cluster: &EtcdCluster) -> anyhow::Result<Child> {
+fn start_agent(folder: &Path, number: u16, cores: usize, cluster: &EtcdCluster) -> anyhow::Result<Child> {
     let name = format!("m{number}");
     let data = folder.join("machines").join(&name);
     fs::create_dir_all(&data)?;
@@ -123,6 +124,8 @@ fn start_agent(folder: &Path, number: u16, cluster: &EtcdCluster) -> anyhow::Res
     command.args(["agent", "--name", &name, "--listen", "127.0.0.1:0", "--etcd", &list(cluster.endpoints())]);
     command.arg("--credentials").arg(certs::place_of(&folder.join("certs"), &Identity::Agent));
     command.arg("--data").arg(&data);
+    // The agents share this machine's cores, unless the user says how many each has.
+    command.env("FAULTLINE_CORES", std::env::var("FAULTLINE_CORES").unwrap_or(cores.to_string()));
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(File::create(data.join("agent.log"))?);
     Ok(command.kill_on_drop(true).spawn()?)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use controller::{Mode, OnFailure};
-use coordination::{Machine, RunId};
+use coordination::{CORES_PER_RUN, Machine, RunId};
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -23,8 +23,6 @@ use super::interrupts::Interrupts;
 use super::runner::{Options, Runner};
 use crate::exit::usage;
 
-/// A run of a small plan keeps about this many cores busy at its peaks.
-pub const CORES_PER_RUN: usize = 2;
 /// After this many runs in a row that never began their load, the next would not either.
 const MAX_FALSE_STARTS: u32 = 3;
 const TICK: Duration = Duration::from_millis(100);
@@ -80,6 +78,10 @@ impl<T> Group<T> {
                 (machines.len() / controller::machines_for(plan, Mode::Fleet)).max(1)
             }
         };
+        Group::with_jobs(fleet, jobs)
+    }
+
+    pub fn with_jobs(fleet: Option<Fleet>, jobs: usize) -> Result<Group<T>> {
         let mode = if fleet.is_some() { Mode::Fleet } else { Mode::Local };
         let (interrupts, (running, results)) = (Interrupts::catch(mode, None)?, Default::default());
         Ok(Group { fleet, jobs, interrupts, false_starts: 0, running, results })
@@ -87,10 +89,6 @@ impl<T> Group<T> {
 
     pub fn jobs(&self) -> usize {
         self.jobs
-    }
-
-    pub fn is_on_a_fleet(&self) -> bool {
-        self.fleet.is_some()
     }
 
     pub fn has_room(&self) -> bool {
@@ -112,16 +110,26 @@ impl<T> Group<T> {
 
     /// The run makes progress only while [`next`](Self::next) is awaited.
     pub fn start(&mut self, plan: Plan, on_failure: OnFailure, folder: PathBuf, tag: T) {
+        let fleet = self.fleet.clone();
+        self.start_with(on_failure, folder, tag, async move |id, options, run_dir| {
+            Runner { fleet, options, corpus: None }.run(plan, id, run_dir).await
+        });
+    }
+
+    /// As [`start`](Self::start), for a run that the caller makes.
+    pub fn start_with(
+        &mut self,
+        on_failure: OnFailure,
+        folder: PathBuf,
+        tag: T,
+        make: impl AsyncFnOnce(&RunId, Options, &RunDir) -> Result<RunResult> + 'static,
+    ) {
         let ((progress, status), cancel) = (watch::channel(Status::default()), CancellationToken::new());
         let options = Options { on_failure, metrics: None, progress: Some(progress), cancel: cancel.clone() };
-        let (id, runner, run_dir) = (
-            RunId::random(),
-            Runner { fleet: self.fleet.clone(), options, corpus: None },
-            RunDir::at(&folder),
-        );
+        let (id, run_dir) = (RunId::random(), RunDir::at(&folder));
         self.running.insert(id.clone(), Running { tag, folder, status, cancel, failed_at: None });
         let run = async move {
-            let result = runner.run(plan, &id, &run_dir).await;
+            let result = make(&id, options, &run_dir).await;
             (id, result)
         };
         self.results.push(run.boxed_local());
@@ -155,11 +163,6 @@ impl<T> Group<T> {
 impl<T> Running<T> {
     pub fn status(&self) -> Status {
         self.status.borrow().clone()
-    }
-
-    /// Whether the run has been set up on its machines. Only then does it have a status, which is never marked as seen.
-    pub fn has_machines(&self) -> bool {
-        self.status.has_changed().unwrap_or(true)
     }
 
     pub fn has_failed(&self) -> bool {

@@ -2,10 +2,10 @@
 
 use std::time::SystemTime;
 
-use agent::{Local, Reservation};
+use agent::{Bundle, Local, Reservation};
 use anyhow::Result;
 use controller::{Mode, Unfit, remember_violations};
-use coordination::RunId;
+use coordination::{Access, RunId};
 use plan::Plan;
 use sandbox::health::{Monitor, Report};
 use verdict::{Facts, HostProblem, RunDir, RunResult};
@@ -15,10 +15,44 @@ use super::runner::Options;
 use super::salvage::{agreed_facts, salvage, save_manifest, seal};
 use super::watch::{Ending, watch};
 
+/// The agent of one run on this machine. A hunter has no privileges, so the machine's agent starts that for it.
+pub trait PrivateAgent {
+    /// With the plan's files, if the agent has them already.
+    fn access(&self) -> (Access, Option<Bundle>);
+    /// As [`Local::died`].
+    async fn died(&mut self) -> anyhow::Error;
+    async fn stop(self) -> Result<()>;
+}
+
+impl PrivateAgent for Local {
+    fn access(&self) -> (Access, Option<Bundle>) {
+        (self.access.clone(), None)
+    }
+
+    async fn died(&mut self) -> anyhow::Error {
+        self.died().await
+    }
+
+    async fn stop(self) -> Result<()> {
+        self.stop().await
+    }
+}
+
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
+    let start = async { Local::start(&std::env::current_exe()?, run_dir.folder()).await };
+    run_on(start, plan, id, options, run_dir).await
+}
+
+pub async fn run_on(
+    start: impl Future<Output = Result<impl PrivateAgent>>,
+    plan: Plan,
+    id: &RunId,
+    options: &Options,
+    run_dir: &RunDir,
+) -> Result<RunResult> {
     // The agent monitors the machine too, but a problem there can kill the agent before it reports it.
     let health = Monitor::start(&[run_dir.folder().to_owned()])?;
-    conduct(plan, id, options, run_dir, &health).await.map_err(|error| match health.check().first() {
+    conduct(start, plan, id, options, run_dir, &health).await.map_err(|error| match health.check().first() {
         Some(Report { problem, .. }) if !error.is::<Unfit>() => {
             error.context(format!("machine {} {problem}", Local::MACHINE))
         }
@@ -27,6 +61,7 @@ pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) ->
 }
 
 async fn conduct(
+    start: impl Future<Output = Result<impl PrivateAgent>>,
     plan: Plan,
     id: &RunId,
     options: &Options,
@@ -35,12 +70,14 @@ async fn conduct(
 ) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch(Mode::Local, Some(options.cancel.clone()))?;
     let mut facts = Facts::new(id.to_string(), plan.clone(), SystemTime::now(), 1);
-    let mut local = Local::start(&std::env::current_exe()?, run_dir.folder()).await?;
-    let access = local.access.clone();
+    let mut local = start.await?;
+    let (access, cached) = local.access();
     let (mut agreed, so_far) = (None, tokio::sync::watch::Sender::default());
     let run_to_end = async {
         let (store, reservation) = (access.run(id)?, Reservation::wait(&access, id, 1, |_| ()).await?);
-        let run_spec = controller::provision(&plan, options.on_failure, &store, &reservation.agents).await?;
+        let run_spec =
+            controller::provision(&plan, options.on_failure, &store, &reservation.agents, cached.as_ref())
+                .await?;
         // Save the facts now, so that even a run that is killed leaves a folder that can be checked.
         run_dir.save_facts(&facts)?;
         let log = recorder::RecordedLog::reader(&store, &access.dialer);

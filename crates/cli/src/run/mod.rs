@@ -32,9 +32,11 @@ use crate::folder::new_under_runs;
 use crate::output::Output;
 use crate::summary::announce;
 
-pub use self::group::{CORES_PER_RUN, Event, Finished, Group};
+pub use self::group::{Event, Finished, Group};
+pub use self::interrupts::Interrupts;
+pub use self::local::{PrivateAgent, run_on};
 pub use self::metrics::{Metrics, add_failures};
-pub use self::remote::Fleet;
+pub use self::remote::{Fleet, fetch_ended};
 pub use self::retrieval::Retrieved;
 
 #[derive(clap::Args)]
@@ -61,7 +63,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct Attach {
-    /// The run's id, as `faultline fleet runs` lists it.
+    /// The id of the run or the hunt, as `faultline fleet runs` lists it.
     run: RunId,
 
     /// Where to keep the run once it has ended [default: its id, under runs/].
@@ -73,6 +75,9 @@ pub struct Attach {
 
     #[command(flatten)]
     flags: FleetFlags,
+
+    #[command(flatten)]
+    ci: CiFlags,
 }
 
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
@@ -106,9 +111,17 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
 }
 
 /// `faultline fleet attach`, which ends as `faultline run` would have.
-pub async fn attach(Attach { run, out, fetch, flags }: Attach, output: Output) -> anyhow::Result<ExitCode> {
+pub async fn attach(
+    Attach { run, out, fetch, flags, ci }: Attach,
+    output: Output,
+) -> anyhow::Result<ExitCode> {
     let access = flags.access()?;
     let run_dir = RunDir::at(out.unwrap_or_else(|| Path::new("runs").join(run.as_str())));
     let _claim = Claim::of(run_dir.folder(), Purpose::Runs)?;
-    announce(&remote::attach(&access, &run, fetch.limit, &run_dir).await?, Some(run_dir.folder()), output)
+    if crate::hunt::fleet::is_hunt(&run) {
+        return crate::hunt::fleet::attach(&access, &run, (fetch.limit, run_dir.folder()), &ci, output).await;
+    }
+    let result = remote::attach(&access, &run, fetch.limit, &run_dir).await?;
+    announce(&result, Some(run_dir.folder()), output)?;
+    Ok(ci.conclude(&Outcome::of(&result.run.name, &[&result], false, run_dir.folder())).await)
 }

@@ -130,6 +130,16 @@ pub async fn attach(
     }
 }
 
+/// Fetches an archived run that has its result.
+pub async fn fetch_ended(
+    limit: ByteSize,
+    access: &Access,
+    id: &RunId,
+    run_dir: &RunDir,
+) -> Result<RunResult> {
+    result_of(&fetch(limit, access, id, None, run_dir).await?, run_dir)
+}
+
 async fn follow(
     access: &Access,
     id: &RunId,

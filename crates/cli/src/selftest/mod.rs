@@ -21,7 +21,6 @@ use self::table::Table;
 use self::trial::{Runner, Subject, Trial};
 use crate::exit;
 use crate::output::{Output, say};
-use crate::run::CORES_PER_RUN;
 
 const REFSTORE: &str = "faultline-refstore";
 
@@ -59,7 +58,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let runner = Runner::new(faultline, arguments.out.as_deref())?;
     let seeds = (0..arguments.seeds.get()).map(|nth| u64::from(arguments.first_seed) + u64::from(nth));
     let cores = std::thread::available_parallelism()?.get();
-    let jobs = arguments.jobs.map_or(cores.div_ceil(CORES_PER_RUN), NonZero::get);
+    let jobs = arguments.jobs.map_or(cores.div_ceil(coordination::CORES_PER_RUN), NonZero::get);
 
     let wanted = subjects.iter().flat_map(|subject| seeds.clone().map(move |seed| (subject, seed)));
     let trials = stream::iter(wanted).map(|(subject, seed)| runner.run(subject, seed));

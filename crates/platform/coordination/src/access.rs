@@ -3,6 +3,7 @@
 use rand::seq::SliceRandom;
 use rpc::{Credentials, Dialer};
 
+use crate::fleet_hosts::FleetHosts;
 use crate::{Coordinator, Error, Location, Machine, Member, Needs, RunId};
 
 #[derive(Clone)]
@@ -17,6 +18,12 @@ impl Access {
     pub fn new(location: Location, credentials: Credentials) -> anyhow::Result<Self> {
         let dialer = Dialer::new(&credentials)?;
         Ok(Self { store: Coordinator::open(location, dialer.clone()), dialer, credentials })
+    }
+
+    /// A copy of this access that dials only the fleet's machines, and the caller's `own` host.
+    pub async fn only_to_fleet(self, own: std::net::IpAddr) -> Result<Self, Error> {
+        let hosts = FleetHosts::read(self.store.clone(), own).await?;
+        Ok(Self { dialer: self.dialer.only_to(std::sync::Arc::new(hosts)), ..self })
     }
 
     /// Our team's part of the store.

@@ -16,7 +16,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::fleet_hosts::FleetHosts;
 use crate::heartbeat::{self, Heartbeat};
 use crate::lease::renew_on_own_thread;
 use crate::timeouts::{HEARTBEAT_TTL, MAX_OUTAGE};
@@ -113,11 +112,7 @@ impl RoleContext {
                 .enter(|| Ok(rpc::keep_sockets_in_this_namespace()?))
                 .context("can't isolate the role")?;
         }
-        // A change of user clears the parent-death signal, so the signal is set afterwards.
-        if let Some(agent) = assignment.agent_pid {
-            prctl::set_pdeathsig(Signal::SIGKILL)?;
-            anyhow::ensure!(std::os::unix::process::parent_id() == agent, "the agent has died");
-        }
+        assignment.agent_pid.map(die_with_agent).transpose()?;
         let runtime = runtime.enable_all().build()?;
         let ended = runtime.block_on(async { Self::take(assignment).await?.hold(serve).await });
         // Don't wait for stuck blocking tasks: a role that has been replaced must exit.
@@ -130,8 +125,7 @@ impl RoleContext {
         let team = credentials.team()?;
         let mut access = Access::new(assignment.store.clone(), credentials.clone())?;
         access.store = access.store.with_outage_limit(MAX_OUTAGE);
-        let hosts = FleetHosts::read(access.store.clone(), assignment.host).await?;
-        access.dialer = access.dialer.only_to(Arc::new(hosts));
+        let access = access.only_to_fleet(assignment.host).await?;
         let (socket, owner) = (SocketAddr::new(assignment.host, 0), Identity::Team(team));
         let service = format!("{run}/{name}");
         let listener = Listener::bind(socket, &service, &credentials, move |peer| *peer == owner).await?;
@@ -223,6 +217,13 @@ impl RoleContext {
             }
         }
     }
+}
+
+/// Has the kernel kill this process when its parent dies. A change of user clears that, so call it afterwards.
+pub fn die_with_agent(pid: u32) -> anyhow::Result<()> {
+    prctl::set_pdeathsig(Signal::SIGKILL)?;
+    anyhow::ensure!(std::os::unix::process::parent_id() == pid, "the agent has died");
+    Ok(())
 }
 
 impl Deref for RoleContext {

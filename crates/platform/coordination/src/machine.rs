@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::timeouts::AGENT_LEASE_TTL;
 use crate::{Coordinator, Dir, Error, Lease, MachineName, Revision};
 
+/// A run of a small plan keeps about this many cores busy at its peaks.
+pub const CORES_PER_RUN: usize = 2;
 const TIMER_LEASES: Dir<()> = Dir::new("timer-leases");
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,11 @@ pub struct Membership {
 
 impl Machine {
     pub const ALL: Dir<Machine> = Dir::new("public/machines");
+
+    /// How many small clusters a hunt begins with here.
+    pub fn clusters(&self) -> usize {
+        self.cores.div_ceil(CORES_PER_RUN)
+    }
 
     /// Joins the fleet, after the lease of this machine's previous agent has expired.
     pub async fn join(&self, store: &Coordinator) -> anyhow::Result<Membership> {

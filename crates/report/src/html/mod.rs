@@ -23,6 +23,7 @@ mod drawings;
 mod failures;
 mod faults;
 mod groups;
+mod hunt;
 mod index;
 mod key_history;
 mod logs;
@@ -39,6 +40,7 @@ mod transitions;
 mod trends;
 mod words;
 
+pub(crate) use hunt::write_hunt;
 pub use index::{FOR_CHECK, FOR_RUNS, MARKER, MAX_MARKER_BYTES, note_not_run, write_index};
 
 /// The page's name in a result's folder.

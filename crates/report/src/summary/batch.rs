@@ -59,6 +59,12 @@ impl Batch {
 
     /// Writes the summaries of all the runs together. `plan` names those that were left out.
     pub fn save(&self, plan: &str, folder: &Path) -> Result<()> {
+        self.with_subjects(plan, |subjects| {
+            super::save(folder, subjects, &markdown::of_many(plan, self, subjects))
+        })
+    }
+
+    pub(crate) fn with_subjects<T>(&self, plan: &str, work: impl FnOnce(&[Subject]) -> T) -> T {
         let never_ran = verdict::RunVerdict::reach(
             verdict::Tally::default(),
             vec![verdict::Reason::invalid("the batch ended before this run reached a verdict")],
@@ -66,7 +72,6 @@ impl Batch {
         let ran = self.runs.iter().map(|run| Subject { variant: &run.variant, ..Subject::run(&run.result) });
         let left_out =
             self.left_out.iter().map(|variant| Subject { variant, ..Subject::history(plan, &never_ran) });
-        let subjects: Vec<Subject> = ran.chain(left_out).collect();
-        super::save(folder, &subjects, &markdown::of_many(plan, self, &subjects))
+        work(&Vec::from_iter(ran.chain(left_out)))
     }
 }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 use verdict::{RunVerdict, Verdict};
 
-use crate::summary::Subject;
+use crate::summary::{FailureEntry, Overview, Subject};
 
 const MAX_KEYS: usize = 20;
 
@@ -25,6 +25,45 @@ pub fn render(subjects: &[Subject]) -> Result<String> {
     let mut report = Report::new("faultline");
     report.add_test_suites(subjects.iter().map(suite));
     Ok(report.to_string()?)
+}
+
+/// One suite for the whole hunt, with one more test: that none of its failures is new.
+pub fn of_hunt(hunt: &Overview) -> Result<String> {
+    let mut suite = TestSuite::new(format!("{} hunt", hunt.plan));
+    suite.set_time(Duration::try_from_secs_f64(hunt.seconds).unwrap_or_default());
+    suite.add_property(("verdict", hunt.verdict.to_string().as_str()));
+    for (label, text) in &hunt.figures {
+        suite.add_property((*label, printable(text).as_str()));
+    }
+    let describe = |FailureEntry { signature, details, .. }: &FailureEntry| {
+        details.iter().fold(signature.clone(), |lines, (label, text)| format!("{lines}\n    {label}: {text}"))
+    };
+    let new = Vec::from_iter(hunt.failures.iter().filter(|failure| failure.is_new).map(describe));
+    let of_verdicts = TESTS.map(|(name, shortfall)| {
+        let reasons = hunt.reasons.iter().filter(|(verdict, _)| *verdict == shortfall);
+        let reasons = Vec::from_iter(reasons.map(|(_, why)| why.clone()));
+        let is_the_stores = matches!(shortfall, Verdict::Violation | Verdict::StoreFailure);
+        (name, !reasons.is_empty() || hunt.verdict == shortfall, is_the_stores, reasons)
+    });
+    let of_new = ("no new failure was found", !new.is_empty(), true, new);
+    for (name, has_failed, is_the_stores, reasons) in of_verdicts.into_iter().chain([of_new]) {
+        let mut status = TestCaseStatus::success();
+        if has_failed {
+            status = TestCaseStatus::non_success(if is_the_stores {
+                NonSuccessKind::Failure
+            } else {
+                NonSuccessKind::Error
+            });
+            let first_lines = Vec::from_iter(reasons.iter().filter_map(|reason| reason.lines().next()));
+            status
+                .set_message(printable(&first_lines.join("; ")))
+                .set_description(printable(&reasons.join("\n")));
+        }
+        let mut test = TestCase::new(name, status);
+        test.set_classname(suite.name.clone());
+        suite.add_test_case(test);
+    }
+    Ok(Report::new("faultline").add_test_suite(suite).to_string()?)
 }
 
 fn suite(subject: &Subject) -> TestSuite {

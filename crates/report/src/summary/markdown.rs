@@ -8,7 +8,7 @@ use std::time::Duration;
 use history::{Skew, count};
 use verdict::{RunResult, RunVerdict, Verdict};
 
-use crate::summary::{Batch, Subject};
+use crate::summary::{Batch, FailureEntry, Overview, Subject};
 
 const MAX_KEYS: u64 = 5;
 const MAX_LOG_LINES: usize = 12;
@@ -57,6 +57,29 @@ pub fn of_many(plan: &str, batch: &Batch, subjects: &[Subject]) -> String {
     let left_out = batch.kinds_left_out().iter().map(left_out).collect();
     let blocks = [heading(plan, verdict, &headline), failures(subjects), runs, left_out];
     blocks.into_iter().filter(|block| !block.is_empty()).collect::<Vec<String>>().join("\n")
+}
+
+pub fn of_hunt(hunt: &Overview) -> String {
+    let reasons = hunt.reasons.iter().take(MAX_REASONS);
+    let failure = |FailureEntry { signature, status, details, .. }: &FailureEntry| {
+        let details: String =
+            details.iter().map(|(label, text)| format!("  - {label}: {}\n", escape(text))).collect();
+        format!("- **{}** ({})\n{details}", escape(signature), escape(status))
+    };
+    let mut blocks = vec![
+        heading(&hunt.plan, hunt.verdict, &hunt.verdict.to_string()),
+        reasons.map(|(verdict, why)| format!("- **{verdict}**: {}\n", escape(why))).collect(),
+        table(["", ""], hunt.figures.iter().map(|(label, text)| [label.to_string(), text.clone()])),
+        hunt.failures.iter().map(failure).collect(),
+    ];
+    for (title, heads, rows) in &hunt.tables {
+        blocks.push(format!(
+            "<details><summary>{title}</summary>\n\n{}\n</details>\n",
+            table(*heads, rows.clone())
+        ));
+    }
+    blocks.retain(|block| !block.is_empty());
+    blocks.join("\n")
 }
 
 /// One row for each signature, the new ones first.

@@ -15,9 +15,11 @@ mod batch;
 mod junit;
 mod markdown;
 mod metrics;
+mod overview;
 mod scrape;
 
 pub use batch::{Batch, Member};
+pub use overview::{FailureEntry, Overview};
 pub use scrape::Endpoint;
 
 const JUNIT: &str = "junit.xml";

@@ -260,7 +260,7 @@ impl Agent {
         Transfer::order(&self.access.dialer, &self.machine.agent, order).await
     }
 
-    async fn ask<R: Request>(&self, request: R) -> anyhow::Result<R::Reply> {
+    pub(crate) async fn ask<R: Request>(&self, request: R) -> anyhow::Result<R::Reply> {
         let request = ForRun {
             run: self.run.clone(),
             incarnation: self.machine.incarnation,

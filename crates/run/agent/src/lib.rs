@@ -1,12 +1,13 @@
 //! The agent, which hosts a run's nodes and roles on one machine, and its client.
 //!
 //! An agent is the only part of the tester that outlives a run, and the only one with privileges on its host.
-//! So it offers a short list of typed requests, serves one run at a time, and serves only the team that has
-//! claimed its machine. If it restarts or loses its lease, the roles that it hosted die and are replaced. A
+//! So it offers a short list of typed requests, serves one run or hunt at a time, and serves only the team that has
+//! its machine. If it restarts or loses its lease, the roles that it hosted die and are replaced. A
 //! store's node has no replacement, so it survives a lost lease, and its disk survives an agent restart.
 
 pub mod archive;
 mod client;
+mod hunting;
 mod layout;
 mod local;
 mod log_span;
@@ -18,6 +19,7 @@ mod shipping;
 mod transfer;
 
 pub use client::Agent;
+pub use hunting::{Borrower, HunterAssignment, StartHunter};
 pub use layout::{Layout, Place, TOPOLOGY};
 pub use local::Local;
 pub use path::RelativePath;
@@ -27,3 +29,4 @@ pub use request::{
 };
 pub use reservation::{Reservation, Survey};
 pub use server::{ArchiveStore, Config, Folders, HealthLimits, Retention, serve, termination};
+pub use shipping::Shipment;

@@ -29,11 +29,33 @@ const STOP_LIMIT: Duration = Duration::from_secs(60);
 struct Handover {
     credentials: Credentials,
     folder: PathBuf,
+    guest: Option<Guest>,
+}
+
+/// What a fleet's agent tells a local agent that it starts for a hunt. A team can write in that run's folder.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Guest {
+    /// The local agent's own folder.
+    pub root: PathBuf,
+    pub cache: PathBuf,
+    /// What the fleet's agent hides from stores and adapters.
+    pub hidden: Vec<PathBuf>,
+}
+
+impl Handover {
+    fn folders(&self) -> Folders {
+        let run = self.folder.clone();
+        match self.guest.clone() {
+            Some(Guest { root, cache, .. }) => Folders::Guest { root, run, cache },
+            None => Folders::Local(run),
+        }
+    }
 }
 
 /// A running local agent. Dropping it stops the agent without waiting.
 pub struct Local {
     pub access: Access,
+    pub(crate) location: Location,
     agent: Child,
     lifeline: ChildStdin,
     folders: Folders,
@@ -45,10 +67,21 @@ impl Local {
 
     /// `program` is `faultline`, and `folder` is the run's folder.
     pub async fn start(program: &Path, folder: &Path) -> anyhow::Result<Self> {
+        Self::start_as(program, folder, None).await
+    }
+
+    pub(crate) async fn start_as(
+        program: &Path,
+        folder: &Path,
+        guest: Option<Guest>,
+    ) -> anyhow::Result<Self> {
         std::fs::create_dir_all(folder).with_context(|| format!("can't make {}", folder.display()))?;
         let authority = Authority::generate()?;
-        let handover =
-            Handover { credentials: authority.issue(&Identity::Agent)?, folder: folder.canonicalize()? };
+        let handover = Handover {
+            credentials: authority.issue(&Identity::Agent)?,
+            folder: folder.canonicalize()?,
+            guest,
+        };
         let mut command = Command::new(program);
         command.args(["agent", "--local"]).stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
         let mut agent = command.spawn().with_context(|| format!("can't start {}", program.display()))?;
@@ -58,14 +91,14 @@ impl Local {
 
         let ready = async {
             let line = BufReader::new(output).lines().next_line().await?.context("the agent has exited")?;
-            let location: Location = serde_json::from_str(&line)?;
-            Access::new(location, authority.issue(&Identity::Team("local".parse()?))?)
+            anyhow::Ok(serde_json::from_str::<Location>(&line)?)
         };
-        let access = tokio::select! {
-            access = timeout(START_LIMIT, ready) => access?.context("the agent did not start")?,
+        let location = tokio::select! {
+            location = timeout(START_LIMIT, ready) => location?.context("the agent did not start")?,
             status = agent.wait() => anyhow::bail!("the agent did not start ({})", status?),
         };
-        Ok(Self { access, agent, lifeline, folders: Folders::Local(handover.folder) })
+        let access = Access::new(location.clone(), authority.issue(&Identity::Team("local".parse()?))?)?;
+        Ok(Self { access, location, agent, lifeline, folders: handover.folders() })
     }
 
     /// Returns if the agent dies, which takes the whole run with it. Safe to cancel.
@@ -77,12 +110,19 @@ impl Local {
     }
 
     /// Returns once every role and node is gone, and only the run's own files are left.
-    pub async fn stop(mut self) -> anyhow::Result<()> {
+    pub async fn stop(self) -> anyhow::Result<()> {
+        let folders = self.folders.clone();
+        self.stop_within(STOP_LIMIT).await?;
+        folders.take_over().map(drop)
+    }
+
+    /// Kills the agent if it has not stopped within `limit`.
+    pub(crate) async fn stop_within(mut self, limit: Duration) -> anyhow::Result<()> {
         drop(self.lifeline);
-        if timeout(STOP_LIMIT, self.agent.wait()).await.is_err() {
+        if timeout(limit, self.agent.wait()).await.is_err() {
             self.agent.kill().await?;
         }
-        self.folders.take_over().map(drop)
+        Ok(())
     }
 
     /// The body of `faultline agent --local`.
@@ -90,7 +130,8 @@ impl Local {
         let mut line = String::new();
         io::stdin().lock().read_line(&mut line)?;
         ensure!(!line.is_empty(), "a local agent is started by `faultline run`");
-        let Handover { credentials, folder } = serde_json::from_str(&line)?;
+        let handover: Handover = serde_json::from_str(&line)?;
+        let (folders, Handover { credentials, guest, .. }) = (handover.folders(), handover);
         let store = Coordinator::embedded();
 
         let (alive, orphaned) = oneshot::channel::<()>();
@@ -110,10 +151,11 @@ impl Local {
             name: Self::MACHINE.parse()?,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             access: Access { store: store.clone(), dialer: Dialer::new(&credentials)?, credentials },
-            folders: Folders::Local(folder),
+            folders,
+            cores: None,
             program: std::env::current_exe()?,
             build: build.into(),
-            secrets: Vec::new(),
+            secrets: guest.map(|guest| guest.hidden).unwrap_or_default(),
             archive_store: None,
             keep: Duration::MAX,
             reserve: None,

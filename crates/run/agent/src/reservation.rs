@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use coordination::{Access, Claim, Coordinator, Machine, MachineName, Needs, Queue, RunId, Turn};
+use coordination::{Access, Claim, Coordinator, Loan, Machine, MachineName, Needs, Queue, RunId, Team, Turn};
 use rand::seq::IndexedRandom;
 use rpc::Identity;
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ impl Reservation {
         machines: usize,
         needs: Needs,
     ) -> anyhow::Result<Self> {
-        let mut claim_client = ClaimClient { needs: needs.clone(), ..ClaimClient::new(access, run) };
+        let mut claim_client = ClaimClient::for_needs(access, run, &needs);
         let needs = &needs;
         claim_client.ask(|agent| async move { agent.enqueue(machines, needs.clone()).await }).await?;
         let renewing = AbortOnDropHandle::new(tokio::spawn(claim_client.clone().keep_renewing()));
@@ -101,7 +101,7 @@ impl Reservation {
 
 /// Sends requests to the agent that last answered, and fails over to others.
 #[derive(Clone)]
-struct ClaimClient {
+pub(crate) struct ClaimClient {
     access: Access,
     run: RunId,
     /// Selects agents of the same build, since another build may schedule by other rules.
@@ -114,7 +114,11 @@ impl ClaimClient {
         Self { access: access.clone(), run: run.clone(), needs: Needs::default(), agent: None }
     }
 
-    async fn ask<T, F>(&mut self, request: impl Fn(Agent) -> F) -> anyhow::Result<T>
+    pub fn for_needs(access: &Access, run: &RunId, needs: &Needs) -> Self {
+        Self { needs: needs.clone(), ..Self::new(access, run) }
+    }
+
+    pub async fn ask<T, F>(&mut self, request: impl Fn(Agent) -> F) -> anyhow::Result<T>
     where
         F: Future<Output = anyhow::Result<T>>,
     {
@@ -177,6 +181,11 @@ pub struct Survey {
     pub waiting: usize,
     /// Oldest first: a team's own, or everyone's for an operator.
     pub claims: Vec<Claim>,
+    /// The machines that any hunt has, and the loans that the caller may see.
+    #[serde(default)]
+    pub lent: Vec<MachineName>,
+    #[serde(default)]
+    pub loans: Vec<Loan>,
 }
 
 impl Survey {
@@ -197,7 +206,11 @@ impl Survey {
         let mut claims = Claim::all(store).await?;
         let held = claims.iter().flat_map(|claim| claim.machines.clone()).collect();
         let waiting = claims.iter().filter(|claim| claim.is_waiting()).count();
-        claims.retain(|claim| *peer == Identity::Operator || *peer == Identity::Team(claim.team.clone()));
-        Ok(Self { held, waiting, claims })
+        let mut loans = store.values(&Loan::ALL).await?;
+        let lent = loans.iter().flat_map(|loan| loan.machines.clone()).collect();
+        let may_see = |team: &Team| *peer == Identity::Operator || *peer == Identity::Team(team.clone());
+        claims.retain(|claim| may_see(&claim.team));
+        loans.retain(|loan| may_see(&loan.team));
+        Ok(Self { held, waiting, claims, lent, loans })
     }
 }

@@ -1,6 +1,6 @@
 //! Gets a bundle onto every machine of a run. Agents pass it on, so that the sender's link carries it once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -26,18 +26,19 @@ impl Bundle {
 
     /// Sends files and folders of this machine to every agent, but from here only to the first.
     pub async fn ship(shipped: BTreeMap<String, PathBuf>, agents: &[Agent]) -> anyhow::Result<Self> {
-        let files = tokio::task::spawn_blocking(move || hash_all(&shipped)).await??;
-        let bundle = Self(files.iter().map(|file| (file.name.clone(), file.hash)).collect());
+        let shipment = tokio::task::spawn_blocking(move || Shipment::of(&shipped)).await??;
+        let bundle = shipment.bundle();
         let (first, others) = agents.split_first().context("there is no machine to send files to")?;
-        let mut lacking = first.lacking(&bundle).await?;
-        for file in &files {
-            if lacking.remove(&file.hash) {
-                first.upload_content(file.hash, &file.source).await?;
-            }
-        }
+        shipment.upload(first, &mut first.lacking(&bundle).await?).await?;
         first.install(&bundle, &[]).await?;
         bundle.spread(std::slice::from_ref(first), others).await?;
         Ok(bundle)
+    }
+
+    /// One bundle with the content of all, for filling a cache.
+    pub fn union<'a>(all: impl IntoIterator<Item = &'a Bundle>) -> Bundle {
+        let by_hash = |hash: &Hash| (hash.to_string().parse().expect("a hash is a plain name"), *hash);
+        Bundle(all.into_iter().flat_map(|bundle| bundle.0.values()).map(by_hash).collect())
     }
 
     /// The room that those files take on each machine. Any that can't be read are for `ship` to report.
@@ -60,6 +61,29 @@ impl Bundle {
             try_join_all(installs).await?;
             holders.extend_from_slice(round);
             others = later;
+        }
+        Ok(())
+    }
+}
+
+/// Files of this machine, with their hashes.
+pub struct Shipment(Vec<Hashed>);
+
+impl Shipment {
+    pub fn of(shipped: &BTreeMap<String, PathBuf>) -> anyhow::Result<Shipment> {
+        hash_all(shipped).map(Shipment)
+    }
+
+    pub fn bundle(&self) -> Bundle {
+        Bundle(self.0.iter().map(|file| (file.name.clone(), file.hash)).collect())
+    }
+
+    /// Sends those that are among the `lacking`, and removes them from that set.
+    pub(crate) async fn upload(&self, agent: &Agent, lacking: &mut HashSet<Hash>) -> anyhow::Result<()> {
+        for file in &self.0 {
+            if lacking.remove(&file.hash) {
+                agent.upload_content(file.hash, &file.source).await?;
+            }
         }
         Ok(())
     }

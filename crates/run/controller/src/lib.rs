@@ -53,7 +53,7 @@ use self::world::{RealWorld, World};
 pub use abandoned::seal_abandoned;
 pub use agent::WORK;
 pub use fallback::{fallback_copies, remember_violations};
-pub use provision::{Unfit, machines_for, provision};
+pub use provision::{Unfit, abilities_needed, machines_for, provision};
 pub use run::last_known;
 pub use run_spec::{Mode, OnFailure, RunSpec};
 pub use status::STATUS;

@@ -36,6 +36,14 @@ pub fn machines_for(plan: &Plan, mode: Mode) -> usize {
 
 /// What each of a run's machines on a fleet must have.
 pub(crate) fn needs(plan: &Plan) -> Needs {
+    let abilities = abilities_needed(plan).into_iter().chain([Ability::Overlay.to_string()]).collect();
+    let disk_bytes =
+        disk_needed(plan, Mode::Fleet, false).saturating_add(Bundle::bytes(&Bundle::sources(&plan.store)));
+    Needs { abilities, disk_bytes, ..Needs::default() }
+}
+
+/// What a machine must be able to do to host the plan's nodes.
+pub fn abilities_needed(plan: &Plan) -> BTreeSet<String> {
     let mut abilities: BTreeSet<_> = plan
         .faults
         .planned_kinds()
@@ -44,11 +52,8 @@ pub(crate) fn needs(plan: &Plan) -> Needs {
         .map(|kind| ability_for(plan, kind).to_string())
         .collect();
     let for_disk = plan.store.persistence.map(|_| ability_for(plan, FaultKind::PowerLoss));
+    abilities.extend(for_disk.into_iter().chain([Ability::Nodes]).map(|one| one.to_string()));
     abilities
-        .extend(for_disk.into_iter().chain([Ability::Nodes, Ability::Overlay]).map(|one| one.to_string()));
-    let disk_bytes =
-        disk_needed(plan, Mode::Fleet, false).saturating_add(Bundle::bytes(&Bundle::sources(&plan.store)));
-    Needs { abilities, disk_bytes, ..Needs::default() }
 }
 
 /// The abilities that a run uses if its machine has them all.
@@ -58,14 +63,16 @@ fn abilities_to_try(plan: &Plan) -> Vec<Ability> {
     kinds.map(|kind| ability_for(plan, kind)).chain([Ability::Nodes]).collect()
 }
 
-/// Builds a run on this machine, and starts its controllers. `store` is the run's.
+/// Builds a run on this machine, and starts its controllers. `store` is the run's. The plan's files are shipped from
+/// here, unless the agent has them `cached`.
 pub async fn provision(
     plan: &Plan,
     on_failure: OnFailure,
     store: &Coordinator,
     agents: &[Agent],
+    cached: Option<&Bundle>,
 ) -> Result<RunSpec> {
-    match (Setup { plan, mode: Mode::Local, on_failure, notes: &[] }).provision(store, agents).await {
+    match (Setup { plan, mode: Mode::Local, on_failure, notes: &[], cached }).provision(store, agents).await {
         Err(error) if !error.is::<Unfit>() => Err(match first_problem(agents).await {
             Some(problem) => error.context(problem),
             None => error,
@@ -94,12 +101,13 @@ pub(crate) struct Setup<'a> {
     pub on_failure: OnFailure,
     /// Why each earlier set-up failed.
     pub notes: &'a [String],
+    pub cached: Option<&'a Bundle>,
 }
 
 impl Setup<'_> {
     /// Builds the run on the machines that it has claimed, and starts its controllers. `store` is the run's.
     pub async fn provision(&self, store: &Coordinator, agents: &[Agent]) -> Result<RunSpec> {
-        let Setup { plan, mode, on_failure, notes } = *self;
+        let Setup { plan, mode, on_failure, notes, cached } = *self;
         ensure!(agents.len() == machines_for(plan, mode), "a machine was lost as soon as it was claimed");
         let began = SystemTime::now();
         if mode == Mode::Fleet {
@@ -109,8 +117,18 @@ impl Setup<'_> {
         let needed = abilities_to_try(&plan);
         let machines = try_join_all(agents.iter().map(|agent| agent.describe_for(&needed))).await?;
         fit_to_machines(&mut plan, mode, &machines);
+        // A hunter, whose files are cached, can't see the system's folders.
+        if let Some(name) =
+            (mode == Mode::Local && cached.is_none()).then(|| missing_program(&plan)).flatten()
+        {
+            let why = format!("has no {name} in its system folders: install it, or add it to store.ship");
+            return Err(unfit(mode, &agents[0], why).into());
+        }
         let mut layout = admit(&plan, mode, agents, &machines).await?;
-        let bundle = Bundle::ship(Bundle::sources(&plan.store), agents).await?;
+        let bundle = match cached {
+            Some(bundle) => agents[0].install(bundle, &[]).await.map(|()| bundle.clone())?,
+            None => Bundle::ship(Bundle::sources(&plan.store), agents).await?,
+        };
         let placement = Placement::new(&plan, &tester_machines(&layout, mode))?;
         placement.place_clients(&mut layout);
         let places = || agents.iter().zip(&layout.places);
@@ -196,9 +214,6 @@ fn check_fitness(plan: &Plan, mode: Mode, hosts_nodes: bool, machine: &Descripti
     for kind in plan.faults.planned_kinds().into_iter().filter(|_| hosts_nodes) {
         can.of(ability_for(plan, kind))
             .map_err(|why| format!("can't inject {kind}: {why}. Or leave {kind} out of the plan's faults"))?;
-    }
-    if let Some(name) = missing_program(plan).filter(|_| mode == Mode::Local) {
-        return Err(format!("has no {name} in its system folders: install it, or add it to store.ship"));
     }
     let (needed, free) = (ByteSize(disk_needed(plan, mode, hosts_nodes)), ByteSize(machine.free_disk_bytes));
     match needed <= free {

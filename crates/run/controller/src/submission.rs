@@ -53,7 +53,7 @@ impl Submission<'_> {
             self.check_certificate()?;
             // A handle that has written is fenced once its keys are cleared, so each set-up has its own.
             let (agents, store) = (&reservation.agents, access.run(run)?);
-            let setup = Setup { plan, mode: Mode::Fleet, on_failure, notes: &notes };
+            let setup = Setup { plan, mode: Mode::Fleet, on_failure, notes: &notes, cached: None };
             let error = match setup.provision(&store, agents).await {
                 Ok(run_spec) => return Ok(run_spec),
                 Err(error) => error,

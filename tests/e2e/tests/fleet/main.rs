@@ -8,6 +8,7 @@ mod buckets;
 mod certificates;
 mod endings;
 mod hostile;
+mod hunts;
 mod images;
 mod incarnations;
 mod local;
@@ -85,6 +86,13 @@ impl Fleet {
 
     fn agent(&self, machine: impl ToString) -> Process {
         Process::with_arguments(&["agent", self.data(machine).to_str().unwrap()]).remove(0)
+    }
+
+    fn etcd_member(&self, number: usize) -> Process {
+        let is_ours = |process: &Process| {
+            fs::read_link(process.path("cwd")).is_ok_and(|cwd| cwd.starts_with(self.folder.root()))
+        };
+        Process::with_arguments(&[&format!("--name=member-{number}")]).into_iter().find(is_ours).unwrap()
     }
 }
 

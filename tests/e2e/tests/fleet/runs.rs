@@ -53,10 +53,7 @@ async fn as_root_a_run_outlives_its_user_its_controllers_machine_and_a_member_of
     user.wait().unwrap();
     fleet.agent(&machine).signal(Signal::SIGKILL);
     fs::rename(fleet.data(&machine), fleet.data("lost")).unwrap();
-    let is_ours = |process: &Process| {
-        fs::read_link(process.path("cwd")).is_ok_and(|cwd| cwd.starts_with(fleet.folder.root()))
-    };
-    Process::with_arguments(&["--name=member-1"]).into_iter().find(is_ours).unwrap().signal(Signal::SIGKILL);
+    fleet.etcd_member(1).signal(Signal::SIGKILL);
 
     let mut attach = fleet.command("team-red", &["fleet", "attach", run.as_str()]);
     let result = result(attach.stdout(Stdio::piped()).spawn().unwrap());

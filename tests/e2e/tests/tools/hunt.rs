@@ -150,7 +150,11 @@ fn a_hunt_names_the_kinds_that_no_run_injected() {
     let others: Vec<String> = others.map(|kind| format!("{kind} = 'not today'")).collect();
     user_dir.edit("p.toml", "[faults]", &format!("[faults]\nkinds.all_except = {{ {} }}", others.join(", ")));
     let printed = user_dir.run("faultline hunt p.toml --for 1s --jobs 1 --out h", 0);
-    for text in [printed, user_dir.text("h/summary.md"), user_dir.text("h/hunt.json")] {
+    // The files also list the kinds that were injected.
+    let (summary, hunt) = (user_dir.text("h/summary.md"), user_dir.text("h/hunt.json"));
+    let in_summary = summary.split("<details>").find(|part| part.contains("Left out of every run")).unwrap();
+    let in_result = serde_json::from_str::<Value>(&hunt).unwrap()["kinds_left_out"].to_string();
+    for text in [&printed, in_summary, &in_result] {
         assert!(text.contains("partition") && !text.contains("pause"), "{text}");
     }
 }
@@ -201,4 +205,23 @@ fn a_hunt_shrinks_for_the_new_failure_and_not_for_the_known_one() {
         assert_eq!(shrunk_for.contains(&finding["signature"]), finding["signature"] != SIGNATURE, "{hunt:#}");
         assert!(!shrunk_for.contains(&json!(SIGNATURE)), "{hunt:#}");
     }
+}
+
+#[test]
+fn a_fix_is_confirmed_by_as_many_runs_as_the_failure_rate_calls_for() {
+    let user_dir = user_dir();
+    user_dir.run("faultline hunt p.toml --confirm --out none", 2);
+    user_dir.write(
+        "p.toml",
+        &format!("# Failed with {SIGNATURE} in 19 of 20 runs.\n{}", user_dir.text("p.toml")),
+    );
+    let confirm = |flags: &str, code| {
+        user_dir.json(&format!("faultline hunt p.toml --jobs 2 {flags} --confirm"), code)["confirmation"]
+            .clone()
+    };
+    let fixed = confirm("--out fixed", 0);
+    assert!(fixed["passed"] == 4 && fixed["confidence"].as_f64() > Some(0.999), "{fixed}");
+    assert!(user_dir.text("fixed/summary.md").contains("confirmed with 99.95% confidence"));
+    assert_eq!(confirm(&format!("--out unfixed {CORRUPTS}"), 1)["confirmed"], false);
+    assert_eq!(confirm("--out hasty --for 1s", 5)["confirmed"], false);
 }

@@ -38,6 +38,27 @@ pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     reasons
 }
 
+/// Whether there are `reasons`, and each is the `skew` or a shortfall of the tester's own work. Operations that did not
+/// succeed and a recovery that was not seen may be the store's doing.
+pub(crate) fn are_the_testers(
+    reasons: &[crate::Reason],
+    facts: &Facts,
+    analysis: &Analysis,
+    skew: Option<String>,
+) -> bool {
+    use results::journal::Ending;
+
+    let has_recovered = |ending: &Option<Ending>| !matches!(ending, None | Some(Ending::Stuck(_)));
+    let is_settled = facts.journal.episodes.iter().all(|episode| has_recovered(&episode.ending));
+    let Some(load) = load(facts).filter(|_| is_settled && !reasons.is_empty()) else { return false };
+    let shortfalls: Vec<String> = listed(counted_journal(facts, analysis).invalid_reasons(&facts.plan))
+        .chain(listed(faults::without_requests(facts, analysis)))
+        .chain(load::shortfalls(facts, analysis, load))
+        .chain(skew)
+        .collect();
+    reasons.iter().all(|reason| shortfalls.contains(&reason.why))
+}
+
 fn load(facts: &Facts) -> Option<Interval> {
     let Load { start, end } = facts.load?;
     Some(Interval { from: start, until: end? })

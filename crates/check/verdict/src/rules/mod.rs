@@ -98,6 +98,8 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         result.writes.lost = result.writes.lost.min(facts.drained_at.len() as u64);
     }
     result.failures = signatures::group(&result, &facts.plan.known_failures);
+    result.only_lacks_coverage =
+        coverage::are_the_testers(result.run_verdict.reasons(), facts, analysis, skew_over_limit(&clock));
     let of_hosts = listed(survived.iter().map(|problem| format!("During the run, {problem}."))).chain(note);
     notes(facts, &result)
         .into_iter()

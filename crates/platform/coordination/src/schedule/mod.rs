@@ -4,6 +4,7 @@
 //! a later one takes only from the rest. So a large run is never starved by small ones, and runs of different
 //! builds do not wait for each other.
 
+mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use std::fmt;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::shares::Shares;
 use crate::{Claim, Health, Machine, MachineName, Member};
 
 /// What a run asks of each of its machines.

@@ -6,7 +6,7 @@ use crate::Drain;
 const GIB: u64 = 1 << 30;
 
 /// Healthy machines of the build `old`, named `m0` and so on.
-fn fleet(size: usize) -> Vec<Member> {
+pub fn fleet(size: usize) -> Vec<Member> {
     let agent =
         Address { socket: ([127, 0, 0, 1], 1).into(), owner: Identity::Agent, service: "agent".into() };
     let health = Health {

@@ -142,7 +142,7 @@ impl Receipt {
 }
 
 impl Coordinator {
-    async fn check_fences(&self) -> Result<(), Error> {
+    pub(crate) async fn check_fences(&self) -> Result<(), Error> {
         if self.fences.is_empty() {
             return Ok(());
         }

@@ -17,6 +17,8 @@ pub struct Config {
     pub listen: SocketAddr,
     pub access: Access,
     pub folders: Folders,
+    /// How many cores a hunt may count on, if not all that the agent may use.
+    pub cores: Option<std::num::NonZero<usize>>,
     /// The `faultline` program, whose subcommands are the roles.
     pub program: PathBuf,
     /// The build id of `program`, which users compare with their own.

@@ -113,7 +113,7 @@ pub async fn discard_all_but(config: &Config, keeping: Option<&Claim>) -> Result
 fn runs_with_disks(config: &Config) -> Result<Vec<(Team, RunId)>> {
     match config.folders {
         Folders::Fleet(_) => folder::runs_in(&config.folders.disks()),
-        Folders::Local(_) => Ok(Vec::new()),
+        Folders::Local(_) | Folders::Guest { .. } => Ok(Vec::new()),
     }
 }
 

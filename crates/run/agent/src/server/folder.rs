@@ -27,11 +27,18 @@ pub enum Folders {
     Fleet(PathBuf),
     /// The folder of the only run that this agent will serve.
     Local(PathBuf),
+    /// As `Local`, for one run of a fleet's hunt. The agent keeps its own files out of the `run`'s folder, and shares the
+    /// team's `cache` with the fleet's agent.
+    Guest { root: PathBuf, run: PathBuf, cache: PathBuf },
 }
 
 impl Folders {
+    pub(crate) fn is_fleet(&self) -> bool {
+        matches!(self, Self::Fleet(_))
+    }
+
     pub(crate) fn root(&self) -> &Path {
-        let (Self::Fleet(root) | Self::Local(root)) = self;
+        let (Self::Fleet(root) | Self::Local(root) | Self::Guest { root, .. }) = self;
         root
     }
 
@@ -39,7 +46,7 @@ impl Folders {
     pub(crate) fn run(&self, team: &Team, run: &RunId) -> PathBuf {
         match self {
             Self::Fleet(data) => data.join(RUNS).join(team.as_str()).join(run.as_str()),
-            Self::Local(folder) => folder.clone(),
+            Self::Local(run) | Self::Guest { run, .. } => run.clone(),
         }
     }
 
@@ -52,7 +59,7 @@ impl Folders {
     pub(crate) fn disks(&self) -> PathBuf {
         match self {
             Self::Fleet(data) => data.join("disks"),
-            Self::Local(_) => self.scratch(),
+            Self::Local(_) | Self::Guest { .. } => self.scratch(),
         }
     }
 
@@ -61,6 +68,7 @@ impl Folders {
         match self {
             Self::Fleet(data) => data.join(CACHE).join(team.as_str()),
             Self::Local(_) => self.scratch().join("cache"),
+            Self::Guest { cache, .. } => cache.clone(),
         }
     }
 

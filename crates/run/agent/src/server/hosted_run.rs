@@ -87,7 +87,7 @@ impl HostedRun {
     ) -> anyhow::Result<Self> {
         let agent_cpu_before = match config.folders {
             folder::Folders::Fleet(_) => super::process::usage_of_agent()?.cpu,
-            folder::Folders::Local(_) => Duration::ZERO,
+            _ => Duration::ZERO,
         };
         let Claim { run, team, machines, .. } = &claim.value;
         let tunnel = match config.listen {
@@ -161,9 +161,14 @@ impl HostedRun {
         let killed = join_all(self.roles().iter().map(|role| role.kill())).await;
         let (scratch, cache) = (self.config.folders.scratch(), self.cache());
         let (run, guard) = (self.folder.clone(), self.config.archive_guard());
+        let is_guest = matches!(self.config.folders, folder::Folders::Guest { .. });
         blocking(move || {
             drop(sandbox);
             guard.remove(&scratch)?;
+            // A hunter has the roles' user, and the cache is the fleet's agent's.
+            if is_guest {
+                return Ok(());
+            }
             folder::take_back(&run)?;
             guard.check(&cache.folder)?;
             cache.prune()

@@ -9,6 +9,7 @@ mod fence;
 pub(crate) mod folder;
 mod health;
 mod host;
+mod hosted_hunt;
 mod hosted_run;
 mod memory_quota;
 mod ownership;
@@ -78,7 +79,7 @@ async fn keep_joining(mut config: Config, stop: impl Future<Output = ()>) -> any
     loop {
         let machine = describe(&config, &listener)?;
         let host = tokio::select! {
-            joined = join(&config, &machine) => Arc::new(Host::new(config.clone(), machine.incarnation, joined?, checks.clone())),
+            joined = join(&config, &machine) => Arc::new(Host::new(config.clone(), machine.clone(), joined?, checks.clone())),
             () = &mut stop => return Ok(()),
         };
         let stopped = tokio::select! {
@@ -114,7 +115,7 @@ fn describe(config: &Config, listener: &Listener) -> anyhow::Result<Machine> {
         agent: listener.address().clone(),
         incarnation: rand::random(),
         build: config.build.clone(),
-        cores: std::thread::available_parallelism()?.get(),
+        cores: config.cores.map_or_else(std::thread::available_parallelism, Ok)?.get(),
         memory_bytes: Meminfo::current().context("can't read /proc/meminfo")?.mem_total,
     })
 }

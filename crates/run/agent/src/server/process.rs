@@ -56,16 +56,12 @@ impl RoleProcess {
         log: File,
     ) -> anyhow::Result<Self> {
         let Assignment { kind, name, run, .. } = assignment;
-        let mut command = Command::new(program);
+        let mut command = unprivileged_command(program);
         command.args([&kind.to_string(), "--run", run.as_str(), "--name", name.as_str()]);
         let (input, theirs) = UnixStream::pair()?;
         if let Some(adapter) = adapter {
             adapter.serve(input.try_clone()?)?;
         }
-        // The agent's variables may hold the keys to the archive's bucket.
-        command
-            .env_clear()
-            .envs(env::vars_os().filter(|(name, _)| INHERITED.iter().any(|kept| name == kept)));
         command.stdin(OwnedFd::from(theirs)).stdout(log.try_clone()?).stderr(log);
         let line = serde_json::to_string(assignment)? + "\n";
 
@@ -125,6 +121,13 @@ impl RoleProcess {
         timeout(Duration::from_secs(5), self.ended()).await.ok();
         self.final_usage().with_context(|| format!("can't read the resource usage of {}", self.name))
     }
+}
+
+/// A command without the agent's variables, which may hold the keys to the archive's bucket.
+pub fn unprivileged_command(program: &Path) -> Command {
+    let mut command = Command::new(program);
+    command.env_clear().envs(env::vars_os().filter(|(name, _)| INHERITED.iter().any(|kept| name == kept)));
+    command
 }
 
 fn spawn(mut command: Command) -> anyhow::Result<(Child, OwnedFd)> {

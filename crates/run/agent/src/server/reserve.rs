@@ -84,6 +84,11 @@ pub async fn max_saved_disk_bytes(config: &Config, team: &Team) -> Result<Option
     Ok(Some(reserve.room_for_diagnostics(team_bytes)))
 }
 
+/// Whether files of that size hold over a quarter of the reserve.
+pub async fn is_crowded_by(config: &Config, bytes: u64) -> Result<bool> {
+    Ok(Reserve::now(config).await?.is_crowded_by(bytes))
+}
+
 pub async fn room_for_run(config: &Config, team: &Team) -> Result<u64> {
     measure(config, team).await.map(|(reserve, team_bytes)| reserve.room_for_run(team_bytes))
 }

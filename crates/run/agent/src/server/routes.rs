@@ -9,13 +9,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
-use coordination::{Claim, Coordinator, Key, Role, RoleKind, RunId, Team};
+use coordination::{Claim, Coordinator, Key, Loan, Role, RoleKind, RunId, Team};
 use rpc::{Connection, Identity, Listener, Request, Router};
 use tokio::fs::File;
 
 use super::host::Host;
 use super::hosted_run::HostedRun;
 use super::{ArchiveStore, blocking, folder, reserve, upkeep};
+use crate::hunting::{Borrow, EndLoan, TakeShare};
 use crate::request::*;
 use crate::reservation::{Survey, TakeSurvey};
 use crate::transfer::{Keep, Message, Transfer, TransferRequest};
@@ -72,6 +73,23 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_team(|host, team, run, ListFiles(within)| async move {
             blocking(move || folder::list(&host.config.folders.run(&team, &run), &within)).await
         })
+        .for_team(|host, team, hunt, TakeShare(demand)| async move {
+            Loan::take_share(&host.store(), &team, &hunt, &demand).await
+        })
+        .for_team(|host, team, hunt, EndLoan| async move { Loan::release(&host.store(), &team, &hunt).await })
+        .for_team(|host, team, hunt, Borrow(files)| async move {
+            host.lend(&team, &hunt).await?.lacking(files).await
+        })
+        .for_team(|host, team, hunt, start| async move { host.start_hunter(&team, &hunt, start).await })
+        .for_team(|host, team, hunt, it| async move {
+            host.hosted_hunt(&team, &hunt).await?.open_cluster(it).await
+        })
+        .for_team(|host, team, hunt, it| async move {
+            host.hosted_hunt(&team, &hunt).await?.cluster_ending(it).await
+        })
+        .for_team(|host, team, hunt, it| async move {
+            host.hosted_hunt(&team, &hunt).await?.close_cluster(it).await
+        })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.connect(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.lacking(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.install(request).await })
@@ -114,7 +132,7 @@ impl Routes {
     {
         Self(self.0.on_from(
             move |host: Arc<Host>, peer, ForRun { run, incarnation, request, .. }| async move {
-                ensure!(incarnation == host.incarnation, RESTARTED);
+                ensure!(incarnation == host.machine.incarnation, RESTARTED);
                 handler(host, peer.into_team()?, run, request).await
             },
         ))
@@ -127,7 +145,7 @@ impl Routes {
     {
         Self(self.0.on_from(
             move |host: Arc<Host>, peer, ForRun { run, incarnation, command, request }| async move {
-                ensure!(incarnation == host.incarnation, RESTARTED);
+                ensure!(incarnation == host.machine.incarnation, RESTARTED);
                 let hosted_run = host.hosted_run(&peer.into_team()?, &run).await?;
                 let _in_command = match command {
                     Some(command) => Some(hosted_run.fences.pass(command).await?),
@@ -197,8 +215,11 @@ async fn permit(host: &Host, peer: Identity, order: TransferRequest) -> anyhow::
             Ok(Task::Send(path.under(&folders.run(&peer.into_team()?, &run))))
         }
         TransferRequest::PutContent { run, hash } => {
-            let cache = host.hosted_run(&peer.into_team()?, &run).await?.cache();
-            Ok(Task::Receive(cache.path(&hash), Keep::Content(hash)))
+            let team = peer.into_team()?;
+            if host.hosted_hunt(&team, &run).await.is_err() {
+                host.hosted_run(&team, &run).await?;
+            }
+            Ok(Task::Receive(host.config.cache(&team).path(&hash), Keep::Content(hash)))
         }
         TransferRequest::Deposit { run, path, controller } => {
             let team = peer.into_team()?;

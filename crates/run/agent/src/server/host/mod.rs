@@ -1,4 +1,6 @@
-//! Who may use this machine: the run whose claim names it, for as long as that claim lasts.
+//! Who may use this machine: the run whose claim names it, for as long as that claim lasts, or else a hunt.
+
+mod loans;
 
 use std::convert::Infallible;
 use std::net::SocketAddrV4;
@@ -7,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use coordination::timeouts::{LEADERLESS_LIMIT, MAX_SILENCE};
-use coordination::{Claim, Coordinator, Entry, Health, Lease, MachineName, Membership, RunId, Team};
+use coordination::{Claim, Coordinator, Entry, Health, Lease, Machine, MachineName, Membership, RunId, Team};
 use parking_lot::Mutex as SyncMutex;
 use sandbox::health::{Cause, Monitor, Problem};
 use tokio::sync::{Mutex, Notify};
@@ -27,10 +29,14 @@ const MAKE_ROOM_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Host {
     pub config: Config,
-    pub incarnation: u32,
+    pub machine: Machine,
     pub memory: MemoryQuotas,
     membership: SyncMutex<Membership>,
     occupancy: Mutex<Occupancy>,
+    /// The latest run that was found to hold this machine.
+    claimant: SyncMutex<Option<RunId>>,
+    /// The latest hunts from which this machine was taken.
+    preempted: SyncMutex<std::collections::VecDeque<(Team, RunId)>>,
     checks: Arc<Checks>,
     vacated: Notify,
 }
@@ -38,6 +44,7 @@ pub struct Host {
 enum Occupancy {
     Free,
     Let(Hosting),
+    Lent(loans::Lending),
     Closed,
 }
 
@@ -48,10 +55,12 @@ struct Hosting {
 }
 
 impl Host {
-    pub fn new(config: Config, incarnation: u32, membership: Membership, checks: Arc<Checks>) -> Self {
+    pub fn new(config: Config, machine: Machine, membership: Membership, checks: Arc<Checks>) -> Self {
         Self {
             config,
-            incarnation,
+            machine,
+            preempted: SyncMutex::default(),
+            claimant: SyncMutex::default(),
             memory: MemoryQuotas::default(),
             membership: SyncMutex::new(membership),
             occupancy: Mutex::new(Occupancy::Free),
@@ -76,7 +85,7 @@ impl Host {
     pub async fn is_still_needed(&self) -> bool {
         match &*self.occupancy.lock().await {
             Occupancy::Let(hosting) => hosting.hosted_run.is_still_needed().await,
-            Occupancy::Free | Occupancy::Closed => false,
+            Occupancy::Free | Occupancy::Lent(_) | Occupancy::Closed => false,
         }
     }
 
@@ -84,7 +93,7 @@ impl Host {
         let (confinement, needed) = (self.config.confinement(), needed.to_vec());
         let capabilities = match self.config.folders {
             // A local agent hosts one run, which waits for the trial.
-            Folders::Local(_) => {
+            Folders::Local(_) | Folders::Guest { .. } => {
                 blocking(move || Ok(sandbox::capabilities_for(&confinement, &needed))).await?
             }
             // Test again if a feature was missing: one failed test must not bar the machine from every later run.
@@ -152,7 +161,12 @@ impl Host {
     }
 
     async fn check(&self, machine_use: impl Fn() -> MachineUse) -> anyhow::Result<Health> {
-        let mut health = self.checks.run(machine_use).await?;
+        let mut health = loop {
+            if let Some(health) = self.discount_hunt(self.checks.run(&machine_use).await?).await? {
+                break health;
+            }
+            self.make_room().await.ok();
+        };
         if let Ok(Occupancy::Let(hosting)) = self.occupancy.try_lock().as_deref()
             && hosting.hosted_run.is_evicted()
         {
@@ -179,6 +193,7 @@ impl Host {
     async fn claim_here(&self, team: &Team, run: &RunId) -> anyhow::Result<Entry<Claim>> {
         let claim = Claim::find(&self.store(), team, run).await?;
         ensure!(claim.value.holds(&self.config.name), "run {run} does not hold this machine");
+        self.reclaim_for(run).await;
         Ok(claim)
     }
 
@@ -222,10 +237,10 @@ impl Host {
                     "run {run} has ended"
                 )
             }
-            Occupancy::Free => {}
+            Occupancy::Free | Occupancy::Lent(_) => {}
         }
         // The previous run's claim has ended, or the new claim could not name this machine.
-        self.remove_run(&mut occupancy).await;
+        self.vacate(&mut occupancy).await;
         self.discard_disks(Some(&claim.value)).await;
         if let Some(why) = reserve::objection(&self.config, team, run).await? {
             anyhow::bail!(why);
@@ -239,7 +254,7 @@ impl Host {
 
     pub async fn close(&self) {
         let mut occupancy = self.occupancy.lock().await;
-        self.remove_run(&mut occupancy).await;
+        self.vacate(&mut occupancy).await;
         *occupancy = Occupancy::Closed;
         self.lease().give_up(&self.store()).await;
     }
@@ -255,7 +270,7 @@ impl Host {
             let mut occupancy = self.occupancy.lock().await;
             if matches!(&*occupancy, Occupancy::Let(hosting) if Arc::ptr_eq(&hosting.hosted_run, &hosted_run))
             {
-                self.remove_run(&mut occupancy).await;
+                self.vacate(&mut occupancy).await;
                 self.discard_disks(None).await;
                 self.vacated.notify_one();
             }
@@ -301,8 +316,8 @@ impl Host {
         let mut was_controlled = false;
         let mut renew = async || {
             // A local agent lives exactly as long as its run is wanted.
-            let is_controlled = matches!(self.config.folders, Folders::Local(_))
-                || hosted_run.is_controlled_from_here().await?;
+            let is_controlled =
+                !self.config.folders.is_fleet() || hosted_run.is_controlled_from_here().await?;
             // The run's command needs the recorders once it has given the controllers up, which is later if they freeze.
             if std::mem::replace(&mut was_controlled, is_controlled) || is_controlled {
                 let ttl =
@@ -327,8 +342,12 @@ impl Host {
         }
     }
 
-    async fn remove_run(&self, occupancy: &mut Occupancy) {
-        let Occupancy::Let(hosting) = std::mem::replace(occupancy, Occupancy::Free) else { return };
+    async fn vacate(&self, occupancy: &mut Occupancy) {
+        let hosting = match std::mem::replace(occupancy, Occupancy::Free) {
+            Occupancy::Let(hosting) => hosting,
+            Occupancy::Lent(lending) => return self.end_loan(lending).await,
+            Occupancy::Free | Occupancy::Closed => return,
+        };
         if let Err(error) = hosting.hosted_run.tear_down().await {
             error!("run {} has left something behind: {error:#}", hosting.hosted_run.claim.value.run);
         }

@@ -1,0 +1,64 @@
+//! `--build` and `--against`: what earlier hunts found in other builds of the store.
+
+use std::path::Path;
+
+use anyhow::Result;
+use coordination::{Dir, Key};
+use hunt::Build;
+use serde::Deserialize;
+
+use super::result::FILE;
+use crate::exit::usage;
+use crate::run::Fleet;
+
+const MAX_NAME_BYTES: usize = 200;
+/// In a team's part of the coordination store.
+pub const ALL: Dir<Build> = Dir::new("builds");
+
+/// The part of `hunt.json` that a comparison needs. An earlier version's has neither a build nor episodes.
+#[derive(Deserialize)]
+struct Saved {
+    build: Option<String>,
+    runs: u64,
+    #[serde(default)]
+    episodes: u64,
+    findings: Vec<SavedFinding>,
+}
+
+#[derive(Deserialize)]
+struct SavedFinding {
+    signature: String,
+    runs: u64,
+}
+
+pub fn name(text: &str) -> Result<String, String> {
+    let is_plain = (1..=MAX_NAME_BYTES).contains(&text.len()) && !text.contains(char::is_control);
+    is_plain.then(|| text.to_owned()).ok_or(format!("give 1 to {MAX_NAME_BYTES} bytes of plain text"))
+}
+
+/// No build's name has a newline, so no two pairs share a key.
+pub fn key(plan: &str, build: &str) -> Key<Build> {
+    ALL.key(format!("{build}\n{plan}"))
+}
+
+/// `wanted` is a build that the `fleet` has hunted with this `plan`, or else the folder of a hunt.
+pub async fn find(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Build> {
+    if let Some(fleet) = fleet
+        && let Some(build) =
+            fleet.access.team().map_err(usage)?.value(&key(plan, wanted)).await.map_err(usage)?
+    {
+        return Ok(build);
+    }
+    let file = Path::new(wanted).join(FILE);
+    let read = || anyhow::Ok(serde_json::from_slice::<Saved>(&std::fs::read(&file)?)?);
+    let Saved { build, runs, episodes, findings } = read().map_err(|error| {
+        let on_fleet =
+            fleet.map(|_| format!("your team has no hunt of {plan} with `--build {wanted}`, and "));
+        let (on_fleet, file) = (on_fleet.unwrap_or_default(), file.display());
+        usage(format!(
+            "{on_fleet}{file} can't be read ({error}); hunt in that build first, or leave out --against"
+        ))
+    })?;
+    let failures = findings.into_iter().map(|finding| (finding.signature, finding.runs)).collect();
+    Ok(Build { name: build.unwrap_or_else(|| wanted.to_owned()), runs, episodes, failures })
+}

@@ -1,0 +1,222 @@
+//! Follows a fleet's hunt until it is over, and fetches the runs that it kept.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use agent::{Agent, Borrower, Shipment, StartHunter};
+use anyhow::{Context, Result, bail};
+use bytesize::ByteSize;
+use coordination::{Access, CANCELLED, Demand, Machine, RunId, cancellation};
+use futures::{StreamExt, stream};
+use hunt::{KeptRun, Ledger, Loss};
+use report::summary::Member;
+use tokio::time::{Instant, sleep};
+use tracing::warn;
+use verdict::RunDir;
+
+use super::leadership::Leadership;
+use super::{COORDINATOR, LEDGER, SHRUNK_PLANS, SPEC, Spec, TRANSITIONS, id_of_run};
+use crate::ci::CiFlags;
+use crate::exit::usage;
+use crate::folder::publish;
+use crate::hunt::progress::Progress;
+use crate::hunt::result::Ended;
+use crate::hunt::runs::HuntClock;
+use crate::output::{Output, say};
+use crate::run::{Interrupts, fetch_ended};
+use crate::shrink::in_hunt;
+
+const POLL: Duration = Duration::from_millis(500);
+/// How often a hunt with no machine asks for one.
+const WAIT_FOR_MACHINE: Duration = Duration::from_secs(2);
+/// How long hunters may take to elect a coordinator, before another is started.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const MACHINES_TRIED: usize = 8;
+/// After this many starts in a row that led to no coordinator, the next would not either.
+const MAX_STARTS: u32 = 6;
+/// How long the command waits for a fleet that it can't reach.
+const OUTAGE_LIMIT: Duration = Duration::from_secs(600);
+const FETCHED_AT_ONCE: usize = 4;
+
+pub(super) struct Follower<'a> {
+    pub access: &'a Access,
+    pub id: &'a RunId,
+    pub spec: &'a Spec,
+    /// The hunt's files, if this machine has them.
+    pub shipments: &'a [Shipment],
+    pub clock: HuntClock,
+}
+
+/// `faultline fleet attach`, which ends as `faultline hunt` would have.
+pub async fn attach(
+    access: &Access,
+    id: &RunId,
+    (limit, folder): (ByteSize, &Path),
+    ci: &CiFlags,
+    output: Output,
+) -> Result<ExitCode> {
+    let access = &access.by_any_agent().await.map_err(usage)?;
+    let Some(spec) = &access.run(id).map_err(usage)?.value(&SPEC).await? else {
+        return Err(usage(format!("your team has no {id}; `faultline fleet runs` lists its hunts")));
+    };
+    let clock = HuntClock::at(spec.began.elapsed().unwrap_or_default());
+    let follower = Follower { access, id, spec, shipments: &[], clock };
+    let ledger = follower.follow(Progress::new(&spec.name, spec.settings.time, None), None).await?;
+    follower.fetch(ledger, limit, folder).await?.announce(ci, output).await
+}
+
+impl Follower<'_> {
+    /// Returns the final ledger. The first interrupt cancels the hunt, and the second stops waiting for that.
+    pub async fn follow(&self, mut progress: Progress, interrupts: Option<Interrupts>) -> Result<Ledger> {
+        let (id, store) = (self.id, self.access.run(self.id)?);
+        let later = || format!("`faultline fleet attach {id}` follows it");
+        let interrupted = async {
+            let Some(mut interrupts) = interrupts else { return std::future::pending().await };
+            interrupts.next().await;
+            say!("ending the hunt; interrupt again to stop waiting for it");
+            tokio::select! {
+                Err(error) = cancellation::request(&store) => bail!("{id} could not be cancelled ({error}); {}", later()),
+                () = interrupts.next() => bail!("interrupted while {id} was ending; {}", later()),
+            }
+        };
+        let watch = async {
+            let mut reached = Instant::now();
+            loop {
+                match store.value(&LEDGER).await {
+                    Err(coordination::Error::Unavailable(_)) if reached.elapsed() < OUTAGE_LIMIT => {}
+                    read => {
+                        let ledger =
+                            read.with_context(|| format!("{id} may still be running; {}", later()))?;
+                        let ledger = ledger.unwrap_or_default();
+                        let place = |run: hunt::RunName| format!("run {}", id_of_run(id, run.number));
+                        progress.show(&ledger, self.clock.now(), Vec::new(), place);
+                        if ledger.is_over {
+                            return Ok(ledger);
+                        }
+                        reached = Instant::now();
+                    }
+                }
+                sleep(POLL).await;
+            }
+        };
+        tokio::select! {
+            ended = watch => ended,
+            ended = interrupted => ended,
+            Err(error) = self.keep_alive() => Err(error),
+        }
+    }
+
+    /// Starts a hunter whenever the hunt has no coordinator, and ends a hunt whose time is up without one.
+    async fn keep_alive(&self) -> Result<Infallible> {
+        let (mut starts, mut has_told) = (0, false);
+        loop {
+            match self.ensure_coordinator(&mut starts).await {
+                Ok(true) if !std::mem::replace(&mut has_told, true) && !self.shipments.is_empty() => {
+                    say!(
+                        "the hunt no longer needs this machine: `faultline fleet attach {}` follows it from any other",
+                        self.id
+                    );
+                }
+                Err(error) if error.is::<Forgotten>() => return Err(error),
+                Err(error) => warn!("{} has no coordinator yet: {error:#}", self.id),
+                Ok(_) => {}
+            }
+            sleep(WAIT_FOR_MACHINE).await;
+        }
+    }
+
+    /// Returns whether the hunt has a coordinator.
+    async fn ensure_coordinator(&self, starts: &mut u32) -> Result<bool> {
+        let Follower { access, id, spec, clock, .. } = *self;
+        let store = access.run(id)?;
+        if store.get(&COORDINATOR).await?.is_some() {
+            *starts = 0;
+            return Ok(true);
+        }
+        store.get(&SPEC).await?.context(Forgotten)?;
+        if store.value(&LEDGER).await?.is_some_and(|ledger| ledger.is_over) {
+            return Ok(false);
+        }
+        let mut borrower = Borrower::new(access, id, &spec.needs);
+        let share = borrower.take_share(&Demand { needs: spec.needs.clone(), ..Demand::default() }).await?;
+        let mut loss = Loss::Preempted;
+        for machine in share.machines.iter().take(MACHINES_TRIED) {
+            match self.start_coordinator(machine).await {
+                Ok(()) => return Ok(true),
+                Err(error) => loss = Loss::Lost(format!("{error:#}")),
+            }
+        }
+        *starts += u32::from(!share.machines.is_empty());
+        let is_hopeless = match &loss {
+            Loss::Preempted => clock.now() >= spec.settings.time,
+            Loss::Lost(_) => *starts >= MAX_STARTS,
+        };
+        if (is_hopeless || store.get(&CANCELLED).await?.is_some())
+            && let Some((mut leadership, mut hunt)) = Leadership::bid(access, id, spec, None).await?
+        {
+            borrower.release().await?;
+            hunt.abandon(clock.now(), &loss);
+            leadership.commit(&mut hunt).await?;
+        }
+        Ok(false)
+    }
+
+    async fn start_coordinator(&self, machine: &Machine) -> Result<()> {
+        let (agent, files) = (Agent::new(self.access, self.id, machine), self.spec.files());
+        agent.borrow(&files, self.shipments).await?;
+        let (credentials, elapsed) = (self.access.credentials.clone(), self.clock.now());
+        agent
+            .start_hunter(StartHunter { files, sources: Vec::new(), credentials, elapsed, replaces: false })
+            .await?;
+        let elected =
+            tokio::time::timeout(ELECTION_TIMEOUT, self.access.run(self.id)?.wait_for(&COORDINATOR)).await;
+        let silent = || format!("the hunter on {} did not take over; see its agent's log", machine.name);
+        Ok(elected.ok().with_context(silent)?.map(drop)?)
+    }
+
+    /// Brings the kept runs and the shrunk plans into `folder`. The verdict is the ledger's, so one that can't be had
+    /// now is only a warning.
+    pub async fn fetch(&self, ledger: Ledger, limit: ByteSize, folder: &Path) -> Result<Ended> {
+        let Follower { access, id, spec, .. } = *self;
+        let fetch = async |KeptRun { name, .. }: &KeptRun| {
+            let (run, folder) = (id_of_run(id, name.number), folder.join(name.to_string()));
+            std::fs::create_dir_all(&folder).ok();
+            let result = fetch_ended(limit, access, &run, &RunDir::at(&folder)).await;
+            let result =
+                result.inspect_err(|error| warn!("{error:#}; try `faultline fleet fetch {run}`")).ok()?;
+            publish(&result, &folder);
+            Some(Member { variant: format!("#{}", name.number), folder, result })
+        };
+        let members: Vec<_> =
+            stream::iter(&ledger.tally.kept).map(fetch).buffered(FETCHED_AT_ONCE).collect().await;
+        let mut shrunk = BTreeMap::new();
+        for KeptRun { name, .. } in &ledger.tally.kept {
+            let Some(reduction) = ledger.tally.reductions.get(&name.number) else { continue };
+            let save = async {
+                let plan = access.run(id)?.value(&SHRUNK_PLANS.key(name.number)).await?;
+                in_hunt::save(reduction.clone(), plan.as_ref(), &folder.join(name.to_string()))
+            };
+            let saved =
+                save.await.inspect_err(|error| warn!("the shrunk plan of {name} was not saved: {error:#}"));
+            shrunk.extend(saved.map(|saved| (name.number, saved)));
+        }
+        Ok(Ended {
+            plan: spec.name.clone(),
+            build: spec.build.clone(),
+            id: Some(id.clone()),
+            settings: spec.settings.clone(),
+            ledger,
+            folder: folder.to_owned(),
+            members: members.into_iter().flatten().collect(),
+            shrunk,
+            transitions: access.run(id)?.value(&TRANSITIONS).await.ok().flatten().unwrap_or_default(),
+        })
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the fleet no longer has the hunt: it was deleted, or etcd was restored from a backup")]
+struct Forgotten;

@@ -1,0 +1,316 @@
+//! `faultline hunter`: makes a hunt's runs on one machine of a fleet. It has no privileges, and asks its agent for a
+//! local agent for each run.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use agent::{Agent, Borrower, Bundle, HunterAssignment};
+use anyhow::{Context, Result, bail};
+use coordination::Access;
+use futures::future::{LocalBoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hunt::{Directive, Order, RunState};
+use nemesis::Learned;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use tracing::{debug, warn};
+use verdict::RunDir;
+
+use super::{Answer, COORDINATOR, Report, SPEC, Spec, coordinator, id_of_run};
+use crate::hunt::cpu::CpuSample;
+use crate::hunt::runs::{HuntClock, Started};
+use crate::run::{Event, Finished, Group, PrivateAgent, run_on};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Hunters wait for a random part of this before they bid, so that few of a thousand do.
+const BID_SPREAD: Duration = Duration::from_millis(500);
+/// How long the machine's load is averaged over, before its slots change.
+const SLOTS_INTERVAL: Duration = Duration::from_secs(20);
+/// How long a machine that could not make a run takes no other, so that the run goes to another machine. It doubles
+/// each time.
+const FIRST_BACK_OFF: Duration = Duration::from_secs(3);
+const SAVE_ATTEMPTS: u32 = 3;
+const SAVE_PAUSE: Duration = Duration::from_secs(5);
+
+/// The arguments only label the process in `ps`.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(long)]
+    hunt: String,
+    #[arg(long)]
+    machine: String,
+}
+
+pub struct Hunter {
+    pub assignment: HunterAssignment,
+    pub access: Access,
+    pub spec: Spec,
+    pub clock: HuntClock,
+    agent: Agent,
+    /// Notified when the hunt is found to have no coordinator.
+    vacancy: Notify,
+}
+
+pub fn run() -> Result<ExitCode> {
+    let assignment = HunterAssignment::take()?;
+    crate::role::require_build(&assignment.machine.build)?;
+    let clock = HuntClock::at(assignment.elapsed);
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let HunterAssignment { hunt, machine, credentials, .. } = &assignment;
+        let own = machine.agent.socket;
+        let access = Access::new(own.into(), credentials.clone())?.only_to_fleet(own.ip()).await?;
+        let spec = access.run(hunt)?.value(&SPEC).await?.context("the hunt has no spec")?;
+        let agent = Agent::new(&access, hunt, machine);
+        let hunter = &Hunter { assignment, access, spec, clock, agent, vacancy: Notify::new() };
+        tokio::select! {
+            Err(error) = Worker::new(hunter)?.work() => Err(error),
+            never = hunter.stand_by() => match never {},
+        }
+    })
+}
+
+impl Hunter {
+    pub fn borrower(&self) -> Borrower {
+        Borrower::new(&self.access, &self.assignment.hunt, &self.spec.needs)
+    }
+
+    async fn stand_by(&self) -> Infallible {
+        loop {
+            self.vacancy.notified().await;
+            sleep(BID_SPREAD.mul_f64(rand::random())).await;
+            if matches!(self.coordinator().await, Ok(None))
+                && let Err(error) = coordinator::lead_if_vacant(self).await
+            {
+                warn!("no longer coordinating: {error:#}");
+            }
+        }
+    }
+
+    async fn coordinator(&self) -> Result<Option<rpc::Address>> {
+        Ok(self.access.run(&self.assignment.hunt)?.value(&COORDINATOR).await?.flatten())
+    }
+
+    /// `known` is the client that last had an answer.
+    async fn send(&self, report: Report, known: Option<rpc::Client>) -> Result<(Answer, rpc::Client)> {
+        let client = match known {
+            Some(client) => client,
+            None => {
+                let Some(address) = self.coordinator().await? else {
+                    self.vacancy.notify_one();
+                    bail!("the hunt has no coordinator");
+                };
+                self.access.dialer.client(address)
+            }
+        };
+        Ok((client.call(&report).await?, client))
+    }
+
+    /// Puts the run on two machines, or in the fleet's bucket.
+    async fn save(&self, number: u64) -> Result<()> {
+        let (id, folder) = (id_of_run(&self.assignment.hunt, number), self.assignment.run_folder(number));
+        let attempt = async || agent::archive::save(&self.access, &id, &folder, &[]).await.map(drop);
+        for _ in 1..SAVE_ATTEMPTS {
+            match attempt().await {
+                Ok(()) => return Ok(()),
+                Err(_) => sleep(SAVE_PAUSE).await,
+            }
+        }
+        attempt().await
+    }
+}
+
+struct Worker<'a> {
+    hunter: &'a Hunter,
+    group: Group<Started>,
+    /// The runs that have ended and are not yet counted, and what they add to the corpus.
+    ended: BTreeMap<u64, RunState>,
+    lessons: BTreeMap<u64, Learned>,
+    /// The ended runs that are being saved.
+    saving: BTreeMap<u64, RunState>,
+    saves: FuturesUnordered<LocalBoxFuture<'a, (u64, Result<()>)>>,
+    has_had_answer: bool,
+    slots: usize,
+    /// Since when all the slots have been in use.
+    sampled: (Instant, CpuSample),
+    /// Until when the machine takes no run, and how long it waits after its next error.
+    back_off: (Instant, Duration),
+}
+
+impl<'a> Worker<'a> {
+    fn new(hunter: &'a Hunter) -> Result<Worker<'a>> {
+        let (ended, lessons, saving, saves) = Default::default();
+        let (slots, now) = (hunter.assignment.machine.clusters(), Instant::now());
+        let (group, sampled) = (Group::with_jobs(None, slots)?, (now, CpuSample::now()));
+        Ok(Worker {
+            hunter,
+            group,
+            ended,
+            lessons,
+            saving,
+            saves,
+            has_had_answer: false,
+            slots,
+            sampled,
+            back_off: (now, FIRST_BACK_OFF),
+        })
+    }
+
+    async fn work(mut self) -> Result<Infallible> {
+        let (mut call, mut coordinator, mut due) = (None, None, Instant::now());
+        loop {
+            // A report must list every run that an earlier answer began, so only one call is under way.
+            if call.is_none() && Instant::now() >= due {
+                call = Some(self.hunter.send(self.report(), coordinator.take()).boxed_local());
+                due = Instant::now() + REPORT_INTERVAL;
+            }
+            tokio::select! {
+                Some(answered) = OptionFuture::from(call.as_mut()) => {
+                    call = None;
+                    match answered {
+                        Ok((answer, client)) => {
+                            coordinator = Some(client);
+                            self.obey(answer);
+                        }
+                        Err(error) => {
+                            debug!("no answer from the coordinator: {error:#}");
+                            due = Instant::now() + RETRY_PAUSE;
+                        }
+                    }
+                }
+                Some((number, saved)) = self.saves.next() => {
+                    self.note_saved(number, saved);
+                    due = Instant::now();
+                }
+                event = self.group.next() => match event {
+                    Event::Finished(run) => {
+                        self.note_ended(&run);
+                        due = Instant::now();
+                    }
+                    Event::Interrupted => bail!("the hunter was told to stop"),
+                    Event::Tick => {}
+                },
+            }
+        }
+    }
+
+    fn report(&self) -> Report {
+        let waiting = self.ended.iter().chain(&self.saving).map(|(number, state)| (*number, state.clone()));
+        Report {
+            machine: self.hunter.assignment.machine.name.clone(),
+            slots: if Instant::now() < self.back_off.0 { 0 } else { self.slots },
+            was_preempted: self.hunter.assignment.was_preempted && !self.has_had_answer,
+            runs: self.group.states().into_iter().chain(waiting).collect(),
+            lessons: self.lessons.clone(),
+        }
+    }
+
+    fn obey(&mut self, Answer { directives, orders }: Answer) {
+        self.has_had_answer = true;
+        for (number, directive) in directives {
+            match directive {
+                Directive::Cancel => self.group.cancel(number),
+                Directive::Save => {
+                    if let Some(state) = self.ended.remove(&number) {
+                        self.saving.insert(number, state);
+                        self.saves
+                            .push(self.hunter.save(number).map(move |saved| (number, saved)).boxed_local());
+                    }
+                }
+                Directive::Counted { .. } | Directive::Discard if !self.saving.contains_key(&number) => {
+                    (_, _) = (self.ended.remove(&number), self.lessons.remove(&number));
+                    let agent = self.hunter.agent.clone();
+                    tokio::spawn(async move {
+                        agent
+                            .discard_cluster(number)
+                            .await
+                            .inspect_err(|error| warn!("run {number} stays: {error:#}"))
+                    });
+                }
+                Directive::Counted { .. } | Directive::Discard => {}
+            }
+        }
+        orders.into_iter().for_each(|order| self.start(order));
+        self.adjust_slots();
+    }
+
+    fn start(&mut self, order: Order) {
+        let ((tag, on_failure), Order { number, plan, .. }) = (Started::now(&order), order);
+        let (agent, bundle) = (self.hunter.agent.clone(), self.hunter.spec.bundle_of(&plan));
+        let folder = self.hunter.assignment.run_folder(number);
+        self.group.start_with(on_failure, folder, tag, async move |id, options, run_dir| {
+            let cluster =
+                Cluster { bundle: bundle?, access: agent.open_cluster(number).await?, agent, number };
+            run_on(async { Ok(cluster) }, plan, id, &options, run_dir).await
+        });
+    }
+
+    fn note_ended(&mut self, run: &Finished<Started>) {
+        let state = match run.state(self.hunter.clock, false) {
+            Ok(state) => {
+                self.back_off.1 = FIRST_BACK_OFF;
+                state
+            }
+            Err(error) => {
+                self.back_off = (Instant::now() + self.back_off.1, self.back_off.1 * 2);
+                RunState::Lost(format!("{error:#}"))
+            }
+        };
+        if let (RunState::Finished { .. }, Ok(facts)) = (&state, RunDir::at(&run.folder).facts()) {
+            self.lessons.insert(run.tag.number, Learned::of_run(&facts.plan, &facts.journal.episodes));
+        }
+        self.ended.insert(run.tag.number, state);
+    }
+
+    fn note_saved(&mut self, number: u64, saved: Result<()>) {
+        let state = match (self.saving.remove(&number), saved) {
+            (Some(RunState::Finished { summary, .. }), Ok(())) => {
+                RunState::Finished { summary, is_saved: true }
+            }
+            (_, saved) => RunState::Lost(saved.err().map(|error| format!("{error:#}")).unwrap_or_default()),
+        };
+        self.ended.insert(number, state);
+    }
+
+    fn adjust_slots(&mut self) {
+        let (is_full, (since, sample)) = (self.group.running().len() == self.slots, self.sampled);
+        if is_full && since.elapsed() < SLOTS_INTERVAL {
+            return;
+        }
+        if is_full {
+            self.slots =
+                hunt::next_slots(self.slots, sample.busy_since(), self.hunter.assignment.machine.cores);
+        }
+        self.sampled = (Instant::now(), CpuSample::now());
+    }
+}
+
+/// The local agent that the machine's agent has started for one run.
+struct Cluster {
+    agent: Agent,
+    number: u64,
+    access: Access,
+    bundle: Bundle,
+}
+
+impl PrivateAgent for Cluster {
+    fn access(&self) -> (Access, Option<Bundle>) {
+        (self.access.clone(), Some(self.bundle.clone()))
+    }
+
+    async fn died(&mut self) -> anyhow::Error {
+        loop {
+            sleep(REPORT_INTERVAL).await;
+            if let Ok(Some(how)) = self.agent.cluster_ending(self.number).await {
+                return anyhow::Error::msg(how);
+            }
+        }
+    }
+
+    async fn stop(self) -> Result<()> {
+        self.agent.close_cluster(self.number).await
+    }
+}

@@ -1,0 +1,89 @@
+//! A hunt on a fleet, where each free machine runs whole clusters.
+//!
+//! Every machine of the hunt has one `hunter`, and any hunter can also be the `coordinator`. Nightly runs take machines
+//! without notice, so a fixed standby could go with its leader, whereas this hunt lives while it has any machine. The
+//! user's command starts the first hunter, and from then on only reads the ledger. If no hunter is left, a command that
+//! is following the hunt starts one again.
+//!
+//! Only the coordinator holds a lease or writes to etcd regularly, so the load there does not grow with the runs.
+
+mod coordinator;
+mod follow;
+pub mod hunter;
+mod leadership;
+mod machines;
+pub mod manage;
+mod spec;
+mod submit;
+
+use std::time::SystemTime;
+
+use coordination::{Dir, Key, RunId};
+use hunt::{Directive, Ledger, Order, RunState};
+use nemesis::Learned;
+use plan::Plan;
+use serde::{Deserialize, Serialize};
+
+use self::spec::Spec;
+use crate::corpus::Corpus;
+
+pub use self::follow::attach;
+pub(super) use self::submit::hunt;
+
+const ID_PREFIX: &str = "hunt-";
+/// etcd takes 1.5 MiB in one request.
+const MAX_VALUE_BYTES: usize = 1 << 20;
+
+// A hunt has a part of the coordination store, as a run does. Only its coordinator changes these.
+const SPEC: Key<Spec> = Key::new("hunt");
+const LEDGER: Key<Ledger> = Key::new("ledger");
+const CORPUS: Key<Corpus> = Key::new("corpus");
+/// The part of the corpus that the result shows. The rest is deleted when the hunt ends.
+const TRANSITIONS: Key<results::transitions::AllRuns> = Key::new("transitions");
+/// By the number of the run that was shrunk.
+const SHRUNK_PLANS: Dir<Plan> = Dir::new("shrunk");
+/// Under the coordinator's lease. `None` while a user's command ends a hunt that has no machine.
+const COORDINATOR: Key<Option<rpc::Address>> = Key::new("coordinator");
+/// In a team's part: its hunts, by id.
+const HUNTS: Dir<Listing> = Dir::new("hunts");
+
+#[derive(Serialize, Deserialize)]
+struct Listing {
+    plan: String,
+    began: SystemTime,
+}
+
+/// What a hunter tells the coordinator, every few seconds and whenever a run ends.
+#[derive(Serialize, Deserialize)]
+struct Report {
+    machine: coordination::MachineName,
+    /// How many runs the machine can have at once.
+    slots: usize,
+    /// Set in a hunter's first report, if the machine's earlier runs of this hunt were preempted.
+    was_preempted: bool,
+    runs: Vec<(u64, RunState)>,
+    /// What each finished run adds to the corpus.
+    lessons: std::collections::BTreeMap<u64, Learned>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    directives: Vec<(u64, Directive)>,
+    orders: Vec<Order>,
+}
+
+rpc::requests! { Report => Answer, within std::time::Duration::from_secs(8); }
+
+pub fn is_hunt(id: &RunId) -> bool {
+    id.as_str().starts_with(ID_PREFIX)
+}
+
+/// The id under which a run of the hunt is archived.
+pub fn id_of_run(hunt: &RunId, number: u64) -> RunId {
+    let digits: String = hunt.as_str().trim_start_matches(ID_PREFIX).chars().take(12).collect();
+    format!("h{digits}-{number}").parse().expect("a short name")
+}
+
+fn size_of(value: &impl Serialize) -> usize {
+    serde_json::to_vec(value).map_or(usize::MAX, |json| json.len())
+}

@@ -1,0 +1,205 @@
+//! `hunt.json`, and the other files that a hunt leaves beside its runs.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use coordination::RunId;
+use hunt::{Conclusion, Confirmation, Coverage, Gone, Ledger, RunName, Settings};
+use plan::{FaultKind, Vars};
+use report::summary::{Batch, Member, Overview};
+use results::transitions::AllRuns;
+use schemars::JsonSchema;
+use serde::Serialize;
+use tracing::warn;
+use verdict::{Failure, Verdict};
+
+use super::overview;
+use crate::ci::{CiFlags, Outcome};
+use crate::folder::note_not_run;
+use crate::output::Output;
+use crate::shrink::Shrunk;
+
+pub const FILE: &str = "hunt.json";
+/// What the metrics and the index call the runs that a hunt did not make, if it ended early.
+pub const THE_REST: &str = "the rest of the hunt";
+
+/// A hunt that is over.
+pub struct Ended {
+    /// The plan's name.
+    pub plan: String,
+    pub build: Option<String>,
+    /// `None` for a local hunt.
+    pub id: Option<RunId>,
+    pub settings: Settings,
+    pub ledger: Ledger,
+    pub folder: PathBuf,
+    /// The runs that have a folder on this machine.
+    pub members: Vec<Member>,
+    /// By the number of the run that was shrunk.
+    pub shrunk: BTreeMap<u64, Shrunk>,
+    pub transitions: AllRuns,
+}
+
+/// The result of a hunt.
+#[derive(Clone, Serialize, JsonSchema)]
+#[schemars(rename = "Hunt")]
+pub struct HuntResult {
+    /// The worst of the runs' verdicts. At best `invalid` if there are `problems`.
+    pub verdict: Verdict,
+    /// The verdict without the known failures, which decides the exit code under `--allow-known`.
+    pub verdict_of_new_failures: Verdict,
+    /// The hunt's id on its fleet, if it had one.
+    pub id: Option<String>,
+    /// The names of this build of the store, and of the one that it was compared with.
+    pub build: Option<String>,
+    pub against: Option<String>,
+    /// How many runs reached a verdict that counts.
+    pub runs: u64,
+    /// How many runs had each verdict.
+    pub verdicts: BTreeMap<Verdict, u64>,
+    /// Runs that were lost with their machine. These three count toward nothing else, and were made again if there was time.
+    pub lost: u64,
+    /// Runs that fell short of their load or their faults on a saturated machine.
+    pub starved: u64,
+    /// Runs whose machine was given to a nightly run or to another hunt.
+    pub preempted: u64,
+    /// The episodes of faults that the runs completed, and how many a pass needed.
+    pub episodes: u64,
+    pub min_episodes: u64,
+    /// The distinct failures, the earliest first.
+    pub findings: Vec<Finding>,
+    /// The failures of the `against` build that no run showed.
+    pub gone: Vec<Gone>,
+    pub confirmation: Option<Confirmation>,
+    /// Why the hunt ended early or tested too little, and the runs that reached no verdict.
+    pub problems: Vec<String>,
+    pub coverage: Coverage,
+    /// The store's transitions, and the faults that met each step, over all the runs of the corpus.
+    pub transitions: AllRuns,
+    /// The kinds of fault that every run left out, each with a reason.
+    pub kinds_left_out: BTreeMap<FaultKind, String>,
+    /// The most runs, and the most machines with a run, at any one time.
+    pub jobs: usize,
+    pub machines: usize,
+    /// How long the search took.
+    pub seconds: f64,
+    pub operations: u64,
+    /// The number of confirmed faults in all the runs.
+    pub faults: u64,
+}
+
+/// A distinct failure, as it appeared in the first run to show it.
+#[derive(Clone, Serialize, JsonSchema)]
+pub struct Finding {
+    #[serde(flatten)]
+    pub failure: Failure,
+    /// Seconds from the start of the hunt until the failure first showed.
+    pub first_seen_s: f64,
+    /// The folder of the first run that showed it.
+    pub run: PathBuf,
+    /// That run's id in the fleet's archive, if it is there.
+    pub archived: Option<String>,
+    pub seed: u64,
+    pub vars: Vars,
+    /// How many runs showed it.
+    pub runs: u64,
+    /// With `--shrink`, the result of shrinking that first run.
+    pub shrunk: Option<Shrunk>,
+}
+
+impl Ended {
+    pub fn folder_of(&self, run: RunName) -> PathBuf {
+        self.folder.join(run.to_string())
+    }
+
+    /// Saves and prints the result, and gives the code to exit with.
+    pub async fn announce(&self, ci: &CiFlags, output: Output) -> Result<ExitCode> {
+        let (result, overview) = self.save();
+        output.print(&result, || overview::render(&overview, &result, &self.folder))?;
+        let outcome = Outcome {
+            plan: &self.plan,
+            verdict: result.verdict,
+            verdict_of_new_failures: result.verdict_of_new_failures,
+            runs: result.runs as usize,
+            failures: result.findings.iter().map(|finding| &finding.failure).collect(),
+            folder: &self.folder,
+        };
+        Ok(ci.conclude(&outcome).await)
+    }
+
+    /// Writes the hunt's result, its page, its CI summaries and an index of its runs. A failure here does not change the
+    /// verdict.
+    pub fn save(&self) -> (HuntResult, Overview) {
+        let (result, folder) = (self.result(), &self.folder);
+        let overview = overview::of(&self.plan, &result, &self.ledger.tally);
+        // The runs on this machine must not look like all of a hunt that has a worse verdict.
+        let is_partial = Batch::new(self.members.clone(), Vec::new()).verdict() != result.verdict;
+        let not_run = (is_partial || !result.problems.is_empty()).then_some(THE_REST);
+        note_not_run(folder, not_run.as_slice());
+        let save = || {
+            verdict::write_derived(folder, FILE, &(serde_json::to_string_pretty(&result)? + "\n"))?;
+            overview.save(
+                &Batch::new(self.members.clone(), Vec::from_iter(not_run.map(str::to_owned))),
+                folder,
+            )?;
+            (!self.members.is_empty()).then(|| report::html::write_index(folder)).transpose()
+        };
+        if let Err(error) = save() {
+            warn!("{error:#}");
+        }
+        (result, overview)
+    }
+
+    fn result(&self) -> HuntResult {
+        let tally = &self.ledger.tally;
+        let finding = |found: &hunt::Finding| Finding {
+            failure: found.failure.clone(),
+            first_seen_s: found.first_seen.as_secs_f64(),
+            run: self.folder_of(found.run),
+            archived: self
+                .id
+                .as_ref()
+                .map(|hunt| super::fleet::id_of_run(hunt, found.run.number).to_string()),
+            seed: found.run.seed,
+            vars: found.vars.clone(),
+            runs: found.runs,
+            shrunk: self
+                .shrunk
+                .get(&found.run.number)
+                .filter(|it| it.signatures.contains(&found.failure.signature))
+                .cloned(),
+        };
+        let mut findings: Vec<_> = tally.findings.iter().map(finding).collect();
+        findings.sort_by(|a, b| a.first_seen_s.total_cmp(&b.first_seen_s));
+        let Conclusion { verdict, verdict_of_new_failures, problems, gone, confirmation } =
+            tally.conclude(&self.settings);
+        HuntResult {
+            verdict,
+            verdict_of_new_failures,
+            id: self.id.as_ref().map(RunId::to_string),
+            build: self.build.clone(),
+            against: self.settings.against.as_ref().map(|build| build.name.clone()),
+            runs: tally.runs(),
+            verdicts: tally.verdicts.clone(),
+            lost: tally.lost,
+            starved: tally.starved,
+            preempted: tally.preempted,
+            episodes: tally.coverage.episodes,
+            min_episodes: self.settings.min_episodes,
+            findings,
+            gone,
+            confirmation,
+            problems,
+            coverage: tally.coverage.clone(),
+            transitions: self.transitions.clone(),
+            kinds_left_out: tally.kinds_left_out.clone(),
+            jobs: tally.most_runs,
+            machines: tally.most_machines,
+            seconds: self.ledger.searched_for.unwrap_or_default().as_secs_f64(),
+            operations: tally.operations.issued,
+            faults: tally.coverage.faults.values().sum(),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! What a machine tells the hunt of its runs, whether the hunt is in this process or on another machine.
+
+use anyhow::Result;
+use controller::OnFailure;
+use hunt::{Order, RunState, SATURATED, Summary};
+use plan::Plan;
+use tokio::time::Instant;
+use verdict::RunResult;
+
+use super::cpu::CpuSample;
+use crate::corpus::Corpus;
+use crate::run::{Finished, Group};
+
+/// The tag of a run in a [`Group`].
+pub struct Started {
+    pub number: u64,
+    cpu: CpuSample,
+}
+
+impl Started {
+    pub fn now(order: &Order) -> (Started, OnFailure) {
+        let on_failure = if order.goes_on { OnFailure::Continue } else { OnFailure::ReadBack };
+        (Started { number: order.number, cpu: CpuSample::now() }, on_failure)
+    }
+}
+
+/// The hunt's age, by this machine's clock.
+#[derive(Clone, Copy)]
+pub struct HuntClock {
+    at: Instant,
+    age: std::time::Duration,
+}
+
+impl HuntClock {
+    pub fn at(age: std::time::Duration) -> HuntClock {
+        HuntClock { at: Instant::now(), age }
+    }
+
+    pub fn now(self) -> std::time::Duration {
+        self.age + self.at.elapsed()
+    }
+}
+
+impl Group<Started> {
+    pub fn states(&self) -> Vec<(u64, RunState)> {
+        self.running()
+            .map(|run| (run.tag.number, RunState::Running { has_failed: run.has_failed() }))
+            .collect()
+    }
+
+    pub fn cancel(&self, number: u64) {
+        self.running().filter(|run| run.tag.number == number).for_each(|run| run.cancel());
+    }
+}
+
+impl Finished<Started> {
+    /// A run that was cancelled counts only if it had found something. The error is that of a run with no verdict.
+    pub fn state(&self, clock: HuntClock, is_saved: bool) -> Result<RunState, &anyhow::Error> {
+        let finished = |result: &RunResult| {
+            let (seen, is_saturated) =
+                (clock.age + (self.seen_at - clock.at), self.tag.cpu.busy_since() > SATURATED);
+            RunState::Finished { summary: Box::new(Summary::of(result, seen, is_saturated)), is_saved }
+        };
+        match &self.result {
+            Ok(result) if self.was_cancelled && result.failures.is_empty() => Ok(RunState::Cancelled),
+            Err(_) if self.was_cancelled && !self.had_failed => Ok(RunState::Cancelled),
+            result => result.as_ref().map(finished),
+        }
+    }
+}
+
+/// The user's plan for each seed, and the corpus that each run begins from.
+pub struct Plans<'a, F>(pub F, pub &'a Corpus);
+
+impl<F: Fn(u64) -> Result<Plan>> hunt::Plans for Plans<'_, F> {
+    fn with_seed(&self, seed: u64) -> Result<Plan, String> {
+        self.0(seed).map_err(|error| format!("{error:#}"))
+    }
+
+    fn inform(&self, plan: &mut Plan) {
+        self.1.inform(plan);
+    }
+
+    fn replay_in(&self, plan: &mut Plan) {
+        self.1.replay_in(plan);
+    }
+}

@@ -1,0 +1,37 @@
+//! Shrinking by the coordinator of a fleet's hunt, which makes the runs itself.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::Result;
+use hunt::{Reduction, Shrinking};
+use plan::Plan;
+use shrink::{Origin, Search};
+use verdict::RunDir;
+
+use super::plan_file::Heading;
+use super::{DEFAULT_FILE, Shrunk, has_other_known_failure, signatures};
+
+/// The search for the `wanted` failures of the hunt's run of this `number`, whose files are in `original`.
+pub fn begin(number: u64, original: &RunDir, wanted: &[String], time: Duration) -> Result<Shrinking> {
+    let (facts, result) = (original.facts()?, original.result()?);
+    let signatures = signatures(&result, wanted)?;
+    let record = record::Record::in_run_folder(original.folder()).ok();
+    let search =
+        Search::new(facts.plan.clone(), Origin::of(&facts, &result, &signatures, record.as_ref()), time);
+    let goes_on = has_other_known_failure(&result, &signatures);
+    Ok(Shrinking { run: number, signatures, original_steps: result.faults.len(), goes_on, search })
+}
+
+/// Writes the reduction's `plan`, if it has one, in the `folder` of the run that was shrunk.
+pub fn save(reduction: Reduction, plan: Option<&Plan>, folder: &Path) -> Result<Shrunk> {
+    let Reduction { signatures, original_steps, steps, reproduced, tries, fresh, trials: runs, took } =
+        reduction;
+    let (steps, seconds, file) =
+        (steps.unwrap_or(original_steps), took.as_secs_f64(), folder.join(DEFAULT_FILE));
+    let shrunk =
+        Shrunk { signatures, steps, original_steps, tries: runs, runs, seconds, ..Shrunk::default() };
+    let Some(plan) = plan else { return Ok(shrunk) };
+    Heading { signatures: shrunk.signatures.clone(), reproduced, tries, fresh }.write(plan, &file)?;
+    Ok(Shrunk { plan: Some(file), kinds: super::kinds_of(plan), reproduced, tries, fresh, ..shrunk })
+}

@@ -1,0 +1,157 @@
+//! What a hunt asks of an agent.
+//!
+//! A machine that is lent to a hunt has one *hunter*, a process with no privileges that makes runs as a user's command
+//! would. For each run the agent starts a local agent, with its own authority and its own embedded coordination store.
+//! So a hunt's runs put no load on etcd, and none of their processes holds a key of the fleet.
+
+use std::collections::HashSet;
+use std::io::BufRead;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use blake3::Hash;
+use coordination::{Access, Demand, Location, Machine, MachineName, RunId, Share};
+use rpc::Credentials;
+use sandbox::Isolation;
+use serde::{Deserialize, Serialize};
+
+use crate::reservation::ClaimClient;
+use crate::{Agent, Bundle, Shipment};
+
+/// Recomputes the hunt's loan.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TakeShare(pub Demand);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EndLoan;
+
+/// Takes this machine for the hunt, whose loan must have it. The reply is the files that the machine lacks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Borrow(pub Bundle);
+
+/// Takes this machine likewise, and starts its hunter.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StartHunter {
+    /// All the files that the hunt's runs ship, and machines of the loan that have them.
+    pub files: Bundle,
+    pub sources: Vec<MachineName>,
+    pub credentials: Credentials,
+    /// The hunt's age. Machines' wall clocks need not agree.
+    pub elapsed: Duration,
+    /// Whether a hunter that is there already is killed, with its runs.
+    pub replaces: bool,
+}
+
+/// Starts a local agent for the hunt's run of this number.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OpenCluster(pub u64);
+
+/// The reply says how that agent ended, if it has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClusterEnding(pub u64);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CloseCluster {
+    pub number: u64,
+    pub deletes_run: bool,
+}
+
+/// Only a hunter's own agent is asked, but its machine may be saturated.
+const SLOW: Duration = Duration::from_secs(90);
+
+rpc::requests! {
+    TakeShare => Share, within Duration::from_secs(10);
+    EndLoan => (), within Duration::from_secs(10);
+    Borrow => HashSet<Hash>, within Duration::from_secs(30);
+    StartHunter => (), within Duration::from_secs(600);
+    OpenCluster => (Location, Credentials), within SLOW;
+    ClusterEnding => Option<String>, within SLOW;
+    CloseCluster => (), within SLOW;
+}
+
+/// What an agent tells its hunter, as one line on its standard input.
+#[derive(Serialize, Deserialize)]
+pub struct HunterAssignment {
+    pub hunt: RunId,
+    pub machine: Machine,
+    pub credentials: Credentials,
+    /// The only folder that the hunter sees.
+    pub folder: PathBuf,
+    pub elapsed: Duration,
+    /// Whether the hunt last left this machine because a run or another hunt took it.
+    pub was_preempted: bool,
+    pub(crate) agent_pid: u32,
+}
+
+impl HunterAssignment {
+    /// Reads the assignment, and drops this process's privileges. Call it before any thread starts.
+    pub fn take() -> Result<HunterAssignment> {
+        let mut line = String::new();
+        std::io::stdin().lock().read_line(&mut line)?;
+        let assignment: HunterAssignment = serde_json::from_str(&line).context(
+            "found no assignment on standard input: hunters are started by `faultline hunt --fleet`",
+        )?;
+        let isolation = Isolation { folder: assignment.folder.clone(), network: None };
+        isolation.enter(|| Ok(())).context("can't isolate the hunter")?;
+        coordination::die_with_agent(assignment.agent_pid).map(|()| assignment)
+    }
+
+    /// The folder of the run of this number, which the agent makes and deletes.
+    pub fn run_folder(&self, number: u64) -> PathBuf {
+        self.folder.join(number.to_string())
+    }
+}
+
+/// Changes a hunt's loan, through any agent of the hunt's build.
+pub struct Borrower(ClaimClient);
+
+impl Borrower {
+    pub fn new(access: &Access, hunt: &RunId, needs: &coordination::Needs) -> Borrower {
+        Borrower(ClaimClient::for_needs(access, hunt, needs))
+    }
+
+    pub async fn take_share(&mut self, demand: &Demand) -> Result<Share> {
+        self.0.ask(|agent| async move { agent.ask(TakeShare(demand.clone())).await }).await
+    }
+
+    pub async fn release(&mut self) -> Result<()> {
+        self.0.ask(|agent| async move { agent.ask(EndLoan).await }).await
+    }
+}
+
+/// For these, the client's run is the hunt.
+impl Agent {
+    /// Takes the machine, and sends it those of the `files` that it lacks.
+    pub async fn borrow(&self, files: &Bundle, shipments: &[Shipment]) -> Result<()> {
+        let mut lacking = self.ask(Borrow(files.clone())).await?;
+        for shipment in shipments {
+            shipment.upload(self, &mut lacking).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn start_hunter(&self, start: StartHunter) -> Result<()> {
+        self.ask(start).await
+    }
+
+    /// The one-machine fleet for the run of this number.
+    pub async fn open_cluster(&self, number: u64) -> Result<Access> {
+        let (location, credentials) = self.ask(OpenCluster(number)).await?;
+        Access::new(location, credentials)
+    }
+
+    pub async fn cluster_ending(&self, number: u64) -> Result<Option<String>> {
+        self.ask(ClusterEnding(number)).await
+    }
+
+    /// Returns once every process of the run is gone.
+    pub async fn close_cluster(&self, number: u64) -> Result<()> {
+        self.ask(CloseCluster { number, deletes_run: false }).await
+    }
+
+    /// As [`close_cluster`](Self::close_cluster), and deletes the run's folder.
+    pub async fn discard_cluster(&self, number: u64) -> Result<()> {
+        self.ask(CloseCluster { number, deletes_run: true }).await
+    }
+}

@@ -1,0 +1,126 @@
+//! A hunt's verdict, from its tally.
+//!
+//! The verdict is the gravest of the runs'. Lost and starved runs have none, so a hunt that lost most of its runs could
+//! pass on the few that were left. A pass therefore needs evidence of its own that enough was tested.
+
+use std::collections::BTreeMap;
+
+use history::count;
+use schemars::JsonSchema;
+use serde::Serialize;
+use verdict::Verdict;
+
+use crate::{FailureRate, Settings, Tally};
+
+pub struct Conclusion {
+    pub verdict: Verdict,
+    /// The verdict without the known failures.
+    pub verdict_of_new_failures: Verdict,
+    /// Each makes the hunt invalid.
+    pub problems: Vec<String>,
+    pub gone: Vec<Gone>,
+    pub confirmation: Option<Confirmation>,
+}
+
+/// A failure of the earlier build that no run of this one showed.
+#[derive(Clone, Debug, PartialEq, Serialize, JsonSchema)]
+pub struct Gone {
+    pub signature: String,
+    /// How many of the earlier build's runs showed it.
+    pub runs_before: u64,
+    /// From 0 to 1: one minus the chance of seeing none in this hunt's episodes, if it were as frequent as before.
+    pub confidence: f64,
+}
+
+/// The outcome of `--confirm`.
+#[derive(Clone, Debug, PartialEq, Serialize, JsonSchema)]
+pub struct Confirmation {
+    pub signatures: Vec<String>,
+    /// How often the plan failed before the fix.
+    pub before: FailureRate,
+    /// How many runs had to pass, and how many did.
+    pub needed: u64,
+    pub passed: u64,
+    /// From 0 to 1: one minus the chance of so many passes, had nothing changed. It is 0 if any run did not pass.
+    pub confidence: f64,
+    pub confirmed: bool,
+}
+
+impl Tally {
+    pub fn conclude(&self, settings: &Settings) -> Conclusion {
+        let mut problems = self.problems.clone();
+        let is_clean = self.passed() == self.runs();
+        if is_clean && problems.is_empty() {
+            problems = self.shortfalls(settings);
+        }
+        let gravest = |verdicts: &BTreeMap<Verdict, u64>| {
+            let cut_short = (!problems.is_empty()).then_some(Verdict::Invalid);
+            let of_findings =
+                self.findings.iter().map(|finding| &finding.failure).filter(|it| it.known.is_none());
+            let all = verdicts.keys().copied().chain(cut_short).chain(of_findings.map(|it| it.verdict));
+            all.min().unwrap_or(Verdict::Invalid)
+        };
+        let (verdict, verdict_of_new_failures) =
+            (gravest(&self.verdicts), gravest(&self.verdicts_of_new_failures));
+        let confirmation = settings.fix.as_ref().map(|fix| Confirmation {
+            signatures: fix.signatures.clone(),
+            before: fix.before,
+            needed: fix.runs,
+            passed: self.passed(),
+            confidence: if is_clean { fix.before.confidence_after(self.passed()) } else { 0.0 },
+            confirmed: verdict_of_new_failures == Verdict::Pass,
+        });
+        Conclusion { verdict, verdict_of_new_failures, problems, gone: self.gone(settings), confirmation }
+    }
+
+    fn passed(&self) -> u64 {
+        self.verdicts_of_new_failures.get(&Verdict::Pass).copied().unwrap_or(0)
+    }
+
+    /// Why a hunt whose runs all passed has not earned a pass.
+    fn shortfalls(&self, settings: &Settings) -> Vec<String> {
+        let (runs, episodes, setbacks) = (self.runs(), self.coverage.episodes, self.lost + self.starved);
+        let cause = self.last_setback.as_ref().map(|why| format!("; the last was given up because {why}"));
+        let cause = cause.unwrap_or_default();
+        let unsaved = self.unsaved_failures.first().map(|seed| {
+            format!("a run of seed {seed} had failed, and was lost before its evidence was saved; hunt again")
+        });
+        if runs == 0 {
+            let none = match setbacks + self.preempted {
+                0 => "no machine was free for any run; give the hunt more time".to_owned(),
+                _ => format!("no run was completed{cause}"),
+            };
+            return unsaved.into_iter().chain([none]).collect();
+        }
+        let needed = settings.fix.as_ref().map_or(0, |fix| fix.runs);
+        let rules = [
+            unsaved,
+            (!self.has_first_run && settings.fix.is_none())
+                .then(|| format!("no run that must inject every kind of fault was completed{cause}")),
+            (setbacks > runs)
+                .then(|| format!("{setbacks} runs were lost or starved, and only {runs} completed{cause}")),
+            (episodes < settings.min_episodes).then(|| {
+                let (had, minimum) = (count(episodes, "episode"), settings.min_episodes);
+                format!(
+                    "the hunt completed {had}, and --min-episodes is {minimum}; give it more time or machines"
+                )
+            }),
+            (runs < needed)
+                .then(|| format!("{runs} of the {needed} runs that confirm the fix were made; raise --for")),
+        ];
+        rules.into_iter().flatten().collect()
+    }
+
+    fn gone(&self, settings: &Settings) -> Vec<Gone> {
+        let Some(build) = &settings.against else { return Vec::new() };
+        let is_gone = |signature: &String| self.findings.iter().all(|it| it.failure.signature != *signature);
+        // Runs differ in length, so an episode is the unit of exposure. A plan with no faults has only its runs.
+        let (before, now) = (build.episodes.max(build.runs), self.coverage.episodes.max(self.runs()));
+        let gone = |(signature, &failed): (&String, &u64)| Gone {
+            signature: signature.clone(),
+            runs_before: failed,
+            confidence: FailureRate { failed, tries: before }.confidence_after(now),
+        };
+        build.failures.iter().filter(|(signature, _)| is_gone(signature)).map(gone).collect()
+    }
+}

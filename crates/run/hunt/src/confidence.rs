@@ -1,0 +1,66 @@
+//! How unlikely it is that a failure stays away by chance.
+//!
+//! The earlier rate is itself an estimate, often from 20 runs, so raising one minus it to a power would overstate the
+//! confidence. Fisher's exact test allows for that, and needs no assumption about the true rate.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// A failure showed in `failed` of `tries`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct FailureRate {
+    pub failed: u64,
+    pub tries: u64,
+}
+
+impl FailureRate {
+    /// No confirmation makes more runs.
+    pub const MAX_PASSES: u64 = 1 << 20;
+
+    /// The confidence that the rate has fallen, after `passes` further tries of which none failed. One minus it is the
+    /// chance that all the failures would have fallen among the earlier tries, had nothing changed.
+    pub fn confidence_after(self, passes: u64) -> f64 {
+        let (tries, all) = (self.tries as f64, self.tries as f64 + passes as f64);
+        let failures = 0..self.failed.min(self.tries).min(Self::MAX_PASSES);
+        1.0 - failures.map(|earlier| (tries - earlier as f64) / (all - earlier as f64)).product::<f64>()
+    }
+
+    /// The fewest passes that give `confidence`. `None` if that is over [`MAX_PASSES`](Self::MAX_PASSES).
+    pub fn passes_for(self, confidence: f64) -> Option<u64> {
+        let is_enough = |passes| self.confidence_after(passes) >= confidence;
+        let (mut too_few, mut enough) = (0, Some(Self::MAX_PASSES).filter(|&most| is_enough(most))?);
+        while too_few + 1 < enough {
+            let middle = enough.midpoint(too_few);
+            *if is_enough(middle) { &mut enough } else { &mut too_few } = middle;
+        }
+        Some(enough)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn a_rarer_failure_needs_more_passes() {
+        let passes = |failed| FailureRate { failed, tries: 20 }.passes_for(0.999);
+        assert_eq!([20, 19, 10, 0].map(passes), [Some(3), Some(4), Some(16), None]);
+    }
+
+    #[test]
+    fn an_unfixed_failure_is_confirmed_as_fixed_no_more_often_than_the_confidence_allows() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        for rate in [0.05, 0.3, 0.6, 0.9] {
+            let mut is_confirmed = || {
+                let failed = (0..20).filter(|_| rng.random_bool(rate)).count() as u64;
+                let passes = FailureRate { failed, tries: 20 }.passes_for(0.95);
+                passes.is_some_and(|passes| (0..passes).all(|_| !rng.random_bool(rate)))
+            };
+            let wrong = (0..4000).filter(|_| is_confirmed()).count();
+            assert!((1..=200).contains(&wrong), "{wrong} of 4000 at a rate of {rate}");
+        }
+    }
+}

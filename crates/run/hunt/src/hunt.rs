@@ -1,0 +1,321 @@
+//! Takes in what machines report of their runs.
+//!
+//! A finding is counted only once its run's files are saved, which on a fleet means on two machines. A thousand runs
+//! may show one failure at the same moment, so only a few are saved, and the others wait until one of those is counted.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use verdict::Verdict;
+
+use crate::ledger::{Attempt, RUNS_KEPT_IN_FULL, UnderWay};
+use crate::shrinking::Shrinkings;
+use crate::summary::clip;
+use crate::{KeptRun, Ledger, RunName, Settings, Summary};
+
+/// After this many runs in a row that never began their load, the next would not either.
+const MAX_FALSE_STARTS: u32 = 3;
+/// A seed whose runs are lost or starved this often may be the cause, so it ends the hunt's chance of a pass.
+const MAX_SETBACKS: u8 = 3;
+const MAX_GIVEN_UP: usize = 1024;
+const MAX_UNSAVED_FAILURES: usize = 1024;
+
+pub struct Hunt {
+    pub(crate) settings: Settings,
+    pub(crate) ledger: Ledger,
+    /// How many runs the machines are expected to have at once.
+    pub capacity: usize,
+    /// `None` until this coordinator has begun to shrink. A successor begins again, with the time that is left.
+    pub(crate) shrinkings: Option<Shrinkings>,
+}
+
+/// What a machine says of one of its runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RunState {
+    Running {
+        has_failed: bool,
+    },
+    Finished {
+        summary: Box<Summary>,
+        /// Whether the run's files are as safe as the hunt's result will be.
+        is_saved: bool,
+    },
+    /// The run was ended early, and had found nothing.
+    Cancelled,
+    /// The machine could not make or save the run, for this reason. Another machine may.
+    Lost(String),
+    /// The run reached no verdict, and there is no other machine to try.
+    NoVerdict(String),
+}
+
+/// What a machine must do with one of its runs. With no directive, it reports the run again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Directive {
+    Cancel,
+    Save,
+    /// The run is in the tally. If it `is_kept`, the result refers to its files.
+    Counted {
+        is_kept: bool,
+    },
+    /// The hunt has no use for the run.
+    Discard,
+}
+
+/// Why a run will not finish.
+#[derive(Clone, Debug)]
+pub enum Loss {
+    /// Its machine was given to a run, or to another hunt.
+    Preempted,
+    Lost(String),
+}
+
+impl Hunt {
+    /// A new hunt has the default `ledger`.
+    pub fn new(settings: Settings, ledger: Ledger) -> Hunt {
+        Hunt { settings, ledger, capacity: 0, shrinkings: None }
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The machines that have a run.
+    pub fn machines(&self) -> BTreeSet<&str> {
+        self.ledger.under_way.values().map(|run| run.machine.as_str()).collect()
+    }
+
+    /// Takes in the state of every run that `machine` has, by number.
+    pub fn receive(&mut self, machine: &str, runs: Vec<(u64, RunState)>) -> Vec<(u64, Directive)> {
+        for number in self.runs_on(machine) {
+            if runs.iter().all(|(listed, _)| *listed != number) {
+                self.give_up(number, &Loss::Lost(format!("machine {machine} no longer had the run")));
+            }
+        }
+        let direct = |(number, state)| Some((number, self.take_in(machine, number, state)?));
+        runs.into_iter().filter_map(direct).collect()
+    }
+
+    /// Gives up the machine's runs, which are made again if there is time.
+    pub fn lose(&mut self, machine: &str, loss: &Loss) {
+        self.runs_on(machine).into_iter().for_each(|number| self.give_up(number, loss));
+    }
+
+    /// Cancels every run. An interrupt while the findings are being shrunk leaves the verdict as it is.
+    pub fn interrupt(&mut self) {
+        self.settings.shrink = None;
+        if self.ledger.searched_for.is_none() || self.ledger.tally.runs_with_new_failures().is_empty() {
+            self.ledger.is_cancelling = true;
+            self.stop("the hunt was interrupted");
+        }
+    }
+
+    /// Ends the search, and then the hunt, once they have nothing left to do at `now`.
+    pub fn advance(&mut self, now: Duration) {
+        self.note_time(now);
+        let (settings, ledger) = (&self.settings, &mut self.ledger);
+        let is_confirmed = settings.fix.as_ref().is_some_and(|fix| ledger.tally.runs() >= fix.runs);
+        ledger.is_closed |= ledger.started > 0 && now >= settings.time || is_confirmed;
+        if ledger.is_closed && ledger.under_way.is_empty() && !ledger.is_over {
+            ledger.searched_for.get_or_insert(now);
+            self.ledger.is_over = !self.has_more_to_shrink(now);
+        }
+    }
+
+    /// Ends a hunt that has no machine left.
+    pub fn abandon(&mut self, now: Duration, loss: &Loss) {
+        Vec::from_iter(self.ledger.under_way.keys().copied())
+            .into_iter()
+            .for_each(|run| self.give_up(run, loss));
+        (self.ledger.is_closed, self.settings.shrink) = (true, None);
+        if let Loss::Lost(why) = loss {
+            self.stop(&format!("no machine could go on with the hunt: {why}"));
+        }
+        self.advance(now);
+    }
+
+    pub(crate) fn runs_on(&self, machine: &str) -> Vec<u64> {
+        self.ledger
+            .under_way
+            .iter()
+            .filter(|(_, run)| run.machine == machine)
+            .map(|(number, _)| *number)
+            .collect()
+    }
+
+    pub(crate) fn stop(&mut self, why: &str) {
+        self.ledger.is_closed = true;
+        self.ledger.tally.note_problem(why);
+    }
+
+    fn take_in(&mut self, machine: &str, number: u64, state: RunState) -> Option<Directive> {
+        let has_failed = match &state {
+            RunState::Running { has_failed } => *has_failed,
+            RunState::Finished { summary, .. } => !summary.failures.is_empty(),
+            _ => false,
+        };
+        // A run that was given up never counts as a pass, but its failure is as real as any.
+        if has_failed
+            && !self.ledger.is_over
+            && let Some(attempt) = self.ledger.given_up.remove(&number)
+        {
+            self.ledger.under_way.insert(number, UnderWay::new(machine, Some(attempt)));
+        }
+        let Some(run) = self.ledger.under_way.get_mut(&number) else {
+            let is_running = matches!(state, RunState::Running { .. });
+            return Some(if is_running { Directive::Cancel } else { Directive::Discard });
+        };
+        run.has_failed |= has_failed;
+        let is_wanted = match run.attempt {
+            Some(_) => !self.ledger.is_cancelling,
+            None => self.wants_trial(number, has_failed),
+        };
+        match state {
+            RunState::Running { .. } => return (!is_wanted).then_some(Directive::Cancel),
+            RunState::Finished { summary, is_saved } => return self.finish(number, *summary, is_saved),
+            RunState::Cancelled if !is_wanted => drop(self.remove(number)),
+            RunState::Cancelled => {
+                self.give_up(number, &Loss::Lost(format!("machine {machine} ended the run")))
+            }
+            RunState::Lost(why) => self.give_up(number, &Loss::Lost(format!("on machine {machine}, {why}"))),
+            RunState::NoVerdict(why) => {
+                self.remove(number);
+                self.ledger.tally.note_problem(&why);
+                self.note_start(false);
+                return Some(Directive::Counted { is_kept: true });
+            }
+        }
+        Some(Directive::Discard)
+    }
+
+    fn finish(&mut self, number: u64, mut summary: Summary, is_saved: bool) -> Option<Directive> {
+        let attempt = self.ledger.under_way[&number].attempt;
+        match attempt {
+            None => {
+                self.observe_trial(number, &summary);
+                // Only a failure that the search has not seen adds to the result.
+                summary
+                    .failures
+                    .retain(|it| it.known.is_none() && self.ledger.tally.runs_with(&it.signature) == 0);
+                if summary.failures.is_empty() {
+                    self.remove(number);
+                    return Some(Directive::Discard);
+                }
+            }
+            Some(attempt) if summary.is_starved && attempt.setbacks + 1 < MAX_SETBACKS => {
+                self.remove(number);
+                self.ledger.tally.starved += 1;
+                self.set_back(attempt, summary.reason.as_deref().unwrap_or_default());
+                return Some(Directive::Discard);
+            }
+            Some(Attempt { seed, .. }) if summary.is_starved => {
+                let advice = "lower the plan's rate, or use larger machines";
+                self.stop(&format!("{MAX_SETBACKS} runs of seed {seed} were lost or starved; {advice}"));
+            }
+            Some(_) => {}
+        }
+
+        let (outcomes, Ledger { tally, under_way, .. }) = (summary.outcomes(), &mut self.ledger);
+        let being_saved = |outcome: &String| {
+            under_way.iter().filter(|(other, run)| **other != number && run.saving.contains(outcome)).count()
+        };
+        let is_rare =
+            outcomes.iter().any(|it| tally.runs_with(it) + (being_saved(it) as u64) < RUNS_KEPT_IN_FULL);
+        let run = under_way.get_mut(&number)?;
+        let is_kept = is_rare || !run.saving.is_empty() || self.settings.keep_all && tally.can_keep_more();
+        if !is_saved {
+            run.has_failed |= summary.verdict != Verdict::Pass;
+            if is_kept {
+                run.saving = outcomes;
+                return Some(Directive::Save);
+            }
+            if outcomes.iter().any(|outcome| tally.runs_with(outcome) == 0) {
+                return None;
+            }
+        }
+
+        let name =
+            RunName { number, seed: attempt.map_or(self.seed_of_trial(number), |attempt| attempt.seed) };
+        self.remove(number);
+        let is_kept = self.ledger.tally.add_failures(name, &summary, is_saved) || is_kept;
+        if is_kept {
+            let reason = summary.reason.clone().filter(|_| is_rare && summary.failures.is_empty());
+            self.ledger
+                .tally
+                .kept
+                .push(KeptRun { name, shortfall: reason.map(|why| (summary.verdict, why)) });
+        }
+        if attempt.is_some() {
+            self.count(name, summary);
+        }
+        Some(Directive::Counted { is_kept })
+    }
+
+    /// Adds a run of the search to the tally.
+    fn count(&mut self, RunName { seed, .. }: RunName, summary: Summary) {
+        self.note_start(summary.has_begun_load);
+        if self.settings.fail_fast && summary.failures.iter().any(|failure| failure.known.is_none()) {
+            (self.ledger.is_closed, self.ledger.is_cancelling) = (true, true);
+        }
+        let tally = &mut self.ledger.tally;
+        let is_repeat = summary.failures.iter().all(|failure| tally.runs_with(&failure.signature) > 1);
+        tally.repeated_failures += u64::from(is_repeat && !summary.failures.is_empty());
+        tally.has_first_run |= seed == self.settings.first_seed;
+        if summary.verdict != Verdict::Pass {
+            tally.unsaved_failures.remove(&seed);
+        }
+        tally.add_figures(summary);
+    }
+
+    fn note_start(&mut self, has_begun_load: bool) {
+        self.ledger.false_starts = if has_begun_load { 0 } else { self.ledger.false_starts + 1 };
+        if self.ledger.false_starts >= MAX_FALSE_STARTS {
+            self.stop(&format!("{MAX_FALSE_STARTS} runs in a row never began their load"));
+        }
+    }
+
+    fn remove(&mut self, number: u64) -> Option<UnderWay> {
+        self.abandon_trial(number);
+        self.ledger.under_way.remove(&number)
+    }
+
+    fn give_up(&mut self, number: u64, loss: &Loss) {
+        self.repeat_trial(number);
+        let Some(UnderWay { attempt: Some(attempt), has_failed, .. }) = self.remove(number) else { return };
+        let Ledger { tally, given_up, repeats, .. } = &mut self.ledger;
+        given_up.insert(number, attempt);
+        if given_up.len() > MAX_GIVEN_UP {
+            given_up.pop_first();
+        }
+        match tally.unsaved_failures.len() {
+            _ if !has_failed => {}
+            ..MAX_UNSAVED_FAILURES => drop(tally.unsaved_failures.insert(attempt.seed)),
+            _ => tally
+                .note_problem(&format!("over {MAX_UNSAVED_FAILURES} runs were lost after they had failed")),
+        }
+        match loss {
+            Loss::Preempted => {
+                tally.preempted += 1;
+                repeats.push_back(attempt);
+            }
+            Loss::Lost(why) => {
+                tally.lost += 1;
+                self.set_back(attempt, why);
+            }
+        }
+    }
+
+    fn set_back(&mut self, Attempt { seed, setbacks }: Attempt, why: &str) {
+        self.ledger.tally.last_setback = Some(clip(why));
+        match setbacks + 1 {
+            setbacks @ ..MAX_SETBACKS => self.ledger.repeats.push_back(Attempt { seed, setbacks }),
+            _ => self.stop(&format!("{MAX_SETBACKS} runs of seed {seed} were lost, the last because {why}")),
+        }
+    }
+}
+
+impl UnderWay {
+    pub(crate) fn new(machine: &str, attempt: Option<Attempt>) -> UnderWay {
+        UnderWay { machine: machine.to_owned(), attempt, part: 0, has_failed: false, saving: Vec::new() }
+    }
+}

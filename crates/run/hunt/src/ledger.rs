@@ -1,0 +1,220 @@
+//! A hunt's durable state. Every list in it is bounded, so that it fits in one value of etcd however long the hunt.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt;
+use std::time::Duration;
+
+use plan::{FaultKind, Vars};
+use results::Counts;
+use serde::{Deserialize, Serialize};
+use verdict::{Failure, Verdict};
+
+use crate::summary::clip;
+use crate::{Build, Coverage, Reduction, Summary};
+
+/// For each signature, and each other verdict, this many runs keep their record and logs.
+pub(crate) const RUNS_KEPT_IN_FULL: u64 = 3;
+/// A crash's signature has a hash of its message, so a store can have any number.
+const MAX_FINDINGS: usize = 200;
+const MAX_PROBLEMS: usize = 20;
+const MAX_KEPT_RUNS: usize = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub tally: Tally,
+    /// How long the search took, once it is over.
+    pub searched_for: Option<Duration>,
+    /// Whether the tally is final.
+    pub is_over: bool,
+    /// How many runs have been begun, which is the number of the latest.
+    pub(crate) started: u64,
+    /// How many seeds have been used. A run that is made again has a new number and its old seed.
+    pub(crate) seeds: u64,
+    /// Whether the search begins no more runs.
+    pub(crate) is_closed: bool,
+    /// Whether the search's runs are being cancelled, too.
+    pub(crate) is_cancelling: bool,
+    pub(crate) under_way: BTreeMap<u64, UnderWay>,
+    /// The latest runs that were given up. One that was only cut off may yet report a failure.
+    pub(crate) given_up: BTreeMap<u64, Attempt>,
+    /// The runs to make again.
+    pub(crate) repeats: VecDeque<Attempt>,
+    /// How many runs in a row never began their load.
+    pub(crate) false_starts: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct UnderWay {
+    pub machine: String,
+    /// `None` for a trial of a shrunk schedule.
+    pub attempt: Option<Attempt>,
+    /// The index of its part of the search.
+    pub part: u32,
+    /// Whether the run has shown anything that rules out its pass.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_failed: bool,
+    /// The [outcomes](Summary::outcomes) for which its files are being saved.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub saving: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub seed: u64,
+    /// How many runs of this seed were lost or starved before.
+    pub setbacks: u8,
+}
+
+/// Identifies a run within its hunt, and displays as the name of its folder.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RunName {
+    pub number: u64,
+    pub seed: u64,
+}
+
+impl fmt::Display for RunName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:04}-seed-{}", self.number, self.seed)
+    }
+}
+
+/// The combined results of a hunt's runs. Lost, starved and preempted runs add only to their own counts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    /// How many runs had each verdict.
+    pub verdicts: BTreeMap<Verdict, u64>,
+    /// The same, had the known failures not happened.
+    pub verdicts_of_new_failures: BTreeMap<Verdict, u64>,
+    /// In the order in which they were counted.
+    pub findings: Vec<Finding>,
+    /// Why the hunt ended early, and the runs that reached no verdict.
+    pub problems: Vec<String>,
+    /// The runs that keep their record and logs.
+    pub kept: Vec<KeptRun>,
+    /// The result of shrinking each run, by its number.
+    pub reductions: BTreeMap<u64, Reduction>,
+    /// The kinds of fault that every run left out.
+    pub kinds_left_out: BTreeMap<FaultKind, String>,
+    pub operations: Counts,
+    pub violated_keys: u64,
+    pub store_failures: u64,
+    pub coverage: Coverage,
+    pub lost: u64,
+    pub starved: u64,
+    pub preempted: u64,
+    /// The most runs, and the most machines with a run, at any one time.
+    pub most_runs: usize,
+    pub most_machines: usize,
+    /// Why the latest run was lost or starved.
+    pub(crate) last_setback: Option<String>,
+    /// The seeds of runs that were lost after they had failed, and that have not failed again.
+    pub(crate) unsaved_failures: BTreeSet<u64>,
+    /// Whether a run of the first seed has a verdict. Only that one must inject every kind of fault.
+    pub(crate) has_first_run: bool,
+    /// How many runs failed, and showed nothing that an earlier one had not.
+    pub(crate) repeated_failures: u64,
+}
+
+/// A distinct failure, as it appeared in the first run to show it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finding {
+    pub failure: Failure,
+    /// From the start of the hunt.
+    pub first_seen: Duration,
+    pub run: RunName,
+    pub vars: Vars,
+    /// How many runs showed it.
+    pub runs: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeptRun {
+    pub name: RunName,
+    /// The verdict and its reason, if the run is one of the first with that verdict to show no failure.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<(Verdict, String)>,
+}
+
+impl Ledger {
+    pub fn runs_under_way(&self) -> usize {
+        self.under_way.len()
+    }
+}
+
+impl Tally {
+    /// How many runs reached a verdict that counts.
+    pub fn runs(&self) -> u64 {
+        self.verdicts.values().sum()
+    }
+
+    /// What a later hunt compares itself with.
+    pub fn as_build(&self, name: &str) -> Build {
+        let failures = self.findings.iter().map(|finding| (finding.failure.signature.clone(), finding.runs));
+        let (runs, episodes) = (self.runs(), self.coverage.episodes);
+        Build { name: name.to_owned(), runs, episodes, failures: failures.collect() }
+    }
+
+    pub(crate) fn note_problem(&mut self, problem: &str) {
+        let problem = clip(problem);
+        if !self.problems.contains(&problem) && self.problems.len() < MAX_PROBLEMS {
+            self.problems.push(problem);
+        }
+    }
+
+    /// How many counted runs had this [outcome](Summary::outcomes). Once the findings are full, no more are wanted.
+    pub(crate) fn runs_with(&self, outcome: &str) -> u64 {
+        let of_verdict = self.verdicts.iter().find(|(verdict, _)| verdict.to_string() == outcome);
+        let of_signature = self.findings.iter().find(|finding| finding.failure.signature == outcome);
+        let otherwise = if self.findings.len() < MAX_FINDINGS { 0 } else { RUNS_KEPT_IN_FULL };
+        of_verdict.map(|(_, runs)| *runs).or(of_signature.map(|finding| finding.runs)).unwrap_or(otherwise)
+    }
+
+    pub(crate) fn can_keep_more(&self) -> bool {
+        self.kept.len() < MAX_KEPT_RUNS
+    }
+
+    /// Adds a run's failures, and returns whether the run is now the example of any. Only one that `is_saved` can be.
+    pub(crate) fn add_failures(&mut self, run: RunName, summary: &Summary, is_saved: bool) -> bool {
+        let mut is_example = false;
+        for failure in &summary.failures {
+            let (first_seen, vars) = (summary.seen, summary.vars.clone());
+            let found = Finding { failure: failure.clone(), first_seen, run, vars, runs: 1 };
+            let has_room = self.findings.len() < MAX_FINDINGS;
+            match self.findings.iter_mut().find(|same| same.failure.signature == failure.signature) {
+                // Runs do not finish in the order in which they fail.
+                Some(same) if is_saved && first_seen < same.first_seen => {
+                    (*same, is_example) = (Finding { runs: same.runs + 1, ..found }, true);
+                }
+                Some(same) => same.runs += 1,
+                None if has_room => {
+                    assert!(is_saved, "a finding is counted only once its run is saved");
+                    self.findings.push(found);
+                    is_example = true;
+                }
+                None => {
+                    self.note_problem(&format!("only the first {MAX_FINDINGS} distinct failures are listed"))
+                }
+            }
+        }
+        is_example
+    }
+
+    /// Adds all of a run but its failures.
+    pub(crate) fn add_figures(&mut self, summary: Summary) {
+        if self.runs() == 0 {
+            self.kinds_left_out.clone_from(&summary.kinds_left_out);
+        }
+        self.kinds_left_out.retain(|kind, _| summary.kinds_left_out.contains_key(kind));
+        *self.verdicts.entry(summary.verdict).or_default() += 1;
+        *self.verdicts_of_new_failures.entry(summary.verdict_of_new_failures).or_default() += 1;
+        for Failure { verdict, count, .. } in summary.failures {
+            *if verdict == Verdict::Violation {
+                &mut self.violated_keys
+            } else {
+                &mut self.store_failures
+            } += count;
+        }
+        self.operations += summary.operations;
+        self.coverage.add(summary.coverage);
+    }
+}

@@ -1,0 +1,33 @@
+//! Decides which runs a hunt makes, and what their results add up to. It does no I/O: the caller makes the runs.
+//!
+//! A long run keeps one cluster, with one draw of the plan's variables, and a store that has failed once may be
+//! damaged for the rest of it. A hunt gives every run a new cluster and a new seed, and ends each at its first failure.
+//!
+//! Each machine [reports](Hunt::receive) all the runs that it has, and is then [assigned](Hunt::assign) more. A report
+//! is a state and not a change, so a message may be lost or repeated, and a run that a report lacks is lost. A local
+//! hunt is the same with one machine.
+//!
+//! All that must outlive a fleet's coordinator is in the [`Ledger`]. The coordinator commits that before it sends any
+//! answer, so its successor knows of every run that was begun, and counts none twice.
+
+mod conclusion;
+mod confidence;
+mod hunt;
+mod ledger;
+mod orders;
+mod settings;
+mod shrinking;
+#[cfg(test)]
+mod simulation;
+mod slots;
+mod summary;
+
+pub use conclusion::{Conclusion, Confirmation, Gone};
+pub use confidence::FailureRate;
+pub use hunt::{Directive, Hunt, Loss, RunState};
+pub use ledger::{Finding, KeptRun, Ledger, RunName, Tally};
+pub use orders::{Order, Plans};
+pub use settings::{Build, Fix, Settings};
+pub use shrinking::{Reduction, Shrinking};
+pub use slots::{SATURATED, next_slots};
+pub use summary::{Coverage, Summary};

@@ -1,0 +1,181 @@
+//! Chooses each next run, and its plan.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use plan::{FaultKind, KnownFailure, Part, Plan};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Attempt, UnderWay};
+use crate::{Hunt, RunName};
+
+/// The load of each run, unless the plan's is shorter or the user says otherwise.
+const LONGEST_LOAD: Duration = Duration::from_secs(60);
+/// A run is not begun with less than this left for its load.
+const SHORTEST_LOAD: Duration = Duration::from_secs(10);
+
+/// The user's plan, and the corpus.
+pub trait Plans {
+    /// The plan with this seed's draw of its variables, or why there is none.
+    fn with_seed(&self, seed: u64) -> Result<Plan, String>;
+    /// Has the search of `plan` go on from where earlier runs stopped.
+    fn inform(&self, plan: &mut Plan);
+    /// Has `plan` replay the failures that earlier hunts shrank.
+    fn replay_in(&self, plan: &mut Plan);
+}
+
+/// A run for a machine to make.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    pub number: u64,
+    pub plan: Plan,
+    /// Whether the load goes on after a failure.
+    pub goes_on: bool,
+}
+
+impl Order {
+    pub fn name(&self) -> RunName {
+        RunName { number: self.number, seed: self.plan.seed }
+    }
+}
+
+impl Hunt {
+    /// The runs for `machine` to begin, `now` after the hunt's start, so that it has up to `slots`. The first machine's
+    /// slots are filled however short the hunt.
+    pub fn assign(&mut self, now: Duration, machine: &str, slots: usize, plans: &impl Plans) -> Vec<Order> {
+        let (is_first, mut orders) = (self.ledger.started == 0, Vec::new());
+        self.advance(now);
+        let free = slots.saturating_sub(self.runs_on(machine).len());
+        while orders.len() < free && self.ledger.under_way.len() < self.settings.jobs && !self.ledger.is_over
+        {
+            let number = self.ledger.started + 1;
+            let next = match self.ledger.searched_for {
+                None => {
+                    self.next_of_search(now, number, is_first, plans).map(|(order, it)| (order, Some(it)))
+                }
+                Some(_) => self.next_trial(now, number).map(|order| (order, None)),
+            };
+            let Some((mut order, attempt)) = next else { break };
+            let part = self.free_part();
+            order.plan.faults.prior.part =
+                Some(part).filter(|_| attempt.is_some() && self.settings.fix.is_none());
+            self.ledger.started = number;
+            self.ledger
+                .under_way
+                .insert(number, UnderWay { part: part.index, ..UnderWay::new(machine, attempt) });
+            orders.push(order);
+        }
+        if !orders.is_empty() {
+            let (runs, machines, tally) =
+                (self.ledger.under_way.len(), self.machines().len(), &mut self.ledger.tally);
+            (tally.most_runs, tally.most_machines) =
+                (tally.most_runs.max(runs), tally.most_machines.max(machines));
+        }
+        self.advance(now);
+        orders
+    }
+
+    /// How many runs at once the hunt has a use for.
+    pub fn demand(&self) -> usize {
+        let wanted = match &self.shrinkings {
+            _ if !self.ledger.is_closed => {
+                let left = |runs: u64| runs.saturating_sub(self.ledger.tally.runs()) as usize;
+                self.settings.fix.as_ref().map_or(usize::MAX, |fix| left(fix.runs))
+            }
+            Some(shrinkings) => shrinkings.demand(),
+            None => 0,
+        };
+        wanted.min(self.settings.jobs)
+    }
+
+    /// Runs that are under way together have not seen each other's choices in the corpus, so each gets its own part.
+    fn free_part(&self) -> Part {
+        let taken: BTreeSet<u32> = self.ledger.under_way.values().map(|run| run.part).collect();
+        let index = (0..).zip(&taken).take_while(|(index, taken)| index == *taken).count() as u32;
+        Part { index, of: self.capacity.min(self.settings.jobs).max(taken.len() + 1) as u32 }
+    }
+
+    fn next_of_search(
+        &mut self,
+        now: Duration,
+        number: u64,
+        is_first: bool,
+        plans: &impl Plans,
+    ) -> Option<(Order, Attempt)> {
+        let (settings, ledger) = (&self.settings, &self.ledger);
+        let wants_seeds = settings.fix.as_ref().is_none_or(|fix| ledger.seeds < fix.runs);
+        let fresh = Attempt { seed: settings.first_seed.wrapping_add(ledger.seeds), setbacks: 0 };
+        let attempt =
+            ledger.repeats.front().copied().or(wants_seeds.then_some(fresh)).filter(|_| !ledger.is_closed)?;
+        let plan = plans.with_seed(attempt.seed);
+        let mut plan = plan.map_err(|why| self.stop(&format!("with seed {}: {why}", attempt.seed))).ok()?;
+
+        let (left, (shortest, longest)) = (self.settings.time.saturating_sub(now), self.loads(&plan));
+        if left < shortest && !is_first {
+            self.ledger.is_closed = true;
+            return None;
+        }
+        plan.workload.duration = Duration::from_secs(left.as_secs()).clamp(shortest, longest);
+        if self.ledger.repeats.pop_front().is_none() {
+            self.ledger.seeds += 1;
+        }
+        Some((self.search_order(number, plan, plans), attempt))
+    }
+
+    /// The shortest and the longest load for a run of `plan`. A failure's rate holds only for the load that it was
+    /// measured with.
+    fn loads(&self, plan: &Plan) -> (Duration, Duration) {
+        let (planned, least) = (plan.workload.duration, plan.faults.least_duration());
+        let longest = self.settings.load.unwrap_or(planned.min(LONGEST_LOAD).max(least));
+        if self.settings.fix.is_some() {
+            (planned, planned)
+        } else {
+            (SHORTEST_LOAD.max(least).min(longest), longest)
+        }
+    }
+
+    fn search_order(&mut self, number: u64, mut plan: Plan, plans: &impl Plans) -> Order {
+        if let Some(build) = &self.settings.against {
+            let known = |signature: &String| KnownFailure {
+                signature: signature.clone(),
+                note: format!("also in {}", build.name),
+            };
+            plan.known_failures.extend(build.failures.keys().map(known));
+        }
+        if let Some(fix) = &self.settings.fix {
+            plan.known_failures.retain(|known| !fix.signatures.contains(&known.signature));
+            return Order { number, goes_on: !plan.known_failures.is_empty(), plan };
+        }
+        let (is_first, tally) = (plan.seed == self.settings.first_seed, &self.ledger.tally);
+        plans.inform(&mut plan);
+        // A short run would spend much of its time on single faults of the kinds that it had yet to confirm.
+        plan.faults.require_every_kind &= is_first;
+
+        // A failure that is easy to cause would end most runs, and hide whatever lies behind it. So the more runs have
+        // only repeated a failure, the likelier the next is to lack any one kind of fault, and to go on after a failure.
+        let share_of_repeats = tally.repeated_failures as f64 / tally.runs().max(1) as f64;
+        let (mut rng, chance) = (ChaCha8Rng::seed_from_u64(plan.seed), share_of_repeats.min(0.5));
+        leave_out_kinds(&mut plan, || !is_first && rng.random_bool(chance));
+        let goes_on = !plan.known_failures.is_empty() || rng.random_bool(chance);
+        if is_first {
+            plans.replay_in(&mut plan);
+        }
+        Order { number, plan, goes_on }
+    }
+}
+
+/// Unless the plan can't do without them.
+fn leave_out_kinds(plan: &mut Plan, mut is_left_out: impl FnMut() -> bool) {
+    let left_out: Vec<FaultKind> = plan.faults.kinds.iter().copied().filter(|_| is_left_out()).collect();
+    if left_out.is_empty() {
+        return;
+    }
+    let mut fewer = plan.clone();
+    let why = |kind| left_out.contains(&kind).then(|| "the hunt drew a subset of the kinds".into());
+    fewer.faults.kinds.leave_out(why);
+    if !fewer.faults.kinds.is_empty() && fewer.check().is_ok() {
+        *plan = fewer;
+    }
+}

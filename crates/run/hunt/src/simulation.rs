@@ -1,0 +1,446 @@
+//! Whole hunts in simulated time, from a seed, while machines die, are cut off or are preempted, messages are lost, and
+//! the coordinator is replaced by one that has only the last committed ledger.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use plan::{Fault, Overrides, Plan, Script, Step};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shrink::{Origin, Schedule, Search};
+use verdict::{Failure, Verdict};
+
+use crate::*;
+
+const PLAN: &str = "store = { nodes = 5, port = 1, command = ['db'], adapter.kind = 'refstore' }
+    workload.duration = '20s'
+    faults.kinds = ['kill']";
+const STALE: &str = "register/stale-read";
+const EPISODES_A_RUN: u64 = 7;
+const SILENCE_LIMIT_S: u64 = 10;
+const SEEDS: u64 = 100;
+
+struct OnePlan(Plan);
+
+impl Plans for OnePlan {
+    fn with_seed(&self, seed: u64) -> Result<Plan, String> {
+        Ok(Plan { seed, ..self.0.clone() })
+    }
+    fn inform(&self, _: &mut Plan) {}
+    fn replay_in(&self, _: &mut Plan) {}
+}
+
+/// What becomes of a run.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Passes,
+    Fails,
+    IsInvalid,
+    Starves,
+}
+
+struct Run {
+    order: Order,
+    fate: Fate,
+    ends_s: u64,
+    is_cancelled: bool,
+    /// When its files will be on two machines, once it has been told to save them.
+    saved_s: Option<u64>,
+}
+
+#[derive(Default)]
+struct Machine {
+    runs: BTreeMap<u64, Run>,
+    heard_s: u64,
+    away_until_s: u64,
+}
+
+struct World {
+    rng: ChaCha8Rng,
+    plans: OnePlan,
+    settings: Settings,
+    /// The chance of each kind of trouble, for each machine in each second.
+    trouble: f64,
+    fate: fn(&Plan, &mut ChaCha8Rng) -> Fate,
+    machines: BTreeMap<String, Machine>,
+    hunt: Hunt,
+    committed: String,
+    now_s: u64,
+    /// The truth, by run number: each run's seed, and those that were saved, given up and counted.
+    seeds: BTreeMap<u64, u64>,
+    saved: BTreeSet<u64>,
+    given_up: BTreeSet<u64>,
+    counted: BTreeMap<u64, Fate>,
+    /// Whether a report of a failing run has been committed.
+    has_heard_of_failure: bool,
+    shrunk: BTreeMap<u64, Plan>,
+}
+
+fn settings(seconds: u64) -> Settings {
+    Settings {
+        first_seed: 100,
+        time: Duration::from_secs(seconds),
+        jobs: Settings::MAX_JOBS,
+        ..Settings::default()
+    }
+}
+
+impl World {
+    fn new(seed: u64, settings: Settings, machines: usize, trouble: f64) -> World {
+        let plan = Plan::parse(PLAN, "plan.toml".as_ref(), &Overrides::default()).unwrap();
+        let (seeds, saved, given_up, counted, shrunk) = Default::default();
+        World {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            plans: OnePlan(plan),
+            hunt: Hunt::new(settings.clone(), Ledger::default()),
+            settings,
+            trouble,
+            fate: |_, _| Fate::Passes,
+            machines: (0..machines).map(|number| (format!("m{number}"), Machine::default())).collect(),
+            committed: serde_json::to_string(&Ledger::default()).unwrap(),
+            now_s: 0,
+            seeds,
+            saved,
+            given_up,
+            counted,
+            has_heard_of_failure: false,
+            shrunk,
+        }
+    }
+
+    fn run(mut self, fate: fn(&Plan, &mut ChaCha8Rng) -> Fate) -> (World, Tally, Conclusion) {
+        self.fate = fate;
+        let limit = self.settings.time + self.settings.shrink.unwrap_or_default() + Duration::from_secs(300);
+        while !self.hunt.ledger().is_over {
+            assert!(self.now() < limit, "the hunt does not end: {:?}", self.hunt.ledger());
+            let names = Vec::from_iter(self.machines.keys().cloned());
+            names.iter().for_each(|name| self.disturb(name));
+            self.serve(&names);
+            self.now_s += 1;
+        }
+        let tally = self.hunt.ledger().tally.clone();
+        let of_search = self.counted.len() as u64;
+        assert_eq!((tally.runs(), tally.coverage.episodes), (of_search, of_search * EPISODES_A_RUN));
+        let conclusion = tally.conclude(&self.settings);
+        assert!(conclusion.verdict != Verdict::Pass || !self.has_heard_of_failure);
+        (self, tally, conclusion)
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_secs(self.now_s)
+    }
+
+    fn disturb(&mut self, name: &str) {
+        let machine = self.machines.get_mut(name).unwrap();
+        let [dies, is_cut_off, is_preempted] = [(); 3].map(|()| self.rng.random_bool(self.trouble));
+        if dies || is_cut_off || is_preempted {
+            machine.away_until_s = self.now_s + self.rng.random_range(0..3 * SILENCE_LIMIT_S);
+        }
+        if dies || is_preempted {
+            machine.runs.clear();
+        }
+        if is_preempted || self.now_s > machine.heard_s + SILENCE_LIMIT_S {
+            self.hunt
+                .lose(name, &if is_preempted { Loss::Preempted } else { Loss::Lost("it was silent".into()) });
+        }
+    }
+
+    /// One batch of the coordinator's.
+    fn serve(&mut self, names: &[String]) {
+        let (mut answers, mut has_heard, now) = (Vec::new(), false, self.now());
+        for name in names {
+            let machine = self.machines.get_mut(name).unwrap();
+            if self.now_s >= machine.away_until_s && !self.rng.random_bool(5.0 * self.trouble) {
+                machine.heard_s = self.now_s;
+                let states =
+                    Vec::from_iter(machine.runs.iter().map(|(number, run)| (*number, run.state(self.now_s))));
+                has_heard |= machine.runs.values().any(|run| run.has_failed(self.now_s));
+                self.saved.extend(
+                    machine.runs.iter().filter(|(_, run)| run.is_saved(self.now_s)).map(|(it, _)| *it),
+                );
+                answers.push((
+                    name,
+                    self.hunt.receive(name, states),
+                    self.hunt.assign(now, name, 2, &self.plans),
+                ));
+            }
+        }
+        self.hunt.advance(now);
+        let before: Ledger = serde_json::from_str(&self.committed).unwrap();
+        if self.rng.random_bool(5.0 * self.trouble) {
+            return self.hunt = Hunt::new(self.settings.clone(), before);
+        }
+        self.commit(&before);
+        self.has_heard_of_failure |= has_heard;
+        for (name, directives, orders) in answers {
+            self.deliver(name, directives, orders);
+        }
+        if let Some(runs) = self.hunt.due_for_shrinking() {
+            let all =
+                runs.into_iter().map(|(run, signatures)| self.shrinking(run.number, signatures)).collect();
+            self.hunt.begin_shrinking(all);
+        }
+    }
+
+    fn commit(&mut self, before: &Ledger) {
+        self.shrunk.extend(self.hunt.take_shrunk_plans());
+        let ledger = self.hunt.ledger();
+        self.committed = serde_json::to_string(ledger).unwrap();
+        self.given_up.extend(ledger.given_up.keys());
+        assert!(ledger.tally.findings.len() >= before.tally.findings.len(), "a finding was withdrawn");
+        let named =
+            ledger.tally.findings.iter().map(|it| it.run).chain(ledger.tally.kept.iter().map(|it| it.name));
+        named.for_each(|run| {
+            assert!(self.saved.contains(&run.number), "{run} was announced, and is not saved")
+        });
+    }
+
+    fn deliver(&mut self, name: &str, directives: Vec<(u64, Directive)>, orders: Vec<Order>) {
+        let (machine, is_lost) =
+            (self.machines.get_mut(name).unwrap(), self.rng.random_bool(5.0 * self.trouble));
+        for (number, directive) in directives {
+            let run = machine.runs.get_mut(&number).unwrap();
+            if let Directive::Counted { .. } = directive {
+                assert!(self.counted.insert(number, run.fate).is_none(), "run {number} was counted twice");
+                assert!(
+                    run.fate == Fate::Fails || !self.given_up.contains(&number),
+                    "a lost run was counted"
+                );
+            }
+            match directive {
+                _ if is_lost => {}
+                Directive::Cancel => run.is_cancelled |= !run.has_failed(self.now_s),
+                Directive::Save => run.saved_s = run.saved_s.or(Some(self.now_s + 3)),
+                Directive::Counted { .. } | Directive::Discard => drop(machine.runs.remove(&number)),
+            }
+        }
+        for order in orders {
+            assert!(self.seeds.insert(order.number, order.plan.seed).is_none(), "a number was used twice");
+            let fate = (self.fate)(&order.plan, &mut self.rng);
+            let ends_s =
+                self.now_s + order.plan.workload.duration.as_secs() / if fate == Fate::Fails { 2 } else { 1 };
+            let run = (order.number, Run { order, fate, ends_s, is_cancelled: false, saved_s: None });
+            machine.runs.extend((!is_lost).then_some(run));
+        }
+    }
+
+    /// The failed run had killed each node in turn.
+    fn shrinking(&self, run: u64, signatures: Vec<String>) -> Shrinking {
+        let kill = |node| {
+            Step::new(
+                Duration::ZERO,
+                Duration::from_millis(150),
+                Fault::Kill(format!("n{node}").parse().unwrap()),
+            )
+        };
+        let scripts =
+            Vec::from_iter((1..=5).map(|node| Script { steps: vec![kill(node)], ..Script::default() }));
+        let origin = Origin {
+            schedules: vec![Schedule::of(scripts.iter().enumerate())],
+            shown_after: Duration::from_secs(9),
+        };
+        let search = Search::new(self.plans.0.clone(), origin, self.hunt.time_to_shrink(self.now()));
+        Shrinking { run, signatures, original_steps: 5, goes_on: false, search }
+    }
+}
+
+impl Run {
+    fn has_failed(&self, now_s: u64) -> bool {
+        self.fate == Fate::Fails && !self.is_cancelled && now_s + 3 >= self.ends_s
+    }
+
+    fn is_saved(&self, now_s: u64) -> bool {
+        self.saved_s.is_some_and(|saved_s| now_s >= saved_s)
+    }
+
+    fn state(&self, now_s: u64) -> RunState {
+        match self.fate {
+            _ if self.is_cancelled => RunState::Cancelled,
+            _ if now_s < self.ends_s => RunState::Running { has_failed: self.has_failed(now_s) },
+            fate => {
+                RunState::Finished { summary: Box::new(self.summary(fate)), is_saved: self.is_saved(now_s) }
+            }
+        }
+    }
+
+    fn summary(&self, fate: Fate) -> Summary {
+        let verdict = match fate {
+            Fate::Passes => Verdict::Pass,
+            Fate::Fails => Verdict::Violation,
+            Fate::IsInvalid | Fate::Starves => Verdict::Invalid,
+        };
+        let known =
+            self.order.plan.known_failures.iter().find(|it| it.signature == STALE).map(|it| it.note.clone());
+        let is_known = fate == Fate::Fails && known.is_some();
+        let failure = Failure { signature: STALE.into(), verdict, count: 1, example: String::new(), known };
+        Summary {
+            verdict,
+            verdict_of_new_failures: if is_known { Verdict::Pass } else { verdict },
+            failures: Vec::from_iter((fate == Fate::Fails).then_some(failure)),
+            reason: (verdict != Verdict::Pass).then(|| "a reason".into()),
+            vars: Default::default(),
+            seen: Duration::from_secs(self.ends_s),
+            has_begun_load: true,
+            load: self.order.plan.workload.duration / 2,
+            is_starved: fate == Fate::Starves,
+            kinds_left_out: Default::default(),
+            operations: Default::default(),
+            coverage: Coverage { episodes: EPISODES_A_RUN, ..Coverage::default() },
+        }
+    }
+}
+
+fn sometimes(chance: f64, fate: Fate, rng: &mut ChaCha8Rng) -> Fate {
+    if rng.random_bool(chance) { fate } else { Fate::Passes }
+}
+
+#[test]
+fn a_correct_store_passes_through_any_trouble_and_each_lost_run_is_made_again() {
+    let mut totals = [0; 3];
+    for seed in 0..SEEDS {
+        let world = World::new(seed, Settings { min_episodes: 100, ..settings(200) }, 8, 0.0005);
+        let (world, tally, conclusion) = world.run(|_, rng| sometimes(0.01, Fate::Starves, rng));
+        let has_lost_a_seed_thrice =
+            conclusion.problems.iter().any(|problem| problem.starts_with("3 runs of seed"));
+        assert!(
+            conclusion.verdict == Verdict::Pass || has_lost_a_seed_thrice,
+            "seed {seed}: {:?}",
+            conclusion.problems
+        );
+        assert_eq!(world.seeds.len() as u64, tally.runs() + tally.lost + tally.starved + tally.preempted);
+        let counted = Vec::from_iter(world.counted.keys().map(|number| world.seeds[number]));
+        let times = |seed| counted.iter().filter(|other| **other == seed).count();
+        assert!(has_lost_a_seed_thrice || (100..164).all(|seed| times(seed) == 1), "seed {seed}");
+        totals = [
+            totals[0] + tally.lost,
+            totals[1] + tally.preempted,
+            totals[2] + u64::from(has_lost_a_seed_thrice),
+        ];
+    }
+    assert!(totals[0] > SEEDS && totals[1] > SEEDS / 2 && totals[2] < 3, "{totals:?}");
+}
+
+#[test]
+fn a_rare_failure_is_announced_only_once_saved_and_rules_out_a_pass_even_if_its_run_is_lost() {
+    let mut verdicts = BTreeSet::new();
+    for seed in 0..4 * SEEDS {
+        let (_, _, conclusion) =
+            World::new(seed, settings(100), 4, 0.004).run(|_, rng| sometimes(0.03, Fate::Fails, rng));
+        let was_unsaved =
+            conclusion.problems.iter().any(|problem| problem.contains("before its evidence was saved"));
+        verdicts.insert((conclusion.verdict, was_unsaved));
+    }
+    let expected = [(Verdict::Violation, false), (Verdict::Invalid, true), (Verdict::Pass, false)];
+    assert!(verdicts.is_superset(&expected.into()), "{verdicts:?}");
+}
+
+#[test]
+fn of_a_thousand_runs_that_fail_at_once_three_are_saved_and_all_are_counted() {
+    let (world, tally, _) = World::new(0, settings(15), 500, 0.0).run(|_, _| Fate::Fails);
+    assert_eq!((world.saved.len(), tally.findings[0].runs, tally.most_machines), (3, 1000, 500));
+}
+
+#[test]
+fn a_hunt_that_tested_too_little_or_had_an_invalid_run_does_not_pass() {
+    let invalid = |settings, fate| {
+        let (_, tally, conclusion) = World::new(0, settings, 2, 0.0).run(fate);
+        assert_eq!(conclusion.verdict, Verdict::Invalid);
+        (tally.starved, conclusion.problems.concat())
+    };
+    assert!(
+        invalid(Settings { min_episodes: 1000, ..settings(100) }, |_, _| Fate::Passes)
+            .1
+            .contains("--min-episodes")
+    );
+    assert_eq!(
+        invalid(settings(100), |plan, _| if plan.seed == 105 { Fate::IsInvalid } else { Fate::Passes }).0,
+        0
+    );
+    assert_eq!(
+        invalid(settings(100), |plan, _| if plan.seed == 101 { Fate::Starves } else { Fate::Passes }).0,
+        2
+    );
+    let (_, why) =
+        invalid(settings(20), |plan, _| if plan.seed == 100 { Fate::Starves } else { Fate::Passes });
+    assert!(why.contains("every kind of fault"), "{why}");
+    let (_, why) =
+        invalid(settings(20), |plan, _| if plan.seed == 100 { Fate::Passes } else { Fate::Starves });
+    assert!(why.contains("3 runs were lost or starved, and only 1"), "{why}");
+
+    let mut hunt = Hunt::new(settings(20), Ledger::default());
+    hunt.abandon(Duration::from_secs(20), &Loss::Preempted);
+    assert!(hunt.ledger().is_over && hunt.ledger().tally.conclude(&settings(20)).verdict == Verdict::Invalid);
+}
+
+#[test]
+fn a_failure_is_new_known_or_gone_against_an_earlier_build() {
+    let hunt = |against, fate| World::new(0, Settings { against, ..settings(100) }, 2, 0.0).run(fate);
+    let fails: fn(&Plan, &mut ChaCha8Rng) -> Fate = |_, rng| sometimes(0.5, Fate::Fails, rng);
+    let [good, bad] = [|_: &Plan, _: &mut ChaCha8Rng| Fate::Passes, fails]
+        .map(|fate| hunt(None, fate).1.as_build("earlier"));
+    assert_eq!(hunt(Some(good), fails).2.verdict_of_new_failures, Verdict::Violation);
+    let (_, _, known) = hunt(Some(bad.clone()), fails);
+    assert_eq!(
+        (known.verdict, known.verdict_of_new_failures, known.gone),
+        (Verdict::Violation, Verdict::Pass, vec![])
+    );
+    let [gone] = &hunt(Some(bad), |_, _| Fate::Passes).2.gone[..] else { panic!("nothing is gone") };
+    // The two hunts had about as many episodes, so each earlier sighting halves the chance of seeing none.
+    let expected = 1.0 - 0.5_f64.powi(gone.runs_before as i32);
+    assert!(gone.signature == STALE && (gone.confidence - expected).abs() < 0.005, "{gone:?}");
+}
+
+#[test]
+fn a_fix_is_confirmed_only_by_all_the_runs_that_its_confidence_needs() {
+    let fix = Fix { signatures: vec![STALE.into()], before: FailureRate { failed: 10, tries: 20 }, runs: 16 };
+    // Not even an earlier build that had the failure excuses it.
+    let against = Some(Build { failures: [(STALE.into(), 1)].into(), ..Build::default() });
+    let confirm = |seed, seconds, fate| {
+        let settings = Settings {
+            fix: Some(fix.clone()),
+            against: against.clone(),
+            fail_fast: true,
+            ..settings(seconds)
+        };
+        World::new(seed, settings, 2, 0.0005).run(fate).2.confirmation.unwrap()
+    };
+    for seed in 0..SEEDS {
+        let fixed = confirm(seed, 1000, |_, _| Fate::Passes);
+        assert!(fixed.confirmed && fixed.passed == 16 && fixed.confidence >= 0.999, "seed {seed}: {fixed:?}");
+        assert!(!confirm(seed, 50, |_, _| Fate::Passes).confirmed);
+        let unfixed =
+            confirm(seed, 1000, |plan, _| if plan.seed == 115 { Fate::Fails } else { Fate::Passes });
+        assert!(!unfixed.confirmed && unfixed.confidence == 0.0, "seed {seed}: {unfixed:?}");
+    }
+}
+
+#[test]
+fn a_finding_is_shrunk_to_the_step_that_it_needs_although_coordinators_are_replaced() {
+    let needs_n3 = |plan: &Plan, _: &mut ChaCha8Rng| {
+        let mut steps = plan.faults.scripts.iter().flat_map(|script| &script.steps);
+        let fails = !plan.faults.kinds.is_empty() || steps.any(|step| step.fault.groups()[0].0 == ["n3"]);
+        if fails { Fate::Fails } else { Fate::Passes }
+    };
+    for seed in 0..SEEDS / 5 {
+        let settings = Settings { shrink: Some(Duration::from_secs(900)), ..settings(30) };
+        let (world, tally, _) = World::new(seed, settings, 8, 0.001).run(needs_n3);
+        let run = tally.findings[0].run.number;
+        let Reduction { steps, reproduced, tries, fresh, .. } = tally.reductions[&run];
+        assert_eq!((steps, reproduced, tries, fresh), (Some(1), 20, 20, true), "seed {seed}");
+        assert_eq!(world.shrunk[&run].faults.scripts.len(), 1);
+    }
+}
+
+#[test]
+fn runs_that_are_under_way_together_have_different_parts_of_the_search() {
+    let World { mut hunt, plans, .. } = World::new(0, settings(100), 0, 0.0);
+    hunt.capacity = 6;
+    let assign = |hunt: &mut Hunt, machine| {
+        let parts =
+            hunt.assign(Duration::ZERO, machine, 2, &plans).into_iter().map(|it| it.plan.faults.prior.part);
+        Vec::from_iter(parts.flatten().map(|part| (part.index, part.of)))
+    };
+    assert_eq!(["a", "b"].map(|machine| assign(&mut hunt, machine)), [[(0, 6), (1, 6)], [(2, 6), (3, 6)]]);
+    hunt.lose("a", &Loss::Preempted);
+    assert_eq!(["c", "d"].map(|machine| assign(&mut hunt, machine)), [[(0, 6), (1, 6)], [(4, 6), (5, 6)]]);
+}

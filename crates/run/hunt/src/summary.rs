@@ -1,0 +1,108 @@
+//! What a hunt keeps of each run. A summary is made beside the run, and is small enough to send to the coordinator.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use plan::{FaultKind, Vars};
+use results::Counts;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use verdict::{Failure, RunResult, Verdict};
+
+/// A reason or an example may quote the store at any length.
+const MAX_TEXT_CHARS: usize = 1000;
+const MAX_CRASH_POINTS: usize = 500;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub verdict: Verdict,
+    pub verdict_of_new_failures: Verdict,
+    pub failures: Vec<Failure>,
+    /// The first reason against a pass.
+    pub reason: Option<String>,
+    pub vars: Vars,
+    /// How long after the hunt's start the run first showed a failure, or else finished.
+    pub seen: Duration,
+    pub has_begun_load: bool,
+    pub load: Duration,
+    /// Whether the run fell short of its load or its faults on a saturated machine, and nothing else was wrong with it.
+    pub is_starved: bool,
+    pub kinds_left_out: BTreeMap<FaultKind, String>,
+    pub operations: Counts,
+    pub coverage: Coverage,
+}
+
+/// What the faults of several runs did to the store.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[schemars(rename = "HuntCoverage")]
+pub struct Coverage {
+    pub episodes: u64,
+    pub leader_changes: u64,
+    pub restarts: u64,
+    /// The confirmed faults of each kind.
+    pub faults: BTreeMap<FaultKind, u64>,
+    /// Each kind of file operation and event that was seen, with the number of crashes there. At most 500 are listed.
+    pub crash_points: BTreeMap<String, u32>,
+    /// The pairs of kinds that were in force together.
+    pub combinations: BTreeSet<String>,
+}
+
+impl Summary {
+    pub fn of(result: &RunResult, seen: Duration, was_saturated: bool) -> Summary {
+        let RunResult { run_verdict, load, coverage, .. } = result;
+        let mut faults = BTreeMap::new();
+        for fault in result.faults.iter().filter(|fault| fault.confirmed) {
+            *faults.entry(fault.kind).or_default() += 1;
+        }
+        let clipped = |failure: &Failure| Failure { example: clip(&failure.example), ..failure.clone() };
+        let (issued, ok, failed, unknown) = (run_verdict.operations(), load.ok, load.failed, load.unknown);
+        Summary {
+            verdict: run_verdict.verdict(),
+            verdict_of_new_failures: result.verdict_of_new_failures(),
+            failures: result.failures.iter().map(clipped).collect(),
+            reason: run_verdict.reasons().first().map(|reason| clip(&reason.why)),
+            vars: result.run.vars.clone(),
+            seen,
+            has_begun_load: load.start.is_some(),
+            load: Duration::try_from_secs_f64(load.seconds).unwrap_or_default(),
+            is_starved: was_saturated && result.only_lacks_coverage,
+            kinds_left_out: result.kinds_left_out.clone(),
+            operations: Counts { issued, ok, failed, unknown, ..Counts::default() },
+            coverage: Coverage {
+                episodes: coverage.episodes,
+                leader_changes: coverage.leader_changes,
+                restarts: coverage.restarts,
+                faults,
+                crash_points: coverage.crash_points.clone(),
+                combinations: coverage.combinations.clone(),
+            },
+        }
+    }
+
+    /// What the run is an example of: each of its signatures, or else its verdict.
+    pub(crate) fn outcomes(&self) -> Vec<String> {
+        match self.failures.as_slice() {
+            [] => vec![self.verdict.to_string()],
+            failures => failures.iter().map(|failure| failure.signature.clone()).collect(),
+        }
+    }
+}
+
+impl Coverage {
+    pub(crate) fn add(&mut self, more: Coverage) {
+        self.episodes += more.episodes;
+        self.leader_changes += more.leader_changes;
+        self.restarts += more.restarts;
+        more.faults.into_iter().for_each(|(kind, faults)| *self.faults.entry(kind).or_default() += faults);
+        for (point, crashes) in more.crash_points {
+            if self.crash_points.len() < MAX_CRASH_POINTS || self.crash_points.contains_key(&point) {
+                *self.crash_points.entry(point).or_default() += crashes;
+            }
+        }
+        self.combinations.extend(more.combinations);
+    }
+}
+
+pub(crate) fn clip(text: &str) -> String {
+    text.chars().take(MAX_TEXT_CHARS).collect()
+}

@@ -1,0 +1,164 @@
+//! Hunts on a fleet, with a whole cluster on each machine.
+
+use std::fs;
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use agent::{Agent, Reservation, StartHunter, Survey};
+use coordination::{Access, Key, Loan, RunId};
+use e2e::{Process, SMALL_PLAN, output, program};
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::runs::result;
+use crate::{Fleet, admitted, eventually, nothing_is_left_of};
+
+const CORRUPTS: &str = "--var=bug=wrong-key:1/40";
+
+/// A fleet whose folder has `plan.toml`, with a load of 2 s.
+fn fleet(machines: usize, etcd_members: usize) -> Fleet {
+    let fleet = Fleet::up_with(
+        machines,
+        etcd_members,
+        &[("FAULTLINE_CORES", "1"), ("AWS_SECRET_ACCESS_KEY", "the-key")],
+    );
+    let workload = "duration = '2s'\nmix = { read = 1, write = 1 }\ndistribution = 'uniform'\nvary = false";
+    let plan = SMALL_PLAN.replace("duration = \"5s\"", workload).replace("keys = 20", "keys = 200");
+    fs::write(fleet.folder.path("plan.toml"), plan).unwrap();
+    fleet
+}
+
+fn spawn(fleet: &Fleet, holder: &str, arguments: &str) -> Child {
+    fleet.command(holder, &Vec::from_iter(arguments.split(' '))).stdout(Stdio::piped()).spawn().unwrap()
+}
+
+async fn loan_of(access: &Access) -> Loan {
+    eventually("the hunt has a loan", async || !Survey::take(access).await.unwrap().loans.is_empty()).await;
+    Survey::take(access).await.unwrap().loans.remove(0)
+}
+
+async fn ledger(access: &Access, hunt: &RunId) -> Value {
+    access.run(hunt).unwrap().value(&Key::new("ledger")).await.unwrap().unwrap_or_default()
+}
+
+async fn await_runs_under_way(access: &Access, hunt: &RunId, runs: usize) {
+    let under_way = async || ledger(access, hunt).await["under_way"].as_object().map(|runs| runs.len());
+    eventually("the hunt has that many runs", async || under_way().await == Some(runs)).await;
+}
+
+fn hunters(hunt: &RunId) -> Vec<Process> {
+    Process::with_arguments(&["hunter", hunt.as_str()])
+}
+
+#[tokio::test]
+async fn as_root_a_hunt_outlives_its_user_its_coordinators_machine_and_a_member_of_etcd() {
+    let fleet = fleet(3, 3);
+    // The hunt ends after this many passes, and not at a time.
+    let plan = fs::read_to_string(fleet.folder.path("plan.toml")).unwrap();
+    fs::write(fleet.folder.path("plan.toml"), format!("# Failed with it in 14 of 20 runs.\n{plan}")).unwrap();
+    let mut user = spawn(&fleet, "team-red", "hunt plan.toml --confirm=0.999");
+    let red = fleet.access("team-red").by_any_agent().await.unwrap();
+    let Loan { hunt, .. } = loan_of(&red).await;
+    await_runs_under_way(&red, &hunt, 3).await;
+    user.kill().unwrap();
+    user.wait().unwrap();
+
+    for hunter in hunters(&hunt) {
+        let status = fs::read_to_string(hunter.path("status")).unwrap();
+        for line in ["Uid:\t65533\t65533\t65533", "CapPrm:\t0000000000000000", "Seccomp:\t2"] {
+            assert!(status.contains(line), "{status}");
+        }
+        assert!(!fs::read_to_string(hunter.path("environ")).unwrap().contains("the-key"));
+        assert!(!hunter.path(&format!("root{}", fleet.credentials("agent").display())).exists());
+    }
+    fleet.agent(&loan_of(&red).await.machines[0]).signal(Signal::SIGKILL);
+    fleet.etcd_member(1).signal(Signal::SIGKILL);
+
+    let result = result(spawn(&fleet, "team-red", &format!("fleet attach {hunt}")));
+    assert_eq!((&result["verdicts"], &result["problems"]), (&json!({"pass": 8}), &json!([])), "{result:#}");
+    assert_eq!((&result["verdict"], &result["machines"]), (&json!("pass"), &json!(3)), "{result:#}");
+    assert!(result["lost"].as_u64() >= Some(1), "{result:#}");
+    nothing_is_left_of(&hunt).await;
+}
+
+#[tokio::test]
+async fn as_root_hunts_share_what_runs_and_quotas_leave_and_cannot_reach_each_other() {
+    let fleet = fleet(4, 1);
+    let (red, blue) = (fleet.access("team-red"), fleet.access("team-blue"));
+    let start = |holder| spawn(&fleet, holder, "hunt plan.toml --for=1h --duration=10m --rate=50");
+    let (reds_user, reds) = (start("team-red"), loan_of(&red).await.hunt);
+    await_runs_under_way(&red, &reds, 4).await;
+    let (blues_user, blues) = (start("team-blue"), loan_of(&blue).await.hunt);
+    await_runs_under_way(&blue, &blues, 2).await;
+    assert_eq!([&reds, &blues].map(|hunt| hunters(hunt).len()), [2, 2]);
+
+    // Team blue gets nothing of red's hunt by naming it, and none of its machines by asking for one.
+    let of_red = loan_of(&red).await.machines.remove(0);
+    let of_red = blue.machines().await.unwrap().into_iter().find(|machine| machine.name == of_red).unwrap();
+    for hunt in [&reds, &blues] {
+        let (agent, credentials) = (Agent::new(&blue, hunt, &of_red), blue.credentials.clone());
+        let (files, sources) = Default::default();
+        let start = StartHunter { files, sources, credentials, elapsed: Duration::ZERO, replaces: true };
+        assert!(agent.start_hunter(start).await.is_err() && agent.open_cluster(99).await.is_err());
+    }
+    for verb in ["cancel", "attach", "delete"] {
+        assert_eq!(result(spawn(&fleet, "team-blue", &format!("fleet {verb} {reds}")))["exit"], 2);
+    }
+
+    let (run, _reservation) = admitted(&blue, 4).await;
+    assert_eq!([&reds, &blues].map(hunters), [[], []]);
+    output(&mut fleet.command("operator", &["fleet", "quota", "blue", "1"]));
+    assert_eq!(result(spawn(&fleet, "team-blue", "fleet quota blue none"))["exit"], 2);
+    Reservation::release(&blue, &run).await.unwrap();
+    eventually("the hunts are back", async || [&reds, &blues].map(|hunt| hunters(hunt).len()) == [3, 1])
+        .await;
+
+    output(&mut fleet.command("team-red", &["fleet", "cancel", reds.as_str()]));
+    output(&mut fleet.command("operator", &["fleet", "cancel", blues.as_str()]));
+    for result in [reds_user, blues_user].map(result) {
+        assert_eq!((&result["verdict"], &result["runs"]), (&json!("invalid"), &json!(0)), "{result:#}");
+        assert!(result["preempted"].as_u64() >= Some(1) && result["lost"] == 0, "{result:#}");
+    }
+}
+
+#[tokio::test]
+async fn as_root_a_hunt_tracks_a_finding_from_build_to_build_and_keeps_it_on_two_machines() {
+    let fleet = fleet(2, 1);
+    // The store starts only if it can't see the agents' key.
+    let key = fleet.credentials("agent").join("key.pem");
+    let guard = format!(r#"command = ['sh', '-c', 'test ! -e {} && exec "$0" "$@"',"#, key.display());
+    let plan = fs::read_to_string(fleet.folder.path("plan.toml")).unwrap();
+    fs::write(fleet.folder.path("plan.toml"), plan.replace("command = [", &guard)).unwrap();
+    let gate = |flags: &str, code| {
+        let command =
+            spawn(&fleet, "team-red", &format!("hunt plan.toml --for=1s --jobs=1 --allow-known {flags}"));
+        let ended = command.wait_with_output().unwrap();
+        let result: Value = serde_json::from_slice(&ended.stdout).unwrap();
+        assert_eq!(ended.status.code(), Some(code), "{result:#}");
+        result
+    };
+    gate("--against=one", 2);
+    let first = gate(&format!("{CORRUPTS} --build=one --out=one"), 1);
+    let finding = &first["findings"][0];
+    let second = gate(&format!("{CORRUPTS} --build=two --against=one --out=two"), 0);
+    assert_eq!(
+        (&second["verdict"], &second["findings"][0]["known"]),
+        (&json!("violation"), &json!("also in one"))
+    );
+    let third = gate("--against=two --min-episodes=1", 5);
+    assert_eq!(third["gone"][0]["signature"], finding["signature"], "{third:#}");
+    assert!(third["problems"].to_string().contains("--min-episodes is 1"), "{third:#}");
+
+    let text = |file: &str| fs::read_to_string(fleet.folder.path(file)).unwrap();
+    assert_eq!(["one/junit.xml", "two/junit.xml"].map(|file| text(file).matches("<failure").count()), [2, 1]);
+    assert!(text("two/hunt.html").contains("one: 0 new, 1 known, 0 gone"));
+
+    fleet.agent("m2").signal(Signal::SIGTERM);
+    let red = fleet.access("team-red");
+    eventually("the run's machine has left", async || red.machines().await.unwrap().len() == 1).await;
+    output(
+        &mut fleet
+            .command("team-red", &["fleet", "fetch", finding["archived"].as_str().unwrap(), "--out=again"]),
+    );
+    output(std::process::Command::new(program("faultline-verify")).arg(fleet.folder.path("again")));
+}
