@@ -36,6 +36,10 @@ pub struct PlanFlags {
     #[arg(long, value_name = "N")]
     rate: Option<u32>,
 
+    /// How many times as fast the nodes' clocks run, in place of the plan's. Above 1 a run never passes.
+    #[arg(long, value_name = "N")]
+    pub speed: Option<u8>,
+
     /// Set one of the plan's variables. May be repeated.
     #[arg(long = "var", value_name = "NAME=VALUE", value_parser = variable)]
     vars: Vec<(String, String)>,
@@ -56,7 +60,13 @@ pub struct PlanFlags {
 
 impl PlanFlags {
     pub fn overrides(&self) -> Overrides {
-        Overrides { seed: self.seed, duration: self.duration, rate: self.rate, vars: self.vars.clone() }
+        Overrides {
+            seed: self.seed,
+            duration: self.duration,
+            rate: self.rate,
+            speed: self.speed,
+            vars: self.vars.clone(),
+        }
     }
 
     pub fn load(&self) -> anyhow::Result<Plan> {

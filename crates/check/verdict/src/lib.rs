@@ -17,6 +17,7 @@ mod decision;
 mod facts;
 mod hosts;
 mod incidents;
+mod leads;
 mod log_excerpt;
 pub mod migration;
 mod result;
@@ -38,6 +39,7 @@ pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Vi
 pub use facts::{Event, Facts, Load};
 pub use hosts::Hosts;
 pub use incidents::too_many_incidents;
+pub use leads::Lead;
 pub use result::{
     ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,
     RunResult, Timing,

@@ -12,7 +12,7 @@ use results::journal::{Attempt, Coverage, Episode, FaultReport, Incident};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Analysis, Event, Facts, Failure, Load, Point, RunVerdict, ToleratedAnomalies, Writes};
+use crate::{Analysis, Event, Facts, Failure, Lead, Load, Point, RunVerdict, ToleratedAnomalies, Writes};
 
 /// The result of a run. Times that are not in seconds are nanoseconds on the run's timeline.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -28,6 +28,9 @@ pub struct RunResult {
     /// The violations and the store failures, grouped by signature.
     #[serde(default)]
     pub failures: Vec<Failure>,
+    /// What a run at speed has in place of failures.
+    #[serde(default)]
+    pub leads: Vec<Lead>,
     /// Faults that were in place and never affected the store, such as a crash point that it did not pass.
     #[serde(default)]
     pub faults_not_reached: Vec<FaultReport>,
@@ -79,6 +82,13 @@ pub struct RunReport {
     pub began: String,
     pub nodes: u16,
     pub machines: usize,
+    /// How many times as fast the nodes' clocks ran.
+    #[serde(default = "true_speed")]
+    pub speed: u8,
+}
+
+fn true_speed() -> u8 {
+    1
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -204,11 +214,13 @@ impl RunResult {
                 began: humantime::format_rfc3339_seconds(facts.began).to_string(),
                 nodes: facts.plan.store.nodes,
                 machines: facts.machines,
+                speed: facts.plan.store.speed,
             },
             record,
             faults: journal.faults(),
             store_failures,
             failures: Vec::new(),
+            leads: Vec::new(),
             faults_not_reached: journal.not_reached(),
             kinds_left_out: journal.kinds_left_out(&facts.plan),
             coverage: Coverage::of(
@@ -232,6 +244,10 @@ impl RunResult {
 }
 
 impl RunReport {
+    pub fn is_at_speed(&self) -> bool {
+        self.speed > 1
+    }
+
     /// As in `size=5 sync=true`. `None` if the plan has no variables.
     pub fn describe_vars(&self) -> Option<String> {
         self.vars

@@ -25,6 +25,7 @@ pub struct View {
     /// Hidden if there is no terminal.
     panel: ProgressBar,
     planned: Duration,
+    is_at_speed: bool,
     recent: VecDeque<Status>,
     /// The last plain line.
     printed: Option<(Instant, Status)>,
@@ -44,6 +45,7 @@ impl View {
         View {
             panel,
             planned: plan.workload.duration,
+            is_at_speed: plan.store.is_at_speed(),
             recent: VecDeque::new(),
             printed: None,
             cannot_pass: None,
@@ -57,6 +59,9 @@ impl View {
     }
 
     pub fn show(&mut self, mut status: Status) {
+        if self.is_at_speed {
+            status.cannot_pass = Some("its clocks run at speed, and whatever it finds is only a lead".into());
+        }
         // These may quote a store, an adapter or a readiness command.
         let quotes =
             status.cannot_pass.iter_mut().chain(&mut status.waiting_for).chain(&mut status.faults_in_force);

@@ -60,6 +60,8 @@ fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, Stri
         lost.map(|lost| ("lost", format!("at least {}", count(lost, result.run.model.unit_of_loss())))),
     );
     rows.extend(result.failures.iter().map(|failure| ("failure", failure.label())));
+    let leads = result.leads.iter().map(|lead| &lead.failure);
+    rows.extend(leads.map(|lead| ("lead", format!("{}: {}", lead.label(), lead.example))));
     rows.push(("seed", result.run.seed.to_string()));
     rows.extend(result.run.describe_vars().map(|vars| ("variables", vars)));
     rows.extend(folder.map(|folder| ("folder", folder.display().to_string())));

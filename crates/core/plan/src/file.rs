@@ -20,6 +20,7 @@ pub struct Overrides {
     pub seed: Option<u64>,
     pub duration: Option<Duration>,
     pub rate: Option<u32>,
+    pub speed: Option<u8>,
     /// Each `--var`'s name and value.
     pub vars: Vec<(String, String)>,
 }
@@ -101,6 +102,7 @@ impl Plan {
     /// The plan as a file that stands alone, with its seed and overrides written in.
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
         let mut saved = self.clone();
+        saved.convert_to_store_time();
         if let Adapter::Program { command, env, .. } = &mut saved.store.adapter {
             command.iter_mut().chain(env.values_mut()).for_each(filling::escape);
         }
@@ -170,5 +172,6 @@ impl Overrides {
     fn apply(&self, plan: &mut Plan) {
         plan.workload.duration = self.duration.unwrap_or(plan.workload.duration);
         plan.workload.rate = self.rate.unwrap_or(plan.workload.rate);
+        plan.convert_to_true_time(self.speed);
     }
 }

@@ -29,6 +29,7 @@ mod rules;
 mod schema;
 mod script;
 mod shipped;
+mod speed;
 mod store;
 mod template;
 mod tester;

@@ -31,7 +31,7 @@ impl Plan {
         Between { least: CLOCK_JUMP.least.min(most / 2), most }
     }
 
-    fn log_with_retention(&self) -> Option<(log::Settings, Duration)> {
+    pub(crate) fn log_with_retention(&self) -> Option<(log::Settings, Duration)> {
         let Model::Group(GroupModel::Log(settings)) = self.workload.model else { return None };
         Some((settings, settings.retention.filter(|retention| !retention.is_zero())?))
     }

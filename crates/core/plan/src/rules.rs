@@ -38,6 +38,7 @@ pub(crate) use require;
 pub(crate) fn check(plan: &Plan) -> Checked {
     store(plan)?;
     crate::check::validate(plan)?;
+    crate::speed::validate(plan)?;
     adapter(plan)?;
     workload(plan)?;
     mix(plan)?;

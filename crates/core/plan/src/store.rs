@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use history::NodeId;
@@ -121,6 +121,15 @@ pub struct Store {
     /// How long a sync takes on the FUSE disk.
     #[serde(default = "default_sync_latency")]
     pub sync_latency: Between,
+    /// How many times as fast the nodes' clocks run, up to 16. Above 1 a run never passes, and what it finds is a lead.
+    // Above 1, a store that spends its recoveries waiting meets more faults a minute. Off because some timers and all work
+    // keep their true speed, so the run proves nothing. Turn it on in a hunt. See journal/faster-clocks.md.
+    #[serde(default = "true_speed", skip_serializing_if = "is_true_speed")]
+    pub speed: u8,
+    /// When the wall clocks of nodes at speed were true. A run sets it, and no file has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(skip)]
+    pub clock_origin: Option<SystemTime>,
     #[serde(default)]
     pub ready: Ready,
     /// Which nodes answer clients. By default `all`, or `leader` if `workload.leader_share` is 1.
@@ -206,6 +215,14 @@ impl Tolerance {
 
 fn yes() -> bool {
     true
+}
+
+fn true_speed() -> u8 {
+    1
+}
+
+fn is_true_speed(speed: &u8) -> bool {
+    *speed == true_speed()
 }
 
 fn default_sync_latency() -> Between {

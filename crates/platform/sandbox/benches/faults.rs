@@ -29,6 +29,7 @@ const FUSE: Disk = Disk::Fuse(FuseSpec {
     survival: Survival::PartialOrZeros,
     sync_latency: [Duration::ZERO; 2],
     evicts_failed_syncs: true,
+    speed: 1,
 });
 const AHEAD: Action = Action::SetClock(Clock::Offset { millis: 3_600_000 });
 
@@ -223,6 +224,7 @@ fn sandbox(nodes: u16, program: Program, disk: Disk, settable_clock: bool) -> Re
             persistent: None,
             settable_clock,
             variable_clock_rate: false,
+            speed: None,
             port: None,
             limits: Default::default(),
         })?;

@@ -199,6 +199,7 @@ fn trial(host: &Host, abilities: &[Ability]) -> Result<()> {
         persistent: None,
         settable_clock: needs(Ability::Clock),
         variable_clock_rate: needs(Ability::Clock),
+        speed: None,
         port: None,
         limits: Default::default(),
     };
@@ -210,6 +211,7 @@ fn trial(host: &Host, abilities: &[Ability]) -> Result<()> {
             survival: Survival::Nothing,
             sync_latency: Default::default(),
             evicts_failed_syncs: true,
+            speed: 1,
         };
         sandbox.add_node(NodeSpec { id: FUSE_NODE, disk: Disk::Fuse(spec), ..node })?;
     }

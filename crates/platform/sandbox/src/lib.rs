@@ -72,8 +72,8 @@ pub use node::Interrupter;
 pub use results::{Exit, ExitStatus};
 pub use sandbox::Sandbox;
 pub use spec::{
-    CONFIG, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, NodeSpec, Overlay, Peer, Persistence, Program,
-    SandboxSpec, Survival, User,
+    CONFIG, ClockSpeed, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED, NodeSpec, Overlay,
+    Peer, Persistence, Program, SandboxSpec, Survival, User,
 };
 pub use vsock::deny_unconfined_vsock;
 pub use watchdog::{FatalError, Watchdog, WatchdogErrors};

@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::SocketAddrV4;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use history::NodeId;
 use serde::{Deserialize, Serialize};
@@ -118,7 +118,19 @@ pub struct NodeSpec {
     pub settable_clock: bool,
     /// Whether the node's monotonic clock can run fast or slow. That costs a trap at each timed wait.
     pub variable_clock_rate: bool,
+    /// `None` if the node's clocks run at true speed.
+    pub speed: Option<ClockSpeed>,
     pub limits: Limits,
+}
+
+pub const MAX_CLOCK_SPEED: u8 = 16;
+
+/// All of a node's clocks run `factor` times as fast, and its timed waits end as much sooner.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockSpeed {
+    pub factor: u8,
+    /// When the node's wall clock was true. The same for every node of a run.
+    pub origin: SystemTime,
 }
 
 /// What a store may use of its machine.
@@ -149,6 +161,8 @@ pub struct FuseSpec {
     pub sync_latency: [Duration; 2],
     /// Whether pages whose sync failed are dropped when the store dies. If not, only a power loss drops them.
     pub evicts_failed_syncs: bool,
+    /// How many times as fast the node's clocks run. Unsynced changes age by those.
+    pub speed: u8,
 }
 
 /// What a power loss may keep of the changes that were not synced.

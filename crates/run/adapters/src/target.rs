@@ -32,6 +32,8 @@ pub struct Target {
     pub timeout: Duration,
     /// How soon a delivery that nobody acknowledged must be offered again.
     pub redelivery: Duration,
+    /// How many times as fast the store's clocks run.
+    pub speed: u32,
 }
 
 /// The nodes that serve clients now, in order. Clones share the list, so a change reaches the adapter that has one.
@@ -55,11 +57,12 @@ impl Target {
         Target {
             nodes: store.provisioned().map(|node| (address_of(node), store.port).into()).collect(),
             members: Members::new(Topology::founding(store).serving(store)),
-            model: workload.model,
+            model: plan.model_for_adapters(),
             keys: workload.keys + plan.audit_queues(),
             revisions: plan.checks_revisions(),
             timeout: workload.timeout,
             redelivery: workload.redelivery,
+            speed: store.speed.into(),
         }
     }
 

@@ -27,6 +27,7 @@ async fn loses_reply(adapter: &str, model: Model, serve: impl AsyncFn(&mut BufRe
         keys: 1,
         timeout: Duration::from_secs(30),
         redelivery: Duration::from_secs(60),
+        speed: 1,
     };
     let adapter =
         open(&serde_json::from_str(&format!(r#"{{"kind": "{adapter}"}}"#)).unwrap(), target, None).unwrap();

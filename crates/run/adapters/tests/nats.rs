@@ -52,6 +52,7 @@ async fn prepare(read_error: Value) -> anyhow::Result<()> {
         keys: 1,
         timeout: Duration::from_secs(1),
         redelivery: Duration::ZERO,
+        speed: 1,
     };
     tokio::spawn(async move {
         while let Ok((client, _)) = server.accept().await {
@@ -84,6 +85,7 @@ async fn send_unacknowledged(retention: Option<Duration>) -> (Value, usize) {
         keys: 1,
         timeout,
         redelivery: Duration::ZERO,
+        speed: 1,
     };
     let (mut config, mut publishes) = (Value::Null, 0);
     let serve = async {

@@ -25,6 +25,7 @@ fn program_for(model: Model, script: &'static str) -> Program {
         keys: 1,
         timeout: Duration::from_secs(5),
         redelivery: Duration::from_secs(1),
+        speed: 1,
     };
     Program::new(target, move || {
         let mut command = Command::new("sh");

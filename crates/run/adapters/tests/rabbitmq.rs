@@ -23,6 +23,7 @@ fn adapter(broker: &TcpListener, redelivery: Duration) -> anyhow::Result<Arc<dyn
         keys: 1,
         timeout,
         redelivery,
+        speed: 1,
     };
     open(&plan::Adapter::Rabbitmq {}, target, None)
 }

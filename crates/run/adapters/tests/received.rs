@@ -24,6 +24,7 @@ async fn received(
         keys: 1,
         timeout: Duration::from_secs(30),
         redelivery: Duration::from_secs(60),
+        speed: 1,
     };
     let adapter =
         open(&serde_json::from_value(serde_json::json!({ "kind": adapter })).unwrap(), target, None).unwrap();

@@ -41,6 +41,7 @@ async fn read(reply: &'static str) -> (Box<dyn Client>, Result<Response, Failure
         keys: 1,
         timeout: Duration::from_secs(1),
         redelivery: Duration::ZERO,
+        speed: 1,
     };
     let choice = plan::Adapter::RedisSentinel { primary: "main".into(), sentinel_port: address.port() };
     let mut client = open(&choice, target, None).unwrap().connect(NodeId(0)).await.unwrap();

@@ -33,6 +33,7 @@ async fn is_ready(modes: &[&'static str]) -> bool {
         revisions: true,
         timeout: second,
         redelivery: second,
+        speed: 1,
     };
     let zookeeper = plan::Adapter::Zookeeper { reads: ZookeeperReads::Plain };
     open(&zookeeper, target, None).unwrap().prepare().await.is_ok()

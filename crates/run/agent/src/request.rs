@@ -71,6 +71,7 @@ pub struct NewNode {
     pub disk: Disk,
     pub settable_clock: bool,
     pub variable_clock_rate: bool,
+    pub speed: Option<sandbox::ClockSpeed>,
     pub port: Option<u16>,
     pub limits: Limits,
     /// Whether the node reuses the [disk](SurvivingState::Disk) of its previous incarnation. If that is gone,
@@ -121,6 +122,10 @@ impl NewNode {
             disk,
             settable_clock,
             variable_clock_rate: kinds.contains(&FaultKind::ClockRate),
+            speed: plan
+                .store
+                .clock_origin
+                .map(|origin| sandbox::ClockSpeed { factor: plan.store.speed, origin }),
             port: Some(plan.store.port),
             limits: limits_of(plan),
             keeps_disk: false,
@@ -157,6 +162,7 @@ fn disk_of(plan: &Plan) -> Disk {
         survival,
         sync_latency,
         evicts_failed_syncs,
+        speed: plan.store.speed,
     })
 }
 

@@ -26,6 +26,11 @@ pub(crate) fn ability_for(plan: &Plan, kind: FaultKind) -> Ability {
     }
 }
 
+/// What the plan needs of its nodes' machines whatever its faults, each with the field that asks for it.
+pub(crate) fn standing_needs(plan: &Plan) -> impl Iterator<Item = (Ability, &'static str)> {
+    [plan.store.is_at_speed().then_some((Ability::Clock, "store.speed"))].into_iter().flatten()
+}
+
 /// The error follows the name of the machine.
 pub(crate) fn require_abilities(plan: &Plan, lack_of: Lacks) -> Result<(), String> {
     if let Some(disk) = plan.store.persistence
@@ -34,6 +39,11 @@ pub(crate) fn require_abilities(plan: &Plan, lack_of: Lacks) -> Result<(), Strin
         return Err(format!(
             "can't provide the \"{disk}\" disk: {why}. Or remove store.persistence from the plan"
         ));
+    }
+    for (ability, field) in standing_needs(plan) {
+        if let Some(why) = lack_of(ability) {
+            return Err(format!("can't provide the plan's `{field}`: {why}. Or remove that from the plan"));
+        }
     }
     require_all_kinds(plan, lack_of)
 }

@@ -13,7 +13,7 @@ use sandbox::Ability;
 use tokio::time::timeout;
 use tracing::warn;
 
-use crate::abilities::{ability_for, require_abilities};
+use crate::abilities::{ability_for, require_abilities, standing_needs};
 use crate::disk_room::disk_needed;
 use crate::network_checks::{check_paths, check_private_network};
 use crate::placement::{Placement, RoleInstance, tester_machines};
@@ -53,6 +53,7 @@ pub fn abilities_needed(plan: &Plan) -> BTreeSet<String> {
         .collect();
     let for_disk = plan.store.persistence.map(|_| ability_for(plan, FaultKind::PowerLoss));
     abilities.extend(for_disk.into_iter().chain([Ability::Nodes]).map(|one| one.to_string()));
+    abilities.extend(standing_needs(plan).map(|(ability, _)| ability.to_string()));
     abilities
 }
 
@@ -60,7 +61,8 @@ pub fn abilities_needed(plan: &Plan) -> BTreeSet<String> {
 fn abilities_to_try(plan: &Plan) -> Vec<Ability> {
     let kinds =
         plan.faults.planned_kinds().into_iter().chain(plan.store.persistence.map(|_| FaultKind::PowerLoss));
-    kinds.map(|kind| ability_for(plan, kind)).chain([Ability::Nodes]).collect()
+    let standing = standing_needs(plan).map(|(ability, _)| ability);
+    kinds.map(|kind| ability_for(plan, kind)).chain(standing).chain([Ability::Nodes]).collect()
 }
 
 /// Builds a run on this machine, and starts its controllers. `store` is the run's. The plan's files are shipped from
@@ -114,6 +116,7 @@ impl Setup<'_> {
             check_paths(agents).await?;
         }
         let mut plan = plan.clone();
+        plan.store.start_clocks(began);
         let needed = abilities_to_try(&plan);
         let machines = try_join_all(agents.iter().map(|agent| agent.describe_for(&needed))).await?;
         fit_to_machines(&mut plan, mode, &machines);

@@ -144,6 +144,7 @@ fn n1(command: &[&str]) -> NewNode {
         disk: Disk::Directory,
         settable_clock: false,
         variable_clock_rate: false,
+        speed: None,
         port: None,
         limits: Default::default(),
         keeps_disk: false,

@@ -106,7 +106,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(of_hosts)
         .chain(of_restored)
         .for_each(|note| result.run_verdict.note(note));
-    result
+    crate::leads::at_speed(result, &analysis.tally)
 }
 
 fn gaps(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<Gap> {

@@ -64,7 +64,7 @@ pub fn run() -> Result<()> {
     let shared =
         Arc::new(Shared { disk: Mutex::new(disk), alarm: Alarm::new()?, refusals: Refusals::default() });
     let timer = shared.clone();
-    thread::spawn(move || keep_time(&timer));
+    thread::spawn(move || keep_time(&timer, spec.speed));
     init.send(&())?;
 
     let mut session = None;
@@ -124,13 +124,14 @@ fn obey(
     init.send(&())
 }
 
-/// Answers each held sync when it is due, and writes back old changes.
-fn keep_time(shared: &Shared) {
-    let mut next_write_back = Instant::now();
+/// Answers each held sync when it is due, and writes back the changes that are old by a clock at this `speed`.
+fn keep_time(shared: &Shared, speed: u8) {
+    let began = Instant::now();
+    let mut next_write_back = began;
     loop {
         let (mut disk, now) = (lock(&shared.disk), Instant::now());
         if now >= next_write_back {
-            disk.write_back(now);
+            disk.write_back(began + (now - began) * speed.into());
             next_write_back = now + WRITE_BACK_EVERY;
         }
         let next = disk.finish_due_syncs(now).map_or(next_write_back, |due| due.min(next_write_back));

@@ -114,8 +114,8 @@ impl Init {
             mappings.map(|(folder, fuse)| Mappings::open(folder, fuse.daemon.clone())).transpose()?;
         root.enter()?;
         disk.prepare()?;
-        let clock = (node.settable_clock || node.variable_clock_rate)
-            .then(|| NodeClock::new(node.variable_clock_rate))
+        let clock = (node.settable_clock || node.variable_clock_rate || node.speed.is_some())
+            .then(|| NodeClock::new(node.variable_clock_rate, node.speed))
             .transpose()?;
 
         let child_ended = SignalFd::with_flags(&children, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;

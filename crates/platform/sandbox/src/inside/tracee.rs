@@ -215,8 +215,12 @@ impl<'a> Tracee<'a> {
         }
     }
 
-    /// Writes whole words, to a stack that may have to grow for them.
+    /// Writes to a stack that may have to grow, and then in whole words.
     pub fn write(&self, address: u64, bytes: &[u8]) -> nix::Result<()> {
+        // Only a poke makes a stack grow, and each is a system call.
+        if write(self.thread, address, bytes).is_ok() {
+            return Ok(());
+        }
         let word = |chunk: &[u8]| chunk.iter().rev().fold(0, |word, &byte| word << 8 | i64::from(byte));
         (address..)
             .step_by(8)

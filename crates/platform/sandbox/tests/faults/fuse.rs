@@ -28,6 +28,7 @@ pub fn fuse(persistence: Persistence) -> Disk {
         survival: Survival::PartialOrZeros,
         sync_latency,
         evicts_failed_syncs: true,
+        speed: 1,
     })
 }
 

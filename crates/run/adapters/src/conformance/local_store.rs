@@ -68,6 +68,7 @@ impl<'a> LocalStore<'a> {
                 persistent: None,
                 settable_clock: false,
                 variable_clock_rate: false,
+                speed: None,
                 port: None,
                 limits: Default::default(),
             })?;

@@ -248,6 +248,7 @@ impl HostedRun {
             disk,
             settable_clock,
             variable_clock_rate,
+            speed,
             port,
             mut limits,
             keeps_disk,
@@ -270,6 +271,7 @@ impl HostedRun {
             persistent: None,
             settable_clock,
             variable_clock_rate,
+            speed,
             port,
             limits,
         };

@@ -19,6 +19,7 @@ fn lanes(workload: &Workload) -> Lanes {
         keys,
         timeout,
         redelivery,
+        speed: 1,
     };
     let whole = target.whole(Some(SICK));
     let adapter = adapters::open(&plan::Adapter::Refstore { multiplex: false }, target, None).unwrap();

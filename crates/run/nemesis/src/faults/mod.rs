@@ -132,14 +132,19 @@ struct Drawing<'a> {
 }
 
 impl Drawing<'_> {
-    /// Draws a size within the plan's `by`, or else within `default`.
+    /// Draws a length of true time within the plan's `by`, or else within `default`, which is by the store's clocks.
     fn size(&mut self, default: Between) -> Duration {
+        let [least, most] = [default.least, default.most].map(|end| self.plan.store.true_time(end));
+        self.tuned_or(Between { least, most })
+    }
+
+    fn tuned_or(&mut self, default: Between) -> Duration {
         let Between { least, most } = self.tuned_size.unwrap_or(default);
         log_uniform(self.rng, least, most)
     }
 
     fn offset(&mut self, default: Between) -> Offset {
-        let size = self.size(default).as_nanos() as i64;
+        let size = self.tuned_or(default).as_nanos() as i64;
         Offset { nanos: if self.rng.random() { size } else { -size } }
     }
 }

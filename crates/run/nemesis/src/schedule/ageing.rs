@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use history::{Interval, NodeId};
-use plan::{Cut, Fault, FaultKind, Faults, HoldScope, Names, Plan, Role, Script, Shape, Step};
+use plan::{Cut, Fault, FaultKind, HoldScope, Names, Plan, Role, Script, Shape, Step};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use results::journal::{Episode, Origin};
@@ -43,7 +43,7 @@ impl<'a, S> Ageing<'a, S> {
     fn longest(&self) -> Duration {
         let Plan { faults, workload, store, .. } = self.plan;
         let scaled = (workload.duration / LOAD_DIVISOR).min(store.ready.heal);
-        let is_long = faults.hold == Faults::default().hold && scaled >= 3 * faults.hold.most;
+        let is_long = self.plan.has_default_hold() && scaled >= 3 * faults.hold.most;
         faults.absence.unwrap_or(if is_long { scaled } else { Duration::ZERO })
     }
 

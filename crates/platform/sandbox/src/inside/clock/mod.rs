@@ -4,7 +4,7 @@
 //! But every runtime reads the time through the vDSO. So init traps each `exec` in the node and points the
 //! new program's vDSO at a shim, which adds an offset from a page that they all share. A jump is then one
 //! store to that page, and the shim writes back the time that it gave the store, as evidence. The rate of the
-//! monotonic clock is changed in the same way.
+//! monotonic clock is changed in the same way, and so is the [speed] of all clocks.
 
 mod drift;
 mod page;
@@ -13,6 +13,7 @@ mod rate;
 mod rearm;
 #[cfg(target_arch = "x86_64")]
 mod shim;
+mod speed;
 #[cfg_attr(not(target_arch = "x86_64"), path = "unsupported.rs")]
 mod trap;
 #[cfg(target_arch = "x86_64")]
@@ -33,7 +34,7 @@ use super::processes;
 use super::seccomp::Call;
 use super::tracer::Tracer;
 use crate::channel::Observation;
-use crate::{Clock, Evidence, State};
+use crate::{Clock, ClockSpeed, Evidence, State};
 
 /// Keeps the shifted time after 1970, and its nanoseconds within 63 bits.
 const FURTHEST_MILLIS: i64 = 50 * 365 * 24 * 3_600_000;
@@ -83,10 +84,11 @@ pub enum Reach {
 }
 
 impl NodeClock {
-    pub fn new(variable_rate: bool) -> Result<NodeClock> {
+    pub fn new(variable_rate: bool, speed: Option<ClockSpeed>) -> Result<NodeClock> {
+        let variable_rate = variable_rate || speed.is_some();
         let trapper = Trapper::new()?;
         Ok(NodeClock {
-            page: Page::create(trapper.code(), variable_rate)?,
+            page: Page::create(trapper.code(), variable_rate, speed)?,
             trapper,
             setting: Clock::True,
             rate: variable_rate.then(Rate::default),
@@ -265,10 +267,13 @@ impl NodeClock {
 
     #[cfg(target_arch = "x86_64")]
     fn error(&self) -> unconverted::ClockError {
-        let drift = self.page.drift();
-        let is_drifting = !drift.is_over(page::monotonic_now());
-        let is_offset = self.setting != Clock::True;
-        unconverted::ClockError { is_offset, is_drifting, is_slow: is_drifting && drift.rate < 0 }
+        let Clocks { drift, speed, .. } = self.page.clocks();
+        let has_drift = !drift.is_over(page::monotonic_now());
+        unconverted::ClockError {
+            is_offset: self.setting != Clock::True || !speed.is_true(),
+            is_drifting: has_drift || !speed.is_true(),
+            is_slow: has_drift && drift.rate < 0,
+        }
     }
 
     pub fn serve(&mut self, call: Call, tracer: &mut Tracer) {

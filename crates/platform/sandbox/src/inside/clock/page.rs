@@ -16,6 +16,8 @@ use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::time::{ClockId, clock_gettime};
 
 use super::drift::Drift;
+use super::speed::Speed;
+use crate::ClockSpeed;
 use crate::inside::processes::Process;
 
 pub const PATH: &CStr = c"/dev/.faultline-clock";
@@ -54,6 +56,10 @@ pub struct State {
     pub rate_witness_given: AtomicI64,
     /// Distinguishes this page from anything else that is mapped at its address.
     identity: AtomicU64,
+    /// The [`Speed`], which never changes.
+    pub speed: AtomicI64,
+    pub wall_origin: AtomicI64,
+    pub monotonic_origin: AtomicI64,
 }
 
 /// How the node's clocks differ from the true ones.
@@ -62,6 +68,24 @@ pub struct Clocks {
     pub offset: i64,
     pub drift: Drift,
     pub suspended: i64,
+    pub speed: Speed,
+}
+
+impl Clocks {
+    /// What the node's form of this wall `clock` reads now.
+    pub fn wall(self, clock: ClockId) -> i64 {
+        self.speed.wall.reading(now(clock)).saturating_add(self.offset)
+    }
+
+    /// What the node's monotonic clock reads now.
+    pub fn monotonic(self) -> i64 {
+        self.speed.monotonic.reading(self.drift.reading(monotonic_now()))
+    }
+
+    /// The true time by which the node's monotonic clock has reached `reading`.
+    pub fn reaches(self, reading: i64) -> i64 {
+        self.drift.reaches(self.speed.monotonic.reaches(reading.into()) as i64)
+    }
 }
 
 pub struct Page {
@@ -70,10 +94,11 @@ pub struct Page {
     /// A private copy, since the store can write to the page.
     drift: Drift,
     suspended: i64,
+    speed: Speed,
 }
 
 impl Page {
-    pub fn create(code: &[u8], variable_rate: bool) -> Result<Page> {
+    pub fn create(code: &[u8], variable_rate: bool, speed: Option<ClockSpeed>) -> Result<Page> {
         let mut file = File::create_new(PATH.to_str()?)?;
         file.write_all(code)?;
         file.set_len(2 * SIZE)?;
@@ -85,7 +110,11 @@ impl Page {
         let state =
             unsafe { mmap(None, length, access, MapFlags::MAP_SHARED, &file, SIZE as i64)?.cast().as_ref() };
         let suspended = (now(ClockId::CLOCK_BOOTTIME) - monotonic_now()).max(0);
-        let page = Page { state, identity: rand::random(), drift: Drift::default(), suspended };
+        let speed = Speed::new(speed, now(ClockId::CLOCK_REALTIME), monotonic_now())?;
+        let page = Page { state, identity: rand::random(), drift: Drift::default(), suspended, speed };
+        page.state.speed.store(speed.wall.factor, SeqCst);
+        page.state.wall_origin.store(speed.wall.origin, SeqCst);
+        page.state.monotonic_origin.store(speed.monotonic.origin, SeqCst);
         page.state.variable_rate.store(variable_rate.into(), SeqCst);
         page.state.suspended.store(suspended, SeqCst);
         page.state.identity.store(page.identity, SeqCst);
@@ -117,7 +146,7 @@ impl Page {
     }
 
     pub fn clocks(&self) -> Clocks {
-        Clocks { offset: self.offset(), drift: self.drift, suspended: self.suspended }
+        Clocks { offset: self.offset(), drift: self.drift, suspended: self.suspended, speed: self.speed }
     }
 
     pub fn drift(&self) -> Drift {
@@ -129,10 +158,6 @@ impl Page {
         let [from, ahead, rate, span] =
             [drift_from, drift_ahead, drift_rate, drift_span].map(|field| field.load(SeqCst));
         self.drift == Drift { from, ahead, rate, span }
-    }
-
-    pub fn suspended(&self) -> i64 {
-        self.suspended
     }
 
     /// `change` is given a time after every reading that used the old drift, and before any that uses the new.

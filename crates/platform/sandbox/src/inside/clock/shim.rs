@@ -82,6 +82,8 @@ faultline_shim_start:
     imul qword ptr [rsp + {frame_rate}]
     shrd rax, rdx, {rate_bits}
     add rax, r10
+    movabs rcx, {state}
+    imul rax, [rcx + {speed}]
     xor edx, edx
     mov ecx, 1000000000
     div rcx
@@ -102,7 +104,7 @@ faultline_shim_start:
     lea rsp, [rsp + {frame_depth}]
     jmp rcx
 
-    // rax = the monotonic clock, with its drift, in nanoseconds. Leaves a witness if one is wanted. Keeps rdi and rdx.
+    // rax = the monotonic clock, with its drift and speed, in nanoseconds. Leaves a witness if one is wanted. Keeps rdi and rdx.
 .Lmonotonic:
     push rbx
     push rdi
@@ -140,7 +142,10 @@ faultline_shim_start:
     jz 3f
     mov [rsi + {rate_witness_at}], rcx
     mov [rsi + {rate_witness_given}], rax
-3:  add rsp, 16
+3:  sub rax, [rsi + {monotonic_origin}]
+    imul rax, [rsi + {speed}]
+    add rax, [rsi + {monotonic_origin}]
+    add rsp, 16
     pop rdx
     pop rdi
     pop rbx
@@ -162,6 +167,9 @@ faultline_shim_start:
     imul rcx, [rsp], 1000000000
     add rcx, [rsp + 8]
     movabs rsi, {state}
+    sub rcx, [rsi + {wall_origin}]
+    imul rcx, [rsi + {speed}]
+    add rcx, [rsi + {wall_origin}]
     mov rax, [rsi + {offset}]
     add rax, rcx
     cmp rbx, [rsi + {witnessed_generation}]
@@ -279,6 +287,9 @@ faultline_shim_end:
     rate_witness_wanted = const offset_of!(State, rate_witness_wanted),
     rate_witness_at = const offset_of!(State, rate_witness_at),
     rate_witness_given = const offset_of!(State, rate_witness_given),
+    speed = const offset_of!(State, speed),
+    wall_origin = const offset_of!(State, wall_origin),
+    monotonic_origin = const offset_of!(State, monotonic_origin),
     rate_bits = const RATE_BITS,
     eintr = const libc::EINTR,
     frame_remainder = const offset_of!(Frame, remainder),

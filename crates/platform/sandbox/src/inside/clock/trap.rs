@@ -18,7 +18,7 @@ use nix::errno::Errno;
 use nix::time::ClockId;
 
 use super::Pass;
-use super::page::{self, Page};
+use super::page::Page;
 use super::rearm::Deadlines;
 use super::shim::{self, FRAME_DEPTH, TIMEOUT_AT};
 use super::vdso::{self, Redirection};
@@ -183,11 +183,11 @@ impl Trapper {
             return Ok(());
         }
         let read = |clock: i32| {
-            let monotonic = || page.drift().reading(page::monotonic_now());
+            let clocks = page.clocks();
             waits::timespec(i128::from(match clock {
-                _ if WALL_CLOCKS.contains(&clock) => page::now(ClockId::from_raw(clock)) + page.offset(),
-                libc::CLOCK_BOOTTIME => monotonic() + page.suspended(),
-                _ => monotonic(),
+                _ if WALL_CLOCKS.contains(&clock) => clocks.wall(ClockId::from_raw(clock)),
+                libc::CLOCK_BOOTTIME => clocks.monotonic() + clocks.suspended,
+                _ => clocks.monotonic(),
             }))
         };
         let put = |address: u64, fields: &[i64]| {
@@ -233,7 +233,7 @@ fn tell_ntp_time(call: Call, page: &Page) -> Result<()> {
     let status =
         bytes[offset_of!(libc::timex, status)..].first_chunk().expect("the field is within the whole");
     let unit = if i32::from_ne_bytes(*status) & libc::STA_NANO == 0 { 1000 } else { 1 };
-    let [seconds, nanos] = waits::timespec(i128::from(page::now(ClockId::CLOCK_REALTIME) + page.offset()));
+    let [seconds, nanos] = waits::timespec(i128::from(page.clocks().wall(ClockId::CLOCK_REALTIME)));
     let time = [seconds, nanos / unit].map(i64::to_ne_bytes).concat();
     bytes[offset_of!(libc::timex, time)..][..time.len()].copy_from_slice(&time);
     let told = state.and_then(|state| tracee::write(call.thread, address, &bytes).map(|()| state));

@@ -19,6 +19,8 @@ const NANOS_PER_MILLI: i64 = 1_000_000;
 /// On a fast clock a shorter wait is left to end late, as Linux allows. An event loop makes thousands of them a second.
 const SHORTEST_HASTENED_SLEEP: i64 = NANOS_PER_MILLI;
 const SHORTEST_HASTENED_WAIT: i64 = 101 * NANOS_PER_MILLI;
+/// The same where every clock runs several times faster, for sleeps and other waits alike.
+const SHORTEST_WAIT_AT_SPEED: i64 = 2 * NANOS_PER_MILLI;
 /// If a wait needs no more than this added to it, holding its call for that long is quicker than converting it.
 const LONGEST_HOLD: i128 = 50_000;
 
@@ -77,7 +79,7 @@ pub struct Request {
     deadline: i128,
     /// The timeout as the caller gave it, in nanoseconds.
     given: i128,
-    /// A timer's interval, which is left as it is.
+    /// A timer's interval, which follows the node's speed but not its drift.
     interval: Option<i128>,
 }
 
@@ -172,6 +174,7 @@ pub fn timeout_of(call: &Call) -> Option<(usize, Timeout)> {
 impl Timeout {
     fn is_true(self, clocks: Clocks) -> bool {
         match self {
+            _ if !clocks.speed.is_true() => false,
             Timeout::WallDeadline(_) => clocks.offset == 0,
             _ => clocks.drift.is_over(page::monotonic_now()),
         }
@@ -210,7 +213,7 @@ impl Request {
             Timeout::MonotonicDeadline | Timeout::BootDeadline => i64::try_from(given).ok()?.into(),
             Timeout::Duration | Timeout::Milliseconds => {
                 let length = i64::try_from(given).ok().filter(|&length| length > 0)?;
-                clocks.drift.reading(page::monotonic_now()).checked_add(length)?.into()
+                clocks.monotonic().checked_add(length)?.into()
             }
         };
         Some(Request { thread: call.thread, call: call.data, index, kind, deadline, given, interval })
@@ -219,7 +222,12 @@ impl Request {
     /// Returns true, after at most [`LONGEST_HOLD`], if the call can go on with the length that it has.
     fn hold(&self, clocks: Clocks) -> bool {
         let is_sleep = SLEEPS.contains(&self.call.nr.into()) || self.interval.is_some();
-        let shortest = if is_sleep { SHORTEST_HASTENED_SLEEP } else { SHORTEST_HASTENED_WAIT };
+        let shortest = match clocks.speed.is_true() {
+            true if is_sleep => SHORTEST_HASTENED_SLEEP,
+            true => SHORTEST_HASTENED_WAIT,
+            false if self.interval > Some(0) => 0,
+            false => SHORTEST_WAIT_AT_SPEED,
+        };
         let missing = || self.due(clocks) - self.given - i128::from(page::monotonic_now());
         let can_hold = self.kind.is_length() && self.given < shortest.into() && missing() <= LONGEST_HOLD;
         while can_hold && missing() > 0 {
@@ -229,13 +237,13 @@ impl Request {
     }
 
     /// When the node's clock reaches the deadline, by [the kernel's](Timeout::true_now).
-    pub fn due(&self, Clocks { offset, drift, suspended }: Clocks) -> i128 {
+    pub fn due(&self, clocks @ Clocks { offset, suspended, speed, .. }: Clocks) -> i128 {
         match self.kind {
-            Timeout::WallDeadline(_) => self.deadline - i128::from(offset),
+            Timeout::WallDeadline(_) => speed.wall.reaches(self.deadline - i128::from(offset)),
             Timeout::BootDeadline => {
-                drift.reaches(self.deadline as i64 - suspended).saturating_add(suspended).into()
+                clocks.reaches(self.deadline as i64 - suspended).saturating_add(suspended).into()
             }
-            _ => drift.reaches(self.deadline as i64).into(),
+            _ => clocks.reaches(self.deadline as i64).into(),
         }
     }
 
@@ -247,8 +255,8 @@ impl Request {
     /// A `timespec`, or a timer's interval and then its timeout.
     pub fn for_kernel(&self, clocks: Clocks, now: i64) -> [i64; 4] {
         let (nanos, unit) = (self.nanos(clocks, now) + i128::from(unit(&self.call)) - 1, unit(&self.call));
-        let [first, second] =
-            self.interval.map_or([nanos, 0], |interval| [interval, nanos.max(1)]).map(timespec);
+        let interval = self.interval.map(|interval| clocks.speed.monotonic.shorten(interval));
+        let [first, second] = interval.map_or([nanos, 0], |interval| [interval, nanos.max(1)]).map(timespec);
         [first[0], first[1] / unit, second[0], second[1]]
     }
 

@@ -76,7 +76,7 @@ impl ReplicaReaders {
             ack_policy: AckPolicy::None,
             num_replicas: 1,
             memory_storage: true,
-            inactive_threshold: IDLE_LIMIT,
+            inactive_threshold: IDLE_LIMIT * self.target.speed,
             ..pull::Config::default()
         };
         loop {

@@ -1,0 +1,74 @@
+//! What a run at speed has found. It is judged like any other run, and then all that it would be blamed for becomes a lead.
+//!
+//! TCP's timers, the clients and all of the store's work keep their true speed. So the store runs on what seems a much slower
+//! machine, and neither a failure nor its absence shows what the store does at true speed.
+
+use history::count;
+use results::StoreFailure;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, Reason, RunResult, RunVerdict, Tally, Verdict, Violation};
+
+/// A failure that was seen only while the nodes' clocks ran at speed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Lead {
+    /// What it would have been at true speed.
+    #[serde(flatten)]
+    pub failure: Failure,
+    /// Seconds into the load until the run's first witness was confirmed, or until this store failure.
+    pub first_seen_s: Option<f64>,
+    /// The shortest witness, if the history was illegal.
+    pub violation: Option<Violation>,
+    /// Otherwise, the first crash, missed limit or failed check.
+    pub store_failure: Option<StoreFailure>,
+}
+
+impl Lead {
+    fn of(failure: &Failure, result: &RunResult) -> Lead {
+        let violations = result.run_verdict.all_violations();
+        let violations = violations.filter(|it| result.signature_of_anomaly(it.kind) == failure.signature);
+        let store_failure =
+            result.store_failures.iter().find(|it| result.signature_of(it) == failure.signature);
+        let first_seen_s = match store_failure {
+            Some(it) => result.load.start.map(|start| it.during.until.since(start).as_secs_f64()),
+            None => result.timing.first_violation_s,
+        };
+        Lead {
+            failure: failure.clone(),
+            first_seen_s,
+            violation: violations.min_by_key(|it| it.witness.len()).cloned(),
+            store_failure: store_failure.cloned(),
+        }
+    }
+}
+
+/// The result of a run at any speed, given what it would be at true speed. `tally` has the run's keys.
+pub(crate) fn at_speed(mut result: RunResult, tally: &Tally) -> RunResult {
+    if !result.run.is_at_speed() {
+        return result;
+    }
+    result.leads = result.failures.iter().map(|failure| Lead::of(failure, &result)).collect();
+    let at_speed = format!("the nodes' clocks ran {} times as fast (store.speed)", result.run.speed);
+    let mut reasons = vec![Reason::invalid(match result.leads.len() as u64 {
+        0 => format!("{at_speed}, so the run can't pass. It found no lead"),
+        leads => format!(
+            "{at_speed}, so the run can't pass or blame the store. It found {}; run its schedule.toml with --speed 1",
+            count(leads, "lead")
+        ),
+    })];
+    let mut tally = tally.clone();
+    tally.withdraw_violations(&format!("its history is illegal, but {at_speed}"));
+    let of_tally = RunVerdict::reach(tally.clone(), Vec::new());
+    let still_holds = |reason: &&Reason| {
+        matches!(reason.verdict, Verdict::Incomplete | Verdict::Invalid)
+            && !of_tally.reasons().contains(reason)
+    };
+    reasons.extend(result.run_verdict.reasons().iter().filter(still_holds).cloned());
+
+    let at_true_speed = std::mem::replace(&mut result.run_verdict, RunVerdict::reach(tally, reasons));
+    at_true_speed.notes().iter().for_each(|note| result.run_verdict.note(note));
+    (result.failures, result.store_failures) = Default::default();
+    (result.timing.first_violation_s, result.writes.lost) = (None, 0);
+    result
+}
