@@ -119,6 +119,10 @@ pub enum Target {
     /// The smallest majority.
     Majority,
     All,
+    /// Every node of one of `network.regions`.
+    Region,
+    /// Every node of one of their zones.
+    Zone,
 }
 
 /// The form of a partition.
@@ -197,6 +201,15 @@ impl Faults {
     /// The shapes that the plan names for `kind`. Only a partition has any.
     pub fn named_shapes(&self, kind: FaultKind) -> &[Shape] {
         self.shapes.as_deref().filter(|_| kind == FaultKind::Partition).unwrap_or_default()
+    }
+
+    /// Whether the plan has `kind`, and names no target, hold or shape that rules out isolating any nodes with it.
+    pub fn leaves_to_the_search(&self, kind: FaultKind) -> bool {
+        let shapes = self.named_shapes(kind);
+        self.kinds.contains(&kind)
+            && self.named_targets(kind).is_empty()
+            && self.tuned_hold(kind).is_none()
+            && (shapes.is_empty() || shapes.contains(&Shape::Isolate))
     }
 
     pub fn hold_of(&self, kind: FaultKind) -> Between {

@@ -95,7 +95,7 @@ impl Plan {
         }
         plan.faults.kinds.leave_out(|kind| plan.store.objection_to(kind));
         plan.faults.kinds.leave_out_implied();
-        rules::check(&plan).map_err(locate)?;
+        plan.expand_locations().and_then(|()| rules::check(&plan)).map_err(locate)?;
         Ok(plan)
     }
 

@@ -21,6 +21,8 @@ mod group_rules;
 mod kind;
 mod kinds;
 pub mod metering;
+mod network;
+mod network_rules;
 mod objectives;
 mod plan_error;
 mod render;
@@ -54,6 +56,7 @@ pub use file::Overrides;
 pub use group::{Group, NodeGroup};
 pub use kind::{FaultKind, Requirement, Resource};
 pub use kinds::Kinds;
+pub use network::{Bandwidth, Link, LinkQuality, Network, NodeSet, Region};
 pub use objectives::Objectives;
 pub use plan_error::PlanError;
 pub use render::{Launch, Renderer, Topology};
@@ -87,6 +90,8 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "Vars::is_empty")]
     pub substituted: Vars,
     pub store: Store,
+    #[serde(default, skip_serializing_if = "Network::is_empty")]
+    pub network: Network,
     #[serde(default)]
     pub workload: Workload,
     #[serde(default)]

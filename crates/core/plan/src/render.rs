@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 use history::NodeId;
+use minijinja::value::{Enumerator, Object, ObjectRepr};
 use minijinja::{Value, context};
 use serde::{Deserialize, Serialize};
 
 use crate::metering::{ALL_LAUNCHES_LIMIT, Meter};
 use crate::template::Scope;
-use crate::{Group, NodeGroup, Plan, PlanError, Store, Template};
+use crate::{Group, Network, NodeGroup, Plan, PlanError, Store, Template};
 
 /// The state of a cluster that changes during a run, and that its nodes' commands depend on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,41 @@ pub struct Renderer<'a> {
     spec: Group,
     path: String,
     scope: Scope,
+}
+
+/// Nodes of one group, as a template sees them. Each is described only if it is used, since every node has such lists.
+#[derive(Debug)]
+struct NodeList {
+    /// Each with its index in the group.
+    nodes: Vec<(usize, NodeId)>,
+    builds: Vec<String>,
+    cluster: Arc<(Topology, Network)>,
+    address_of: fn(NodeId) -> Ipv4Addr,
+}
+
+impl Object for NodeList {
+    fn repr(self: &Arc<Self>) -> ObjectRepr {
+        ObjectRepr::Seq
+    }
+
+    fn enumerate(self: &Arc<Self>) -> Enumerator {
+        Enumerator::Seq(self.nodes.len())
+    }
+
+    fn get_value(self: &Arc<Self>, place: &Value) -> Option<Value> {
+        let (&(index, id), (topology, network)) = (self.nodes.get(place.as_usize()?)?, &*self.cluster);
+        let if_any = |text: Option<&String>| text.map_or(Value::UNDEFINED, Value::from);
+        Some(context! {
+            name => id.to_string(),
+            number => u32::from(id.0) + 1,
+            index,
+            address => (self.address_of)(id).to_string(),
+            founding => topology.founding && topology.members.contains(&id),
+            build => if_any(self.builds.get(topology.build_of(id))),
+            region => if_any(network.region_of(id)),
+            zone => if_any(network.zone_of(id)),
+        })
+    }
 }
 
 impl Topology {
@@ -69,31 +106,23 @@ impl Plan {
     ) -> Renderer<'_> {
         let store = &self.store;
         // A node that is not a member is rendered as it will be once it has joined.
-        let members = |group: &NodeGroup, wanted: &dyn Fn(NodeId) -> bool| -> Vec<Value> {
-            let builds = store.spec(group).builds;
-            let describe = |(index, id): (usize, NodeId)| {
-                context! {
-                    name => id.to_string(),
-                    number => u32::from(id.0) + 1,
-                    index,
-                    address => address_of(id).to_string(),
-                    founding => topology.founding && topology.members.contains(&id),
-                    build => builds.get(topology.build_of(id)).map_or(Value::UNDEFINED, Value::from),
-                }
-            };
-            let is_member = |id| id == node || topology.members.contains(&id);
-            group
-                .provisioned()
-                .enumerate()
-                .filter(|&(_, id)| is_member(id) && wanted(id))
-                .map(describe)
-                .collect()
+        let cluster = Arc::new((topology.clone(), self.network.clone()));
+        let members = |group: &NodeGroup, wanted: &dyn Fn(NodeId) -> bool| {
+            let is_listed =
+                |&(_, id): &(usize, NodeId)| wanted(id) && (id == node || topology.members.contains(&id));
+            let nodes = group.provisioned().enumerate().filter(is_listed).collect();
+            Value::from_object(NodeList {
+                nodes,
+                builds: store.spec(group).builds,
+                cluster: cluster.clone(),
+                address_of,
+            })
         };
         let own = store.group_of(node);
         let mut scope = Scope::of_node(
             &self.vars,
             context! {
-                node => members(&own, &|id| id == node).pop(),
+                node => members(&own, &|id| id == node).get_item_by_index(0).ok(),
                 nodes => members(&own, &|_| true),
                 peers => members(&own, &|id| id != node),
                 port => store.port,

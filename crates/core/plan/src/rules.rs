@@ -15,7 +15,7 @@ use crate::{
     PlanError, Role, Script, Step, Tester, Waits,
 };
 
-pub(crate) const MAX_NODES: u16 = 250;
+pub(crate) const MAX_NODES: u16 = 1000;
 /// A value names its worker in 20 bits, and the workers of a driver that is replaced get new numbers.
 const MAX_WORKERS: u32 = 100_000;
 const MAX_OF_A_ROLE: u32 = 1000;
@@ -39,6 +39,7 @@ pub(crate) fn check(plan: &Plan) -> Checked {
     store(plan)?;
     crate::check::validate(plan)?;
     crate::speed::validate(plan)?;
+    crate::network_rules::check(plan)?;
     adapter(plan)?;
     workload(plan)?;
     mix(plan)?;

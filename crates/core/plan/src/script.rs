@@ -332,13 +332,12 @@ impl Fault<Names> {
         let one = |name: &String| binding.get(name).copied().or_else(|| Names::node(name, nodes));
         let named: BTreeSet<NodeId> =
             self.groups().into_iter().flat_map(|names| names.0.iter().filter_map(one)).collect();
-        let includes = |name: &String, node: &NodeId| match name.as_str() {
-            Names::ALL => true,
-            Names::REST => !named.contains(node),
-            _ => one(name) == Some(*node),
+        let all = || (0..nodes).map(NodeId);
+        let stands_for = |name: &String| match name.as_str() {
+            Names::ALL => all().collect(),
+            Names::REST => all().filter(|node| !named.contains(node)).collect(),
+            _ => Vec::from_iter(one(name).filter(|node| node.0 < nodes)),
         };
-        self.map(|names| {
-            (0..nodes).map(NodeId).filter(|node| names.0.iter().any(|name| includes(name, node))).collect()
-        })
+        self.map(|names| names.0.iter().flat_map(stands_for).collect())
     }
 }

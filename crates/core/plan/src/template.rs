@@ -13,7 +13,7 @@ use crate::metering::Meter;
 
 /// The names that a node's templates have besides the plan's variables.
 pub(crate) const NODE_NAMES: [&str; 5] = ["node", "nodes", "peers", "port", "seed"];
-const NODE_FIELDS: &str = "name, number, index and address, and also founding and build";
+const NODE_FIELDS: &str = "name, number, index and address, and also founding, build, region and zone";
 /// For one template. A loop over 1,024 nodes takes some 20,000.
 const MAX_INSTRUCTIONS: u64 = 10_000_000;
 

@@ -60,6 +60,8 @@ impl Plan {
         let nodes = group.map_or(self.store.nodes, |group| group.nodes.len() as u16);
         let wanted = match target {
             Target::One | Target::Leader | Target::Follower => 1,
+            // A store that survives the loss of one location need not survive that of as many nodes elsewhere.
+            Target::Region | Target::Zone => 1,
             Target::Minority => ((nodes - 1) / 2).max(1),
             Target::Majority => nodes / 2 + 1,
             Target::All => self.store.nodes,
@@ -99,6 +101,9 @@ impl Plan {
     fn may_draw(&self, kind: FaultKind, nodes: &Nodes, leaders: &Nodes, shards: &[Shard]) -> bool {
         let fits = |target: Target, group: &NodeGroup| {
             let is_eligible = match target {
+                Target::Region | Target::Zone => {
+                    return self.locations_for(kind, target).iter().any(|(_, own)| nodes.is_subset(own));
+                }
                 Target::Follower => {
                     leaders.is_empty()
                         && (in_no_shard(nodes, shards).is_empty() || binds_outside(shards, 1, |_| true))

@@ -145,3 +145,22 @@ fn no_duration_or_count_is_large_enough_to_overflow() {
         step_refused(&format!("{{ at = '0s', until = '1s', fault.{fault} = {huge} }} }}"), "30 days");
     }
 }
+
+#[test]
+fn errors_in_a_network() {
+    let regions = "[network]\nregions.us.nodes = 'n1..n2'\nregions.eu.zones.eu-a = 'n3'\n";
+    let joined = format!("{regions}between_regions.delay = '30ms'\n");
+    refused("[network]\nregions = { us.nodes = 'n1 n2' } # here", "n3 is in no region");
+    refused("[network]\nregions.us.nodes = 'n1..n4' # here", "there is no n4");
+    refused("[network]\nregions.eu.nodes = 'n1..n3'\nregions.us.nodes = 'n3' # here", "n3 is in eu too");
+    refused(&format!("{regions}links = [] # here"), "nothing joins eu and us");
+    refused(&format!("{regions}links = [{{ between = ['us', 'eu-a'] }}] # here"), "two zones of one region");
+    refused(&format!("{regions}between_regions.bandwidth = '10 MB' # here"), "1 Mbit/s");
+    refused(&format!("{regions}between_regions.delay = '2s' # here"), "at most 500ms");
+    refused("[faults]\ntune.kill.targets = ['zone'] # here", "no zone is declared");
+    let steps = "steps = [{ at = '0s', until = '1s', fault.kill = 'us L' }]";
+    refused(
+        &format!("{joined}[[faults.scripts]]\nname = 's'\n{steps}\nroles = {{ L = 'leader' }} # here"),
+        "one or the other",
+    );
+}

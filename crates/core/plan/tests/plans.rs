@@ -442,3 +442,22 @@ fn all_has_no_kind_that_asks_more_of_the_store_than_the_plan_does() {
     );
     assert_eq!(kinds("", "pause = 'no', connection-reset = 'no'"), ["link-hold"]);
 }
+
+#[test]
+fn regions_and_zones_have_their_links_and_stand_for_their_nodes() {
+    let text = "store = { nodes = 4, port = 1, adapter.kind = 'etcd', command = ['{{ nodes | each(\"{region}\") | join }}', '{{ node.zone }}'] }
+        faults.scripts = [{ name = 's', steps = [{ at = '0s', until = '1s', fault.kill = 'us eu-b' }] }]
+        [network]
+        regions = { us.zones.us-a = 'n1..n2', eu.zones = { eu-a = 'n3', eu-b = 'n4' } }
+        between_regions.delay = '99ms'
+        between_zones.delay = '1ms'
+        links = [{ between = ['us', 'eu'], delay = '40ms', bandwidth = '2.5 Gbit/s' }]";
+    let plan = Plan::parse(text, Path::new("plan.toml"), &vars(&[])).unwrap();
+    assert_survives_json_and_toml(&plan);
+    assert_eq!(launch(&plan, 2).command, ["ususeueu", "eu-a"]);
+    assert_eq!(plan.faults.scripts[0].steps[0].fault.groups()[0].to_string(), "n1 n2 n4");
+    let links = plan.network.directed_links();
+    let sizes =
+        Vec::from_iter(links.iter().map(|(from, to, link)| (from.len(), to.len(), link.delay.as_millis())));
+    assert_eq!(sizes, [(1, 1, 1), (1, 1, 1), (2, 2, 40), (2, 2, 40)]);
+}

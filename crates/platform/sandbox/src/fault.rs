@@ -1,6 +1,7 @@
 //! The actions on a node or on the network, and the evidence that they return.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use history::NodeId;
@@ -184,7 +185,8 @@ pub enum Clock {
 
 /// What happens to packets from any of `from` to any of `to`, in that direction only.
 ///
-/// Where rules overlap, a cut wins over a hold, losses multiply, and the longest delay applies.
+/// Where rules overlap, a cut wins over a hold, losses multiply, and the longest delay is added to that of a
+/// standing link.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rule {
     pub from: Vec<Party>,
@@ -211,6 +213,22 @@ pub enum Effect {
         id: u64,
         scope: HoldScope,
     },
+    /// No fault, but the link between two regions or zones, which lasts for the whole run.
+    Standing(StandingLink),
+}
+
+/// One direction of a link. All of its rule's senders and receivers share its bandwidth.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StandingLink {
+    pub delay: Duration,
+    pub bits_per_second: Option<NonZeroU64>,
+}
+
+impl StandingLink {
+    /// How long the link is busy with so many bytes.
+    pub(crate) fn transmission_time(self, bytes: usize) -> Duration {
+        Duration::from_nanos(self.bits_per_second.map_or(0, |rate| bytes as u64 * 8_000_000_000 / rate))
+    }
 }
 
 /// Which of the packets from one node to another are held.
@@ -305,6 +323,14 @@ impl Rule {
     }
 
     pub(crate) fn is_delay(&self) -> bool {
-        matches!(self.effect, Effect::Delay(_))
+        matches!(self.effect, Effect::Delay(_) | Effect::Standing(_))
+    }
+
+    pub(crate) fn is_standing(&self) -> bool {
+        matches!(self.effect, Effect::Standing(_))
+    }
+
+    pub(crate) fn parties(&self) -> impl Iterator<Item = Party> {
+        self.from.iter().chain(&self.to).copied()
     }
 }

@@ -18,6 +18,7 @@ mod address;
 mod beneath;
 mod busy_meter;
 mod capabilities;
+mod capacity;
 mod channel;
 mod daemon;
 pub mod events;
@@ -48,12 +49,13 @@ pub use beneath::{Beneath, remove_tree};
 pub use capabilities::{
     Ability, Capabilities, capabilities, capabilities_for, check_socket_removal, check_traps,
 };
+pub use capacity::ClusterSize;
 pub use events::{Firing, Reaction, Traced, Trigger, When};
 pub use exit::{STOP_TIMEOUT, WRAPPER_DELAY};
 pub use fault::{
     Action, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind, DiskOperation, Effect,
     Evidence, HoldScope, HoldState, MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party,
-    Resets, Rule, State, Status,
+    Resets, Rule, StandingLink, State, Status,
 };
 pub use inside::{
     Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::address::Endpoint;
 use crate::channel::{Observation, Request};
 use crate::health::{Cause, Monitor, Problem, Report};
-use crate::network::{Network, probe_hold};
+use crate::network::{Network, probe_hold, probe_rules};
 use crate::node::{Interrupter, Node};
 use crate::{
     Action, ClientId, Clock, Condition, Evidence, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
@@ -192,15 +192,10 @@ impl Sandbox {
         lock(&self.network).set_rules(rules)
     }
 
-    /// Checks this sandbox's share of all ordered pairs against the rules, once every sandbox has them.
+    /// Checks this sandbox's share of the ordered pairs against the rules, once every sandbox has them.
     /// It does not hold up a change of the rules, and ends at once, unconfirmed, if one overtakes it.
     pub fn probe_network(&self, rules: &[Rule]) -> Result<Evidence> {
-        let prober = lock(&self.network).prober();
-        let evidence = prober.probe(rules)?;
-        if !evidence.confirmed || rules.is_empty() {
-            return Ok(evidence);
-        }
-        Ok(lock(&self.network).find_bypass()?.map_or(evidence, Evidence::unconfirmed))
+        probe_rules(&self.network, rules)
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Mutex<Node>>> {

@@ -20,6 +20,8 @@ use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::{Mode, OnFailure, RunSpec};
 
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_secs(5);
+/// An agent adds one node at a time, and the requests that wait their turn must not time out.
+const NODES_AT_ONCE: usize = 32;
 
 /// A plan that these machines can't carry out. The message says what to do about it.
 #[derive(Debug, thiserror::Error)]
@@ -199,7 +201,10 @@ async fn set_up_machine(agent: &Agent, place: &Place, layout: &Layout, plan: &Pl
     agent.connect(&layout.peers_of(place)).await?;
     let topology = Topology::founding(&plan.store);
     let add = async |&id: &NodeId| agent.add_node(NewNode::of(plan, id, &topology)?).await;
-    try_join_all(place.nodes.iter().map(add)).await.map(drop)
+    for nodes in place.nodes.chunks(NODES_AT_ONCE) {
+        try_join_all(nodes.iter().map(add)).await?;
+    }
+    Ok(())
 }
 
 fn check_fitness(plan: &Plan, mode: Mode, hosts_nodes: bool, machine: &Description) -> Result<(), String> {
@@ -217,6 +222,12 @@ fn check_fitness(plan: &Plan, mode: Mode, hosts_nodes: bool, machine: &Descripti
     for kind in plan.faults.planned_kinds().into_iter().filter(|_| hosts_nodes) {
         can.of(ability_for(plan, kind))
             .map_err(|why| format!("can't inject {kind}: {why}. Or leave {kind} out of the plan's faults"))?;
+    }
+    if mode == Mode::Local {
+        let (nodes, clients) =
+            (plan.store.provisioned().len() as u64, u64::from(plan.role_counts().drivers) + 1);
+        let has_fuse_disks = plan.persistence().is_some_and(plan::Persistence::needs_fuse);
+        sandbox::ClusterSize { nodes, clients, has_fuse_disks }.check_room()?;
     }
     let (needed, free) = (ByteSize(disk_needed(plan, mode, hosts_nodes)), ByteSize(machine.free_disk_bytes));
     match needed <= free {

@@ -176,7 +176,7 @@ pub fn with_stores_served_from_outside(decoy: &str, plan: &str) -> Outcome {
 }
 
 /// The network namespace of the run's bridge, which only the agent's descriptors lead to.
-fn hub(run: &Run) -> PathBuf {
+pub fn hub(run: &Run) -> PathBuf {
     let descriptors = fs::read_dir(run.agent().path("fd")).unwrap().map(|entry| entry.unwrap().path());
     let is_network =
         |path: &PathBuf| fs::read_link(path).is_ok_and(|to| to.to_string_lossy().starts_with("net:"));
@@ -185,7 +185,7 @@ fn hub(run: &Run) -> PathBuf {
     descriptors.filter(is_network).find(has_bridge).unwrap()
 }
 
-fn enter(network: &Path) -> Command {
+pub fn enter(network: &Path) -> Command {
     let mut nsenter = Command::new("nsenter");
     nsenter.arg(format!("--net={}", network.display()));
     nsenter

@@ -67,7 +67,7 @@ impl Memory {
     }
 
     /// The available memory: the minimum over the machine and the cgroups.
-    fn available(&self) -> Option<u64> {
+    pub fn available(&self) -> Option<u64> {
         let machine = field(&read(Path::new("/proc/meminfo")), "MemAvailable:").map(|kib| kib << 10);
         self.cgroups.iter().filter_map(|cgroup| self.headroom(cgroup)).chain(machine).min()
     }

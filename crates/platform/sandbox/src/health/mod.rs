@@ -22,6 +22,7 @@ mod refusals;
 
 pub(crate) use counters::Counters;
 pub(crate) use image::{ImageHealth, image_shortage, low_space};
+pub(crate) use memory::Memory;
 pub use monitor::Monitor;
 pub(crate) use problem::ProblemLog;
 pub use problem::Report;

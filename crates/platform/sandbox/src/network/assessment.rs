@@ -17,6 +17,9 @@ pub fn assess(pairs: &[Pair]) -> Evidence {
             pair.round_trip.is_some() && pair.dropped_for_no_reason()
         }),
         name(pairs, "packets were not delayed", |pair| pair.round_trip.is_some_and(|took| took < pair.delay)),
+        name(pairs, "packets exceeded the link's bandwidth", |pair| {
+            pair.round_trip.is_some_and(|took| (pair.delay..pair.delay + pair.train_time).contains(&took))
+        }),
         Losses::of(pairs).filter(|losses| !losses.are_plausible()).map(|losses| losses.describe()),
     ]
     .into_iter()
@@ -52,6 +55,8 @@ fn summarise(pairs: &[Pair]) -> String {
             trips.get(trips.len() / 2).map(|median| format!("median round trip {median:.1?}{which}")),
         );
     }
+    let trains = pairs.iter().filter(|pair| !pair.train_time.is_zero()).count() as u64;
+    parts.extend((trains > 0).then(|| format!("bandwidth limited on {}", history::count(trains, "link"))));
     parts.join("; ")
 }
 

@@ -139,7 +139,7 @@ impl Echo {
 
     /// Does not wait for a survey, nor disturb one.
     pub fn send_heartbeat(&self, local: Endpoint, remote: Endpoint) {
-        self.ask(local, remote, Leg::Neither, HEARTBEAT);
+        self.ask(local, remote, Leg::Neither, HEARTBEAT, 0);
     }
 
     /// Begins to note the answers to the canaries of a new hold.
@@ -154,16 +154,16 @@ impl Echo {
     }
 
     pub fn send_canary(&self, hold: u64, local: Endpoint, remote: Endpoint) {
-        self.ask(local, remote, Leg::Canary, hold);
+        self.ask(local, remote, Leg::Canary, hold, 0);
     }
 
     pub fn is_canary_answered(&self, hold: u64, local: Endpoint) -> bool {
         lock(&self.sockets.canaries).iter().any(|(id, senders)| *id == hold && senders.contains(&key(local)))
     }
 
-    fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64) {
+    fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64, padding: usize) {
         if let Some(socket) = self.sockets.get(key(local)) {
-            Datagram { is_answer: false, leg, token }.send(&socket, (remote.address(), PORT).into());
+            Datagram { is_answer: false, leg, token }.send(&socket, (remote.address(), PORT).into(), padding);
         }
     }
 
@@ -190,8 +190,8 @@ impl ProbeGuard<'_> {
         self.echo.sockets.get(key(local)).is_some()
     }
 
-    pub fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64) {
-        self.echo.ask(local, remote, leg, token);
+    pub fn ask(&self, local: Endpoint, remote: Endpoint, leg: Leg, token: u64, padding: usize) {
+        self.echo.ask(local, remote, leg, token, padding);
     }
 
     /// The timeout is counted in short waits, so that time spent descheduled does not use it up.
@@ -236,7 +236,7 @@ impl Sockets {
             return;
         };
         if !datagram.is_answer {
-            Datagram { is_answer: true, ..datagram }.send(&socket, sender);
+            Datagram { is_answer: true, ..datagram }.send(&socket, sender, 0);
         } else if datagram.leg == Leg::Canary {
             if let Some((_, senders)) = lock(&self.canaries).iter_mut().find(|(id, _)| *id == datagram.token)
             {
@@ -264,9 +264,11 @@ impl Datagram {
     }
 
     /// A datagram that can't be sent is simply never answered, and the probe counts it as lost.
-    fn send(self, socket: &UdpSocket, to: SocketAddr) {
+    fn send(self, socket: &UdpSocket, to: SocketAddr, padding: usize) {
         let head = [if self.is_exempt() { EXEMPT } else { 0 }, u8::from(self.is_answer), self.leg as u8];
-        if let Err(error) = socket.send_to(&[&head[..], &self.token.to_be_bytes()].concat(), to) {
+        if let Err(error) =
+            socket.send_to(&[&head[..], &self.token.to_be_bytes(), &vec![0; padding]].concat(), to)
+        {
             tracing::debug!("cannot send a probe to {to}: {error}");
         }
     }
@@ -274,7 +276,7 @@ impl Datagram {
     pub fn parse(bytes: &[u8]) -> Option<Datagram> {
         let (&[_, is_answer, leg], token) = bytes.split_first_chunk()?;
         let leg = *[Leg::Neither, Leg::Outward, Leg::Homeward, Leg::Canary].get(usize::from(leg))?;
-        Some(Datagram { is_answer: is_answer != 0, leg, token: u64::from_be_bytes(token.try_into().ok()?) })
+        Some(Datagram { is_answer: is_answer != 0, leg, token: u64::from_be_bytes(*token.first_chunk()?) })
     }
 }
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use crate::address::Endpoint;
-use crate::{Effect, HoldScope, MAX_NODES, Party, Rule};
+use crate::{Effect, HoldScope, MAX_NODES, Party, Rule, StandingLink};
 
 pub const MAX_RULES: usize = 256;
 const MIN_LOSS: f64 = 0.001;
+const MIN_BITS_PER_SECOND: u64 = 1_000_000;
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -17,7 +18,11 @@ pub struct LinkEffect {
     /// Whether the whole link is held.
     pub held: bool,
     pub loss: f64,
+    /// What faults add to the standing link's delay.
     pub delay: Duration,
+    pub standing: StandingLink,
+    /// The first sender and the first receiver of the standing link, which tell it from any other.
+    pub standing_id: Option<(Party, Party)>,
 }
 
 impl LinkEffect {
@@ -29,6 +34,9 @@ impl LinkEffect {
                 Effect::Hold { scope, .. } => effect.held |= scope == HoldScope::Link,
                 Effect::Loss(share) => effect.loss += (1.0 - effect.loss) * share,
                 Effect::Delay(delay) => effect.delay = effect.delay.max(delay),
+                Effect::Standing(link) => {
+                    (effect.standing, effect.standing_id) = (link, Some((rule.from[0], rule.to[0])))
+                }
             }
         }
         effect
@@ -42,15 +50,25 @@ impl LinkEffect {
         self.cut || self.held
     }
 
+    pub fn has_fault(self) -> bool {
+        self.may_drop() || self.held || !self.delay.is_zero()
+    }
+
+    pub fn total_delay(self) -> Duration {
+        self.standing.delay + self.delay
+    }
+
     /// The longest that `rules` delay anything that `from` sends.
     pub fn longest_delay(from: Endpoint, rules: &[Rule]) -> Duration {
-        let delay = |rule: &Rule| if let Effect::Delay(delay) = rule.effect { Some(delay) } else { None };
-        rules
-            .iter()
-            .filter(|rule| rule.from.contains(&from.party()))
-            .filter_map(delay)
-            .max()
-            .unwrap_or_default()
+        let (mut standing, mut added) = (Duration::ZERO, Duration::ZERO);
+        for rule in rules.iter().filter(|rule| rule.from.contains(&from.party())) {
+            match rule.effect {
+                Effect::Standing(link) => standing = standing.max(link.delay),
+                Effect::Delay(delay) => added = added.max(delay),
+                _ => {}
+            }
+        }
+        standing + added
     }
 }
 
@@ -80,6 +98,11 @@ pub fn validate(rules: &[Rule], nodes: u16) -> Result<()> {
             Effect::Delay(delay) => {
                 ensure!(delay <= LONGEST_DELAY, "a delay must be at most {LONGEST_DELAY:?}")
             }
+            Effect::Standing(StandingLink { delay, bits_per_second }) => ensure!(
+                delay <= LONGEST_DELAY
+                    && bits_per_second.is_none_or(|rate| rate.get() >= MIN_BITS_PER_SECOND),
+                "a link must have a delay of at most {LONGEST_DELAY:?}, and at least {MIN_BITS_PER_SECOND} bit/s"
+            ),
         }
     }
     Ok(())

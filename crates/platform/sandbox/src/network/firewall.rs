@@ -29,6 +29,17 @@ pub struct Hub {
     pub relay: Option<Link>,
 }
 
+impl Hub {
+    /// The ports of those of the `parties` that are on this machine.
+    fn ports_of<'a>(
+        &self,
+        parties: impl IntoIterator<Item = &'a Party>,
+    ) -> impl Iterator<Item = (Endpoint, Link)> {
+        let parties = BTreeSet::from_iter(parties.into_iter().copied());
+        self.ports.iter().copied().filter(move |(endpoint, _)| parties.contains(&endpoint.party()))
+    }
+}
+
 /// With no rules there are no tables either, so a healthy network pays nothing.
 pub fn replace_all(rules: &[Rule], hub: &Hub) -> Transaction {
     let mut transaction = Transaction::default();
@@ -36,9 +47,7 @@ pub fn replace_all(rules: &[Rule], hub: &Hub) -> Transaction {
     add_drops(&mut transaction, rules, hub);
     if let Some(relay) = hub.relay {
         transaction.clear(Family::Netdev);
-        for &(sender, _) in &hub.ports {
-            add_diversions(&mut transaction, rules, sender, relay);
-        }
+        add_diversions(&mut transaction, rules, hub, relay);
     }
     transaction
 }
@@ -66,36 +75,29 @@ fn add_drops(transaction: &mut Transaction, rules: &[Rule], hub: &Hub) {
 fn dropped_by(rule: &Rule) -> Option<Steps> {
     let involves_clients = rule.from.iter().chain(&rule.to).any(|party| *party == Party::Clients);
     match rule.effect {
-        // Nodes find clients by ARP. Without it the probes could not reach a client, and a heal would take seconds.
+        // Nodes find a client that no peer lists by ARP. Without it the probes could not reach that, and a heal would take seconds.
         Effect::Cut | Effect::Loss(_) if involves_clients => Some(Steps::all_but_arp()),
         Effect::Cut | Effect::Loss(_) => Some(Steps::all()),
         // A broadcast can't be held for only some of its receivers.
         Effect::Hold { scope: HoldScope::Link, .. } => Some(Steps::all().sent_to_a_group()),
-        Effect::Hold { .. } | Effect::Delay(_) => None,
+        Effect::Hold { .. } | Effect::Delay(_) | Effect::Standing(_) => None,
     }
 }
 
-/// Sends to the relay what `sender`'s rules delay or hold, and the TCP segments that they may drop.
-fn add_diversions(transaction: &mut Transaction, rules: &[Rule], sender: Endpoint, relay: Link) {
-    let receivers = |is_wanted: fn(&Rule) -> bool| {
-        let rules = rules.iter().filter(|rule| is_wanted(rule) && rule.from.contains(&sender.party()));
-        Vec::from_iter(rules.flat_map(|rule| rule.to.iter().copied()).collect::<BTreeSet<Party>>())
-    };
-    let (delayed, dropped) =
-        (receivers(Rule::is_delay), receivers(|rule| matches!(rule.effect, Effect::Cut | Effect::Loss(_))));
-    let relayed = receivers(Rule::needs_relay);
-    if relayed.is_empty() && dropped.is_empty() {
-        return;
-    }
-    let chain = transaction.ingress_chain(&sender.to_string());
-    if !delayed.is_empty() {
-        // The bridge has not yet copied a broadcast or multicast, so all its receivers get it late.
-        transaction.rule(&chain, Steps::all_but_arp().sent_to_a_group().divert_to(relay));
-    }
+/// Sends to the relay what the rules delay or hold, and the TCP segments that they may drop.
+fn add_diversions(transaction: &mut Transaction, rules: &[Rule], hub: &Hub, relay: Link) {
+    let senders = hub.ports_of(rules.iter().flat_map(|rule| &rule.from));
     let tcp = Steps::ipv4().bytes_are(PROTOCOL, &[libc::IPPROTO_TCP as u8]);
-    for (frames, receivers) in [(Steps::all_but_arp(), relayed), (tcp, dropped)] {
-        for steps in narrow(transaction, &chain, &[frames], DESTINATION, &receivers) {
-            transaction.rule(&chain, steps.divert_to(relay));
+    for chain in transaction.ingress_chains(&Vec::from_iter(senders.map(|(sender, _)| sender.to_string()))) {
+        for rule in rules.iter().filter(|rule| hub.ports_of(&rule.from).next().is_some()) {
+            let frames = if rule.needs_relay() { Steps::all_but_arp() } else { tcp.clone() };
+            let sent = narrow(transaction, &chain, &[frames], SOURCE, &rule.from);
+            let mut diverted = narrow(transaction, &chain, &sent, DESTINATION, &rule.to);
+            if rule.is_delay() {
+                // The bridge has not yet copied a broadcast or multicast, so all its receivers get it late.
+                diverted.extend(sent.into_iter().map(Steps::sent_to_a_group));
+            }
+            diverted.into_iter().for_each(|steps| transaction.rule(&chain, steps.divert_to(relay)));
         }
     }
 }
@@ -115,9 +117,8 @@ fn leaving_for(
     parties: &[Party],
     hub: &Hub,
 ) -> Vec<Steps> {
-    let ports = hub.ports.iter().filter(|(endpoint, _)| parties.contains(&endpoint.party()));
-    let ports: Vec<_> = ports.map(|(_, link)| link.0.to_ne_bytes()).collect();
-    let Some(set) = transaction.set(chain, &ports) else { return Vec::new() };
+    let ports = hub.ports_of(parties).map(|(_, link)| link.0.to_ne_bytes());
+    let Some(set) = transaction.set(chain, ports.collect()) else { return Vec::new() };
     rules.iter().map(|steps| steps.clone().leaving_by(&set)).collect()
 }
 
@@ -134,9 +135,8 @@ fn narrow(
         Party::Node(node) => Some(node_address(*node).octets()),
         Party::Clients => None,
     };
-    let nodes: Vec<_> = parties.iter().filter_map(address).collect();
     let mut narrowed = Vec::new();
-    if let Some(set) = transaction.set(chain, &nodes) {
+    if let Some(set) = transaction.set(chain, parties.iter().filter_map(address).collect()) {
         narrowed.extend(rules.iter().map(|steps| steps.clone().address_in(field, &set)));
     }
     if parties.contains(&Party::Clients) {

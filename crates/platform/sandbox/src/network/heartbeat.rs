@@ -10,6 +10,7 @@ use history::NodeId;
 
 use super::echo::Echo;
 use super::effect::LinkEffect;
+use super::sample::heartbeat_targets;
 use crate::Rule;
 use crate::address::Endpoint;
 use crate::health::{Cause, Problem, ProblemLog};
@@ -40,15 +41,14 @@ impl Heartbeats {
         log: &mut ProblemLog,
     ) {
         let (answered, mut unanswered) = (echo.take_heartbeats(), BTreeMap::new());
-        for &from in local {
+        for (index, &from) in local.iter().enumerate() {
             let is_open = |&node: &NodeId| {
                 let to = Endpoint::Node(node);
                 to != from
-                    && [(from, to), (to, from)]
-                        .iter()
-                        .all(|&(a, b)| LinkEffect::of(a, b, rules) == LinkEffect::default())
+                    && [(from, to), (to, from)].iter().all(|&(a, b)| !LinkEffect::of(a, b, rules).has_fault())
             };
-            let targets: Vec<NodeId> = (0..nodes).map(NodeId).filter(is_open).collect();
+            let targets: Vec<NodeId> =
+                heartbeat_targets(local, index, nodes).into_iter().filter(is_open).collect();
             let mut silent = BTreeMap::new();
             for &to in &targets {
                 let before = self.0.get(&(from, to)).filter(|_| !answered(from, Endpoint::Node(to)));

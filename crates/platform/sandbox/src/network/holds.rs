@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use history::{NodeId, count};
 
-use super::Network;
 use super::relay::HeldCounts;
+use super::{Network, sample};
 use crate::address::Endpoint;
-use crate::{Evidence, HoldState, Party, Rule, lock, wait};
+use crate::{Evidence, HoldState, Rule, lock, wait};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -53,14 +53,11 @@ fn await_canary(network: &Mutex<Network>, id: u64, sender: Endpoint) -> Result<b
 impl Network {
     /// Call it before a survey, whose end then shows that each canary has been answered or is held.
     pub(super) fn send_canaries(&self) {
-        for (id, sender, rule) in self.held_senders() {
-            for party in &rule.to {
-                if let Party::Node(node) = *party
-                    && *party != sender.party()
-                {
-                    self.echo.send_canary(id, sender, Endpoint::Node(node));
-                }
-            }
+        for (index, (id, sender, rule)) in self.held_senders().enumerate() {
+            let (later, first) = rule.to.split_at(index % rule.to.len().max(1));
+            let receivers = first.iter().chain(later).filter_map(sample::node_of).filter(|it| *it != sender);
+            let wanted = if sample::is_sampled(self.nodes) { 1 } else { usize::MAX };
+            receivers.take(wanted).for_each(|receiver| self.echo.send_canary(id, sender, receiver));
         }
     }
 

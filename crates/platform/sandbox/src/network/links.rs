@@ -106,10 +106,25 @@ impl Links {
         self.change(libc::RTM_NEWADDR, CREATE, header.bytes(libc::IFA_LOCAL, &address.octets()))
     }
 
-    /// A static ARP entry, which does not count against the host's limit on learned ones.
-    pub fn add_neighbour(&mut self, link: Link, neighbour: Endpoint) -> Result<()> {
-        let entry = entry(libc::AF_INET, link, libc::NUD_PERMANENT, 0, neighbour.mac());
-        self.change(libc::RTM_NEWNEIGH, CREATE, entry.bytes(libc::NDA_DST, &neighbour.address().octets()))
+    /// Static ARP entries, which do not count against the host's limit on learned ones.
+    pub fn add_neighbours(
+        &mut self,
+        link: Link,
+        neighbours: impl IntoIterator<Item = Endpoint>,
+    ) -> Result<()> {
+        let message = |neighbour: Endpoint| {
+            let entry = entry(libc::AF_INET, link, libc::NUD_PERMANENT, 0, neighbour.mac());
+            Message::new(
+                libc::RTM_NEWNEIGH,
+                CREATE | REPLACE,
+                entry.bytes(libc::NDA_DST, &neighbour.address().octets()),
+            )
+        };
+        let messages = Vec::from_iter(neighbours.into_iter().map(message));
+        if !messages.is_empty() {
+            self.0.send(&messages).context("cannot add static ARP entries")?;
+        }
+        Ok(())
     }
 
     /// Tells the bridge which port leads to an endpoint. The entry is sticky, since a new port learns until it is

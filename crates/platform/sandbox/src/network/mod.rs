@@ -14,8 +14,10 @@ mod links;
 mod netlink;
 mod nftables;
 mod outage;
+mod probe;
 mod relay;
 mod reset;
+mod sample;
 mod sockets;
 mod survey;
 mod tunnel_probe;
@@ -27,18 +29,19 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use history::NodeId;
 
-use self::echo::{Echo, RulesChanged};
+use self::echo::Echo;
 use self::heartbeat::Heartbeats;
 use self::links::{Inventory, Link, Links, Route};
-use self::nftables::Nftables;
+use self::nftables::{Contents, Nftables};
 use self::relay::Relay;
 use crate::address::Endpoint;
 use crate::health::ProblemLog;
 use crate::namespace::NetworkNamespace;
-use crate::{Evidence, Overlay, Peer, Rule};
+use crate::{Overlay, Peer, Rule};
 
 pub use self::holds::probe_hold;
 pub use self::outage::{HalfOpen, Outage, can_destroy_closed_sockets, silence};
+pub use self::probe::probe_rules;
 #[cfg(feature = "fuzzing")]
 pub use self::relay::fuzzing::relay_frames;
 pub use self::reset::Resetter;
@@ -68,30 +71,22 @@ pub struct Network {
     rules: Vec<Rule>,
     /// The nftables generation after the last change of rules, if there are any rules.
     generation: Option<u32>,
+    /// What the firewall was given for the `rules`.
+    contents: Contents,
+    /// The rules that have been removed since the last probe that was confirmed.
+    healed: Vec<Rule>,
+    /// Whether something else has changed the firewall while it had standing links. Setting them again does not undo that.
+    has_lapsed: bool,
 }
 
 struct Member {
     namespace: Arc<NetworkNamespace>,
     port: Link,
+    /// Configures the member's own namespace, where its link is `interface`.
+    inside: Links,
+    interface: Link,
     links: Inventory,
     born_with: BTreeSet<String>,
-}
-
-/// Surveys the network without locking it, so that a slow probe does not delay the next fault.
-pub struct Prober {
-    echo: Arc<Echo>,
-    local: Vec<Endpoint>,
-    nodes: u16,
-}
-
-impl Prober {
-    pub fn probe(&self, rules: &[Rule]) -> Result<Evidence> {
-        effect::validate(rules, self.nodes)?;
-        Ok(match survey::survey(&mut self.echo.lock_probes(), &self.local, self.nodes, rules) {
-            Ok(pairs) => assessment::assess(&pairs),
-            Err(RulesChanged) => Evidence::unconfirmed("the rules were changed during the probe"),
-        })
-    }
 }
 
 impl Network {
@@ -114,6 +109,9 @@ impl Network {
             members: BTreeMap::new(),
             rules: Vec::new(),
             generation: None,
+            contents: Contents::default(),
+            healed: Vec::new(),
+            has_lapsed: false,
         };
         if let Some(overlay) = overlay {
             network.open_tunnel(overlay).with_context(|| {
@@ -145,6 +143,7 @@ impl Network {
                     route.peer
                 );
                 self.links.forward(endpoint, tunnel)?;
+                self.introduce(endpoint)?;
             }
             self.links.add_route(tunnel, route)?;
             self.routes.insert(route);
@@ -164,23 +163,28 @@ impl Network {
         inside.bring_up("lo")?;
         let interface = inside.bring_up(INTERFACE)?;
         inside.add_address(interface, endpoint.address())?;
-        for node in (0..self.nodes).map(|node| Endpoint::Node(NodeId(node))).filter(|&node| node != endpoint)
-        {
-            inside.add_neighbour(interface, node)?;
-        }
+        let nodes = (0..self.nodes).map(|node| Endpoint::Node(NodeId(node)));
+        let known = self.members.keys().copied().chain(self.routes.iter().filter_map(|route| route.endpoint));
+        let clients = known.filter(|other| matches!(other, Endpoint::Client(_)));
+        inside.add_neighbours(interface, nodes.chain(clients).filter(|&other| other != endpoint))?;
+        self.introduce(endpoint)?;
         let port = self.plug_in(&port)?;
         self.links.forward(endpoint, port)?;
         inside.await_carrier(INTERFACE)?;
 
         self.echo.add(endpoint, socket)?;
         let born_with = links.names()?;
-        self.members.insert(endpoint, Member { namespace: namespace.clone(), port, links, born_with });
-        // The rules name each endpoint's port, so they are rewritten. Rules that were tampered with are left
-        // for the probe to find.
-        if !self.rules.is_empty() && !self.was_tampered_with()? {
-            self.set_rules(&self.rules.clone())?;
-        }
-        Ok(namespace)
+        let member = Member { namespace: namespace.clone(), port, inside, interface, links, born_with };
+        self.members.insert(endpoint, member);
+        self.rewrite_rules().map(|()| namespace)
+    }
+
+    /// Gives every node here a static ARP entry for a client. By default all of a host's namespaces together can learn only
+    /// 1,024, and each request would go to every port.
+    fn introduce(&mut self, endpoint: Endpoint) -> Result<()> {
+        let Endpoint::Client(_) = endpoint else { return Ok(()) };
+        let mut nodes = self.members.iter_mut().filter(|(member, _)| matches!(member, Endpoint::Node(_)));
+        nodes.try_for_each(|(_, node)| node.inside.add_neighbours(node.interface, [endpoint]))
     }
 
     pub fn listening_ports(&self, endpoint: Endpoint) -> Result<BTreeSet<u16>> {
@@ -195,6 +199,15 @@ impl Network {
         if let Some(_member) = self.members.remove(&endpoint) {
             self.echo.remove(endpoint);
             self.links.remove(&endpoint.to_string())?;
+            self.rewrite_rules()?;
+        }
+        Ok(())
+    }
+
+    /// The rules name each endpoint's port. Rules that were tampered with are left for the probe to find.
+    fn rewrite_rules(&mut self) -> Result<()> {
+        if !self.rules.is_empty() && !self.was_tampered_with()? {
+            self.set_rules(&self.rules.clone())?;
         }
         Ok(())
     }
@@ -204,6 +217,7 @@ impl Network {
         if rules != self.rules {
             self.echo.cancel_surveys();
         }
+        self.has_lapsed |= self.rules.iter().any(Rule::is_standing) && self.was_tampered_with()?;
         let committed = match self.ensure_relay(rules).and_then(|relay| self.commit(rules, relay)) {
             Err(_) if !rules.iter().any(Rule::needs_relay) => self.commit(rules, None),
             outcome => outcome,
@@ -211,7 +225,9 @@ impl Network {
         if committed.is_ok() {
             let new_holds = rules.iter().filter(|rule| !self.rules.contains(rule)).filter_map(Rule::hold);
             new_holds.for_each(|(id, _)| self.echo.expect_canaries(id));
-            self.rules = rules.to_vec();
+            let earlier = std::mem::replace(&mut self.rules, rules.to_vec());
+            self.healed.extend(earlier.into_iter().filter(|rule| !rules.contains(rule)));
+            self.healed.drain(..self.healed.len().saturating_sub(effect::MAX_RULES));
             self.generation = if rules.is_empty() { None } else { Some(self.nftables.generation()?) };
         }
         if let Some((_, relay)) = &self.relay {
@@ -224,24 +240,6 @@ impl Network {
     /// Sends one round of heartbeats, and logs the outages that earlier rounds have shown.
     pub fn check_health(&mut self, log: &mut ProblemLog) {
         self.heartbeats.round(&self.echo, &self.endpoints(), self.nodes, &self.rules, log);
-    }
-
-    pub fn prober(&self) -> Prober {
-        self.send_canaries();
-        Prober { echo: self.echo.clone(), local: self.endpoints(), nodes: self.nodes }
-    }
-
-    /// Datagrams sample one protocol, at one moment, by one route. This looks for what they could miss.
-    pub fn find_bypass(&mut self) -> Result<Option<String>> {
-        if self.was_tampered_with()? {
-            return Ok(Some("something else changed the firewall while the fault was in force".to_owned()));
-        }
-        for (endpoint, member) in &mut self.members {
-            if let Some(link) = member.links.names()?.difference(&member.born_with).next() {
-                return Ok(Some(format!("{endpoint} has a second path, by the link {link}")));
-            }
-        }
-        Ok(self.find_escaped_canary())
     }
 
     fn endpoints(&self) -> Vec<Endpoint> {
@@ -284,9 +282,11 @@ impl Network {
 
     fn commit(&mut self, rules: &[Rule], relay: Option<Link>) -> Result<()> {
         let ports = self.members.iter().map(|(endpoint, member)| (*endpoint, member.port)).collect();
-        self.nftables.commit(firewall::replace_all(rules, &firewall::Hub { ports, relay })).context(
-            "cannot set network rules: the kernel needs nftables, with its bridge and netdev families",
-        )
+        self.contents =
+            self.nftables.commit(firewall::replace_all(rules, &firewall::Hub { ports, relay })).context(
+                "cannot set network rules: the kernel needs nftables, with its bridge and netdev families",
+            )?;
+        Ok(())
     }
 
     fn plug_in(&mut self, name: &str) -> Result<Link> {

@@ -6,12 +6,17 @@
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use nix::errno::Errno;
-use nix::sys::socket::{self, AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType};
+use nix::sys::socket::{
+    self, AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType, setsockopt, sockopt,
+};
 
 pub const CREATE: u16 = libc::NLM_F_CREATE as u16;
 pub const REPLACE: u16 = libc::NLM_F_REPLACE as u16;
 pub const APPEND: u16 = libc::NLM_F_APPEND as u16;
+pub const DUMP: u16 = libc::NLM_F_DUMP as u16;
 
+/// A socket refuses a request that is longer than its buffer, which by default has room for this much.
+const LONG_REQUEST: usize = 128 << 10;
 const HEADER: usize = 16;
 const LONGEST_REPLY: usize = 32 << 10;
 
@@ -33,6 +38,11 @@ impl Netlink {
     /// The kernel acts on the messages before `send` returns, so there is nothing to wait for.
     pub fn send(&mut self, messages: &[Message]) -> nix::Result<Vec<Vec<u8>>> {
         let bytes: Vec<u8> = messages.iter().flat_map(|message| &message.0).copied().collect();
+        if bytes.len() > LONG_REQUEST {
+            // Only root may exceed the host's limit.
+            setsockopt(&self.0, sockopt::SndBufForce, &bytes.len())
+                .or_else(|_| setsockopt(&self.0, sockopt::SndBuf, &bytes.len()))?;
+        }
         socket::send(self.0.as_raw_fd(), &bytes, MsgFlags::empty())?;
 
         let mut buffer = vec![0; LONGEST_REPLY];
@@ -66,6 +76,17 @@ fn add_bodies(mut bodies: Vec<Vec<u8>>, mut replies: &[u8]) -> nix::Result<Vec<V
 
 pub fn field<const N: usize>(reply: &[u8], offset: usize) -> nix::Result<[u8; N]> {
     reply.get(offset..).and_then(|rest| rest.first_chunk()).copied().ok_or(Errno::EBADMSG)
+}
+
+/// The value of each attribute of this `kind`, among those that fill `bytes`.
+pub fn values_of(kind: u16, mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let attributes = std::iter::from_fn(move || {
+        let [length, kind] = [field(bytes, 0).ok()?, field(bytes, 2).ok()?].map(u16::from_ne_bytes);
+        let value = bytes.get(4..length.into())?;
+        bytes = bytes.get(usize::from(length).next_multiple_of(4)..).unwrap_or_default();
+        Some((kind & libc::NLA_TYPE_MASK as u16, value))
+    });
+    attributes.filter(move |(own, _)| *own == kind).map(|(_, value)| value)
 }
 
 impl Message {

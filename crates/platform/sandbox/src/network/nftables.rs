@@ -2,19 +2,25 @@
 //!
 //! Each attribute's number is given with its name there. One register is enough for all our rules.
 
+use std::collections::BTreeSet;
+
+use nix::errno::Errno;
 use nix::sys::socket::SockProtocol;
 
 use super::links::Link;
-use super::netlink::{APPEND, Attributes, CREATE, Message, Netlink, field};
+use super::netlink::{APPEND, Attributes, CREATE, DUMP, Message, Netlink, field, values_of};
 
 const TABLE: &str = "faultline";
 const REGISTER: u32 = libc::NFT_REG_1 as u32;
 const LIST_ELEMENT: u16 = 1;
 const DATA_VALUE: u16 = 1;
+const SET_ELEMENTS: u16 = 3;
+const ELEMENT_KEY: u16 = 1;
+const MAX_LINKS_OF_A_CHAIN: usize = 255;
 
 pub struct Nftables(Netlink);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Family {
     Bridge = libc::NFPROTO_BRIDGE as isize,
     Inet = libc::NFPROTO_INET as isize,
@@ -25,7 +31,14 @@ pub enum Family {
 #[derive(Default)]
 pub struct Transaction {
     messages: Vec<Message>,
-    sets: u32,
+    contents: Contents,
+}
+
+/// What a transaction adds to our tables, for [`Nftables::holds`].
+#[derive(Default)]
+pub struct Contents {
+    rules: usize,
+    sets: Vec<(Family, Set, BTreeSet<[u8; 4]>)>,
 }
 
 pub struct Chain {
@@ -53,13 +66,39 @@ impl Nftables {
         Netlink::open(SockProtocol::NetlinkNetFilter).map(Nftables)
     }
 
-    pub fn commit(&mut self, transaction: Transaction) -> nix::Result<()> {
+    pub fn commit(&mut self, transaction: Transaction) -> nix::Result<Contents> {
         let subsystem = (libc::NFNL_SUBSYS_NFTABLES as u16).to_be_bytes();
         let bracket = |kind| Message::new(kind as u16, 0, Attributes::after(&[&[0, 0], &subsystem]));
         let mut messages = transaction.messages;
         messages.insert(0, bracket(libc::NFNL_MSG_BATCH_BEGIN));
         messages.push(bracket(libc::NFNL_MSG_BATCH_END));
-        self.0.send(&messages).map(drop)
+        self.0.send(&messages).map(|_| transaction.contents)
+    }
+
+    /// Reads our tables back from the kernel. Returns whether they have as many rules, and every set has just its members.
+    pub fn holds(&mut self, contents: &Contents) -> nix::Result<bool> {
+        // If the request named our table, the list would end with the first family that has one.
+        let in_any_table = Attributes::after(&[&[0; 4]]);
+        if self.0.send(&[message(libc::NFT_MSG_GETRULE, DUMP, in_any_table)])?.len() != contents.rules {
+            return Ok(false);
+        }
+        for (family, set, members) in &contents.sets {
+            let replies = match self.0.send(&[message(libc::NFT_MSG_GETSETELEM, DUMP, set.named_in(*family))])
+            {
+                Err(Errno::ENOENT) => return Ok(false),
+                replies => replies?,
+            };
+            let bodies = Vec::from_iter(replies.iter().filter_map(|reply| reply.get(4..)));
+            let found = [SET_ELEMENTS, LIST_ELEMENT, ELEMENT_KEY, DATA_VALUE]
+                .into_iter()
+                .fold(bodies, |outer, kind| {
+                    outer.into_iter().flat_map(|bytes| values_of(kind, bytes)).collect()
+                });
+            if !BTreeSet::from_iter(found).into_iter().eq(members.iter().map(<[u8; 4]>::as_slice)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// A number that changes whenever anyone changes any rule in the namespace.
@@ -86,31 +125,39 @@ impl Transaction {
         self.chain(Family::Inet, "output", Attributes::new().big_endian(1, libc::NF_INET_LOCAL_OUT as u32))
     }
 
-    /// Sees every frame that arrives on a link, before the bridge does.
-    pub fn ingress_chain(&mut self, link: &str) -> Chain {
-        let (hook_number, device) = (1, 3);
-        let hook =
-            Attributes::new().big_endian(hook_number, libc::NF_NETDEV_INGRESS as u32).text(device, link);
-        self.chain(Family::Netdev, &format!("from_{link}"), hook)
+    /// Together these see every frame that arrives on one of the `links`, before the bridge does.
+    pub fn ingress_chains(&mut self, links: &[String]) -> Vec<Chain> {
+        let (hook_number, devices, device_name) = (1, 4, 1);
+        let chain = |links: &[String]| {
+            let names = links.iter().fold(Attributes::new(), |names, link| names.text(device_name, link));
+            let hook = numbers(&[(hook_number, libc::NF_NETDEV_INGRESS as u32)]).nested(devices, names);
+            self.chain(Family::Netdev, &format!("from_{}", links[0]), hook)
+        };
+        links.chunks(MAX_LINKS_OF_A_CHAIN).map(chain).collect()
     }
 
     /// A set of addresses or of links. `None` if it would be empty, and so match nothing.
-    pub fn set(&mut self, chain: &Chain, members: &[[u8; 4]]) -> Option<Set> {
-        if members.is_empty() {
-            return None;
+    pub fn set(&mut self, chain: &Chain, members: BTreeSet<[u8; 4]>) -> Option<Set> {
+        let sets = &mut self.contents.sets;
+        let same = sets.iter().find(|(family, _, others)| *family == chain.family && *others == members);
+        if same.is_some() || members.is_empty() {
+            return same.map(|(_, set, _)| set.clone());
         }
-        let (name, key_type, key_length, id, ipv4_address) = (2, 4, 5, 10, 7);
-        self.sets += 1;
-        let set = Set(format!("set{}", self.sets));
-        let named = in_table(chain.family).text(name, &set.0);
-        let shape = named.clone().big_endian(key_type, ipv4_address).big_endian(key_length, 4);
-        self.messages.push(message(libc::NFT_MSG_NEWSET, CREATE, shape.big_endian(id, self.sets)));
+        let (key_type, key_length, description, size, id, ipv4_address) = (4, 5, 9, 1, 10, 7);
+        let number = sets.len() as u32 + 1;
+        let set = Set(format!("set{number}"));
+        let shape = set.named_in(chain.family).big_endian(key_type, ipv4_address).big_endian(key_length, 4);
+        // A set of no stated size is rehashed in the background, and a list of it may then miss members.
+        let shape =
+            shape.big_endian(id, number).nested(description, numbers(&[(size, 2 * members.len() as u32)]));
+        self.messages.push(message(libc::NFT_MSG_NEWSET, CREATE, shape));
 
-        let (elements, key) = (3, 1);
         let list = members.iter().fold(Attributes::new(), |list, member| {
-            list.nested(LIST_ELEMENT, Attributes::new().nested(key, value(member)))
+            list.nested(LIST_ELEMENT, Attributes::new().nested(ELEMENT_KEY, value(member)))
         });
-        self.messages.push(message(libc::NFT_MSG_NEWSETELEM, CREATE, named.nested(elements, list)));
+        let elements = set.named_in(chain.family).nested(SET_ELEMENTS, list);
+        self.messages.push(message(libc::NFT_MSG_NEWSETELEM, CREATE, elements));
+        sets.push((chain.family, set.clone(), members));
         Some(set)
     }
 
@@ -118,6 +165,7 @@ impl Transaction {
         let (chain_name, expressions) = (2, 4);
         let rule = in_table(chain.family).text(chain_name, &chain.name).nested(expressions, steps.0);
         self.messages.push(message(libc::NFT_MSG_NEWRULE, CREATE | APPEND, rule));
+        self.contents.rules += 1;
     }
 
     fn chain(&mut self, family: Family, chain_name: &str, hook_point: Attributes) -> Chain {
@@ -127,6 +175,12 @@ impl Transaction {
         self.messages.push(message(libc::NFT_MSG_NEWTABLE, CREATE, in_table(family)));
         self.messages.push(message(libc::NFT_MSG_NEWCHAIN, CREATE, chain));
         Chain { family, name: chain_name.to_owned() }
+    }
+}
+
+impl Set {
+    fn named_in(&self, family: Family) -> Attributes {
+        in_table(family).text(2, &self.0)
     }
 }
 

@@ -108,7 +108,7 @@ pub fn can_destroy_closed_sockets() -> Result<bool> {
 
 fn commit(transaction: Transaction) -> nix::Result<Nftables> {
     let mut nftables = Nftables::open()?;
-    nftables.commit(transaction).map(|()| nftables)
+    nftables.commit(transaction).map(|_| nftables)
 }
 
 impl Outage {

@@ -1,15 +1,15 @@
-//! Sends datagrams over every ordered pair that has an end in this sandbox, and counts what arrives.
+//! Sends datagrams over ordered pairs that have an end in this sandbox, and counts what arrives.
 //!
 //! Loss is never inferred from a timeout, which would be either slow or wrong on a busy machine. A burst is
-//! followed down the same path by an exempt datagram, and is over when that returns.
+//! followed down the same path by an exempt datagram, and is over when that returns. On a link of limited bandwidth one
+//! burst is a train of large datagrams, which must hold that last one up.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
-
-use history::NodeId;
 
 use super::echo::{Leg, ProbeGuard, RulesChanged};
 use super::effect::LinkEffect;
+use super::sample::Path;
 use crate::Rule;
 use crate::address::Endpoint;
 
@@ -24,6 +24,8 @@ const TRIES: u32 = 3;
 const MAX_IN_FLIGHT_AT_AN_ENDPOINT: u32 = 128;
 const MAX_IN_FLIGHT: u32 = 768;
 const LONGEST_BURST: u32 = 31;
+/// A train has datagrams of this size, enough to keep its link busy for this long if one burst can.
+const TRAIN: (usize, Duration) = (1200, Duration::from_millis(10));
 
 const RESEND_AFTER: Duration = Duration::from_millis(250);
 /// How often a datagram is resent: enough for a tunnel that is set up only when it is first used.
@@ -36,39 +38,29 @@ pub struct Pair {
     pub effect: LinkEffect,
     /// The delay there and back that the rules call for.
     pub delay: Duration,
+    /// How long the pair's train keeps its link busy. 0 if it has none.
+    pub train_time: Duration,
     pub sent: u32,
     pub arrived: u32,
     /// The shortest round trip, or `None` if the far end did not answer even exempt datagrams.
     pub round_trip: Option<Duration>,
     /// `Outward` if `from` is in this sandbox, and otherwise `to` is.
     leg: Leg,
+    samples: u32,
     unsent: u32,
 }
 
-/// A node's pairs are surveyed where it sends from, and a client's in both directions where it is. A client that
-/// is removed meanwhile, as when its driver dies, is left out.
-pub fn survey(
-    echo: &mut ProbeGuard,
-    local: &[Endpoint],
-    nodes: u16,
-    rules: &[Rule],
-) -> Result<Vec<Pair>, RulesChanged> {
-    let mut pairs = Vec::new();
-    for &here in local {
-        for there in (0..nodes).map(|node| Endpoint::Node(NodeId(node))).filter(|&there| there != here) {
-            pairs.push(Pair::new(here, there, Leg::Outward, rules));
-            if let Endpoint::Client(_) = here {
-                pairs.push(Pair::new(there, here, Leg::Homeward, rules));
-            }
-        }
-    }
+/// A client that is removed meanwhile, as when its driver dies, is left out.
+pub fn survey(echo: &mut ProbeGuard, paths: Vec<Path>, rules: &[Rule]) -> Result<Vec<Pair>, RulesChanged> {
+    let mut pairs = Vec::from_iter(paths.into_iter().map(|path| Pair::new(path, rules)));
     share_out_lossy_samples(&mut pairs);
+    add_trains(&mut pairs);
 
     for _ in 1..TRIES {
         send_all(echo, &mut pairs)?;
         for pair in pairs.iter_mut().filter(|pair| pair.dropped_for_no_reason() && pair.round_trip.is_some())
         {
-            (pair.sent, pair.arrived, pair.unsent) = (0, 0, SAMPLES);
+            (pair.sent, pair.arrived, pair.unsent, pair.round_trip) = (0, 0, pair.samples, None);
         }
     }
     send_all(echo, &mut pairs)?;
@@ -77,10 +69,24 @@ pub fn survey(
 }
 
 impl Pair {
-    fn new(from: Endpoint, to: Endpoint, leg: Leg, rules: &[Rule]) -> Pair {
+    fn new((here, there, leg): Path, rules: &[Rule]) -> Pair {
+        let (from, to) = if leg == Leg::Homeward { (there, here) } else { (here, there) };
         let effect = LinkEffect::of(from, to, rules);
-        let delay = effect.delay + LinkEffect::of(to, from, rules).delay;
-        Pair { from, to, effect, delay, sent: 0, arrived: 0, round_trip: None, leg, unsent: SAMPLES }
+        let delay = effect.total_delay() + LinkEffect::of(to, from, rules).total_delay();
+        let (train_time, sent, arrived, round_trip) = Default::default();
+        Pair {
+            from,
+            to,
+            effect,
+            delay,
+            train_time,
+            sent,
+            arrived,
+            round_trip,
+            leg,
+            samples: SAMPLES,
+            unsent: SAMPLES,
+        }
     }
 
     pub fn is_lossy(&self) -> bool {
@@ -97,7 +103,8 @@ impl Pair {
 
     fn ask(&self, echo: &ProbeGuard, leg: Leg, token: u64) {
         let (local, remote) = self.local_and_remote();
-        echo.ask(local, remote, leg, token);
+        let is_train = leg != Leg::Neither && !self.train_time.is_zero();
+        echo.ask(local, remote, leg, token, if is_train { TRAIN.0 } else { 0 });
     }
 
     fn burst(&self) -> u32 {
@@ -109,6 +116,18 @@ fn share_out_lossy_samples(pairs: &mut [Pair]) {
     let losses_a_round: f64 = pairs.iter().filter(|pair| pair.is_lossy()).map(|pair| pair.effect.loss).sum();
     for pair in pairs.iter_mut().filter(|pair| pair.is_lossy()) {
         pair.unsent = SAMPLES.max((EXPECTED_LOSSES / losses_a_round).ceil() as u32);
+    }
+}
+
+/// Gives a train to one open pair of each link of limited bandwidth.
+fn add_trains(pairs: &mut [Pair]) {
+    let mut links = HashSet::new();
+    for pair in pairs.iter_mut().filter(|pair| !pair.effect.is_silent() && !pair.is_lossy()) {
+        let each = pair.effect.standing.transmission_time(TRAIN.0);
+        if !each.is_zero() && links.insert(pair.effect.standing_id) {
+            pair.samples = (TRAIN.1.div_duration_f64(each) as u32).clamp(SAMPLES, LONGEST_BURST);
+            (pair.unsent, pair.train_time) = (pair.samples, each * pair.samples);
+        }
     }
 }
 

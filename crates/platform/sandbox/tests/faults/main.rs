@@ -14,6 +14,7 @@ mod holds;
 mod host_files;
 mod host_sync;
 mod isolation;
+mod large_networks;
 mod lifecycle;
 mod limits;
 mod lines;
@@ -25,6 +26,8 @@ mod recreation;
 mod resets;
 mod rig;
 mod shim;
+mod speed;
+mod standing_links;
 mod throttle;
 mod traced;
 

@@ -46,7 +46,7 @@ pub fn deliveries(from: &UdpSocket, to: &UdpSocket, address: Ipv4Addr, count: us
 }
 
 /// Enough to need segmenting, checksums and full-sized frames.
-fn assert_stream_arrives(from: &Path, to: &Path, address: Ipv4Addr) {
+pub fn assert_stream_arrives(from: &Path, to: &Path, address: Ipv4Addr) {
     let sent: Vec<u8> = (0..1 << 20).map(|index| (index % 251) as u8).collect();
     let listener = within(to, || TcpListener::bind((address, 0)).unwrap());
     let mut sender = within(from, || TcpStream::connect(listener.local_addr().unwrap()).unwrap());

@@ -19,6 +19,7 @@ use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
+use crate::cluster::network::Network;
 use crate::cluster::world::World;
 
 /// The timeout for a query that an agent answers at once, so that a lost machine does not hold up the others.
@@ -105,6 +106,7 @@ impl Agents {
         };
         let found = async {
             if self.leader_key.value(&FOUNDED).await?.is_none() {
+                Network::of(&self.plan).establish(self).await?;
                 self.world.found(&|nodes| start(nodes).boxed()).await?;
                 self.leader_key.put(&FOUNDED, &()).await?;
             }

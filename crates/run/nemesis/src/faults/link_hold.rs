@@ -11,8 +11,9 @@ use rand::seq::IndexedRandom;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, Effect, Evidence, HoldState, Resets, Rule};
 
-use super::network::{LinkRules, parties};
+use super::network::LinkRules;
 use super::{Drawing, Kind, Mechanism, Outcome, act, probe_met};
+use crate::cluster::network::parties;
 use crate::cluster::{evidence_at, together};
 use crate::executor::StepContext;
 

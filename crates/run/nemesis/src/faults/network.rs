@@ -12,6 +12,7 @@ use sandbox::{Effect, Evidence, Party, Rule};
 
 use super::{Drawing, Kind, Mechanism, Outcome};
 use crate::cluster::evidence_of;
+use crate::cluster::network::parties;
 use crate::executor::StepContext;
 
 /// `partition`: packets between nodes are dropped.
@@ -23,6 +24,10 @@ pub(super) fn partition(cuts: &[Cut<Nodes>]) -> LinkRules {
     let rule = |(from, to)| Rule { from: parties(from), to: parties(to), effect: Effect::Cut };
     LinkRules(forth.chain(back).map(rule).collect())
 }
+
+/// A ring takes a cut for each node. With more nodes than this it is made of a few arcs, whose nodes all reach the same majority.
+const MAX_RING_NODES: usize = 32;
+const RING_ARCS: usize = 5;
 
 /// Orders the nodes with the victims first, and cuts between ranges of them. A shape that needs more nodes than there
 /// are is replaced by the nearest one that does not.
@@ -37,10 +42,12 @@ fn draw_partition(Drawing { plan, victims, shape, rng, .. }: Drawing<'_>) -> Fau
         Shape::OneWay if rng.random() => vec![cut(0..victims, victims..nodes, true)],
         Shape::OneWay => vec![cut(victims..nodes, 0..victims, true)],
         Shape::Ring if nodes > 3 => {
-            let reach = half.div_ceil(2);
-            let beyond = |place: usize| place + reach + 1..(place + nodes - reach).min(nodes);
-            let cut_off = (0..nodes).filter(|place| !beyond(*place).is_empty());
-            cut_off.map(|place| cut(place..place + 1, beyond(place), false)).collect()
+            let arcs = if nodes <= MAX_RING_NODES { nodes } else { RING_ARCS };
+            let (reach, span) =
+                ((arcs / 2).div_ceil(2), |it: Range<usize>| it.start * nodes / arcs..it.end * nodes / arcs);
+            let beyond = |arc: usize| arc + reach + 1..(arc + arcs - reach).min(arcs);
+            let cut_off = (0..arcs).filter(|arc| !beyond(*arc).is_empty());
+            cut_off.map(|arc| cut(span(arc..arc + 1), span(beyond(arc)), false)).collect()
         }
         Shape::Bridge | Shape::Ring if nodes > 2 => vec![cut(0..half, half + 1..nodes, false)],
         Shape::Halves | Shape::Bridge | Shape::Ring => vec![cut(0..half, half..nodes, false)],
@@ -108,8 +115,4 @@ async fn probe_after(step: &StepContext<'_>, change: anyhow::Result<()>) -> Evid
         Ok(()) => step.executor.network.probe(step.cluster()).await,
         Err(error) => evidence_of(Err(error)),
     }
-}
-
-pub(super) fn parties<'a>(nodes: impl IntoIterator<Item = &'a NodeId>) -> Vec<Party> {
-    nodes.into_iter().copied().map(Party::Node).collect()
 }

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use history::{Interval, NodeId};
-use plan::{Cut, Fault, FaultKind, HoldScope, Names, Plan, Role, Script, Shape, Step};
+use plan::{Cut, Fault, FaultKind, HoldScope, Names, Plan, Role, Script, Step};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use results::journal::{Episode, Origin};
@@ -85,15 +85,8 @@ impl<'a, S> Ageing<'a, S> {
 
     /// The kinds take turns. One for which the plan names targets or a hold is left out.
     fn fault(&self, node: Names) -> Option<Fault<Names>> {
-        let faults = &self.plan.faults;
-        let is_unrestricted = |kind: &FaultKind| {
-            let shapes = faults.named_shapes(*kind);
-            faults.kinds.contains(kind)
-                && faults.named_targets(*kind).is_empty()
-                && faults.tuned_hold(*kind).is_none()
-                && (shapes.is_empty() || shapes.contains(&Shape::Isolate))
-        };
-        let kinds = Vec::from_iter(KINDS.into_iter().filter(is_unrestricted));
+        let kinds =
+            Vec::from_iter(KINDS.into_iter().filter(|kind| self.plan.faults.leaves_to_the_search(*kind)));
         let place = self.plan.seed.wrapping_add(self.absences.into()).checked_rem(kinds.len() as u64)?;
         let (from, to, one_way) = (node, Names(vec![Names::REST.to_owned()]), false);
         Some(match kinds[place as usize] {

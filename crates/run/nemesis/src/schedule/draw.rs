@@ -1,7 +1,7 @@
 //! Draws one fault of a given kind: its victims and its size.
 //!
 //! The leader is not known until the fault is due, so the victims are node slots. Slot 0 is the target's, and the slots
-//! are bound to nodes when the episode begins.
+//! are bound to nodes when the episode begins. The victims of a region or a zone are the nodes themselves.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -39,12 +39,16 @@ impl Draw {
             }
             _ => None,
         };
-        let victims = slots(0..plan.victims(kind, target, group.as_ref()));
+        let victims = match plan.locations_for(kind, target).choose(rng) {
+            Some((_, nodes)) => nodes.clone(),
+            None => slots(0..plan.victims(kind, target, group.as_ref())),
+        };
         let fault = match action {
             Some(index) => faults::action(plan.store.required_actions().swap_remove(index), victims),
             None => fault(plan, kind, victims, shape, rng),
         };
-        let fault = if within.is_some() { with_slot_0_as_a_victim(fault) } else { fault };
+        let fault =
+            if within.is_some() && !target.is_location() { with_slot_0_as_a_victim(fault) } else { fault };
         let covers = Covers {
             target: plan.faults.named_targets(kind).contains(&target).then_some(target),
             shape: plan.faults.named_shapes(kind).contains(&shape).then_some(shape),
@@ -89,10 +93,13 @@ pub(crate) fn needs_named_roles(plan: &Plan, kind: FaultKind) -> bool {
     plan.faults.named_targets(kind).iter().any(by_role)
 }
 
-/// Whether the plan aims this kind at a minority or a majority of one of several groups.
+/// Whether the plan aims this kind at a minority or a majority of one of several groups, or at a region or a zone.
 pub(crate) fn needs_a_group(plan: &Plan, kind: FaultKind) -> bool {
     let by_group = |target: &Target| matches!(target, Target::Minority | Target::Majority);
-    plan.store.groups.len() > 1 && plan.faults.named_targets(kind).iter().any(by_group)
+    plan.faults
+        .named_targets(kind)
+        .iter()
+        .any(|it| it.is_location() || plan.store.groups.len() > 1 && by_group(it))
 }
 
 fn slots(range: Range<u16>) -> Nodes {

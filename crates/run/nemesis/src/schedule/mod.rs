@@ -18,6 +18,7 @@ mod families;
 mod interruptions;
 mod knowledge;
 mod learned;
+mod locations;
 mod owed;
 mod rotation;
 mod rounds;
@@ -31,6 +32,7 @@ use plan::{Plan, Script, Strategy};
 use results::journal::{Covers, Episode, Origin};
 
 use self::ageing::Ageing;
+use self::locations::Locations;
 use self::owed::Owed;
 use self::rounds::Rounds;
 use self::search::Search;
@@ -78,7 +80,9 @@ impl Turn {
 /// The scheduler that `plan` asks for.
 pub fn scheduler(plan: &Plan) -> Box<dyn Scheduler + '_> {
     match plan.faults.scheduler {
-        Strategy::Search => Box::new(Owed::after(Ageing::among(Search::new(plan), plan), plan)),
+        Strategy::Search => {
+            Box::new(Owed::after(Locations::among(Ageing::among(Search::new(plan), plan), plan), plan))
+        }
         Strategy::Rounds => Box::new(Owed::after(Rounds::new(Schedule::new(plan)), plan)),
     }
 }

@@ -244,7 +244,8 @@ fn mirrored(fault: &Fault<Nodes>, nodes: u16) -> Fault<Nodes> {
 }
 
 fn script(placed: &[Placed], target: Target) -> Script {
-    let name = |slot: &NodeId| format!("slot{}", slot.0);
+    let name =
+        |slot: &NodeId| if target.is_location() { slot.to_string() } else { format!("slot{}", slot.0) };
     let role = |slot: &NodeId| match (slot.0, target) {
         (0, Target::Leader) => Role::Leader,
         (0, Target::Follower) => Role::Follower,
@@ -256,7 +257,7 @@ fn script(placed: &[Placed], target: Target) -> Script {
     };
     Script {
         name: placed.iter().map(|each| each.fault.kind().name()).collect::<Vec<_>>().join(" with "),
-        roles: slots.map(|slot| (name(slot), role(slot))).collect(),
+        roles: slots.filter(|_| !target.is_location()).map(|slot| (name(slot), role(slot))).collect(),
         steps: placed.iter().map(step).collect(),
         ..Script::default()
     }

@@ -1,6 +1,7 @@
 //! Keeps every node running that should run and that no fault holds, and journals each unexpected state.
 //!
-//! A node that crashes is restarted, since the rest of the run may yet show a violation.
+//! A node that crashes is restarted, since the rest of the run may yet show a violation. In a large cluster the nodes
+//! take turns to be polled, but for those that a fault or a crash has just touched. A node keeps its exits until it is asked.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,10 @@ use crate::supervise::failures::Failures;
 use crate::supervise::holds::{Hold, Holds, Revival};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How many nodes take their turn at each poll.
+const NODES_A_POLL: usize = 64;
+/// For how long a node is in every poll, once it has been revived or found not to run.
+const CLOSE_WATCH: Duration = Duration::from_secs(5);
 /// A node that is silent for this long, while its machine answers, is reported as lost.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -37,6 +42,8 @@ pub(crate) struct Watchdog {
     pub holds: Holds,
     /// One lock for each node. It is held to restart or resume the node, and to change a hold on it.
     nodes: Vec<Mutex<Contact>>,
+    /// Until when each node is in every poll.
+    watched_until: parking_lot::Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 pub(crate) enum Contact {
@@ -54,7 +61,15 @@ impl Watchdog {
         nodes: usize,
     ) -> Watchdog {
         let nodes = (0..nodes).map(|_| Mutex::new(Contact::Answering)).collect();
-        Watchdog { cluster, incidents, failures, desired, holds: Holds::default(), nodes }
+        Watchdog {
+            cluster,
+            incidents,
+            failures,
+            desired,
+            holds: Holds::default(),
+            nodes,
+            watched_until: Default::default(),
+        }
     }
 
     /// Locks these nodes, and checks each. Locks are taken in the order of the nodes, so two claims can't deadlock.
@@ -132,6 +147,7 @@ impl Watchdog {
     }
 
     async fn revive(&self, revival: Revival, nodes: &Nodes) -> Evidence {
+        self.watch_closely(nodes.iter().copied());
         let mut stopped = BTreeMap::new();
         if revival == Revival::StartIfStopped {
             let states = join_all(nodes.iter().map(|node| self.poll(*node))).await;
@@ -172,11 +188,20 @@ impl Watchdog {
         locks
     }
 
+    fn watch_closely(&self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.watched_until.lock().extend(nodes.into_iter().map(|node| (node, Instant::now() + CLOSE_WATCH)));
+    }
+
     pub async fn run(&self) -> ! {
+        let mut turns = (0..self.nodes.len() as u16).map(NodeId).cycle();
         loop {
             sleep(POLL_INTERVAL).await;
-            let unclaimed =
-                self.nodes.iter().zip(0..).filter_map(|(node, id)| Some((NodeId(id), node.try_lock().ok()?)));
+            self.watched_until.lock().retain(|_, until| *until > Instant::now());
+            let mut due: Nodes = turns.by_ref().take(NODES_A_POLL).collect();
+            due.extend(self.watched_until.lock().keys());
+            let unclaimed = due
+                .into_iter()
+                .filter_map(|node| Some((node, self.nodes[usize::from(node.0)].try_lock().ok()?)));
             join_all(
                 unclaimed.map(|(node, mut contact)| async move { self.check_node(node, &mut contact).await }),
             )
@@ -195,7 +220,9 @@ impl Watchdog {
 
     async fn check_node(&self, node: NodeId, contact: &mut Contact) {
         let asked = Instant::now();
-        let state = match (self.poll(node).await, &*contact) {
+        let polled = self.poll(node).await;
+        self.watch_closely((!matches!(polled, Ok(State::Running))).then_some(node));
+        let state = match (polled, &*contact) {
             (Ok(state), _) => state,
             (Err(_), Contact::Answering) => return *contact = Contact::SilentSince(asked),
             (Err(error), Contact::SilentSince(since)) if since.elapsed() >= SILENCE_TIMEOUT => {

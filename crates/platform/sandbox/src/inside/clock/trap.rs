@@ -18,7 +18,7 @@ use nix::errno::Errno;
 use nix::time::ClockId;
 
 use super::Pass;
-use super::page::Page;
+use super::page::{self, Page};
 use super::rearm::Deadlines;
 use super::shim::{self, FRAME_DEPTH, TIMEOUT_AT};
 use super::vdso::{self, Redirection};

@@ -6,7 +6,7 @@ use history::NodeId;
 
 use super::frame::Frame;
 use super::queues::Queues;
-use crate::{Effect, HoldScope, Party, Rule};
+use crate::{Effect, HoldScope, Party, Rule, StandingLink};
 
 /// Each bit of a step's number puts one rule in force for its frame. Panics if a frame comes out that did not go in, or if
 /// anything is kept after the last heal.
@@ -19,6 +19,7 @@ pub fn relay_frames(steps: &[(u8, Vec<u8>)]) {
         Effect::Hold { id: 1, scope: HoldScope::Link },
         Effect::Hold { id: 2, scope: HoldScope::OpenConnections },
         Effect::Hold { id: 3, scope: HoldScope::OneConnection },
+        Effect::Standing(StandingLink { delay, bits_per_second: std::num::NonZero::new(1_000_000) }),
     ];
     let nodes = [0, 1].map(|node| Party::Node(NodeId(node)));
     for (bits, frame) in steps {
@@ -30,7 +31,10 @@ pub fn relay_frames(steps: &[(u8, Vec<u8>)]) {
         queues.set_rules(&rules, now, (bits >> 7 == 1).then_some(delay));
     }
     queues.set_rules(&[], now, None);
-    while let Some(Frame(sent)) = queues.pop_due(now + 2 * delay) {
+    let has_link = steps.iter().any(|(bits, _)| bits >> 6 & 1 == 1);
+    let queued = Duration::from_micros(16 * steps.iter().map(|(_, frame)| frame.len() as u64).sum::<u64>());
+    let last_due = now + 2 * delay + if has_link { delay + 2 * queued } else { Duration::ZERO };
+    while let Some(Frame(sent)) = queues.pop_due(last_due) {
         assert!(steps.iter().any(|(_, frame)| *frame == sent));
     }
     assert_eq!(queues.bytes(), 0);

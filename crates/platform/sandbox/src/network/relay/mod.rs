@@ -1,4 +1,4 @@
-//! Delays packets, and holds them until a heal.
+//! Delays packets, limits their rate, and holds them until a heal.
 //!
 //! The firewall diverts those packets out of one port of the bridge, a veth pair with a packet socket at its far end. What
 //! the relay writes back goes on its way from that port. Unlike netem or a tap, that needs no root and no device file.

@@ -1,6 +1,6 @@
 //! What the relay does with each frame, and when. There is no I/O here.
 //!
-//! A frame waits for one thing at a time: a cut's heal, then a hold's release, then its delay. Whatever ends one wait
+//! A frame waits for one thing at a time: a cut's heal, then a hold's release, then its link and its delay. Whatever ends one wait
 //! routes the frame again under the rules of that moment, so overlapping faults need no code of their own.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 
 use super::frame::{Frame, Segment};
 use super::hold::{Direction, Hold};
-use crate::Rule;
 use crate::network::effect::{LinkEffect, MAX_RULES};
+use crate::{Party, Rule};
 
 /// Beyond this the relay drops what arrives, as a full link would.
 const MAX_BYTES: usize = 128 << 20;
+/// A link of limited bandwidth drops a frame that would wait for longer than this, as a router with a full buffer does.
+const LONGEST_QUEUE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Queues {
@@ -25,6 +27,8 @@ pub struct Queues {
     holds: BTreeMap<u64, Hold>,
     /// The last holds to end, which a probe may still ask about.
     released: VecDeque<(u64, Hold)>,
+    /// When each link of limited bandwidth will have sent all that it has taken.
+    busy_until: BTreeMap<(Party, Party), Instant>,
     bytes: usize,
 }
 
@@ -106,9 +110,22 @@ impl Queues {
                 }
                 _ => {}
             }
-        } else {
-            self.send_at(frame, now + effect.delay);
+        } else if let Some(sent) = self.transmit(&frame, effect, now) {
+            self.send_at(frame, sent + effect.total_delay());
         }
+    }
+
+    /// When the frame's link will have sent it, or `None` if that has no room. It always has room for a probe.
+    fn transmit(&mut self, frame: &Frame, effect: LinkEffect, now: Instant) -> Option<Instant> {
+        let Some(link) = effect.standing_id.filter(|_| effect.standing.bits_per_second.is_some()) else {
+            return Some(now);
+        };
+        let busy_until = self.busy_until.entry(link).or_insert(now);
+        if *busy_until > now + LONGEST_QUEUE && frame.probe().is_none() {
+            return None;
+        }
+        *busy_until = now.max(*busy_until) + effect.standing.transmission_time(frame.0.len());
+        Some(*busy_until)
     }
 
     pub fn bytes(&self) -> usize {
