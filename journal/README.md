@@ -71,6 +71,9 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Network faults](network-faults.md) | nftables over netlink, and a probe with no timeout |
 | [Holds, half-open connections, starvation and lost writes](new-faults.md) | A queue of frames, the freezer on and off, and a separate tolerance for lost writes |
 | [Changing one node's clocks](node-clocks.md) | Redirect the vDSO at each `exec` |
+| [A run is mostly spent waiting for timeouts](faster-clocks.md) | Run the nodes' clocks faster, and call what that finds a lead |
+| [Faults on a thousand nodes](large-stores.md) | Read the rules back, and probe each named node with one node of each class |
+| [Stores across regions](standing-networks.md) | Links are rules under all faults, and every probe checks them |
 | [Power loss on ext4](power-loss.md) | Prove that the disk could have lost data |
 | [Torn writes and crash points](fuse-disk.md) | A FUSE disk with an undo log |
 | [Container images](container-images.md) | A read-only image, with volumes on the faulted disk |

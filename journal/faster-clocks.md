@@ -1,0 +1,21 @@
+# Running a store's clocks faster
+
+Most of a run is spent waiting for the store's timeouts. `store.speed` runs every clock of every node N times as fast, through the
+[shim](node-clocks.md) that clock faults use. All nodes gain from one instant, so their wall clocks agree, and a restart does not set one back.
+
+## Whose time a plan is in
+
+| Option | Outcome |
+| --- | --- |
+| Each part of the tester divides its own times | Every model, rule and wait would have to know the speed, and one that forgot would give false leads |
+| The user divides the times in the plan | A lead could not be replayed at true speed without editing its schedule |
+| **The file is in the store's time, and a `Plan` in true time** | Chosen. One conversion on reading and its inverse on writing; only adapters convert back, to ask for a lease |
+
+Limits such as `ready.heal`, `timeout`, `redelivery` and the bounds of `eventual` stay in true time. Each covers work as well as waiting, and no work
+gets faster. A prototype that divided `timeout` by 8 timed out 43% of NATS's operations with no fault. What can't be scaled is refused: a log's retention,
+and clients whose heartbeat the server dictates.
+
+## Leads
+
+A run at speed is judged as any other, and one function then turns all its failures into leads. The alternative was a test of the speed in each rule,
+where a forgotten one would blame a store. A lead keeps its witness, since an illegal history is usually a real bug that only a slow machine would meet.
