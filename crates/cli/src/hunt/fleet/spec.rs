@@ -31,6 +31,7 @@ pub struct Spec {
     pub name: String,
     text: String,
     rate: Option<u32>,
+    speed: Option<u8>,
     vars: Vec<(String, String)>,
     variants: Vec<Variant>,
     pub settings: Settings,
@@ -61,11 +62,12 @@ impl Spec {
         first: &Plan,
         settings: &Settings,
     ) -> Result<(Spec, Vec<Shipment>)> {
-        let (file, Overrides { rate, vars, .. }) = (&arguments.plan.file, arguments.plan.overrides());
+        let (file, Overrides { rate, speed, vars, .. }) = (&arguments.plan.file, arguments.plan.overrides());
         let mut spec = Spec {
             name: first.name.clone(),
             text: std::fs::read_to_string(file)?,
             rate,
+            speed,
             vars,
             variants: Vec::new(),
             settings: settings.clone(),
@@ -137,7 +139,13 @@ impl Spec {
     }
 
     fn overrides(&self, seed: u64) -> Overrides {
-        Overrides { seed: Some(seed), duration: self.settings.load, rate: self.rate, vars: self.vars.clone() }
+        Overrides {
+            seed: Some(seed),
+            duration: self.settings.load,
+            rate: self.rate,
+            speed: self.speed,
+            vars: self.vars.clone(),
+        }
     }
 
     fn add_needs(&mut self, plan: &Plan) -> Result<()> {
