@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use history::{Interval, Op, Time, jsonl};
-use plan::Script;
+use plan::{FaultKind, Script};
 use record::Record;
 use verdict::causes::{InjectedFaults, KeyRequests, Suspect, Witness};
 use verdict::{Facts, RunResult};
@@ -20,7 +20,7 @@ const OTHER_FAILURES: usize = 3;
 const TRACED: usize = 200;
 /// Where the guesses from those requests go among the schedules. They alternate with whole episodes, which a bug needs
 /// if one of its faults touches no request.
-const GUESS_PLACES: [usize; 3] = [0, 2, 4];
+const GUESS_PLACES: [usize; 4] = [0, 2, 4, 6];
 
 pub struct Origin {
     /// The schedules that may reproduce the failure, the likeliest first.
@@ -91,7 +91,14 @@ fn guesses(facts: &Facts, witnesses: &[(&str, Vec<Op>)], record: &Record) -> Vec
     let keys = KeyRequests::around(&witnesses, record);
     let suspects: Vec<_> = keys.iter().map(|key| Suspect::all(key, &faults)).collect();
     let scripts = || facts.journal.episodes.iter().map(|episode| &episode.script).enumerate();
-    suspects::guesses(&suspects).iter().map(|steps| Schedule::of_steps(scripts(), steps)).collect()
+    let may_reset = facts.plan.faults.planned_kinds().contains(&FaultKind::ConnectionReset);
+    // The number after the episodes' is that of a batch.
+    let number = facts.journal.episodes.len() + 1;
+    let hang_ups =
+        suspects::hang_ups(&suspects).filter(|_| may_reset).map(|it| Schedule::of([(number, &it)]));
+    let of_the_run =
+        suspects::guesses(&suspects).into_iter().map(|steps| Schedule::of_steps(scripts(), &steps));
+    hang_ups.into_iter().chain(of_the_run).collect()
 }
 
 /// For each failure, the interval from its first operation until it showed.

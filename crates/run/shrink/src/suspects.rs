@@ -1,9 +1,10 @@
 //! Ranks a failed run's steps by how they touched the keys that were violated.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use plan::FaultKind;
-use verdict::causes::Suspect;
+use plan::{Connections, Fault, FaultKind, Names, Script, Step};
+use verdict::causes::{GroundKind, Suspect};
 
 use crate::schedule::StepId;
 
@@ -37,4 +38,24 @@ pub(crate) fn guesses(violations: &[Vec<Suspect>]) -> Vec<BTreeSet<StepId>> {
         guesses.insert(1, suspects.iter().map(id).collect());
     }
     guesses
+}
+
+/// A script that only makes clients hang up, if most violations follow a write that was interrupted at a live node.
+///
+/// Any fault that makes a write time out may have done that, and does so too seldom to reproduce the failure reliably.
+pub(crate) fn hang_ups(violations: &[Vec<Suspect>]) -> Option<Script> {
+    let follows_a_hang_up = |suspect: &&Suspect| {
+        suspect.grounds[0].kind == GroundKind::InterruptedLastWrite && !suspect.fault.stops_nodes()
+    };
+    let count = violations.iter().filter_map(|suspects| suspects.first()).filter(follows_a_hang_up).count();
+    (2 * count > violations.len()).then(|| {
+        let (nodes, every) = (Names(vec![Names::ALL.to_owned()]), Duration::from_millis(100));
+        let fault = Fault::ConnectionReset { nodes, of: Connections::Clients, every };
+        let name = fault.kind().name().to_owned();
+        Script {
+            name,
+            steps: vec![Step::new(Duration::ZERO, Duration::from_secs(1), fault)],
+            ..Script::default()
+        }
+    })
 }

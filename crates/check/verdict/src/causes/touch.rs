@@ -99,7 +99,7 @@ impl InjectedFault<'_> {
     }
 
     /// Whether its victims lost what they had in memory.
-    pub(super) fn stops_nodes(&self) -> bool {
+    pub fn stops_nodes(&self) -> bool {
         self.kind().kills() || !self.injection.fired.is_empty() || self.injection.restarts > 0
     }
 
