@@ -1,7 +1,9 @@
-"""MariaDB Galera as registers: one row for each key, and one autocommitted statement for each operation."""
+"""MariaDB Galera as registers or as transactions on lists, with one row for each key."""
+
+import contextlib
 
 import pymysql
-from faultline_adapter import Failed, Unknown, serve
+from faultline_adapter import Failed, Unknown, received, serve
 from pymysql.constants import CLIENT, ER
 
 # A node outside the primary component gives this before it runs the statement.
@@ -11,6 +13,8 @@ UNKNOWN = {*range(1, 2000), *range(3000, 5000), 2006, 2013}
 
 
 class Client:
+    models = ["transaction"]
+
     def __init__(self, host, port, timeout):
         timeouts = dict(connect_timeout=timeout, read_timeout=timeout, write_timeout=timeout)
         connection = pymysql.connect(
@@ -36,7 +40,35 @@ class Client:
             rows = self.execute("UPDATE test.kv SET v = %s WHERE k = %s AND v = %s", value, key, expect)
         return {"swapped": rows == 1}
 
+    def transaction_txn(self, group: str, args: dict, settings: dict) -> dict:
+        try:
+            # BEGIN alone would commit what an earlier call of this session left open.
+            self.execute("ROLLBACK")
+            self.execute("BEGIN")
+            results = [self.step(group, step) for step in args["steps"]]
+        except Unknown as error:
+            with contextlib.suppress(pymysql.Error):
+                self.cursor.execute("ROLLBACK")
+            raise Failed(f"before the commit: {error}") from error
+        self.execute("COMMIT")
+        return {"results": results}
+
+    def step(self, group: str, step: dict) -> dict | str:
+        ((kind, fields),) = step.items()
+        key = f"{group}/{fields['key']}"
+        if kind == "append":
+            append = "ON DUPLICATE KEY UPDATE v = CONCAT(v, ',', VALUES(v))"
+            self.execute(f"INSERT INTO test.kv VALUES (%s, %s) {append}", key, fields["value"])
+            return "written"
+        joined = self.read(key)["value"]
+        values = [] if joined is None else joined.split(",")
+        for value in values:
+            received(value, fields["key"])
+        return {"list": values}
+
     def execute(self, statement, *values):
+        if not self.cursor.connection.open:
+            raise Failed("the connection has been lost")
         try:
             return self.cursor.execute(statement, values or None)
         except pymysql.Error as error:
