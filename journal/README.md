@@ -61,6 +61,8 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Which faults count](counting-faults.md) | Those that a request overlapped, with up to three retries |
 | [Two faults on one node](overlapping-faults.md) | Faults conflict only if they use the same resource |
 | [A tester stall between faults](recovery-windows.md) | Extend the recovery window until the store has served |
+| [A witness that omits its cause](causes.md) | Rank faults by the requests that they touched |
+| [Backups, restores and repairs](commands-inside-nodes.md) | Run them in the node, and give the model their times |
 | [Membership changes and other operator actions](operator-actions.md) | Treat each as a fault with a probe and a heal |
 
 ## Injecting faults

@@ -62,6 +62,7 @@ impl Node {
         let (group, renderer) = (plan.store.group_of(id), plan.renderer(id, topology, sandbox::node_address));
         let mut commands = BTreeMap::from([
             ("readiness".into(), renderer.readiness()?),
+            ("repair".into(), renderer.repair()?),
             ("leads".into(), renderer.leads()?),
         ]);
         if id == group.nodes[0] {

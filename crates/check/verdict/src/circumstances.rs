@@ -24,7 +24,7 @@ impl Circumstances {
     /// Takes what `other` has beyond these. All of them only grow during a run, so either may be the earlier.
     pub fn add(&mut self, other: Circumstances) {
         let Circumstances { load, journal, healed, drained_without, hosts, log } = other;
-        let Journal { episodes, incidents, given_up } = journal;
+        let Journal { episodes, incidents, given_up, restores } = journal;
         self.load = self.load.filter(|own| own.end.is_some()).or(load).or(self.load);
         self.healed = self.healed.or(healed);
         self.hosts.add(hosts);
@@ -33,6 +33,7 @@ impl Circumstances {
         let own = &mut self.journal;
         add_episodes(&mut own.episodes, episodes);
         keep_longer(&mut own.incidents, incidents);
+        own.restores.keep_later(restores);
         own.given_up = own.given_up.take().or(given_up);
     }
 

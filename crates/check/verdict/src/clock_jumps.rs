@@ -12,7 +12,7 @@ use crate::Facts;
 const LONGEST_CACHED_TIME: Duration = Duration::from_secs(1);
 
 impl Facts {
-    /// The model that the history is held to. It is the plan's, unless that needs the times of the clock jumps, which
+    /// The model that the history is held to. It is the plan's, unless that needs the times of clock jumps or restores, which
     /// are all in the journal once the last fault has been healed.
     pub fn checked_model(&self) -> Model {
         let model = self.plan.checked_model();
@@ -24,6 +24,7 @@ impl Facts {
                 let clock_jumps = ClockJumps::new(jumps.collect());
                 log::Settings { jumps_span_retention: false, clock_jumps, ..settings }.into()
             }
+            (Some(GroupModel::Eventual(settings)), _) => crate::restores::with_times(settings, self).into(),
             _ => model,
         }
     }

@@ -20,6 +20,7 @@ mod incidents;
 mod leads;
 mod log_excerpt;
 pub mod migration;
+mod restores;
 mod result;
 mod rules;
 mod run_dir;

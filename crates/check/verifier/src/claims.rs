@@ -98,6 +98,20 @@ pub struct ShownViolation {
 struct Rules {
     plan: Plan,
     drained: bool,
+    #[serde(default)]
+    journal: Journal,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Journal {
+    restores: RestoreLog,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct RestoreLog {
+    finished: Vec<history::Restore>,
 }
 
 #[derive(Deserialize)]
@@ -109,8 +123,16 @@ struct Plan {
 
 impl Plan {
     /// Clock faults shorten a log's retention, or span it, and the result then claims only the `used` one.
-    fn model_given(&self, used: Model) -> Model {
+    /// Restores weaken a register's promise, but only those that are in the `journal`.
+    fn model_given(&self, used: Model, journal: &Journal) -> Model {
         match (self.workload.model.group(), used.group()) {
+            (Some(GroupModel::Eventual(planned)), Some(GroupModel::Eventual(used)))
+                if used.restores.as_slice() == journal.restores.finished
+                    || used.restores_unknown && used.restores.is_empty() =>
+            {
+                let history::eventual::Settings { restores_unknown, restores, .. } = used;
+                history::eventual::Settings { restores_unknown, restores, ..planned }.into()
+            }
             (Some(GroupModel::Log(planned)), Some(GroupModel::Log(used)))
                 if (Some(Duration::from_nanos(1))..=planned.retention).contains(&used.retention)
                     && self.faults.to_string().contains("\"clock-") =>
@@ -135,13 +157,13 @@ pub fn disagreement(dir: &Path, claims: &Claims, used: CheckSettings) -> anyhow:
             }
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
-        let Rules { plan, drained } = rules.with_context(|| path.display().to_string())?;
+        let Rules { plan, drained, journal } = rules.with_context(|| path.display().to_string())?;
         if drained != used.drained {
             return Ok(Some(
                 "facts.json and the evidence disagree on whether the queues were drained".into(),
             ));
         }
-        models.push(("facts.json", Some(plan.model_given(used.model))));
+        models.push(("facts.json", Some(plan.model_given(used.model, &journal))));
     }
     let other = models.into_iter().find(|(_, model)| *model != Some(used.model));
     Ok(other.map(|(file, model)| {

@@ -8,7 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use crate::group_model::validate_writes_per_key;
-use crate::{Counts, Op, Operations, Value};
+use crate::{Counts, Op, Operations, Restores, Value};
 
 pub(crate) const LONGEST: Duration = Duration::from_secs(3600);
 
@@ -31,6 +31,13 @@ pub struct Settings {
     pub max_loss: Option<Duration>,
     /// After this many writes, a new key takes the place of one.
     pub writes_per_key: u32,
+    /// Whether the store may have been restored at times that are not known. A missed write then neither passes nor is
+    /// blamed. A run sets this itself.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub restores_unknown: bool,
+    /// When the store was restored, and so may have lost the writes since a backup. A run sets this itself.
+    #[serde(skip_serializing_if = "Restores::is_empty")]
+    pub restores: Restores,
 }
 
 /// A written value is unique in its key.
@@ -55,7 +62,25 @@ pub enum Reply {
 impl Default for Settings {
     fn default() -> Settings {
         let converges_within = Duration::from_secs(10);
-        Settings { converges_within, max_staleness: None, max_loss: None, writes_per_key: 128 }
+        Settings {
+            converges_within,
+            max_staleness: None,
+            max_loss: None,
+            writes_per_key: 128,
+            restores_unknown: false,
+            restores: Restores::default(),
+        }
+    }
+}
+
+impl Settings {
+    /// The settings that a violation must break. A pass must hold under `self`.
+    pub fn for_witnesses(self) -> Settings {
+        if self.restores_unknown {
+            Settings { max_loss: Some(Duration::from_nanos(u64::MAX)), ..self }
+        } else {
+            self
+        }
     }
 }
 

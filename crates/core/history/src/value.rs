@@ -16,7 +16,7 @@ pub enum Value {
 
 /// The most bytes that a value keeps of what a store returned. That is one more than the longest payload, so that
 /// cutting a value never makes it a payload.
-const MAX_BYTES: usize = (1 << 20) + 1;
+const MAX_BYTES: usize = (64 << 20) + 1;
 
 /// A value in a binary format. JSON has the bare integer or string.
 #[derive(Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use history::NodeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -9,12 +10,13 @@ use crate::{NodeGroup, Store, Template};
 
 pub const ADD_MEMBER: &str = "add-member";
 pub const REMOVE_MEMBER: &str = "remove-member";
+pub const BACKUP: &str = "backup";
+pub const RESTORE: &str = "restore";
 const REPLACE_MEMBER: &str = "replace-member";
 pub(crate) const TRANSFER_LEADER: &str = "transfer-leader";
 const UPGRADE: &str = "upgrade";
 
-/// How an action is carried out for one node. Both commands run on a client's machine. With neither, the adapter
-/// carries it out.
+/// How an action is carried out for one node. With neither command, the adapter carries it out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ActionCommands {
@@ -22,6 +24,10 @@ pub struct ActionCommands {
     pub run: Vec<Template>,
     /// A command that exits with 0 only if the action has taken effect. `{{ output }}` is what `run` printed.
     pub probe: Vec<Template>,
+    /// Whether both commands run inside the node, where they see its files and `/shared`, and meet its faults. By default
+    /// they run on a client's machine.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub inside: bool,
 }
 
 /// What Faultline does for an action, which its name decides.
@@ -41,6 +47,8 @@ pub enum ActionKind {
     Upgrade,
     /// A restart into the previous build.
     Downgrade,
+    /// Every node is killed and wiped, and runs the action in place of `init` before it starts.
+    Restore,
 }
 
 impl ActionKind {
@@ -52,6 +60,7 @@ impl ActionKind {
             "restart" => ActionKind::Restart,
             UPGRADE => ActionKind::Upgrade,
             "downgrade" => ActionKind::Downgrade,
+            RESTORE => ActionKind::Restore,
             _ => ActionKind::Command,
         }
     }
@@ -66,6 +75,19 @@ impl ActionKind {
 }
 
 impl Store {
+    /// Whether the commands of this action run inside `node`.
+    pub fn runs_inside(&self, action: &str, node: NodeId) -> bool {
+        self.spec(&self.group_of(node)).actions.get(action).is_some_and(|it| it.inside || action == RESTORE)
+    }
+
+    pub fn has_restore(&self) -> bool {
+        self.groups
+            .iter()
+            .map(|group| &group.actions)
+            .chain([&self.actions])
+            .any(|it| it.contains_key(RESTORE))
+    }
+
     /// The actions that the plan asks for, and that a run which draws actions must therefore carry out. The adapter's
     /// own may be left out.
     pub fn required_actions(&self) -> Vec<String> {

@@ -1,5 +1,6 @@
 //! Check commands: a team's own tests of the whole cluster, such as a comparison of its replicas.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -18,6 +19,10 @@ const LONGEST: Duration = Duration::from_secs(3600);
 pub struct Check {
     /// `node` is the first member that serves clients, and `nodes` are the members of its group.
     pub run: Vec<Template>,
+    /// In place of a command: keys that are read through the adapter, each with the digest of its value. Runs write these
+    /// for `store.start_from`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub reads: BTreeMap<String, String>,
     /// How long one run of the command may take.
     #[serde(default = "default_timeout", with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -52,7 +57,11 @@ pub(crate) fn validate(plan: &Plan) -> Checked {
             !name.is_empty() && name.chars().all(|it| it.is_ascii_alphanumeric() || "-_".contains(it));
         require!(is_a_word, field, "give the check a name of letters, digits, `-` and `_`");
         let command = plan.check_command(name, &Topology::founded(&plan.store), |_| Ipv4Addr::LOCALHOST)?;
-        require!(!command.is_empty(), format!("{field}.run"), "give the program to run");
+        require!(
+            command.is_empty() != check.reads.is_empty(),
+            format!("{field}.run"),
+            "give the program to run"
+        );
         let has_timeout = !check.timeout.is_zero() && check.timeout <= LONGEST;
         require!(has_timeout, format!("{field}.timeout"), "give a time above 0, and of up to 1 hour");
         require!(check.settle <= LONGEST, format!("{field}.settle"), "give a time of up to 1 hour");

@@ -32,7 +32,12 @@ impl Plan {
             PlanError::at(file.display().to_string(), format!("{error}; give the path of a plan in TOML"))
         })?;
         let mut plan = Plan::parse(&text, file, overrides)?;
-        plan.store.find_shipped(file).map_err(|plan_error| plan_error.located(file, &text))?;
+        let store = &mut plan.store;
+        (store
+            .ship_saved_disks(file)
+            .and_then(|()| store.find_shipped(file))
+            .and_then(|()| store.read_saved_keys()))
+        .map_err(|plan_error| plan_error.located(file, &text))?;
         plan.workload.load_model(file).map_err(|plan_error| plan_error.located(file, &text))?;
         Ok(plan)
     }

@@ -76,7 +76,7 @@ fn is_template(path: &str) -> bool {
     let (["store", "groups", _, field @ ..] | ["store", field @ ..]) = &parts[..] else { return false };
     matches!(
         field,
-        ["command" | "args" | "env" | "files" | "init" | "readiness" | "setup" | "leads"]
+        ["command" | "args" | "env" | "files" | "init" | "repair" | "readiness" | "setup" | "leads"]
             | ["actions", _, "run" | "probe"]
             | ["checks", _, "run"]
     )

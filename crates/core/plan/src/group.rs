@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ActionCommands, FaultKind, Plan, Store, Template, Tolerance};
 
+/// How many builds a group may have, if they have different images. Each is mounted in every node.
+pub const MAX_BUILD_IMAGES: usize = 16;
+
 /// One kind of node. A field that `[store]` has too means the same here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -52,6 +55,8 @@ pub struct Group {
     pub after: Vec<String>,
     #[serde(default)]
     pub init: Vec<Template>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub repair: Vec<Template>,
     #[serde(default)]
     pub readiness: Vec<Template>,
     #[serde(default)]
@@ -64,6 +69,8 @@ pub struct Group {
     pub spares: u16,
     #[serde(default)]
     pub builds: Vec<String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub build_images: BTreeMap<String, String>,
     #[serde(default)]
     pub actions: BTreeMap<String, ActionCommands>,
     /// The faults that this group tolerates. By default, `store.tolerates`.
@@ -88,6 +95,15 @@ pub struct NodeGroup {
 
 fn yes() -> bool {
     true
+}
+
+impl Group {
+    /// The group with the image of the build that has this index.
+    pub fn at_build(mut self, build: usize) -> Group {
+        self.image =
+            self.builds.get(build).and_then(|name| self.build_images.get(name)).cloned().or(self.image);
+        self
+    }
 }
 
 impl NodeGroup {
@@ -185,11 +201,13 @@ impl Store {
             exempt: Vec::new(),
             after: Vec::new(),
             init: self.init.clone(),
+            repair: self.repair.clone(),
             readiness: self.readiness.clone(),
             setup: self.setup.clone(),
             leads: Vec::new(),
             spares: self.spares,
             builds: self.builds.clone(),
+            build_images: self.build_images.clone(),
             actions: self.actions.clone(),
             tolerates: None,
         }])

@@ -3,9 +3,13 @@
 use std::net::Ipv4Addr;
 use std::path::{Component, Path};
 
-use crate::action::{ADD_MEMBER, REMOVE_MEMBER};
+use history::GroupModel;
+
+use crate::action::{ADD_MEMBER, BACKUP, REMOVE_MEMBER, RESTORE};
 use crate::rules::{Checked, MAX_NODES, require};
-use crate::{ActionKind, Adapter, Group, NodeGroup, Plan, PlanError, Store, Tolerance, Topology};
+use crate::{
+    ActionKind, Adapter, Group, MAX_BUILD_IMAGES, NodeGroup, Plan, PlanError, Store, Tolerance, Topology,
+};
 
 /// With fewer nodes, no quorum would be left to confirm that a member was added.
 const MIN_NODES_FOR_MEMBERSHIP: u16 = 3;
@@ -29,8 +33,10 @@ pub(crate) fn check(plan: &Plan) -> Checked {
         actions(store, &spec, &path)?;
         file_names(&path, spec.files.keys())?;
         templates(plan, group, &spec, &path)?;
+        restore(plan, &spec, &path)?;
+        repair(group, &spec, &path)?;
     }
-    Ok(())
+    crate::saved_disks::validate(plan)
 }
 
 fn only_in_groups(store: &Store) -> Checked {
@@ -41,6 +47,8 @@ fn only_in_groups(store: &Store) -> Checked {
         ("image", store.image.is_some()),
         ("volumes", !store.volumes.is_empty()),
         ("init", !store.init.is_empty()),
+        ("repair", !store.repair.is_empty()),
+        ("build_images", !store.build_images.is_empty()),
         ("readiness", !store.readiness.is_empty()),
         ("setup", !store.setup.is_empty()),
         ("spares", store.spares > 0),
@@ -88,6 +96,12 @@ fn image(spec: &Group, path: &str) -> Checked {
     );
     require!(has_image || spec.volumes.is_empty(), volumes, "only an `image` has volumes; write under /data");
     require!(spec.volumes.iter().all(|volume| volume.starts_with('/')), volumes, "give absolute paths");
+    for build in spec.build_images.keys() {
+        let field = format!("{path}.build_images.{build}");
+        require!(spec.builds.contains(build), field, "no build has this name; add it to `builds`");
+        require!(has_image, field, "give the other builds an `image` too");
+        require!(spec.builds.len() <= MAX_BUILD_IMAGES, field, "give at most {MAX_BUILD_IMAGES} `builds`");
+    }
     Ok(())
 }
 
@@ -118,7 +132,25 @@ fn actions(store: &Store, spec: &Group, path: &str) -> Checked {
     for (name, commands) in &spec.actions {
         let (field, kind) = (format!("{path}.actions.{name}"), ActionKind::of(name));
         let has_commands = !commands.run.is_empty();
-        require!(has_commands != commands.probe.is_empty(), field, "give both `run` and `probe`, or neither");
+        if kind == ActionKind::Restore {
+            continue;
+        }
+        let is_tested_by_restore = name == BACKUP && store.has_restore();
+        require!(
+            has_commands != commands.probe.is_empty() || has_commands && is_tested_by_restore,
+            field,
+            "give both `run` and `probe`, or neither"
+        );
+        require!(
+            commands.inside || !is_tested_by_restore,
+            field,
+            "a restore finds only what a command inside a node left in /shared; add `inside = true`"
+        );
+        require!(
+            !commands.inside || has_commands && kind == ActionKind::Command,
+            format!("{field}.inside"),
+            "only an action with commands of its own, and which changes no member, can run inside a node; remove this"
+        );
         if kind.is_rolling() {
             require!(!has_commands, field, "Faultline carries this out itself; write `{name} = {{}}`");
             let has_builds = kind == ActionKind::Restart || spec.builds.len() > 1;
@@ -157,6 +189,40 @@ fn actions(store: &Store, spec: &Group, path: &str) -> Checked {
     Ok(())
 }
 
+fn restore(plan: &Plan, spec: &Group, path: &str) -> Checked {
+    if !plan.store.has_restore() {
+        return Ok(());
+    }
+    let field = format!("{path}.actions.{RESTORE}");
+    require!(
+        spec.actions
+            .get(RESTORE)
+            .is_some_and(|commands| !commands.run.is_empty() && commands.probe.is_empty()),
+        field,
+        "a restore wipes every node; give each group the `run` that fills an empty disk, and no `probe`"
+    );
+    require!(
+        plan.store.action_names().contains(BACKUP),
+        field,
+        "there is nothing to restore; declare the action {BACKUP}"
+    );
+    require!(
+        matches!(plan.workload.model.group(), Some(GroupModel::Eventual(it)) if it.max_staleness.is_some()),
+        field,
+        "only one model knows what a restore may lose; set workload.model = {{ name = \"eventual\", max_staleness = \"0s\" }}"
+    );
+    Ok(())
+}
+
+fn repair(group: &NodeGroup, spec: &Group, path: &str) -> Checked {
+    require!(
+        spec.repair.is_empty() || group.tolerates.damaged_disks > 0,
+        format!("{path}.repair"),
+        "no disk is ever damaged, so this would never run; set `damaged_disks` under [store.tolerates]"
+    );
+    Ok(())
+}
+
 fn file_names<'a>(path: &str, names: impl Iterator<Item = &'a String>) -> Checked {
     for name in names {
         let inside = ["/data/", "/config/"].iter().find_map(|root| name.strip_prefix(root)).unwrap_or(name);
@@ -179,7 +245,7 @@ fn templates(plan: &Plan, group: &NodeGroup, spec: &Group, path: &str) -> Checke
             format!("{path}.command"),
             "give the program that runs a node"
         );
-        first.readiness().and(first.setup()).and(later.readiness()).and(later.leads())?;
+        first.readiness().and(first.setup()).and(later.readiness()).and(later.leads()).and(later.repair())?;
         for name in spec.actions.keys() {
             later.action(name).and(later.action_probe(name, "1"))?;
         }
@@ -188,7 +254,8 @@ fn templates(plan: &Plan, group: &NodeGroup, spec: &Group, path: &str) -> Checke
                 render(&Topology { builds: [(node, build)].into(), ..founded.clone() }).launch()?;
             let original = later.launch()?;
             require!(
-                (upgraded.command, upgraded.env) != (original.command, original.env),
+                (upgraded.command, upgraded.env) != (original.command, original.env)
+                    || !spec.build_images.is_empty(),
                 format!("{path}.builds"),
                 "an upgrade would change nothing; use {{{{ node.build }}}} in `command` or `env`"
             );

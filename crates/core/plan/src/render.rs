@@ -134,7 +134,12 @@ impl Plan {
             let groups: BTreeMap<_, _> = store.groups().into_iter().map(by_name).collect();
             scope = scope.with(context! { groups });
         }
-        Renderer { store, spec: store.spec(&own), path: store.path_of(&own), scope }
+        Renderer {
+            store,
+            spec: store.spec(&own).at_build(topology.build_of(node)),
+            path: store.path_of(&own),
+            scope,
+        }
     }
 }
 
@@ -166,7 +171,12 @@ impl Renderer<'_> {
     }
 
     pub fn setup(&self) -> Result<Vec<String>, PlanError> {
-        self.command("setup", &self.spec.setup, &self.scope)
+        let templates = if self.store.start_from.is_some() { &[][..] } else { &self.spec.setup };
+        self.command("setup", templates, &self.scope)
+    }
+
+    pub fn repair(&self) -> Result<Vec<String>, PlanError> {
+        self.command("repair", &self.spec.repair, &self.scope)
     }
 
     pub fn leads(&self) -> Result<Vec<String>, PlanError> {

@@ -15,8 +15,12 @@ const RETENTION_PER_JUMP: u32 = 4;
 impl Plan {
     /// The model that the history is held to. A log's `retention` is shortened by what the clock faults can add to the age
     /// of a message. Jumps that span all of it would excuse every loss, so then a pass must hold without their help,
-    /// until the run knows when they were.
+    /// until the run knows when they were. The same goes for restores.
     pub fn checked_model(&self) -> Model {
+        if let Some(GroupModel::Eventual(settings)) = self.workload.model.group() {
+            let (restores_unknown, restores) = (self.store.has_restore(), Default::default());
+            return history::eventual::Settings { restores_unknown, restores, ..settings }.into();
+        }
         let Some((settings, retention)) = self.log_with_retention() else { return self.workload.model };
         let left = retention.checked_sub(self.span_of_jumps()).filter(|left| !left.is_zero());
         let retention = Some(self.least_true_time(left.unwrap_or(retention)));

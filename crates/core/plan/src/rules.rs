@@ -12,7 +12,7 @@ use crate::group_rules;
 use crate::template::NODE_NAMES;
 use crate::{
     Adapter, Anchor, Cue, Distribution, Event, ExpectedExit, Fault, FaultKind, Mix, Names, Occurrence, Plan,
-    PlanError, Role, Script, Step, Tester, Waits,
+    PlanError, Role, Script, Step, Tester, ValueSize, Waits,
 };
 
 pub(crate) const MAX_NODES: u16 = 1000;
@@ -142,7 +142,7 @@ fn workload(plan: &Plan) -> Checked {
     );
     require!(load.audit_queues < Some(1 << 40), "workload.audit_queues", "give at most a trillion");
     require!((0.0..=1.0).contains(&load.leader_share), "workload.leader_share", "give a share from 0 to 1");
-    require!(load.usual_value_size() <= 1 << 20, "workload.value_size", "give at most \"1 MiB\"");
+    value_sizes(plan)?;
     for (field, length) in [("workload.timeout", load.timeout), ("workload.duration", load.duration)] {
         require!(!length.is_zero() && length <= LONGEST, field, "give more than 0 and at most 30 days");
     }
@@ -150,6 +150,28 @@ fn workload(plan: &Plan) -> Checked {
         let usable = exponent > 0.0 && exponent <= 10.0;
         require!(usable, "workload.distribution", "give an exponent above 0 and up to 10, such as 0.99");
     }
+    Ok(())
+}
+
+fn value_sizes(plan: &Plan) -> Checked {
+    const FIELD: &str = "workload.value_size";
+    const MAX_BYTES_IN_FLIGHT: u64 = 4 << 30;
+    let (load, largest) = (&plan.workload, plan.workload.value_sizes().most);
+    if largest <= ValueSize::LARGE {
+        return Ok(());
+    }
+    require!(largest <= ValueSize::LARGEST, FIELD, "give at most \"64 MiB\"");
+    require!(
+        load.model != Model::Append && matches!(load.model.group(), None | Some(GroupModel::Eventual(_))),
+        FIELD,
+        "a reply of this model may hold many values; give at most \"1 MiB\", or use `register`, `eventual` or a queue"
+    );
+    let most = MAX_BYTES_IN_FLIGHT / largest * u64::from(plan.role_counts().drivers);
+    require!(
+        u64::from(load.workers) <= most,
+        FIELD,
+        "each worker may hold a value of this size; give smaller ones, or set workload.workers to at most {most}"
+    );
     Ok(())
 }
 
@@ -465,7 +487,9 @@ fn step(
         field,
         "store.tolerates allows a {kind} on {tolerated} nodes at once; name fewer"
     );
-    if let Fault::Action { name, .. } = &fault {
+    if let Fault::Action { name, nodes } = &fault {
+        let is_whole = name != crate::RESTORE || nodes.len() == usize::from(plan.store.nodes);
+        require!(is_whole, field, "a restore replaces the whole cluster's data; write `nodes = \"all\"`");
         let names = plan.store.action_names();
         require!(
             names.contains(name),

@@ -46,6 +46,19 @@ pub struct Store {
     /// a wipe.
     #[serde(default)]
     pub init: Vec<Template>,
+    /// A command that runs in a node before its store is started again, if that has exited on a disk that a fault damaged.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub repair: Vec<Template>,
+    /// A folder of saved disks, which the nodes start from in place of `init` and `setup`. See `tester.save_disks`.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "crate::saved_disks::unless_empty"
+    )]
+    pub start_from: Option<PathBuf>,
+    /// The store's number for the run's key `k0`. Runs write this, so that they use no key that is on the saved disks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_key: Option<u64>,
     /// A command that is run for each node from a client's machine, and exits with 0 once that node is ready.
     /// The adapter is asked too.
     #[serde(default)]
@@ -60,6 +73,9 @@ pub struct Store {
     /// Values for `{{ node.build }}`, oldest first. Nodes begin with the first, and the action `upgrade` moves them on.
     #[serde(default)]
     pub builds: Vec<String>,
+    /// By the name of a build, the image that it has in place of `image`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub build_images: BTreeMap<String, String>,
     /// Operator actions, by name, for the kind of fault `action`.
     // These, `spares` and `builds` reach the bugs that need a change of members, a compaction or an upgrade: about one
     // in six of 88 published ones. Empty by default, since the commands differ for each store. Declare those that the
@@ -311,7 +327,8 @@ pub struct ImagePin {
 impl Store {
     /// The references of all the groups' images.
     pub fn images(&self) -> BTreeSet<String> {
-        self.groups.iter().map(|group| &group.image).chain([&self.image]).flatten().cloned().collect()
+        let specs = self.groups().into_iter().map(|group| self.spec(&group));
+        specs.flat_map(|spec| spec.image.into_iter().chain(spec.build_images.into_values())).collect()
     }
 
     /// `None` if the group has no image, or that has not been pulled.

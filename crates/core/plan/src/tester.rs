@@ -66,6 +66,11 @@ pub struct Tester {
     #[serde(serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub keep_disks: ByteSize,
+    /// Whether every node's disk is saved at the end, in `disks/final`, for a later run's `store.start_from`.
+    // On, a later release can be tested on this one's data. Off because it keeps up to `keep_disks` for each node of
+    // every run. Turn it on for a run whose data is wanted. See journal/commands-inside-nodes.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub save_disks: bool,
     /// The most that one recorder may store. By default, whatever its disk holds.
     // A limit keeps the record from filling a shared disk; no gain was measured. Off because a run ends without a pass
     // once its recorders are full. Set it on a disk that other work needs. No journal entry covers the choice;
@@ -158,6 +163,7 @@ impl Default for Tester {
             keep_payloads: false,
             keep_certificates: true,
             keep_disks: ByteSize::mib(256),
+            save_disks: false,
             recorder_limit: None,
             key_timeout: Duration::from_secs(30),
             key_memory: ByteSize::gib(1),

@@ -50,6 +50,57 @@ pub struct Offset {
     pub nanos: i64,
 }
 
+/// The sizes of a run's values, in bytes: `"16 B..64 MiB"`, or `"4 KiB"` for always the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ValueSize {
+    pub least: u64,
+    pub most: u64,
+}
+
+impl ValueSize {
+    /// Larger values than this work with only some models, and only an excerpt of a damaged one is recorded.
+    pub const LARGE: u64 = 1 << 20;
+    pub const LARGEST: u64 = 64 << 20;
+}
+
+impl FromStr for ValueSize {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (least, most) = text.split_once("..").unwrap_or((text, text));
+        let parse = |part: &str| {
+            let size = part.trim().parse::<ByteSize>().map(|size| size.as_u64());
+            size.map_err(|error| {
+                format!("{error}; write a size like \"4 KiB\" or a range like \"16 B..8 MiB\"")
+            })
+        };
+        match (parse(least)?, parse(most)?) {
+            (least, most) if least <= most => Ok(ValueSize { least, most }),
+            _ => Err(format!("this range runs backwards; write \"{most}..{least}\"")),
+        }
+    }
+}
+
+impl Serialize for ValueSize {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.least == self.most {
+            true => exact_size(&ByteSize(self.least), serializer),
+            false => serializer.collect_str(&format_args!("{} B..{} B", self.least, self.most)),
+        }
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for ValueSize {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let written = serde_json::Value::deserialize(deserializer)?;
+        // A plain number is a count of bytes.
+        written
+            .as_str()
+            .map_or_else(|| written.to_string().parse(), str::parse)
+            .map_err(serde::de::Error::custom)
+    }
+}
+
 written_as_text!(Between, "Between");
 written_as_text!(Offset, "Offset");
 

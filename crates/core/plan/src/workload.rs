@@ -3,13 +3,12 @@
 use std::path::Path;
 use std::time::Duration;
 
-use bytesize::ByteSize;
 use history::{GroupModel, Model};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::ValueSize;
 use crate::adapter::Revisions;
-use crate::units::exact_limit;
 use crate::{Adapter, Plan, PlanError};
 
 /// The allowance where a queue costs nothing until it is used: far more than any schedule of faults can use
@@ -52,10 +51,10 @@ pub struct Workload {
     // witness after 10 s. Off for other adapters, since a store that does not promise the rules would be blamed. Turn
     // it on if the store promises those of docs/models/revisions.md. See journal/revisions-and-weak-reads.md.
     pub revisions: Option<bool>,
-    /// The size of each value that is written. By default 32 B, and up to 2 KiB for a few if the load may `vary`.
-    #[serde(serialize_with = "exact_limit")]
+    /// The size of each value that is written, or a range such as "16 B..8 MiB". By default 32 B, and up to 2 KiB for a
+    /// few if the load may `vary`.
     #[schemars(with = "Option<String>")]
-    pub value_size: Option<ByteSize>,
+    pub value_size: Option<ValueSize>,
     /// How long a client waits before it calls the outcome unknown.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
@@ -128,9 +127,9 @@ impl Workload {
         Ok(())
     }
 
-    /// The size of most values, in bytes.
-    pub fn usual_value_size(&self) -> u64 {
-        self.value_size.map_or(32, |size| size.as_u64())
+    /// The sizes of values, leaving aside the few longer ones that `vary` adds.
+    pub fn value_sizes(&self) -> ValueSize {
+        self.value_size.unwrap_or(ValueSize { least: 32, most: 32 })
     }
 
     /// The plan's mix, or else its model's.

@@ -87,7 +87,7 @@ pub enum Answer {
 /// What a store returned, when that is no valid payload. It equals no value that was ever written,
 /// and keeps the bytes, escaped, up to a mebibyte of them.
 pub fn damaged(bytes: &[u8]) -> Value {
-    Value::of_bytes(bytes)
+    Value::of_bytes(&bytes[..bytes.len().min((1 << 20) + 1)])
 }
 
 /// The bytes that the text of a [`damaged`] value stands for.

@@ -18,6 +18,8 @@ pub fn exit_id(id: u64) -> String {
 
 /// The folder for copies of failed nodes' disks, within a run's folder.
 pub const SAVED_DISKS: &str = "disks";
+/// The folder, in a run's, of every node's disk at the end. A later run can start from it.
+pub const FINAL_DISKS: &str = "disks/final";
 
 /// The bytes that a node logged between two polls of its log's length.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,8 +4,12 @@
 //! writer, and a change to any byte or to its length is recognised on sight. It is printable, so
 //! that it survives any protocol and can be found in a store's logs.
 
+mod excerpt;
+
 use history::Value;
-use plan::Workload;
+use plan::{ValueSize, Workload};
+
+pub use self::excerpt::DamagedValue;
 
 /// A run's values stay below 2^52.
 const DIGITS: usize = 13;
@@ -20,28 +24,38 @@ const SAMPLE: usize = 64;
 const LONG_ONE_IN: u64 = 32;
 /// A long value is up to 2 to this power times the usual size, with each doubling as likely as any other.
 const MAX_DOUBLINGS: u64 = 6;
+/// In a run of large values, only an excerpt is recorded of a damaged one that is longer than this.
+const LONGEST_KEPT_WHOLE: usize = 4096;
 
 /// Makes and recognises a run's payloads.
 #[derive(Clone, Copy, Debug)]
 pub struct Payloads {
     size: usize,
+    /// The end of the range of sizes that begins at `size`.
+    largest: usize,
     varies: bool,
 }
 
 impl Payloads {
     pub fn of(workload: &Workload) -> Payloads {
         let varies = workload.vary && workload.value_size.is_none();
-        Payloads { varies, ..Payloads::of_size(workload.usual_value_size() as usize) }
+        let ValueSize { least, most } = workload.value_sizes();
+        Payloads { varies, largest: SHORTEST.max(most as usize), ..Payloads::of_size(least as usize) }
     }
 
     pub fn of_size(size: usize) -> Payloads {
-        Payloads { size: size.max(SHORTEST), varies: false }
+        Payloads { size: size.max(SHORTEST), largest: size.max(SHORTEST), varies: false }
     }
 
     /// A payload's size. It depends only on the value, so a payload of any other length is recognised as
     /// damaged.
-    fn size_of(self, value: i64) -> usize {
+    pub fn size_of(self, value: i64) -> usize {
         let hash = mix(value as u64);
+        if self.largest > self.size {
+            let doublings = self.largest.div_ceil(self.size).next_power_of_two().ilog2();
+            let least = self.size << (hash as u32 % doublings);
+            return least + (hash >> 32) as usize % (least.min(self.largest - least) + 1);
+        }
         if !self.varies || !hash.is_multiple_of(LONG_ONE_IN) {
             return self.size;
         }
@@ -51,9 +65,15 @@ impl Payloads {
 
     /// Replaces the contents of `payload`.
     pub fn write(self, value: i64, payload: &mut Vec<u8>) {
+        self.write_start(value, usize::MAX, payload);
+    }
+
+    /// As [`write`](Self::write), but only up to `limit` bytes.
+    pub fn write_start(self, value: i64, limit: usize, payload: &mut Vec<u8>) {
+        let (size, mut words) = (self.size_of(value).min(limit), filler(value));
         payload.clear();
+        payload.reserve(size + FILLER_PER_WORD);
         payload.extend((0..DIGITS).rev().map(|digit| HEX[(value >> (4 * digit)) as usize & 15]));
-        let (size, mut words) = (self.size_of(value), filler(value));
         while payload.len() < size {
             payload.extend_from_slice(&words());
         }
@@ -62,7 +82,14 @@ impl Payloads {
 
     /// What a store returned: the value of a whole payload, or else the damaged bytes themselves.
     pub fn read(self, bytes: &[u8]) -> Value {
-        self.recognise(bytes).map_or_else(|| record::damaged(bytes), Value::Int)
+        self.recognise(bytes).map_or_else(|| self.damaged(bytes), Value::Int)
+    }
+
+    fn damaged(self, bytes: &[u8]) -> Value {
+        match self.largest as u64 > ValueSize::LARGE && bytes.len() > LONGEST_KEPT_WHOLE {
+            true => DamagedValue::of(bytes, self).to_value(),
+            false => record::damaged(bytes),
+        }
     }
 
     /// Replaces a value that is about to be sent with its payload.
@@ -78,6 +105,10 @@ impl Payloads {
             *value = number.to_string().as_str().into();
         } else if let Some(number) = self.recognise(value.as_bytes()) {
             *value = Value::Int(number);
+        } else if let Value::Text(text) = value
+            && text.len() > LONGEST_KEPT_WHOLE
+        {
+            *value = self.damaged(&record::damaged_bytes(text));
         }
     }
 
@@ -87,7 +118,7 @@ impl Payloads {
         let (digits, rest) = damaged.split_at_checked(DIGITS)?;
         let named = digits.iter().fold(0, |value, &digit| value << 4 | nibble(digit).unwrap_or(0));
         let with_digit = |digit: usize, nibble: i64| named & !(15 << (4 * digit)) | nibble << (4 * digit);
-        let rest = &rest[..rest.len().min(self.size - DIGITS).min(SAMPLE)];
+        let rest = &rest[..rest.len().min(self.largest - DIGITS).min(SAMPLE)];
         let agreement = |&value: &i64| {
             let filler = std::iter::repeat_with(filler(value)).flatten();
             filler.zip(rest).filter(|(ours, theirs)| ours == *theirs).count()
@@ -106,6 +137,11 @@ impl Payloads {
         let mut words = filler(value);
         rest.chunks(FILLER_PER_WORD).all(|chunk| words().starts_with(chunk)).then_some(value)
     }
+}
+
+/// Identifies what a key holds, in 32 hexadecimal digits of its BLAKE3 hash.
+pub fn payload_digest(bytes: &[u8]) -> String {
+    blake3::hash(bytes).to_hex()[..32].to_owned()
 }
 
 fn nibble(digit: u8) -> Option<i64> {

@@ -32,7 +32,7 @@ use crate::reply_body::ReplyBody;
 
 pub use tonic::{Code, Status};
 
-const REPLY_LIMIT: usize = 64 << 20;
+const REPLY_LIMIT: usize = 65 << 20;
 
 /// A request, and the method that answers it.
 pub trait Method: prost::Message + 'static {

@@ -73,6 +73,18 @@ impl Beneath {
 
     /// The regular files under `directory`, in no order. What its owner removes or replaces meanwhile is left out.
     pub fn files(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
+        self.walk(directory, |_| {})
+    }
+
+    /// The directories under `directory` that hold no regular file and no directory.
+    pub(crate) fn empty_directories(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
+        let mut empty = Vec::new();
+        self.walk(directory, |path| empty.extend((path != directory).then(|| path.to_owned())))?;
+        Ok(empty)
+    }
+
+    /// Returns the regular files.
+    fn walk(&self, directory: &Path, mut visit_empty: impl FnMut(&Path)) -> io::Result<Vec<PathBuf>> {
         let (mut files, mut directories) = (Vec::new(), vec![directory.to_owned()]);
         let mut previous: Option<(PathBuf, Beneath)> = None;
         while let Some(path) = directories.pop() {
@@ -85,6 +97,7 @@ impl Beneath {
                 Err(error) if has_changed(&error) => continue,
                 directory => directory?,
             };
+            let found_before = files.len() + directories.len();
             for entry in directory.entries()? {
                 match entry {
                     Ok((name, FileType::Directory)) => directories.push(path.join(name)),
@@ -92,6 +105,9 @@ impl Beneath {
                     Err(error) if !has_changed(&error) => return Err(error),
                     _ => {}
                 }
+            }
+            if files.len() + directories.len() == found_before {
+                visit_empty(&path);
             }
             previous = Some((path, directory));
         }

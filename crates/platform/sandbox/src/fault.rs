@@ -17,6 +17,9 @@ pub const NOTHING_TO_DAMAGE: &str = "the store has written nothing to damage";
 /// Part of the evidence of a kill that found the store dead.
 pub const NOTHING_TO_KILL: &str = "there was nothing to kill";
 
+/// The evidence of [`NodeCommand::Poll`] until the command has ended.
+pub const COMMAND_IS_RUNNING: &str = "the command is still running";
+
 /// Something done to a node. Each is followed by its own probe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Action {
@@ -84,6 +87,21 @@ pub enum Action {
     InjectDiskFault(DiskFault),
     /// Confirmed once no request is held and a canary's succeed, whether or not the fault was in force.
     HealDiskFault(DiskFaultKind),
+    Command(NodeCommand),
+}
+
+/// An operator's command inside a node. Unlike the store, it sees [`SHARED`](crate::SHARED).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeCommand {
+    /// Starts a command beside the running store, in place of any earlier one. It does not wait.
+    Begin(Vec<String>),
+    /// Confirmed once that command has exited with 0, and the evidence is what it printed.
+    Poll,
+    Cancel,
+    /// Wipes a stopped node. Its next start runs this command in place of `init`.
+    Restore(Vec<String>),
+    /// A stopped node's next start runs this command first, and then the store if the command succeeds.
+    Repair(Vec<String>),
 }
 
 /// The most that [`Action::SetClockRate`] can change a clock's rate by, either way.
@@ -130,6 +148,8 @@ pub struct Configuration {
     pub command: Vec<String>,
     pub env: BTreeMap<String, String>,
     pub rendered: BTreeMap<String, String>,
+    /// An index into [`Program::build_images`](crate::Program::build_images), if the node has those.
+    pub image: Option<usize>,
 }
 
 /// A state that a node should be in.

@@ -37,6 +37,7 @@ mod namespace;
 mod network;
 mod node;
 mod sandbox;
+mod shared_folder;
 mod spec;
 mod vsock;
 mod wait;
@@ -53,9 +54,9 @@ pub use capacity::ClusterSize;
 pub use events::{Firing, Reaction, Traced, Trigger, When};
 pub use exit::{STOP_TIMEOUT, WRAPPER_DELAY};
 pub use fault::{
-    Action, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind, DiskOperation, Effect,
-    Evidence, HoldScope, HoldState, MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, Party,
-    Resets, Rule, StandingLink, State, Status,
+    Action, COMMAND_IS_RUNNING, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind,
+    DiskOperation, Effect, Evidence, HoldScope, HoldState, MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE,
+    NOTHING_TO_KILL, NodeCommand, Party, Resets, Rule, StandingLink, State, Status,
 };
 pub use inside::{
     Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,
@@ -73,9 +74,10 @@ pub use network::{PathQuality, TunnelProbe};
 pub use node::Interrupter;
 pub use results::{Exit, ExitStatus};
 pub use sandbox::Sandbox;
+pub use shared_folder::SharedFolder;
 pub use spec::{
     CONFIG, ClockSpeed, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED, NodeSpec, Overlay,
-    Peer, Persistence, Program, SandboxSpec, Survival, User,
+    Peer, Persistence, Program, SHARED, SandboxSpec, Survival, UNPACK_DISK, User,
 };
 pub use vsock::deny_unconfined_vsock;
 pub use watchdog::{FatalError, Watchdog, WatchdogErrors};

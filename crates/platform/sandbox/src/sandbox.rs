@@ -20,7 +20,7 @@ use crate::network::{Network, probe_hold, probe_rules};
 use crate::node::{Interrupter, Node};
 use crate::{
     Action, ClientId, Clock, Condition, Evidence, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
-    Status, Traced, lock, wait,
+    SharedFolder, Status, Traced, lock, wait,
 };
 
 const MAX_CLIENTS: u16 = 65_000;
@@ -38,6 +38,7 @@ pub struct Sandbox {
     spec: SandboxSpec,
     nodes: Mutex<BTreeMap<NodeId, Arc<Mutex<Node>>>>,
     network: Mutex<Network>,
+    shared_folder: Mutex<SharedFolder>,
     interrupter: Interrupter,
 }
 
@@ -49,13 +50,21 @@ impl Sandbox {
             fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
             spec.host.hidden.push(folder.clone());
         }
+        let shared_folder = SharedFolder::in_sandbox(&spec.folder);
+        shared_folder.create()?;
         let network = Network::create(spec.nodes, spec.overlay)?;
         Ok(Sandbox {
+            shared_folder: Mutex::new(shared_folder),
             spec,
             nodes: Mutex::default(),
             network: Mutex::new(network),
             interrupter: Interrupter::default(),
         })
+    }
+
+    /// Calls `work` for one caller at a time.
+    pub fn with_shared_folder<T>(&self, work: impl FnOnce(&SharedFolder) -> T) -> T {
+        work(&lock(&self.shared_folder))
     }
 
     pub fn interrupter(&self) -> Interrupter {
@@ -230,5 +239,9 @@ impl Drop for Sandbox {
     fn drop(&mut self) {
         let nodes = self.nodes.get_mut().into_iter().flat_map(|nodes| nodes.values());
         nodes.filter_map(|node| node.lock().ok()).for_each(|node| node.request_exit());
+        lock(&self.nodes).clear();
+        if let Err(error) = crate::remove_tree(lock(&self.shared_folder).path()) {
+            tracing::warn!("cannot remove the shared folder: {error:#}");
+        }
     }
 }

@@ -18,6 +18,10 @@ pub const DATA: &str = "/data";
 pub const CONFIG: &str = "/config";
 /// Where a confined program sees its shipped files, read-only. It is first on the `PATH`.
 pub const FILES: &str = "/files";
+/// Where a [command inside a node](crate::NodeCommand) sees a folder that no fault reaches, and that lasts for the run.
+pub const SHARED: &str = "/shared";
+/// A built-in program for [`Program::init`]. It unpacks the saved disk that its argument names.
+pub const UNPACK_DISK: &str = "faultline:unpack-disk";
 
 /// The specification of a sandbox. It names paths on the host, so it must come from the agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +81,8 @@ pub struct Program {
     pub shipped: BTreeMap<String, PathBuf>,
     /// For a store: what it sees in place of the host's system directories.
     pub image: Option<Image>,
+    /// For a store whose builds have different images: those, as [`Configuration::image`](crate::Configuration) indexes them.
+    pub build_images: Vec<Image>,
 }
 
 /// An unpacked container image. It names a path on the host, so it must come from the agent.

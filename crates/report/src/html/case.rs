@@ -96,7 +96,7 @@ fn stored(names: &Names, run: &Run) -> Vec<(Html, String)> {
     let payloads = Payloads::of(&run.facts.plan.workload);
     let bytes = |(value, name): (&Value, _)| {
         let (Value::Int(value), mut bytes) = (value, Vec::new()) else { return None };
-        payloads.write(*value, &mut bytes);
+        payloads.write_start(*value, STORED_BYTES + 1, &mut bytes);
         Some((Html::of(&name), clip(&String::from_utf8_lossy(&bytes), STORED_BYTES)))
     };
     names.values().filter_map(bytes).take(MAX_STORED).collect()

@@ -1,7 +1,7 @@
 //! A corrupt value, byte by byte beside what was written.
 
 use history::{Anomaly, OpId, Value};
-use results::Payloads;
+use results::{DamagedValue, Payloads};
 
 use crate::html::phrase::seen;
 use crate::html::sighting::Sighting;
@@ -10,6 +10,8 @@ use crate::html::words::count;
 
 const BYTES_IN_A_ROW: usize = 32;
 const MAX_ROWS: usize = 4;
+/// An excerpt in a result that was edited may have any offset.
+const MAX_OFFSET: usize = 1 << 40;
 
 pub struct Damage {
     pub summary: String,
@@ -35,7 +37,7 @@ impl Damage {
     /// A run keeps a value as text only when its bytes were no payload.
     pub fn find(sighting: &Sighting, run: &Run) -> Option<Damage> {
         let returned = sighting.ops.iter().flat_map(seen).find_map(|value| match value {
-            Value::Text(text) => Some(record::damaged_bytes(text)),
+            Value::Text(text) => Some(text),
             Value::Int(_) => None,
         });
         let Some(returned) = returned else {
@@ -45,44 +47,50 @@ impl Damage {
             return (sighting.violation.kind == Anomaly::CorruptValue).then_some(misplaced);
         };
         let payloads = Payloads::of(&run.facts.plan.workload);
-        let (original, mut written) = (payloads.original(&returned), Vec::new());
-        original.inspect(|&value| payloads.write(value, &mut written));
+        let (damaged, mut written) = (DamagedValue::parse(returned, payloads), Vec::new());
+        damaged.original.inspect(|&value| payloads.write(value, &mut written));
 
-        let differs = |at: usize| written.get(at) != returned.get(at);
-        let length = written.len().max(returned.len());
-        let row = |offset: usize| {
-            let bytes = |of: &[u8]| {
-                let byte =
-                    |at| Byte { value: of.get(at).copied(), differs: original.is_some() && differs(at) };
-                (offset..length.min(offset + BYTES_IN_A_ROW)).map(byte).collect()
-            };
-            Row {
-                offset,
-                written: original.map(|_| bytes(&written)).unwrap_or_default(),
-                returned: bytes(&returned),
+        let (mut rows, mut more_rows) = (Vec::new(), 0);
+        for (from, block) in damaged.blocks().filter(|&(from, _)| from <= MAX_OFFSET) {
+            let returned = |at: usize| block.get(at - from).copied();
+            let differs = |at: usize| written.get(at).copied() != returned(at);
+            // The rows go on past the last block to show what is missing.
+            let end = from + block.len();
+            let end = if end == damaged.length { end.max(written.len()) } else { end };
+            for offset in (from..end).step_by(BYTES_IN_A_ROW) {
+                let places = offset..end.min(offset + BYTES_IN_A_ROW);
+                let bytes = |of: &dyn Fn(usize) -> Option<u8>| {
+                    let byte =
+                        |at| Byte { value: of(at), differs: damaged.original.is_some() && differs(at) };
+                    places.clone().map(byte).collect()
+                };
+                match (places.clone().any(differs), rows.len()) {
+                    (false, _) => {}
+                    (true, MAX_ROWS) => more_rows += 1,
+                    (true, _) => rows.push(Row {
+                        offset,
+                        written: damaged
+                            .original
+                            .map(|_| bytes(&|at| written.get(at).copied()))
+                            .unwrap_or_default(),
+                        returned: bytes(&returned),
+                    }),
+                }
             }
-        };
-        let mut offsets =
-            (0..length).step_by(BYTES_IN_A_ROW).filter(|&at| (at..at + BYTES_IN_A_ROW).any(differs));
-        let rows = offsets.by_ref().take(MAX_ROWS).map(row).collect();
-        Some(Damage {
-            summary: summary(original, &written, &returned),
-            rows,
-            more_rows: offsets.count() as u64,
-        })
+        }
+        Some(Damage { summary: summary(&damaged, written.len()), rows, more_rows })
     }
 }
 
-fn summary(original: Option<i64>, written: &[u8], returned: &[u8]) -> String {
+fn summary(damaged: &DamagedValue, written: usize) -> String {
     let bytes = |how_many: usize| count(how_many as u64, "byte");
-    let Some(value) = original else {
-        return format!("The store returned {}, like nothing that was written.", bytes(returned.len()));
+    let Some(value) = damaged.original else {
+        return format!("The store returned {}, like nothing that was written.", bytes(damaged.length));
     };
-    let changed = written.iter().zip(returned).filter(|(ours, theirs)| ours != theirs).count();
     let changes = [
-        (changed, "changed"),
-        (written.len().saturating_sub(returned.len()), "missing from its end"),
-        (returned.len().saturating_sub(written.len()), "added to its end"),
+        (damaged.changed, "changed"),
+        (written.saturating_sub(damaged.length), "missing from its end"),
+        (damaged.length.saturating_sub(written), "added to its end"),
     ];
     let changes = changes.iter().filter(|(how_many, _)| *how_many > 0);
     let changes: Vec<String> = changes.map(|&(how_many, how)| format!("{} {how}", bytes(how_many))).collect();

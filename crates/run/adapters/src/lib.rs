@@ -25,6 +25,7 @@ mod redis_commands;
 mod refstore;
 mod request;
 mod retries;
+mod saved_keys;
 mod target;
 mod watch;
 mod weak_reads;
@@ -76,4 +77,12 @@ pub fn open(
             Arc::new(Program::new(target, move || launcher.launch_with(&command, &env)))
         }
     })
+}
+
+/// `adapter`, with its keys moved past those on the disks that the `store` starts from.
+pub fn past_saved_keys(adapter: Arc<dyn Adapter>, store: &plan::Store) -> Arc<dyn Adapter> {
+    match store.first_key {
+        Some(first) => Arc::new(saved_keys::Shifted { inner: adapter, first }),
+        None => adapter,
+    }
 }

@@ -100,8 +100,8 @@ impl Agent {
     /// Makes a node, with its store not yet started. It logs to `logs/n1.log` and so on.
     pub async fn add_node(&self, node: NewNode) -> anyhow::Result<()> {
         // Unpack the image first, because a large one takes longer than the timeout for adding a node.
-        if let Some(image) = node.image.clone() {
-            self.ask(image).await?;
+        for image in node.image.iter().chain(&node.build_images) {
+            self.ask(image.clone()).await?;
         }
         self.ask(node).await
     }
@@ -153,6 +153,23 @@ impl Agent {
     /// been done.
     pub async fn save_disk(&self, node: NodeId, limit: u64) -> anyhow::Result<()> {
         self.ask(SaveDisk(node, limit)).await
+    }
+
+    /// As [`Self::save_disk`], into [`results::FINAL_DISKS`].
+    pub async fn save_final_disk(&self, node: NodeId, limit: u64) -> anyhow::Result<()> {
+        self.ask(SaveFinalDisk(node, limit)).await
+    }
+
+    /// Replaces the [shared folder](sandbox::SharedFolder) of each of `others` with this machine's.
+    pub async fn copy_shared_folder_to(&self, others: &[Agent]) -> anyhow::Result<()> {
+        let (mut offset, mut has_ended) = (0, others.is_empty());
+        while !has_ended {
+            let chunk = self.ask(ExportShared(offset)).await?;
+            let imports = others.iter().map(|other| other.ask(ImportShared(offset, chunk.clone())));
+            futures::future::try_join_all(imports).await?;
+            (offset, has_ended) = (offset + chunk.len() as u64, chunk.is_empty());
+        }
+        Ok(())
     }
 
     pub async fn act(&self, nodes: &[NodeId], action: &Action) -> anyhow::Result<Vec<Evidence>> {

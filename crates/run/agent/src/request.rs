@@ -68,6 +68,8 @@ pub struct NewNode {
     /// As [`sandbox::NodeSpec::rendered`].
     pub rendered: BTreeMap<String, String>,
     pub image: Option<NodeImage>,
+    /// As [`sandbox::Program::build_images`].
+    pub build_images: Vec<NodeImage>,
     pub disk: Disk,
     pub settable_clock: bool,
     pub variable_clock_rate: bool,
@@ -88,13 +90,20 @@ pub struct NodeImage {
 }
 
 impl NodeImage {
-    fn of(store: &plan::Store, node: NodeId) -> anyhow::Result<Option<NodeImage>> {
-        let group = store.spec(&store.group_of(node));
+    fn of(store: &plan::Store, node: NodeId, build: usize) -> anyhow::Result<Option<NodeImage>> {
+        let group = store.spec(&store.group_of(node)).at_build(build);
         let Some(reference) = &group.image else { return Ok(None) };
         let Some(pin) = store.pin_of(&group) else {
             anyhow::bail!("the image {reference} has not been pulled")
         };
         Ok(Some(NodeImage { digest: pin.digest.parse()?, volumes: group.volumes }))
+    }
+
+    /// One for each of the node's builds, or none if they all have the same.
+    fn of_builds(store: &plan::Store, node: NodeId) -> anyhow::Result<Vec<NodeImage>> {
+        let group = store.spec(&store.group_of(node));
+        let builds = if group.build_images.is_empty() { 0 } else { group.builds.len() };
+        (0..builds).filter_map(|build| NodeImage::of(store, node, build).transpose()).collect()
     }
 }
 
@@ -102,13 +111,26 @@ impl NodeImage {
 pub fn configuration(plan: &Plan, node: NodeId, topology: &Topology) -> anyhow::Result<Configuration> {
     let plan::Launch { init, command, env, files } =
         plan.renderer(node, topology, sandbox::node_address).launch()?;
-    Ok(Configuration { init, command, env, rendered: files })
+    let init = match plan.store.saved_disk_of(node) {
+        Some(archive) if topology.founding && topology.members.contains(&node) => {
+            vec![sandbox::UNPACK_DISK.to_owned(), format!("{}/{archive}", sandbox::FILES)]
+        }
+        _ => init,
+    };
+    let has_build_images = !plan.store.spec(&plan.store.group_of(node)).build_images.is_empty();
+    Ok(Configuration {
+        init,
+        command,
+        env,
+        rendered: files,
+        image: has_build_images.then(|| topology.build_of(node)),
+    })
 }
 
 impl NewNode {
     /// The node as the plan defines it for a cluster of this `topology`, with an empty disk.
     pub fn of(plan: &Plan, id: NodeId, topology: &Topology) -> anyhow::Result<NewNode> {
-        let Configuration { init, command, env, rendered } = configuration(plan, id, topology)?;
+        let Configuration { init, command, env, rendered, .. } = configuration(plan, id, topology)?;
         let kinds = plan.faults.planned_kinds();
         let disk = disk_of(plan);
         let settable_clock = kinds.iter().any(|kind| kind.moves_clock());
@@ -118,7 +140,8 @@ impl NewNode {
             command,
             env,
             rendered,
-            image: NodeImage::of(&plan.store, id)?,
+            image: NodeImage::of(&plan.store, id, topology.build_of(id))?,
+            build_images: NodeImage::of_builds(&plan.store, id)?,
             disk,
             settable_clock,
             variable_clock_rate: kinds.contains(&FaultKind::ClockRate),
@@ -261,6 +284,9 @@ arguments! {
     Cost;
     DateLogs(Time);
     SaveDisk(NodeId, u64);
+    SaveFinalDisk(NodeId, u64);
+    ExportShared(u64);
+    ImportShared(u64, bytes::Bytes);
     ListFiles(RelativePath);
     OfferArchive(u64);
     DeleteRun(Team, RunId);
@@ -306,6 +332,9 @@ rpc::requests! {
     Cost => Vec<Usage>, within Duration::from_secs(10);
     DateLogs => ();
     SaveDisk => (), within SLOW;
+    SaveFinalDisk => (), within SLOW;
+    ExportShared => bytes::Bytes, within SLOW;
+    ImportShared => (), within SLOW;
     ListFiles => Vec<FileInfo>, within CONNECT_TIMEOUT;
     OfferArchive => bool, within CONNECT_TIMEOUT;
     DeleteRun => bool, within SLOW;

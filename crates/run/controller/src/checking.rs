@@ -125,6 +125,11 @@ impl Run {
             }
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
         }
+        if self.run_spec.plan.tester.save_disks
+            && let Err(error) = self.save_final_disks().await
+        {
+            result.run_verdict.note(format!("The disks were not saved: {error:#}."));
+        }
         // A fetch may take the result from this machine before it is archived. A full disk must not cost the result.
         if self.run_spec.mode == Mode::Fleet
             && let Err(error) = blocking(|| agent::archive::hash_record_and_evidence(self.run_dir.folder()))
@@ -305,6 +310,27 @@ impl Run {
         }
         fs::remove_file(to).ok();
         fs::hard_link(from.under(self.run_dir.folder()), to).with_context(|| format!("can't keep {from}"))
+    }
+
+    /// Kills every node before it copies any disk, so that the copies are of a state that the cluster was in.
+    async fn save_final_disks(&self) -> Result<()> {
+        let (layout, plan) = (self.machines.layout(), &self.run_spec.plan);
+        // The nemesis would start the nodes again.
+        for agent in self.machines.agents() {
+            for process in agent.processes().await?.iter().filter(|it| it.kind == RoleKind::Nemesis) {
+                agent.stop(&process.name).await?;
+            }
+        }
+        for place in &layout.places {
+            drop(self.machines.agent(&place.machine.name)?.act(&place.nodes, &sandbox::Action::Kill).await?);
+        }
+        for place in &layout.places {
+            let agent = self.machines.agent(&place.machine.name)?;
+            let save = |&node| agent.save_final_disk(node, plan.tester.keep_disks.as_u64());
+            try_join_all(place.nodes.iter().map(save)).await?;
+        }
+        self.gather_folders(&[results::SAVED_DISKS]).await;
+        blocking(|| crate::saved_keys::write(plan, self.run_dir.folder()))
     }
 
     /// Copies the logs and the disks of the failed nodes to the run's folder.

@@ -34,7 +34,8 @@ const MAX_BYTES_PER_S: u64 = 200 << 20;
 /// The bytes that a machine needs for the record, estimated from the plan's model and rate.
 pub(crate) fn disk_needed(plan: &Plan, mode: Mode, hosts_nodes: bool) -> u64 {
     let Plan { workload, tester, .. } = plan;
-    let payload = if tester.keep_payloads { workload.usual_value_size() / 2 } else { 0 };
+    let payload =
+        if tester.keep_payloads { workload.value_sizes().most.min(plan::ValueSize::LARGE) / 2 } else { 0 };
     let operations = u64::from(workload.rate).saturating_mul(workload.duration.as_secs());
     let one_copy = operations.saturating_mul(bytes_per_operation(plan) + payload);
     match mode {

@@ -31,6 +31,7 @@ mod provision;
 mod roles;
 mod run;
 mod run_spec;
+mod saved_keys;
 mod shares;
 #[cfg(test)]
 mod simulation;

@@ -71,7 +71,7 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
         }
     };
     tokio::select! {
-        failed = serve_as_given(context, adapters::open(&plan.store.adapter, target, launcher.clone())?, launcher) => failed,
+        failed = serve_as_given(context, adapters::past_saved_keys(adapters::open(&plan.store.adapter, target, launcher.clone())?, &plan.store), launcher) => failed,
         never = follow_membership => never,
     }
 }

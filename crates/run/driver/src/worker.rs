@@ -40,8 +40,10 @@ use crate::waits::Waits;
 /// A probe is delayed for at most the timeout divided by this, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
 
-/// The longest payload. What a read returns beyond that is not kept, so that it fits in a frame.
+/// No more of a payload is kept, so that it fits in a frame.
 const MAX_KEPT_BYTES: usize = 1 << 20;
+/// A worker frees a larger buffer after each request, so that memory follows the requests in flight.
+const MAX_IDLE_BUFFER: usize = 64 << 10;
 
 /// Completes when the write that a read chases has been answered.
 pub type WriteAnswered = oneshot::Receiver<()>;
@@ -153,6 +155,7 @@ impl Assignment {
                 if context.keep_payloads { kept(&response, &worker.value) } else { &[] },
             ),
         }
+        worker.free_large_buffers();
         let answer = withheld.unwrap_or(finish.answer);
         let client = client.ok().filter(|_| answer != Answer::Unknown);
         let mut report = Report { worker, job, id, answer, error_text, client };
@@ -171,6 +174,14 @@ impl Worker {
         }
         if let Intent::Cas { expect: Some(expect) } = intent {
             payloads.write(expect, &mut self.expect);
+        }
+    }
+
+    fn free_large_buffers(&mut self) {
+        for buffer in
+            [&mut self.value, &mut self.expect].into_iter().filter(|it| it.capacity() > MAX_IDLE_BUFFER)
+        {
+            *buffer = Vec::new();
         }
     }
 
@@ -351,10 +362,9 @@ pub fn misfit() -> Failure {
 
 /// The bytes that a plan with `keep_payloads` wants: those that were read, or else those sent.
 fn kept<'a>(response: &'a Result<Response, Failure>, sent: &'a [u8]) -> &'a [u8] {
-    match response {
-        Ok(Response::Value(Some(read)) | Response::Delivered(read)) => {
-            &read[..read.len().min(MAX_KEPT_BYTES)]
-        }
+    let bytes = match response {
+        Ok(Response::Value(Some(read)) | Response::Delivered(read)) => read,
         _ => sent,
-    }
+    };
+    &bytes[..bytes.len().min(MAX_KEPT_BYTES)]
 }

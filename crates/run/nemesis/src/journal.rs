@@ -24,7 +24,8 @@ pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
         episodes.extend(page);
         if last {
             let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
-            return Ok(Journal { episodes, incidents, given_up });
+            let restores = store.value(&crate::executor::node_commands::RESTORES).await?.unwrap_or_default();
+            return Ok(Journal { episodes, incidents, given_up, restores });
         }
     }
 }

@@ -141,6 +141,7 @@ fn n1(command: &[&str]) -> NewNode {
         env: [].into(),
         rendered: [].into(),
         image: None,
+        build_images: Vec::new(),
         disk: Disk::Directory,
         settable_clock: false,
         variable_clock_rate: false,

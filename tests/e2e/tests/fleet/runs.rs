@@ -179,3 +179,26 @@ async fn as_root_a_teams_own_model_reaches_the_fleet_in_its_plan() {
     let result = result(fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap());
     assert_eq!(result["verdict"], "pass", "{} {}", result["error"], result["reasons"]);
 }
+
+/// Each node has a machine of its own, so two of the three restore from a copy of the shared folder.
+#[tokio::test]
+async fn as_root_a_backup_reaches_every_nodes_machine_and_is_removed_with_its_run() {
+    let (fleet, plan) = (Fleet::up(6, 1), e2e::Scratch::default());
+    let example = fs::read_to_string(e2e::repository("examples/etcd-backup.toml")).unwrap();
+    plan.write(
+        "plan.toml",
+        &(example.replace("\nkinds =", "\n# kinds =") + "[tester]\nmachines = 3\nskew_limit = '5s'"),
+    );
+    let path = plan.path("plan.toml");
+    let mut command = fleet.command("team-red", &["run", path.to_str().unwrap(), "--duration=8s"]);
+    let result = result(command.stdout(Stdio::piped()).spawn().unwrap());
+    assert_eq!(result["verdict"], "pass", "{}", result["reasons"]);
+    let copies = || {
+        output(std::process::Command::new("find").arg(fleet.folder.root()).args([
+            "-ignore_readdir_race",
+            "-name",
+            "etcd.db",
+        ]))
+    };
+    eventually("no machine has the backup", async || copies().is_empty()).await;
+}

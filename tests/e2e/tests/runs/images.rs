@@ -129,3 +129,36 @@ fn a_hostile_or_damaged_image_is_refused_before_the_run_starts() {
     let refusal = image_dir.setup(&image, "").refusal();
     assert!(refusal.contains("contains `..`"), "{refusal}");
 }
+
+/// Upgrades n1 to an image with this `entry_point`, and then downgrades it.
+fn upgrade_to(entry_point: &str) -> e2e::Outcome {
+    let (old, new) = (ImageDir::new(), ImageDir::new());
+    new.0.write("entry", entry_point);
+    new.make("second");
+    let changes = format!(
+        r#"store.builds = ["old", "new"]
+        store.build_images.new = "oci:{}"
+        store.actions.downgrade = {{}}
+        workload.duration = "3s"
+        faults.scripts = [{{ name = "there and back", steps = [
+            {{ at = "0s", until = "500ms", fault.action = {{ name = "upgrade", nodes = "n1" }} }},
+            {{ at = "1s", until = "1500ms", fault.action = {{ name = "downgrade", nodes = "n1" }} }},
+        ] }}]"#,
+        new.0.path("layout").display()
+    );
+    old.setup(&format!("oci:{}", old.0.path("layout").display()), &changes).finish()
+}
+
+#[test]
+fn an_upgrade_changes_a_nodes_image_and_keeps_its_disk() {
+    let outcome = upgrade_to(&ENTRY_POINT.replace("$GREETING", "upgraded"));
+    outcome.assert_pass();
+    let expected = ["1234 /srv hello first", "1234 /srv upgraded first x", "1234 /srv hello first xx"];
+    assert_eq!(seen(&outcome, "n1")[..3], expected);
+}
+
+#[test]
+fn a_new_image_that_crashes_on_the_old_ones_data_is_a_store_failure() {
+    let crash_once = "[ -e /srv/state/crashed ] || { echo > /srv/state/crashed; exit 3; }\nexec ";
+    upgrade_to(&ENTRY_POINT.replace("exec ", crash_once)).assert_verdict(verdict::Verdict::StoreFailure);
+}

@@ -14,7 +14,7 @@ mod unique_ids;
 use std::fmt;
 use std::ops::Deref;
 
-use history::{Anomaly, Counts, KeyHistory, Listed, Moment, Op, Outcome};
+use history::{Anomaly, Counts, KeyHistory, Listed, Model, Moment, Op, Outcome};
 
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::{Diagnosis, Named};
@@ -29,6 +29,11 @@ const MAX_SUSPECTS_TO_MINIMIZE: usize = 64;
 pub(crate) trait Promise: Listed {
     /// Returns the certificate of `ops`. With [`Effort::Quick`] it may miss a flaw that is hard to find.
     fn judge(&self, ops: &[Typed<Self>], effort: Effort, budget: Budget) -> Result<Vec<u32>, Stop>;
+
+    /// Weaker settings that a violation must break, if there are any, and why a history between the two is undecided.
+    fn weakened(&self) -> Option<(Model, &'static str)> {
+        None
+    }
 
     /// See [`GroupRules`] for these three.
     fn measure(&self, _ops: &[Typed<Self>], _counts: &mut Counts) {}
@@ -115,7 +120,17 @@ fn unobserved(Coverage { counts, is_run, .. }: &Coverage) -> Option<String> {
 
 impl<P: Promise> GroupRules for P {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
-        check_by::<Key<P>>(history, limits)
+        match (check_by::<Key<P>>(history, limits), self.weakened()) {
+            (CheckResult::Illegal { explanation, .. }, Some((model, why))) => {
+                match check_by::<Key<P>>(KeyHistory { model, ..history }, limits) {
+                    CheckResult::Legal { .. } => {
+                        CheckResult::Undecided { reason: format!("{why}. {explanation}") }
+                    }
+                    check_result => check_result,
+                }
+            }
+            (check_result, _) => check_result,
+        }
     }
 
     fn count(&self, ops: &[Op], counts: &mut Counts) {

@@ -75,6 +75,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(skew_over_limit(&clock).filter(|_| !incidents::account_for_skew(facts, analysis)))
         .chain(listed(untimed_streams(facts, manifest, analysis)))
         .chain(closed_without_clock(manifest))
+        .chain(crate::restores::invalid_reasons(facts))
         .chain(timeline.hosts().hidden_server());
     let mut invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
     if invalid.is_empty() && record.gaps.is_empty() {
@@ -242,6 +243,7 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
     }
     notes.extend(coverage::rereads(facts));
     notes.extend(crate::clock_jumps::note(facts));
+    notes.extend(crate::restores::note(facts));
     notes.extend(masked_losses::note(facts.plan.workload.model, *writes));
     notes.extend(redelivery_note(facts, result));
     notes.extend(result.note_on_known_violations());

@@ -24,7 +24,7 @@ impl Rules<Call, Reply> for eventual::Settings {
 
     fn confirm_witness(&self, ops: &[Op], witness: &[Op]) -> Result<(), Rejection> {
         require_unique(ops)?;
-        confirmed_if(converges(self, &bound_by(ops, witness)).is_err())
+        confirmed_if(converges(&self.for_witnesses(), &bound_by(ops, witness)).is_err())
     }
 }
 
@@ -57,10 +57,24 @@ fn require_unique(ops: &[Op]) -> Result<(), Rejection> {
 
 fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
     let writes = writes(ops)?;
-    let last_start = Greatest::of(writes.values().map(|(write, end)| (*end, write.earliest())));
+    let mut last_start = (usize::MAX, Greatest(Vec::new()));
+    let mut by_end = Vec::from_iter(reads(ops));
+    if !settings.restores.is_empty() {
+        by_end.sort_by_key(|(read, _)| read.latest());
+    }
     let last_begun = Greatest::of(writes.values().map(|(write, _)| (write.earliest(), write.earliest())));
     let mut settled = FxHashMap::default();
-    for (read, value) in reads(ops) {
+    for (read, value) in by_end {
+        let restores = settings.restores.as_slice().iter().take_while(|it| it.from.exact() <= read.latest());
+        if last_start.0 != restores.clone().count() {
+            let lag = settings.max_staleness.unwrap_or(settings.converges_within);
+            let may_be_dropped = |&(end, start): &(Moment, Moment)| {
+                restores.clone().any(|it| end >= earlier(it.backup.exact(), lag) && start <= it.until.exact())
+            };
+            let spans = writes.values().map(|(write, end)| (*end, write.earliest()));
+            last_start = (restores.clone().count(), Greatest::of(spans.filter(|span| !may_be_dropped(span))));
+        }
+        let last_start = &last_start.1;
         let is_settled = *read.call == Call::SettledRead;
         if let Some(staleness) = if is_settled { Some(Duration::ZERO) } else { settings.max_staleness } {
             let due = last_start.before(earlier(read.earliest(), staleness));

@@ -8,6 +8,7 @@ mod batch;
 mod coverage;
 mod reach;
 mod replay;
+mod restores;
 mod summary;
 mod upgrades;
 
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch::Batch;
 pub use self::coverage::Coverage;
+pub use self::restores::RestoreLog;
 pub use self::summary::{Attempt, FaultReport, RecoveryWindow, last_quarter};
 use crate::Evidence;
 use crate::events::{Firing, Trace};
@@ -38,6 +40,8 @@ pub struct Journal {
     pub incidents: Vec<Incident>,
     /// Why the nemesis stopped waiting for the store to recover, if it did.
     pub given_up: Option<String>,
+    #[serde(default, skip_serializing_if = "RestoreLog::is_empty")]
+    pub restores: RestoreLog,
 }
 
 /// One run of one script, on nodes that are healthy before it and after it.

@@ -65,3 +65,49 @@ fn bytes_after_the_longest_payload_are_damage() {
     payloads.decode(&mut value);
     assert!(matches!(value, Value::Text(_)));
 }
+
+fn ranging(sizes: &str) -> Payloads {
+    Payloads::of(&Workload { value_size: Some(sizes.parse().unwrap()), ..Workload::default() })
+}
+
+#[test]
+fn a_range_of_sizes_is_covered_from_end_to_end_with_each_doubling_as_likely() {
+    let payloads = ranging("16 B..64 MiB");
+    let sizes: Vec<usize> = (0..22_000).map(|value| payloads.size_of(value)).collect();
+    assert!(sizes.iter().all(|size| (16..=64 << 20).contains(size)));
+    for power in 4..26 {
+        assert!(
+            (850..1150).contains(&sizes.iter().filter(|size| size.ilog2() == power).count()),
+            "2^{power}"
+        );
+    }
+}
+
+#[test]
+fn a_large_damaged_value_is_kept_as_its_digest_and_its_damaged_blocks() {
+    let (payloads, size) = (ranging("2 MiB"), 2 << 20);
+    let (whole, other) = (payload(size, 7), payload(size, 8));
+    let recorded = |bytes: &[u8]| {
+        let (read, mut decoded) = (payloads.read(bytes), Value::of_bytes(bytes));
+        payloads.decode(&mut decoded);
+        assert_eq!(read, decoded);
+        let Value::Text(text) = read else { panic!("it was taken for whole") };
+        assert!(text.len() < 4096);
+        let damaged = DamagedValue::parse(&text, payloads);
+        assert!(damaged.blocks().all(|(at, block)| bytes[at..].starts_with(&block)));
+        assert_eq!(
+            (damaged.original, damaged.length, &damaged.digest),
+            (Some(7), bytes.len(), &payload_digest(bytes))
+        );
+        damaged
+    };
+    assert_eq!(payloads.read(&whole), Value::Int(7));
+
+    let mut flipped = whole.clone();
+    flipped[1_500_000] = 0;
+    let damaged = recorded(&flipped);
+    assert!(damaged.changed == 1 && damaged.blocks().any(|(_, block)| block.contains(&0)));
+    assert_eq!(recorded(&whole[..size - 1]).changed, 0);
+    assert_eq!(recorded(&[&whole[..], b"x"].concat()).changed, 0);
+    assert!(recorded(&[&whole[..size / 2], &other[size / 2..]].concat()).changed > size / 4);
+}

@@ -19,6 +19,7 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::mount::umount;
 use serde::de::DeserializeOwned;
 
+use super::archive::{OMITTED, append_directories};
 use super::ext4::{self, Ext4};
 use super::fuse::{Daemon, Fuse};
 use super::launch::hand_over;
@@ -370,8 +371,18 @@ pub fn read_canary() -> Result<Vec<u8>> {
     read.map(|_| found).context("the disk did not come back")
 }
 
+/// Does `work` while the image's volumes are not mounted.
+pub fn without_volumes(work: impl FnOnce() -> Result<()>) -> Result<()> {
+    writable().skip(WRITABLE.len()).try_for_each(unmount)?;
+    work().and_then(|()| bind_writable_from(WRITABLE.len()))
+}
+
 fn bind_writable() -> Result<()> {
-    for (index, directory) in writable().enumerate() {
+    bind_writable_from(0)
+}
+
+fn bind_writable_from(first: usize) -> Result<()> {
+    for (index, directory) in writable().enumerate().skip(first) {
         let source = match index.checked_sub(WRITABLE.len()) {
             None => Path::new(DISK).join(directory.file_name().unwrap_or_default()),
             Some(volume) => Path::new(DISK).join(format!("volume-{volume}")),
@@ -425,8 +436,6 @@ pub fn open_files() -> Result<impl Iterator<Item = File>> {
     Ok(files()?.into_iter().filter_map(move |path| root.read(path).ok()))
 }
 
-/// The archive's list of the files that did not fit.
-const OMITTED: &str = "OMITTED.txt";
 const TAR_BLOCK: u64 = 512;
 
 /// Archives as many of `files` as fit in `limit` bytes, the most recently written first. The store must not be
@@ -438,6 +447,7 @@ pub fn write(files: Vec<PathBuf>, limit: u64, to: impl Write) -> Result<()> {
     files.sort_by_key(|(_, metadata)| Reverse(metadata.modified().ok()));
 
     let (mut archive, mut room, mut omitted) = (tar::Builder::new(to), limit, String::new());
+    archive.sparse(false);
     for (path, metadata) in files {
         match room.checked_sub(TAR_BLOCK + metadata.len().next_multiple_of(TAR_BLOCK)) {
             Some(left) => {
@@ -447,6 +457,9 @@ pub fn write(files: Vec<PathBuf>, limit: u64, to: impl Write) -> Result<()> {
             None => omitted += &format!("{} ({} bytes)\n", path.display(), metadata.len()),
         }
     }
+    let mut directories = root.empty_directories(Path::new(DATA))?;
+    directories.truncate((room / TAR_BLOCK) as usize);
+    append_directories(&mut archive, &directories)?;
     if !omitted.is_empty() {
         let mut header = tar::Header::new_gnu();
         header.set_size(omitted.len() as u64);

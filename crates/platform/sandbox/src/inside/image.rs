@@ -9,34 +9,78 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use nix::mount::{MntFlags, umount2};
 
+use super::disk;
 use super::launch::hand_over;
-use super::root::{PRIVATE, Root, WRITABLE, bind_read_only};
-use crate::{Beneath, FILES, Image};
+use super::root::{self, PRIVATE, Root, WRITABLE, bind_read_only};
+use crate::{Beneath, FILES, Image, SHARED};
 
 /// Where init sees the image as it was unpacked.
 const PRISTINE: &str = "/.faultline/image";
 /// Directories that a node has of its own, whatever the image has there.
 const RESERVED: [&str; 5] = ["/proc", "/sys", "/dev", FILES, PRIVATE];
 
-/// Mounts the image's top-level entries in `root`, with `hosts` as its `/etc/hosts`.
-pub fn mount(image: &Image, hosts: &Path, root: &Root) -> Result<()> {
-    let pristine = root.path(PRISTINE);
-    bind_read_only(&image.root, &pristine)?;
-    require_no_links(image, Path::new("/etc/hosts"))?;
-    bind_read_only(hosts, &pristine.join("etc/hosts"))?;
-    for entry in fs::read_dir(&pristine)? {
-        let entry = entry?;
-        let inside = Path::new("/").join(entry.file_name());
-        if RESERVED.iter().chain(&WRITABLE).any(|own| inside == Path::new(own)) {
-            continue;
+/// Mounts the image's top-level entries in `root`, with `hosts` as its `/etc/hosts`. The images of the other `builds` are
+/// kept where only init sees them.
+pub fn mount(image: &Image, builds: &[Image], hosts: &Path, root: &Root) -> Result<()> {
+    let keep = |image: &Image, at: PathBuf| {
+        bind_read_only(&image.root, &at)?;
+        require_no_links(image, Path::new("/etc/hosts"))?;
+        bind_read_only(hosts, &at.join("etc/hosts"))
+    };
+    for (index, build) in builds.iter().enumerate() {
+        let (ours, theirs) = (mount_points(image)?, mount_points(build)?);
+        ensure!(
+            ours == theirs,
+            "one build has the volumes {ours:?}, and another {theirs:?}; list all under `volumes`"
+        );
+        keep(build, root.path(of_build(index)))?;
+    }
+    keep(image, root.path(PRISTINE))?;
+    expose(|inside| root.path(inside))
+}
+
+/// Replaces the node's image with that of the build with this `index`. No process of the store may be alive.
+pub fn switch_to(index: usize) -> Result<()> {
+    let replace = || {
+        for inside in top_level(Path::new(PRISTINE))? {
+            if !inside.is_symlink() {
+                umount2(&inside, MntFlags::MNT_DETACH)?;
+            }
+            fs::remove_file(&inside).or_else(|_| fs::remove_dir(&inside))?;
         }
-        match entry.file_type()?.is_symlink() {
-            true => symlink(fs::read_link(entry.path())?, root.path(inside))?,
-            false => bind_read_only(&entry.path(), &root.path(inside))?,
+        umount2(PRISTINE, MntFlags::MNT_DETACH)?;
+        bind_read_only(&of_build(index), Path::new(PRISTINE))?;
+        // Either image may have an entry of this name, and the commands need a mount point there.
+        fs::remove_dir(SHARED).ok();
+        expose(Path::to_owned).map(|()| drop(fs::create_dir(SHARED)))
+    };
+    disk::without_volumes(|| root::while_writable(replace)).context("cannot change the node's image")
+}
+
+fn of_build(index: usize) -> PathBuf {
+    Path::new(PRIVATE).join(format!("build-{index}"))
+}
+
+/// Mounts the pristine image's top-level entries. `locate` gives the present place of a path in the node.
+fn expose(locate: impl Fn(&Path) -> PathBuf) -> Result<()> {
+    for inside in top_level(&locate(Path::new(PRISTINE)))? {
+        let source = locate(&original(&inside));
+        match source.is_symlink() {
+            true => symlink(fs::read_link(source)?, locate(&inside))?,
+            false => bind_read_only(&source, &locate(&inside))?,
         }
     }
     Ok(())
+}
+
+/// The paths in a node that come from the `image`'s top-level entries.
+fn top_level(image: &Path) -> io::Result<Vec<PathBuf>> {
+    let paths = fs::read_dir(image)?.map(|entry| Ok(Path::new("/").join(entry?.file_name())));
+    let mut paths = paths.collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|inside| !RESERVED.iter().chain(&WRITABLE).any(|own| inside == Path::new(own)));
+    Ok(paths)
 }
 
 /// The volumes that need a mount, because no other writable directory holds them.

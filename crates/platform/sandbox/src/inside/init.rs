@@ -23,6 +23,7 @@ use serde::Serialize;
 
 use super::boot::Boot;
 use super::clock::NodeClock;
+use super::command::{self, SideCommand};
 use super::disk::{self, NodeDisk};
 use super::exits::Exits;
 use super::fuse::Daemon;
@@ -40,7 +41,7 @@ use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Report};
 use crate::network::{self, HalfOpen, Outage, Resetter};
-use crate::{Action, Condition, Configuration, Evidence, Reaction, State, Status};
+use crate::{Action, Condition, Configuration, Evidence, NodeCommand, Reaction, SharedFolder, State, Status};
 
 /// A waiter that is dropped early asks again.
 const MAX_FIRING_WAITERS: usize = 64;
@@ -107,6 +108,7 @@ impl Init {
             None => Exits::default(),
         };
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
+        command::add_shared_folder(&SharedFolder::in_sandbox(&sandbox.folder), &root)?;
         let mut disk = NodeDisk::create(&node, &sandbox.folder, &root, daemon, freezer.clone())?;
         let boot = Boot::open(node.persistent.as_deref(), &root)?;
         let mappings = node.persistent.as_deref().zip(disk.fuse());
@@ -195,6 +197,8 @@ impl Init {
             [channel.as_fd(), self.child_ended.as_fd(), self.store.output().as_fd()].into_iter().chain(traps);
         let mut sources: Vec<PollFd> = sources.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
         sources.extend(self.store.server_end());
+        let of_command = self.store.side_command.iter().flat_map(SideCommand::pipes);
+        sources.extend(of_command.map(|fd| PollFd::new(fd, PollFlags::POLLIN)));
         sources.extend(self.outage.iter().map(|outage| PollFd::new(outage.as_fd(), PollFlags::POLLIN)));
         let alarms = [
             self.traps.clock.as_ref().and_then(NodeClock::next_jump),
@@ -335,7 +339,8 @@ impl Init {
             }
             Action::Kill => self.store.kill(),
             Action::Terminate => self.store.terminate(&mut self.traps),
-            Action::Configure(Configuration { init, command, env, rendered }) => {
+            Action::Configure(Configuration { init, command, env, rendered, image }) => {
+                self.store.choose_image(image);
                 self.disk.configure(&rendered)?;
                 self.store.configure(init, command, env);
                 Ok(Evidence::confirmed("the node is configured for its next start"))
@@ -351,7 +356,7 @@ impl Init {
                 let wiped = self.while_dead(NodeDisk::wipe)?;
                 if wiped.confirmed {
                     self.boot.again()?;
-                    self.preparation = Preparation::Due;
+                    (self.preparation, self.store.prelude) = (Preparation::Due, None);
                 }
                 Ok(wiped)
             }
@@ -389,12 +394,34 @@ impl Init {
             }
             Action::Disarm { id } => self.disarm(Some(id)),
             Action::DisarmAll => self.disarm(None),
+            Action::Command(command) => self.command(command),
             Action::InjectDiskFault(fault) => self.disk.inject(fault),
             Action::HealDiskFault(kind) => match self.disk.fuse() {
                 Some(fuse) => fuse.heal(kind),
                 None => Ok(Evidence::confirmed("this disk can't misbehave")),
             },
         }
+    }
+
+    fn command(&mut self, command: NodeCommand) -> Result<Evidence> {
+        let side_command = self.store.side_command.as_ref();
+        let (evidence, prelude) = match command {
+            NodeCommand::Begin(command) => return self.store.begin_side_command(command),
+            NodeCommand::Poll => return Ok(side_command.context("no command has begun")?.outcome()),
+            NodeCommand::Cancel => {
+                side_command.into_iter().for_each(SideCommand::cancel);
+                return Ok(Evidence::confirmed("the command was killed"));
+            }
+            NodeCommand::Restore(command) => (self.act(Action::Wipe)?, command),
+            NodeCommand::Repair(_) if self.preparation != Preparation::Done => {
+                return Ok(Evidence::unconfirmed("the disk has yet to be prepared"));
+            }
+            NodeCommand::Repair(command) => (self.store.probe_dead()?, command),
+        };
+        if evidence.confirmed {
+            self.store.prelude = Some(prelude);
+        }
+        Ok(evidence)
     }
 
     fn lose_power(&mut self, seed: u64) -> Result<Evidence> {
@@ -481,7 +508,7 @@ fn unless_served_from_outside(observation: Observation) -> Result<Observation> {
 ///
 /// The command takes the store's place meanwhile, so faults reach it and its failure is the node's exit. Its
 /// writes are synced before the store starts, and if it is interrupted it starts again on an empty disk. So a
-/// store never starts on a half-initialised disk.
+/// store never starts on a half-initialised disk. A restore works in the same way. So does a repair, but on the disk as it is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Preparation {
     Due,
@@ -491,13 +518,16 @@ pub enum Preparation {
 
 impl Preparation {
     pub fn start(&mut self, store: &mut Store, disk: &mut NodeDisk, traps: &mut Traps) -> Result<Evidence> {
-        if *self == Preparation::Done || !store.has_init() {
+        if store.prelude.is_none() && (*self == Preparation::Done || !store.has_init()) {
+            *self = Preparation::Done;
             return store.start(Stage::Store, traps);
         }
         if *self == Preparation::Begun && !store.is_alive() {
             drop(disk.wipe()?);
         }
-        *self = Preparation::Begun;
+        if *self == Preparation::Due {
+            *self = Preparation::Begun;
+        }
         let started = store.start(Stage::Init, traps)?;
         self.advance(store, disk, traps).map(|()| started)
     }
@@ -506,7 +536,7 @@ impl Preparation {
     pub fn advance(&mut self, store: &mut Store, disk: &mut NodeDisk, traps: &mut Traps) -> Result<()> {
         if store.has_finished_init() {
             disk.flush()?;
-            *self = Preparation::Done;
+            (*self, store.prelude) = (Preparation::Done, None);
             if let Err(error) = store.start(Stage::Store, traps) {
                 store.fail(format!("{error:#}"));
             }

@@ -17,7 +17,7 @@ use nix::unistd::{self, ForkResult, Pid};
 
 use super::shared_state;
 use crate::namespace::{become_user, enter_user_namespace_as, user_exists};
-use crate::{DATA, FILES, Program, User};
+use crate::{DATA, FILES, Program, UNPACK_DISK, User};
 
 /// The exit code for a failure of the tester, and not of the program.
 pub const TESTER_FAILURE: u8 = 70;
@@ -102,6 +102,9 @@ pub fn close_descriptors_but(kept: Option<RawFd>) -> Result<()> {
 pub fn exec(program: &Program, error_pipe: Option<RawFd>) -> Result<Infallible> {
     let (name, arguments) = program.command.split_first().context("the command is empty")?;
     SigSet::empty().thread_set_mask()?;
+    if name == UNPACK_DISK {
+        return super::archive::unpack_disk_and_exit(arguments);
+    }
     let (_, max_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, max_files, max_files)?;
     // Close-on-exec would be too late: the working directory, the program and its interpreter could each be named

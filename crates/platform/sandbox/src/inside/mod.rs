@@ -5,10 +5,12 @@
 
 mod adapter;
 mod alerts;
+mod archive;
 mod boot;
 mod bpf;
 mod cgroup;
 mod clock;
+mod command;
 mod core_dump;
 mod damage;
 mod deviations;
@@ -54,9 +56,11 @@ use std::process::ExitCode;
 
 pub use adapter::{confine, confine_within};
 pub(crate) use adapter::{wait_for_either, watch};
+pub(crate) use archive::{append_directories, unpack_plain_entries};
 pub use disk::{lacks_at_most_mapped_pages, seems_intact};
 pub use image::{check_volume, check_working_directory};
 pub(crate) use launch::TESTER_FAILURE;
+pub(crate) use launch::hand_over;
 pub use launch::is_system_program;
 pub(crate) use limits::with_descendants;
 pub(crate) use log::note;

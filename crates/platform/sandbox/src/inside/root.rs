@@ -56,7 +56,8 @@ impl Root {
         let hosts = root.write_host_names(nodes)?;
         match &program.image {
             Some(image) => {
-                image::mount(image, &hosts, &root).context("cannot mount the image")?;
+                image::mount(image, &program.build_images, &hosts, &root)
+                    .context("cannot mount the image")?;
                 ensure!(VOLUMES.set(image::mount_points(image)?).is_ok(), "a process has only one root");
             }
             None => root.add_system_directories(host, &hosts)?,
@@ -191,10 +192,24 @@ pub fn bind_read_only(source: &Path, target: &Path) -> Result<()> {
     make_read_only(target, libc::AT_RECURSIVE)
 }
 
+/// Does `work` while init can change the root directory. No process of the store may be alive.
+pub fn while_writable(work: impl FnOnce() -> Result<()>) -> Result<()> {
+    change_attributes(Path::new("/"), 0, 0, libc::MOUNT_ATTR_RDONLY)?;
+    work().and(make_read_only(Path::new("/"), 0))
+}
+
 pub fn make_read_only(target: &Path, scope: i32) -> Result<()> {
+    change_attributes(
+        target,
+        scope,
+        libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV,
+        0,
+    )
+}
+
+fn change_attributes(target: &Path, scope: i32, attr_set: u64, attr_clr: u64) -> Result<()> {
     let path = CString::new(target.as_os_str().as_bytes())?;
-    let attr_set = libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV;
-    let change = libc::mount_attr { attr_set, attr_clr: 0, propagation: 0, userns_fd: 0 };
+    let change = libc::mount_attr { attr_set, attr_clr, propagation: 0, userns_fd: 0 };
     // SAFETY: the kernel only reads the path and the structure, and both outlive the call.
     let result = unsafe {
         libc::syscall(

@@ -18,6 +18,7 @@ use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
 use results::{EXIT_LOG_LINE, OutsideSignal, StoreProcess, exit_id};
 
+use super::command::{self, SideCommand};
 use super::core_dump::CoreDumps;
 use super::exceptions::Exceptions;
 use super::exits::Exits;
@@ -32,12 +33,18 @@ use super::sigterms::Sigterms;
 use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
 use super::traps::Traps;
-use super::{deviations, launch, processes, tracer};
+use super::{deviations, image, launch, processes, tracer};
 use crate::daemon::protocol::Command;
 use crate::{Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
 
 pub struct Store {
     program: Program,
+    /// The index of the build whose image the next start uses, if that may not be the one in place.
+    next_image: Option<usize>,
+    /// A restore or a repair, which takes the place of `init` until it has succeeded.
+    pub prelude: Option<Vec<String>>,
+    /// The last command that was started beside the store.
+    pub side_command: Option<SideCommand>,
     freezer: Arc<Freezer>,
     /// The daemon of a FUSE disk.
     daemon: Option<Rc<Daemon>>,
@@ -68,7 +75,7 @@ pub struct Store {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
-    /// The command that prepares a new disk.
+    /// The command that prepares a new disk, or repairs an old one.
     Init,
     Store,
 }
@@ -94,6 +101,9 @@ impl Store {
         let sigterms = node.port.map(|_| Sigterms::new(freezer.cgroup_id())).unwrap_or_default();
         Ok(Store {
             program: node.program,
+            next_image: None,
+            prelude: None,
+            side_command: None,
             freezer,
             daemon,
             output: Output::new(node.limits.log_bytes.unwrap_or(u64::MAX))?,
@@ -126,6 +136,32 @@ impl Store {
 
     pub fn configure(&mut self, init: Vec<String>, command: Vec<String>, env: BTreeMap<String, String>) {
         (self.program.init, self.program.command, self.program.env) = (init, command, env);
+    }
+
+    pub fn choose_image(&mut self, index: Option<usize>) {
+        self.next_image = index;
+    }
+
+    fn switch_image(&mut self) -> Result<()> {
+        let Some(index) = self.next_image.take() else { return Ok(()) };
+        let next =
+            self.program.build_images.get(index).ok_or_else(|| anyhow!("the node has no image {index}"))?;
+        if self.program.image.as_ref().is_some_and(|current| current.root != next.root) {
+            self.expedited(|| image::switch_to(index))?;
+            self.program.image = Some(next.clone());
+            log::note("changed the node's image");
+        }
+        Ok(())
+    }
+
+    pub fn begin_side_command(&mut self, command: Vec<String>) -> Result<Evidence> {
+        self.side_command.take().iter().for_each(SideCommand::cancel);
+        if self.supervisor().is_none() {
+            return Ok(Evidence::unconfirmed("the store is not running"));
+        }
+        let confine = || self.freezer.fit().and_then(|()| self.limiter.pin_this_process());
+        self.side_command = Some(SideCommand::begin(&Program { command, ..self.program.clone() }, confine)?);
+        Ok(Evidence::confirmed("the command has begun"))
     }
 
     pub fn has_init(&self) -> bool {
@@ -188,20 +224,25 @@ impl Store {
         if self.main_process().is_some() {
             return self.probe_running();
         }
+        self.switch_image()?;
         self.take_io_error()?;
         let (mut complaints, mut complain) = io::pipe()?;
         let error_pipe = complain.as_raw_fd();
         let handover = traps.handover(self.supervised.needs_tracing())?;
         self.sigterms.reset();
         (self.stage, self.stop_request) = (stage, None);
+        let prelude = self.prelude.as_ref().filter(|_| stage == Stage::Init);
         let program = match stage {
-            Stage::Init => &Program { command: self.program.init.clone(), ..self.program.clone() },
+            Stage::Init => {
+                &Program { command: prelude.unwrap_or(&self.program.init).clone(), ..self.program.clone() }
+            }
             Stage::Store => &self.program,
         };
         let become_store = || -> Result<Infallible> {
             self.freezer.fit()?;
             self.output.redirect()?;
             self.limiter.pin_this_process()?;
+            prelude.map_or(Ok(()), |_| command::reveal_shared_folder())?;
             launch::drop_privilege(program)?;
             handover.as_ref().map_or(Ok(()), |handover| handover.trap_this_process())?;
             launch::exec(program, Some(error_pipe))
@@ -219,7 +260,13 @@ impl Store {
             self.stop()?;
             return Err(anyhow!(error_text));
         }
-        log::note(if stage == Stage::Init { "started the init command" } else { "started the store" });
+        match (stage, &self.prelude) {
+            (Stage::Store, _) => log::note("started the store"),
+            (Stage::Init, None) => log::note("started the init command"),
+            (Stage::Init, Some(command)) => {
+                log::note(format_args!("started the command `{:.200}`", command.join(" ")))
+            }
+        }
         self.reap(traps.take_exits())?;
         let running = self.probe_running()?;
         Ok(if self.is_killed_by_disk() {
@@ -291,6 +338,7 @@ impl Store {
         signal_all(Signal::SIGKILL)?;
         let mut ends = Vec::from_iter(self.end_after_disk_kill.take());
         self.expedited(|| wait::until(|| kill_and_reap(&mut ends)))?;
+        self.side_command.iter_mut().for_each(|command| command.observe(&ends));
         ends.iter().for_each(|end| self.exceptions.note_reaped(*end));
         if has_server_ended && let Err(error) = self.note_servers_exit() {
             log::note(format_args!("cannot note the server's exit: {error:#}"));
@@ -376,6 +424,7 @@ impl Store {
             seen.push(event);
         }
         seen.extract_if(.., |event| event.is_stop()).for_each(tracer::resume);
+        self.side_command.iter_mut().for_each(|command| command.observe(&seen));
         if self.is_killed_by_disk() {
             // The trigger's reaction will stop the store.
             let end = seen.into_iter().find(|event| Some(event.pid) == self.main_process());

@@ -324,7 +324,7 @@ impl<'a> Checker<'a> {
     }
 
     fn value(&self, pattern: &str) -> Bytes {
-        pattern.bytes().cycle().take(SHORTEST_VALUE.max(self.workload.usual_value_size() as usize)).collect()
+        pattern.bytes().cycle().take(SHORTEST_VALUE.max(self.workload.value_sizes().most as usize)).collect()
     }
 }
 

@@ -59,7 +59,14 @@ impl<'a> LocalStore<'a> {
             let image = images.get(&plan.store.group_of(id).name).cloned();
             let plan::Launch { init, command, env, files } =
                 plan.renderer(id, &topology, sandbox::node_address).launch()?;
-            let program = Program { init, command, env, image, shipped: plan.store.shipped() };
+            let program = Program {
+                init,
+                command,
+                env,
+                image,
+                build_images: Vec::new(),
+                shipped: plan.store.shipped(),
+            };
             sandbox.add_node(NodeSpec {
                 id,
                 program,

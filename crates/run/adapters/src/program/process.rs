@@ -34,7 +34,7 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// A longer gap between two checks shows that this process was frozen, and perhaps the program with it.
 const MIN_FREEZE: Duration = Duration::from_secs(2);
 const ANSWER_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const LONGEST_LINE: usize = 64 << 20;
+const LONGEST_LINE: usize = plan::ValueSize::LARGEST as usize + (64 << 10);
 const SIGKILL: i32 = 9;
 const UNSENT_REQUESTS: usize = 1024;
 

@@ -14,7 +14,6 @@ use anyhow::{Result, ensure};
 use coordination::{Claim, Dir, RunId, Team};
 use history::NodeId;
 use plan::Tester;
-use results::{SAVED_DISKS, saved_disk};
 use sandbox::{Incarnation, Sandbox};
 
 use super::archive_guard::ArchiveGuard;
@@ -127,12 +126,12 @@ async fn discard(config: &Config, team: &Team, run: &RunId) -> Result<()> {
 const ZSTD_LEVEL: i32 = 1;
 
 /// Does nothing if the node has a copy already: its first failure is the one that explains the rest.
-pub(crate) fn save(sandbox: &Sandbox, node: NodeId, limit: u64, run_folder: &Path) -> Result<()> {
-    let (folder, path) = (run_folder.join(SAVED_DISKS), run_folder.join(saved_disk(node)));
+pub(crate) fn save(sandbox: &Sandbox, node: NodeId, limit: u64, folder: &Path) -> Result<()> {
+    let path = folder.join(plan::disk_archive(node));
     if limit == 0 || path.exists() {
         return Ok(());
     }
-    fs::create_dir_all(&folder)?;
+    fs::create_dir_all(folder)?;
     let draft = folder.join(format!(".{node}.{:08x}", rand::random::<u32>()));
     let write = || {
         let mut encoder = zstd::Encoder::new(File::create_new(&draft)?, ZSTD_LEVEL)?;

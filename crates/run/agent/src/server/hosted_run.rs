@@ -245,6 +245,7 @@ impl HostedRun {
             env,
             rendered,
             image,
+            build_images: builds,
             disk,
             settable_clock,
             variable_clock_rate,
@@ -261,8 +262,16 @@ impl HostedRun {
             Some(image) => Some(self.image(image).await?),
             None => None,
         };
-        let program =
-            Program { init, command, env, image, shipped: self.installed.lock().await.shipped.clone() };
+        ensure!(builds.len() <= plan::MAX_BUILD_IMAGES, "a node can have {} images", plan::MAX_BUILD_IMAGES);
+        let build_images = try_join_all(builds.into_iter().map(|image| self.image(image))).await?;
+        let program = Program {
+            init,
+            command,
+            env,
+            image,
+            build_images,
+            shipped: self.installed.lock().await.shipped.clone(),
+        };
         let spec = NodeSpec {
             id,
             program,
@@ -413,8 +422,29 @@ impl HostedRun {
     }
 
     pub async fn save_disk(&self, SaveDisk(node, limit): SaveDisk) -> anyhow::Result<()> {
+        self.save_disk_in(results::SAVED_DISKS, node, limit).await
+    }
+
+    pub async fn save_final_disk(&self, SaveFinalDisk(node, limit): SaveFinalDisk) -> anyhow::Result<()> {
+        self.save_disk_in(results::FINAL_DISKS, node, limit).await?;
+        // The controller adds the list of keys.
+        let run = self.folder.clone();
+        self.at_sandbox(move |_| folder::open_to_role(&run, run.join(results::FINAL_DISKS))).await
+    }
+
+    pub async fn export_shared(&self, ExportShared(offset): ExportShared) -> anyhow::Result<bytes::Bytes> {
+        self.at_sandbox(move |sandbox| Ok(sandbox.with_shared_folder(|folder| folder.export(offset))?.into()))
+            .await
+    }
+
+    pub async fn import_shared(&self, ImportShared(offset, chunk): ImportShared) -> anyhow::Result<()> {
+        self.at_sandbox(move |sandbox| sandbox.with_shared_folder(|folder| folder.import(offset, &chunk)))
+            .await
+    }
+
+    async fn save_disk_in(&self, within: &str, node: NodeId, limit: u64) -> anyhow::Result<()> {
         let most = reserve::max_saved_disk_bytes(&self.config, &self.claim.value.team).await?;
-        let (folder, limit) = (self.folder.clone(), limit.min(most.unwrap_or(limit)));
+        let (folder, limit) = (self.folder.join(within), limit.min(most.unwrap_or(limit)));
         self.at_sandbox(move |sandbox| crate::server::disks::save(sandbox, node, limit, &folder)).await
     }
 

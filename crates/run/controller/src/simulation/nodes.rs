@@ -197,6 +197,7 @@ impl Node {
             Action::Pause if is_alive => self.state = State::Paused,
             Action::Resume if is_alive => self.state = State::Running,
             Action::Start | Action::Pause | Action::Resume | Action::Configure(_) | Action::Flush => {}
+            Action::Command(_) => unreachable!("no simulated plan runs a command inside a node"),
             Action::Wipe | Action::FlipBits { .. } | Action::Truncate { .. } | Action::LoseWrite { .. } => {
                 return evidence(!is_alive);
             }

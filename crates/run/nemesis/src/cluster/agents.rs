@@ -236,12 +236,23 @@ impl Cluster for Agents {
         self.world.probe_action(action, node, output).await
     }
 
+    async fn spread_shared_folder(&self, node: NodeId) -> Result<()> {
+        let others =
+            self.agents().into_iter().filter(|(_, nodes)| !nodes.is_empty() && !nodes.contains(&node));
+        self.host_of(node)?.copy_shared_folder_to(&Vec::from_iter(others.map(|(agent, _)| agent))).await
+    }
+
     async fn run_check(&self, name: &str) -> Result<(u8, String)> {
         self.world.run_check(name).await
     }
 
     async fn finish_trial(&self, action: &str, node: NodeId) -> Result<()> {
-        self.world.finish_trial(action, node).await
+        // A command inside a node may need only the store's files.
+        if self.plan.store.runs_inside(action, node) {
+            Ok(())
+        } else {
+            self.world.finish_trial(action, node).await
+        }
     }
 
     fn now(&self) -> Bounds {

@@ -61,6 +61,11 @@ pub trait Cluster: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Gives the other nodes' machines the shared folder that `node` sees.
+    async fn spread_shared_folder(&self, _node: NodeId) -> Result<()> {
+        Ok(())
+    }
+
     /// Runs one of the plan's checks, and returns its exit code and its output. The caller bounds the wait.
     async fn run_check(&self, name: &str) -> Result<(u8, String)> {
         anyhow::bail!("nothing here can run {name}")

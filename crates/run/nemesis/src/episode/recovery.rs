@@ -329,6 +329,7 @@ impl Executor {
         let nodes = Nodes::from([node]);
         let _claim = self.watchdog.claim(&nodes).await;
         let recreate = async {
+            self.forget_backup().await?;
             self.cluster.recreate(node, surviving_state != SurvivingState::Nothing).await?;
             self.failures.note_start(&nodes).await;
             match self.desired.should_run(node) {

@@ -1,5 +1,6 @@
 //! The state that a nemesis's steps and recoveries share: the cluster, the running episodes, and what watches the nodes.
 
+pub(crate) mod node_commands;
 mod operations;
 mod running;
 
@@ -62,6 +63,8 @@ pub(crate) struct Executor {
     pub has_undone_faults: SetOnce<()>,
     /// Whether the whole store has yet to serve after the last batch.
     pub awaits_service: AtomicBool,
+    /// Held while a command inside a node may change the shared folder.
+    shared_folder: tokio::sync::Mutex<()>,
     pub suspension: Suspension,
     pub finishing: CancellationToken,
 }
@@ -117,6 +120,7 @@ impl Executor {
             invalid_reason: SetOnce::new(),
             failed_checks: FailedChecks::default(),
             traffic: Traffic::default(),
+            shared_folder: Default::default(),
             given_up: SetOnce::new_with(given_up.clone()),
             cluster,
             running: RunningEpisodes::default(),

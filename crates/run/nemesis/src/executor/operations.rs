@@ -57,6 +57,9 @@ fn probation(status: &Status, started: Instant) -> Duration {
 impl Executor {
     /// Tries for `limit`, and returns what the probe saw.
     pub(crate) async fn carry_out(&self, action: &str, node: NodeId, limit: Duration) -> Result<String> {
+        if self.plan.store.runs_inside(action, node) {
+            return self.carry_out_inside(action, node, limit).await;
+        }
         // Membership is a state, so its probe needs no output and is worth asking after a failed attempt.
         let is_state = ActionKind::of(action).changes_membership();
         let last_refusal = parking_lot::Mutex::new(String::new());

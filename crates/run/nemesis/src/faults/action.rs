@@ -8,11 +8,11 @@ use std::time::Duration;
 use adapters::async_trait;
 use anyhow::{Context, Result, ensure};
 use history::{NodeId, Time};
-use plan::{ActionKind, Fault};
+use plan::{ActionKind, BACKUP, Fault};
 use rand::seq::IteratorRandom;
 use results::event_log::ServiceEvent;
 use results::journal::{Injection, Nodes};
-use sandbox::{Condition, Evidence};
+use sandbox::{Condition, Evidence, NodeCommand};
 use tokio::time::Instant;
 
 use super::{Drawing, Kind, Mechanism, Outcome, require};
@@ -24,7 +24,7 @@ pub(super) const KIND: Kind = Kind { draw };
 
 fn draw(Drawing { plan, victims, rng, .. }: Drawing<'_>) -> Fault<Nodes> {
     let name = plan.store.action_names().into_iter().choose(rng).expect("a plan that draws actions has some");
-    super::action(name, victims)
+    super::action(plan, name, victims)
 }
 
 pub(super) struct Action {
@@ -53,7 +53,12 @@ impl Action {
             store.actions_of(&group).contains(&self.name)
                 && (self.kind != ActionKind::Downgrade || store.spec(&group).builds.len() > 1)
         };
-        self.nodes.iter().copied().filter(|node| is_safe && has_it(node)).collect()
+        // One restore covers all the nodes.
+        let most = match self.kind {
+            ActionKind::Restore => usize::from(self.nodes == executor.all()),
+            _ => self.nodes.len(),
+        };
+        self.nodes.iter().copied().filter(|node| is_safe && has_it(node)).take(most).collect()
     }
 
     async fn carry_out(&self, step: &StepContext<'_>, node: NodeId, is_first: bool) -> Result<String> {
@@ -77,6 +82,7 @@ impl Action {
                 let removed = executor.remove_member(node, limit).await?;
                 Ok(format!("{removed}, then {}", executor.add_member(node, limit).await?))
             }
+            ActionKind::Restore => restore(step).await,
             ActionKind::Restart => restart(step, node, 0).await,
             ActionKind::Upgrade => restart(step, node, 1).await,
             ActionKind::Downgrade if executor.desired.topology().build_of(node) > 0 => {
@@ -193,6 +199,25 @@ async fn restart(step: &StepContext<'_>, node: NodeId, builds_on: isize) -> Resu
     ))
 }
 
+/// Restores the last backup on every node. If there is none, it takes one first.
+async fn restore(step: &StepContext<'_>) -> Result<String> {
+    let (executor, store) = (step.executor, &step.executor.plan.store);
+    if executor.last_backup().await?.is_none() {
+        let node =
+            store.node_ids().find(|node| store.runs_inside(BACKUP, *node)).context("no node has a backup")?;
+        executor.carry_out(BACKUP, node, limit(step)).await?;
+    }
+    let backup = executor.last_backup().await?.context("the backup was lost")?;
+    executor.watchdog.hold(step.index, Hold::Down, &executor.all()).await;
+    executor.restore(backup).await?;
+    let started =
+        executor.watchdog.release(step.index).await.context("another fault holds the nodes down")?;
+    ensure!(started.confirmed, "the nodes were wiped, and did not start: {}", started.detail);
+    step.note(|injection| injection.restarts += u32::from(store.nodes));
+    let age = step.cluster().now().latest.since(backup.began);
+    Ok(format!("every node was wiped, and given the backup that {} began {age:.1?} earlier", backup.node))
+}
+
 #[async_trait]
 impl Mechanism for Action {
     async fn inject(&self, step: &StepContext<'_>) -> Outcome {
@@ -240,7 +265,28 @@ impl Mechanism for Action {
         false
     }
 
+    async fn undo(&self, step: &StepContext<'_>) -> Result<()> {
+        let executor = step.executor;
+        if self.kind == ActionKind::Restore && executor.has_unfinished_restore().await? {
+            // The claim keeps the watchdog from starting a node before all have been wiped.
+            let _claims = executor.watchdog.claim(&self.nodes).await;
+            executor.failures.note_stop(&self.nodes).await;
+            return executor.finish_restore().await;
+        }
+        let mut nodes = self.nodes.clone();
+        nodes.retain(|node| {
+            self.kind == ActionKind::Command && executor.plan.store.runs_inside(&self.name, *node)
+        });
+        if !nodes.is_empty() {
+            drop(step.cluster().act(&nodes, &sandbox::Action::Command(NodeCommand::Cancel)).await?);
+        }
+        Ok(())
+    }
+
     async fn heal(&self, step: &StepContext<'_>) -> Option<Evidence> {
+        if let Err(error) = self.undo(step).await {
+            return Some(Evidence::unconfirmed(format!("{error:#}")));
+        }
         if let Some(&(spare, started)) = self.spare.get() {
             check_spare(step, spare, started).await;
         }

@@ -117,9 +117,13 @@ pub(crate) fn log_uniform(rng: &mut dyn RngCore, least: Duration, most: Duration
     Duration::from_millis(rng.random_range(least..=most).exp().round() as u64)
 }
 
-/// The operator action of this `name`, on as many of `victims` as it may take.
-pub(crate) fn action(name: String, victims: Nodes) -> Fault<Nodes> {
-    let most = if ActionKind::of(&name).changes_membership() { 1 } else { victims.len() };
+/// The operator action of this `name`, on as many of `victims` as it may take. A restore takes every node.
+pub(crate) fn action(plan: &Plan, name: String, victims: Nodes) -> Fault<Nodes> {
+    if name == plan::RESTORE {
+        return Fault::Action { name, nodes: plan.store.node_ids().collect() };
+    }
+    let is_backup = name == plan::BACKUP && plan.store.has_restore();
+    let most = if is_backup || ActionKind::of(&name).changes_membership() { 1 } else { victims.len() };
     Fault::Action { name, nodes: victims.into_iter().take(most).collect() }
 }
 

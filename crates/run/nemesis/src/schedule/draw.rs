@@ -44,7 +44,7 @@ impl Draw {
             None => slots(0..plan.victims(kind, target, group.as_ref())),
         };
         let fault = match action {
-            Some(index) => faults::action(plan.store.required_actions().swap_remove(index), victims),
+            Some(index) => faults::action(plan, plan.store.required_actions().swap_remove(index), victims),
             None => fault(plan, kind, victims, shape, rng),
         };
         let fault =

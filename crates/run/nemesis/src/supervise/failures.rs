@@ -266,6 +266,16 @@ impl Failures {
         self.budget.lock().0.clone()
     }
 
+    /// The plan's `repair` for a node that has exited, if there is one and a fault has damaged that node's disk.
+    pub fn repair_for(&self, node: NodeId, topology: &plan::Topology) -> Option<Vec<String>> {
+        self.nodes_with(|hazard| matches!(hazard, Hazard::Corruption | Hazard::DataLoss)).get(&node)?;
+        self.plan
+            .renderer(node, topology, sandbox::node_address)
+            .repair()
+            .ok()
+            .filter(|command| !command.is_empty())
+    }
+
     pub fn has_damage(&self) -> bool {
         !self.damaged().is_empty()
     }

@@ -256,6 +256,13 @@ impl Watchdog {
             State::Paused => (Action::Resume, Some("paused")),
         };
         let nodes = Nodes::from([node]);
+        if let State::Exited(_) = state
+            && let Some(command) = self.failures.repair_for(node, &self.desired.topology())
+        {
+            let repair =
+                self.cluster.act(&nodes, &Action::Command(sandbox::NodeCommand::Repair(command))).await;
+            tracing::info!("a repair is due at {}", evidence_at(&nodes, repair).detail);
+        }
         if action == Action::Start {
             self.failures.note_start(&nodes).await;
         }

@@ -218,7 +218,7 @@ impl Facts {
         let unchanged = (self.states[&node].clone(), self.states[&node].clone());
         let (before, after) = match action {
             Action::Flush => unreachable!("only the controller asks for it"),
-            Action::Configure(_) => return true,
+            Action::Configure(_) | Action::Command(_) => return true,
             Action::SetClockRate { percent } => {
                 self.clock_rates.insert(node, *percent);
                 (State::Running, State::Running)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use history::eventual::{Reply, Settings};
-use history::{Anomaly, Counts, Moment};
+use history::{Anomaly, Counts, Model, Moment};
 use rustc_hash::FxHashMap;
 
 use super::{Effect, Read, Register, Successors, after, between};
@@ -17,12 +17,13 @@ impl Promise for Settings {
     fn judge(&self, ops: &[Typed<Self>], _: Effort, _: Budget) -> Result<Vec<u32>, Stop> {
         let register = register(ops)?;
         require_agreement(&register)?;
-        let writes = Successors::of(register.writes.iter().copied());
-        for read in &register.reads {
+        let mut binding = BindingWrites::new(self, &register);
+        for read in binding.reads() {
+            let writes = binding.for_read(read);
             let Some(staleness) = read.is_settled.then_some(Duration::ZERO).or(self.max_staleness) else {
                 continue;
             };
-            let Some(first) = first_missed(&register, &writes, read) else { continue };
+            let Some(first) = first_missed(&register, writes, read) else { continue };
             let due = self.max_loss.map_or(Some(first), |loss| writes.first_after(after(first.end, loss)));
             let Some(due) = due.filter(|due| after(due.end, staleness) < read.at.earliest()) else {
                 continue;
@@ -40,6 +41,12 @@ impl Promise for Settings {
                 explanation +=
                     &format!(" It missed {} too, {span:.1?} later, and max_loss is {loss:?}.", due.at);
             }
+            if let Some(restore) = self.restores.as_slice()[..restores_before(self, read)].last() {
+                explanation += match first.at.earliest() > restore.until.exact() {
+                    true => " That write came after the last restore.",
+                    false => " The store had been restored, and its backup must hold that write.",
+                };
+            }
             let suspects = register.write_of(read).into_iter().chain([first, due]).map(|write| write.at);
             let kind = lost_or_stale(
                 ops,
@@ -50,11 +57,17 @@ impl Promise for Settings {
         Ok(Vec::new())
     }
 
+    fn weakened(&self) -> Option<(Model, &'static str)> {
+        let why =
+            "a read missed a write, which only a restore allows, and the times of the restores are not known";
+        self.restores_unknown.then(|| (self.for_witnesses().into(), why))
+    }
+
     fn measure(&self, ops: &[Typed<Self>], counts: &mut Counts) {
         let Ok(register) = register(ops) else { return };
-        let writes = Successors::of(register.writes.iter().copied());
-        for read in &register.reads {
-            if let Some(missed) = first_missed(&register, &writes, read) {
+        let mut binding = BindingWrites::new(self, &register);
+        for read in binding.reads() {
+            if let Some(missed) = first_missed(&register, binding.for_read(read), read) {
                 staleness::count_read(missed.end, read.at.earliest(), counts);
             }
         }
@@ -68,6 +81,54 @@ impl Promise for Settings {
         };
         Some(staleness::describe(&allowed, counts))
     }
+}
+
+/// The writes that a read must not miss: all but those that an earlier restore may have dropped.
+struct BindingWrites<'r, 'a> {
+    settings: &'r Settings,
+    register: &'r Register<'a>,
+    /// How many of the restores `writes` allows for.
+    restores: usize,
+    writes: Successors<'a>,
+}
+
+impl<'r, 'a> BindingWrites<'r, 'a> {
+    fn new(settings: &'r Settings, register: &'r Register<'a>) -> Self {
+        BindingWrites {
+            settings,
+            register,
+            restores: 0,
+            writes: Successors::of(register.writes.iter().copied()),
+        }
+    }
+
+    /// Sorted so that the writes are indexed once for each restore.
+    fn reads(&self) -> Vec<&'r Read<'a>> {
+        let mut reads = Vec::from_iter(&self.register.reads);
+        reads.sort_by_key(|read| restores_before(self.settings, read));
+        reads
+    }
+
+    fn for_read(&mut self, read: &Read) -> &Successors<'a> {
+        let restores = restores_before(self.settings, read);
+        if std::mem::replace(&mut self.restores, restores) != restores {
+            // A backup is a read of every key, and may be as stale as any other.
+            let staleness = self.settings.max_staleness.unwrap_or(self.settings.converges_within);
+            let is_binding = |write: &Effect| {
+                self.settings.restores.as_slice()[..restores].iter().all(|restore| {
+                    after(write.end, staleness) < restore.backup.exact()
+                        || write.at.earliest() > restore.until.exact()
+                })
+            };
+            self.writes = Successors::of(self.register.writes.iter().copied().filter(is_binding));
+        }
+        &self.writes
+    }
+}
+
+/// How many restores may have come before `read`.
+fn restores_before(settings: &Settings, read: &Read) -> usize {
+    settings.restores.as_slice().partition_point(|restore| restore.from.exact() <= read.at.latest())
 }
 
 fn register<'a>(ops: &[Typed<'a, Settings>]) -> Result<Register<'a>, Stop> {

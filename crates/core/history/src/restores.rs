@@ -1,0 +1,60 @@
+//! When the store was restored from a backup, as a setting of a model.
+
+use std::sync::{Mutex, PoisonError};
+
+use schemars::JsonSchema;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::Time;
+
+/// A process that keeps being sent new lists refuses them once it holds this many restores, which take 24 MB.
+const MAX_INTERNED: usize = 1_000_000;
+
+/// A model is `Copy`, so each distinct list is kept until the process ends. A run has one.
+static INTERNED: Mutex<Vec<&'static [Restore]>> = Mutex::new(Vec::new());
+
+/// Between `from` and `until`, the store's data was replaced by a backup that began at `backup`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    pub backup: Time,
+    pub from: Time,
+    pub until: Time,
+}
+
+/// Restores, in the order of their starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, JsonSchema)]
+pub struct Restores(&'static [Restore]);
+
+impl Restores {
+    /// `None` if the process holds too many already.
+    pub fn new(mut restores: Vec<Restore>) -> Option<Restores> {
+        restores.sort_by_key(|restore| restore.from.0);
+        let mut interned = INTERNED.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(known) = interned.iter().find(|known| ***known == restores) {
+            return Some(Restores(known));
+        }
+        let held: usize = interned.iter().map(|list| list.len()).sum();
+        (held + restores.len() <= MAX_INTERNED).then(|| {
+            let kept = &*restores.leak();
+            interned.push(kept);
+            Restores(kept)
+        })
+    }
+
+    pub fn as_slice(self) -> &'static [Restore] {
+        self.0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl<'de> Deserialize<'de> for Restores {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Restores, D::Error> {
+        Restores::new(Vec::deserialize(deserializer)?)
+            .ok_or_else(|| D::Error::custom(format!("a process can hold at most {MAX_INTERNED} restores")))
+    }
+}

@@ -1,0 +1,27 @@
+//! The restores of a run. Each is written before it begins and again when it ends, since an episode's own entry may lack
+//! the steps of a nemesis that was lost.
+
+use history::Restore;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreLog {
+    /// Those after which every node had an empty disk, and the restore command as its next.
+    pub finished: Vec<Restore>,
+    /// One that has begun, and whose `until` means nothing yet.
+    pub unfinished: Option<Restore>,
+}
+
+impl RestoreLog {
+    pub fn is_empty(&self) -> bool {
+        *self == RestoreLog::default()
+    }
+
+    /// Keeps whichever of the two was written later.
+    pub fn keep_later(&mut self, other: RestoreLog) {
+        let progress = |log: &RestoreLog| (log.finished.len(), log.unfinished.is_some());
+        if progress(&other) > progress(self) {
+            *self = other;
+        }
+    }
+}
