@@ -16,12 +16,12 @@ fn variable(store: &str) -> NodeSpec {
 }
 
 fn running_the_program() -> (Rig, TempDir) {
-    running_the_program_at(None)
+    running_at(include_str!("rates.c"), None)
 }
 
-pub fn running_the_program_at(speed: Option<ClockSpeed>) -> (Rig, TempDir) {
+pub fn running_at(source: &str, speed: Option<ClockSpeed>) -> (Rig, TempDir) {
     let folder = open_folder();
-    fs::write(folder.path().join("rates.c"), include_str!("rates.c")).unwrap();
+    fs::write(folder.path().join("rates.c"), source).unwrap();
     shell(&format!("cd {}; cc -pthread -static -o rates rates.c", folder.path().display()));
     let mut node = NodeSpec { speed, ..variable("exec /files/rates") };
     node.program.shipped.insert("rates".into(), folder.path().join("rates"));

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use history::NodeId;
 use sandbox::{Action, Clock, ClockSpeed, NodeSpec};
 
-use crate::rates::{WAIT_MILLIS, fresh_waits, running_the_program_at};
+use crate::rates::{WAIT_MILLIS, fresh_waits, running_at};
 use crate::rig::*;
 
 /// No wait may end early by the node's clock. Each must at some time be quicker than in true time, however busy the machine.
@@ -26,7 +26,8 @@ fn assert_waits_run_at(rig: &Rig, factor: i64) {
 
 #[test]
 fn every_kind_of_wait_follows_the_speed_and_a_rate_on_top_of_it() {
-    let (rig, _program) = running_the_program_at(Some(ClockSpeed { factor: 8, origin: SystemTime::now() }));
+    let (rig, _program) =
+        running_at(include_str!("rates.c"), Some(ClockSpeed { factor: 8, origin: SystemTime::now() }));
     assert_waits_run_at(&rig, 8);
     rig.act(&[N1], Action::SetClockRate { percent: -50 });
     assert_waits_run_at(&rig, 4);
@@ -54,4 +55,22 @@ fn wall_clocks_gain_from_one_origin_through_a_restart_and_a_jump() {
     rig.act(&[N1], Action::SetClock(Clock::Offset { millis: 500_000 }));
     assert_ahead_by(N1, 500);
     assert_ahead_by(N2, 0);
+}
+
+/// A trapped wait blocks for init, and for its tracer, before it blocks for its timeout.
+#[test]
+fn frequent_waits_come_to_be_converted_with_no_trap() {
+    let speed = Some(ClockSpeed { factor: 8, origin: SystemTime::now() });
+    let (rig, _program) = running_at(include_str!("speed.c"), speed);
+    // The others are made by the C library's own functions, whose code depends on its version.
+    let by_syscall = [0, 1, 2, 4, 6];
+    let mut line = String::new();
+    let are_converted = eventually(|| {
+        line = rig.await_lines(N1, rig.output(N1).len() + 1).pop().unwrap();
+        line.split(',').enumerate().all(|(kind, figures)| {
+            let (millis, blocks) = figures.split_once(' ').expect(&line);
+            millis.parse::<u32>().expect(&line) < 4 * 32 && (blocks == "1" || !by_syscall.contains(&kind))
+        })
+    });
+    assert!(are_converted, "{line}");
 }

@@ -6,6 +6,8 @@
 //! store to that page, and the shim writes back the time that it gave the store, as evidence. The rate of the
 //! monotonic clock is changed in the same way, and so is the [speed] of all clocks.
 
+#[cfg(target_arch = "x86_64")]
+mod call_sites;
 mod drift;
 mod page;
 mod rate;

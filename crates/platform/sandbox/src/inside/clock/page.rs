@@ -60,6 +60,8 @@ pub struct State {
     pub speed: AtomicI64,
     pub wall_origin: AtomicI64,
     pub monotonic_origin: AtomicI64,
+    /// 1 only while the clock has no drift, so that the shim can convert a wait by the speed alone.
+    pub is_steady: AtomicU64,
 }
 
 /// How the node's clocks differ from the true ones.
@@ -163,6 +165,7 @@ impl Page {
     /// `change` is given a time after every reading that used the old drift, and before any that uses the new.
     pub fn change_drift(&mut self, change: impl FnOnce(Drift, i64) -> Drift) {
         let state = self.state;
+        state.is_steady.store(0, SeqCst);
         state.drift_sequence.fetch_add(1, SeqCst);
         self.drift = change(self.drift, monotonic_now());
         state.drift_from.store(self.drift.from, SeqCst);
@@ -170,6 +173,11 @@ impl Page {
         state.drift_rate.store(self.drift.rate, SeqCst);
         state.drift_span.store(self.drift.span, SeqCst);
         state.drift_sequence.fetch_add(1, SeqCst);
+    }
+
+    /// Tells the shim if the drift has ended.
+    pub fn note_steadiness(&self) {
+        self.state.is_steady.store(self.drift.is_over(monotonic_now()).into(), SeqCst);
     }
 
     /// A true monotonic time from `since` on, and the reading that a thread of the store had then. If there is none

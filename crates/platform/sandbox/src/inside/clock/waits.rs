@@ -6,9 +6,11 @@ use nix::errno::Errno;
 use nix::time::ClockId;
 use nix::unistd::Pid;
 
+use super::call_sites::CallSite;
 use super::page::{self, Clocks};
 use super::shim::{self, FRAME_DEPTH, Frame, TIMEOUT_AT};
 use super::vdso;
+use crate::inside::log;
 use crate::inside::processes::{self, status_field};
 use crate::inside::seccomp::Call;
 use crate::inside::tracee::{self, Tracee};
@@ -20,7 +22,7 @@ const NANOS_PER_MILLI: i64 = 1_000_000;
 const SHORTEST_HASTENED_SLEEP: i64 = NANOS_PER_MILLI;
 const SHORTEST_HASTENED_WAIT: i64 = 101 * NANOS_PER_MILLI;
 /// The same where every clock runs several times faster, for sleeps and other waits alike.
-const SHORTEST_WAIT_AT_SPEED: i64 = 2 * NANOS_PER_MILLI;
+pub const SHORTEST_WAIT_AT_SPEED: i64 = 2 * NANOS_PER_MILLI;
 /// If a wait needs no more than this added to it, holding its call for that long is quicker than converting it.
 const LONGEST_HOLD: i128 = 50_000;
 
@@ -93,15 +95,17 @@ pub fn marked(argument: u64) -> u64 {
 }
 
 /// Lets the call go on, with its timeout converted if the node's clock differs from the true one. `stub` is the offset
-/// of the trampoline's stub in the vDSO.
+/// of the trampoline's stub in the vDSO. If the call's `site` is given, it is rewritten.
 pub fn serve(
     call: Call,
     request: Option<Request>,
+    site: Option<CallSite>,
     clocks: Clocks,
     stub: Option<u64>,
     tracer: &mut Tracer,
 ) -> Result<()> {
-    let request = request.filter(|request| !request.kind.is_true(clocks) && !request.hold(clocks));
+    let request =
+        request.filter(|request| !request.kind.is_true(clocks) && (site.is_some() || !request.hold(clocks)));
     let Some((request, trampoline)) = request.and_then(|it| Some((it, trampoline(call.thread, stub)?)))
     else {
         call.proceed();
@@ -116,6 +120,9 @@ pub fn serve(
     };
     call.answer(Err(Errno::EINTR));
     tracee.wait()?;
+    if let Some(Err(error)) = site.map(|site| tracee.interject(|tracee| site.rewrite(tracee, trampoline))) {
+        log::note(format_args!("a frequent wait stays trapped: {error:#}"));
+    }
     let registers = request.redirect(&tracee, tracee.registers()?, clocks)?;
     let (rax, orig_rax) = (request.call.nr as u64, u64::MAX);
     Ok(tracee.set_registers(user_regs_struct { rip: trampoline, rax, orig_rax, ..registers })?)
