@@ -166,8 +166,9 @@ fn limits(plan: &Plan) -> serde_json::Value {
     ])
 }
 
+/// A corpus has its times at true speed, so a plan at any other takes nothing from it.
 fn keep_if_valid(plan: &mut Plan, changed: Plan) {
-    if changed.check().is_ok() {
+    if !plan.store.is_at_speed() && changed.check().is_ok() {
         *plan = changed;
     }
 }

@@ -127,7 +127,9 @@ impl LocalHunt<'_> {
         };
         self.request.corpus.add_run(&RunDir::at(&folder));
         let variant = format!("#{}", self.members.len() + 1);
-        self.members.push(Member { variant, folder: folder.clone(), result: result.clone() });
+        if !result.run.is_at_speed() {
+            self.members.push(Member { variant, folder: folder.clone(), result: result.clone() });
+        }
         let is_kept = is_kept || self.request.settings.keep_all;
         self.filing.spawn_blocking(move || {
             publish(&result, &folder);

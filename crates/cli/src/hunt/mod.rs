@@ -80,7 +80,7 @@ pub struct Arguments {
 
     /// Confirm a fix: run a shrunk plan until its passes rule out chance, with this confidence.
     #[arg(long, value_name = "CONFIDENCE", num_args = 0..=1, default_missing_value = "0.999", value_parser = confidence,
-        conflicts_with_all = ["duration", "rate", "corpus", "build"])]
+        conflicts_with_all = ["duration", "rate", "speed", "corpus", "build"])]
     confirm: Option<f64>,
 
     #[command(flatten)]

@@ -8,7 +8,7 @@ use report::summary::{FailureEntry, Overview};
 use verdict::Verdict;
 
 use super::progress::describe_runs;
-use super::result::{Finding, HuntResult};
+use super::result::{Finding, HuntResult, Lead};
 use crate::output::one_line;
 use crate::summary::{self, row};
 
@@ -34,6 +34,7 @@ pub fn of(plan: &str, result: &HuntResult, tally: &Tally) -> Overview {
     ];
     let mut failures: Vec<_> = result.findings.iter().map(of_finding).collect();
     failures.sort_by_key(|failure| !failure.is_new);
+    failures.extend(result.leads.iter().filter(|lead| !lead.reproduced).map(of_lead));
     failures
         .extend(result.gone.iter().map(|gone| of_gone(gone, result.against.as_deref().unwrap_or_default())));
     Overview {
@@ -106,6 +107,7 @@ fn figures(result: &HuntResult, tally: &Tally) -> Vec<(&'static str, String)> {
         ("against", result.against.as_ref().map(|build| format!("{build}: {changes}"))),
         ("fix", result.confirmation.as_ref().map(describe_fix)),
         ("runs", Some(describe_runs(tally))),
+        ("at speed", (result.runs_at_speed > 0).then(|| describe_leads(result))),
         (
             "not counted",
             (is_on_fleet || *starved > 0)
@@ -149,6 +151,31 @@ fn of_finding(Finding { failure, first_seen_s, run, runs, shrunk, .. }: &Finding
         status: failure.known.as_ref().map_or("new".to_owned(), |note| format!("known: {note}")),
         is_new: failure.known.is_none(),
         folder: run.file_name().map(|name| name.to_string_lossy().into_owned()),
+        details,
+    }
+}
+
+fn describe_leads(HuntResult { runs_at_speed, leads, .. }: &HuntResult) -> String {
+    let reproduced = leads.iter().filter(|lead| lead.reproduced).count();
+    format!(
+        "{}, with {}; {reproduced} reproduced",
+        count(*runs_at_speed, "run"),
+        count(leads.len() as u64, "lead")
+    )
+}
+
+fn of_lead(Lead { failure, run, runs, replays, .. }: &Lead) -> FailureEntry {
+    let details = vec![
+        ("seen", format!("in {} at speed, and not in {}", count(*runs, "run"), count(*replays, "replay"))),
+        ("example", one_line(&failure.example)),
+        ("run", run.display().to_string()),
+    ];
+    let folder = run.file_name().map(|name| name.to_string_lossy().into_owned());
+    FailureEntry {
+        signature: failure.signature.clone(),
+        status: "lead".into(),
+        is_new: false,
+        folder,
         details,
     }
 }

@@ -70,6 +70,9 @@ pub struct HuntResult {
     pub min_episodes: u64,
     /// The distinct failures, the earliest first.
     pub findings: Vec<Finding>,
+    /// How many runs at speed finished, and the distinct failures that they showed. They count toward nothing else.
+    pub runs_at_speed: u64,
+    pub leads: Vec<Lead>,
     /// The failures of the `against` build that no run showed.
     pub gone: Vec<Gone>,
     pub confirmation: Option<Confirmation>,
@@ -107,6 +110,21 @@ pub struct Finding {
     pub runs: u64,
     /// With `--shrink`, the result of shrinking that first run.
     pub shrunk: Option<Shrunk>,
+}
+
+/// A distinct failure of the runs at speed.
+#[derive(Clone, Serialize, JsonSchema)]
+#[schemars(rename = "HuntLead")]
+pub struct Lead {
+    #[serde(flatten)]
+    pub failure: Failure,
+    /// The folder of the first run that showed it, and how many did.
+    pub run: PathBuf,
+    pub runs: u64,
+    /// How many runs replayed its episodes at true speed.
+    pub replays: u64,
+    /// Whether it is among the `findings`.
+    pub reproduced: bool,
 }
 
 impl Ended {
@@ -171,6 +189,13 @@ impl Ended {
                 .filter(|it| it.signatures.contains(&found.failure.signature))
                 .cloned(),
         };
+        let lead = |lead: &hunt::Lead| Lead {
+            failure: lead.failure.clone(),
+            run: self.folder_of(lead.run),
+            runs: lead.runs,
+            replays: lead.replays,
+            reproduced: tally.has_reproduced(lead),
+        };
         let mut findings: Vec<_> = tally.findings.iter().map(finding).collect();
         findings.sort_by(|a, b| a.first_seen_s.total_cmp(&b.first_seen_s));
         let Conclusion { verdict, verdict_of_new_failures, problems, gone, confirmation } =
@@ -189,6 +214,8 @@ impl Ended {
             episodes: tally.coverage.episodes,
             min_episodes: self.settings.min_episodes,
             findings,
+            runs_at_speed: tally.runs_at_speed,
+            leads: tally.leads.iter().map(lead).collect(),
             gone,
             confirmation,
             problems,

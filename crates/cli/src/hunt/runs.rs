@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use controller::OnFailure;
-use hunt::{Order, RunState, SATURATED, Summary};
+use hunt::{Lead, Order, RunState, SATURATED, Summary};
 use plan::Plan;
 use tokio::time::Instant;
-use verdict::RunResult;
+use verdict::{RunDir, RunResult};
 
 use super::cpu::CpuSample;
 use crate::corpus::Corpus;
@@ -59,7 +59,9 @@ impl Finished<Started> {
         let finished = |result: &RunResult| {
             let (seen, is_saturated) =
                 (clock.age + (self.seen_at - clock.at), self.tag.cpu.busy_since() > SATURATED);
-            RunState::Finished { summary: Box::new(Summary::of(result, seen, is_saturated)), is_saved }
+            let facts = result.leads.first().and_then(|_| RunDir::at(&self.folder).facts().ok());
+            let leads = Lead::all_of(result, facts.as_ref());
+            RunState::Finished { summary: Box::new(Summary::of(result, leads, seen, is_saturated)), is_saved }
         };
         match &self.result {
             Ok(result) if self.was_cancelled && result.failures.is_empty() => Ok(RunState::Cancelled),

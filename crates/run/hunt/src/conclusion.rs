@@ -51,7 +51,7 @@ impl Tally {
         let mut problems = self.problems.clone();
         let is_clean = self.passed() == self.runs();
         if is_clean && problems.is_empty() {
-            problems = self.shortfalls(settings);
+            problems = self.doubt_from_speed().map_or_else(|| self.shortfalls(settings), |doubt| vec![doubt]);
         }
         let gravest = |verdicts: &BTreeMap<Verdict, u64>| {
             let cut_short = (!problems.is_empty()).then_some(Verdict::Invalid);

@@ -151,7 +151,7 @@ impl Hunt {
     fn take_in(&mut self, machine: &str, number: u64, state: RunState) -> Option<Directive> {
         let has_failed = match &state {
             RunState::Running { has_failed } => *has_failed,
-            RunState::Finished { summary, .. } => !summary.failures.is_empty(),
+            RunState::Finished { summary, .. } => !summary.failures.is_empty() || !summary.leads.is_empty(),
             _ => false,
         };
         // A run that was given up never counts as a pass, but its failure is as real as any.
@@ -212,7 +212,7 @@ impl Hunt {
                 let advice = "lower the plan's rate, or use larger machines";
                 self.stop(&format!("{MAX_SETBACKS} runs of seed {seed} were lost or starved; {advice}"));
             }
-            Some(_) => {}
+            Some(attempt) => summary.counts &= attempt.replay.is_none() || !summary.failures.is_empty(),
         }
 
         let (outcomes, Ledger { tally, under_way, .. }) = (summary.outcomes(), &mut self.ledger);
@@ -245,22 +245,25 @@ impl Hunt {
                 .kept
                 .push(KeptRun { name, shortfall: reason.map(|why| (summary.verdict, why)) });
         }
-        if attempt.is_some() {
-            self.count(name, summary);
+        if let Some(attempt) = attempt {
+            self.follow_leads(name, attempt.replay, &mut summary);
+            self.note_start(summary.has_begun_load);
+            if summary.counts {
+                self.count(name, summary);
+            }
         }
         Some(Directive::Counted { is_kept })
     }
 
     /// Adds a run of the search to the tally.
     fn count(&mut self, RunName { seed, .. }: RunName, summary: Summary) {
-        self.note_start(summary.has_begun_load);
+        self.ledger.tally.has_first_run |= seed == self.first_true_seed();
         if self.settings.fail_fast && summary.failures.iter().any(|failure| failure.known.is_none()) {
             (self.ledger.is_closed, self.ledger.is_cancelling) = (true, true);
         }
         let tally = &mut self.ledger.tally;
         let is_repeat = summary.failures.iter().all(|failure| tally.runs_with(&failure.signature) > 1);
         tally.repeated_failures += u64::from(is_repeat && !summary.failures.is_empty());
-        tally.has_first_run |= seed == self.settings.first_seed;
         if summary.verdict != Verdict::Pass {
             tally.unsaved_failures.remove(&seed);
         }
@@ -305,10 +308,10 @@ impl Hunt {
         }
     }
 
-    fn set_back(&mut self, Attempt { seed, setbacks }: Attempt, why: &str) {
+    fn set_back(&mut self, Attempt { seed, setbacks, replay }: Attempt, why: &str) {
         self.ledger.tally.last_setback = Some(clip(why));
         match setbacks + 1 {
-            setbacks @ ..MAX_SETBACKS => self.ledger.repeats.push_back(Attempt { seed, setbacks }),
+            setbacks @ ..MAX_SETBACKS => self.ledger.repeats.push_back(Attempt { seed, setbacks, replay }),
             _ => self.stop(&format!("{MAX_SETBACKS} runs of seed {seed} were lost, the last because {why}")),
         }
     }

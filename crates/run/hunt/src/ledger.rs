@@ -9,8 +9,9 @@ use results::Counts;
 use serde::{Deserialize, Serialize};
 use verdict::{Failure, Verdict};
 
+use crate::leads::Replay;
 use crate::summary::clip;
-use crate::{Build, Coverage, Reduction, Summary};
+use crate::{Build, Coverage, Lead, Reduction, Summary};
 
 /// For each signature, and each other verdict, this many runs keep their record and logs.
 pub(crate) const RUNS_KEPT_IN_FULL: u64 = 3;
@@ -30,6 +31,8 @@ pub struct Ledger {
     pub(crate) started: u64,
     /// How many seeds have been used. A run that is made again has a new number and its old seed.
     pub(crate) seeds: u64,
+    /// How many seeds in a row, from the first, have drawn a plan at speed.
+    pub(crate) first_seeds_at_speed: u64,
     /// Whether the search begins no more runs.
     pub(crate) is_closed: bool,
     /// Whether the search's runs are being cancelled, too.
@@ -63,6 +66,8 @@ pub(crate) struct Attempt {
     pub seed: u64,
     /// How many runs of this seed were lost or starved before.
     pub setbacks: u8,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replay: Option<Replay>,
 }
 
 /// Identifies a run within its hunt, and displays as the name of its folder.
@@ -87,6 +92,9 @@ pub struct Tally {
     pub verdicts_of_new_failures: BTreeMap<Verdict, u64>,
     /// In the order in which they were counted.
     pub findings: Vec<Finding>,
+    /// What the runs at speed found, and how many of those finished. They add to nothing else.
+    pub leads: Vec<Lead>,
+    pub runs_at_speed: u64,
     /// Why the hunt ended early, and the runs that reached no verdict.
     pub problems: Vec<String>,
     /// The runs that keep their record and logs.
@@ -166,7 +174,12 @@ impl Tally {
         let of_verdict = self.verdicts.iter().find(|(verdict, _)| verdict.to_string() == outcome);
         let of_signature = self.findings.iter().find(|finding| finding.failure.signature == outcome);
         let otherwise = if self.findings.len() < MAX_FINDINGS { 0 } else { RUNS_KEPT_IN_FULL };
-        of_verdict.map(|(_, runs)| *runs).or(of_signature.map(|finding| finding.runs)).unwrap_or(otherwise)
+        let of_lead = self.leads.iter().find(|lead| lead.outcome() == outcome).map(|lead| lead.runs);
+        of_verdict
+            .map(|(_, runs)| *runs)
+            .or(of_signature.map(|finding| finding.runs))
+            .or(of_lead)
+            .unwrap_or(otherwise)
     }
 
     pub(crate) fn can_keep_more(&self) -> bool {

@@ -106,7 +106,8 @@ impl Hunt {
     ) -> Option<(Order, Attempt)> {
         let (settings, ledger) = (&self.settings, &self.ledger);
         let wants_seeds = settings.fix.as_ref().is_none_or(|fix| ledger.seeds < fix.runs);
-        let fresh = Attempt { seed: settings.first_seed.wrapping_add(ledger.seeds), setbacks: 0 };
+        let fresh =
+            Attempt { seed: settings.first_seed.wrapping_add(ledger.seeds), setbacks: 0, replay: None };
         let attempt =
             ledger.repeats.front().copied().or(wants_seeds.then_some(fresh)).filter(|_| !ledger.is_closed)?;
         let plan = plans.with_seed(attempt.seed);
@@ -121,7 +122,13 @@ impl Hunt {
         if self.ledger.repeats.pop_front().is_none() {
             self.ledger.seeds += 1;
         }
-        Some((self.search_order(number, plan, plans), attempt))
+        self.ledger.first_seeds_at_speed +=
+            u64::from(plan.store.is_at_speed() && plan.seed == self.first_true_seed());
+        let order = match attempt.replay {
+            Some(replay) => self.replay_order(number, plan, replay),
+            None => self.search_order(number, plan, plans),
+        };
+        Some((order, attempt))
     }
 
     /// The shortest and the longest load for a run of `plan`. A failure's rate holds only for the load that it was
@@ -136,7 +143,7 @@ impl Hunt {
         }
     }
 
-    fn search_order(&mut self, number: u64, mut plan: Plan, plans: &impl Plans) -> Order {
+    pub(crate) fn add_failures_of_earlier_build(&self, plan: &mut Plan) {
         if let Some(build) = &self.settings.against {
             let known = |signature: &String| KnownFailure {
                 signature: signature.clone(),
@@ -144,11 +151,15 @@ impl Hunt {
             };
             plan.known_failures.extend(build.failures.keys().map(known));
         }
+    }
+
+    fn search_order(&mut self, number: u64, mut plan: Plan, plans: &impl Plans) -> Order {
+        self.add_failures_of_earlier_build(&mut plan);
         if let Some(fix) = &self.settings.fix {
             plan.known_failures.retain(|known| !fix.signatures.contains(&known.signature));
             return Order { number, goes_on: !plan.known_failures.is_empty(), plan };
         }
-        let (is_first, tally) = (plan.seed == self.settings.first_seed, &self.ledger.tally);
+        let (is_first, tally) = (plan.seed == self.first_true_seed(), &self.ledger.tally);
         plans.inform(&mut plan);
         // A short run would spend much of its time on single faults of the kinds that it had yet to confirm.
         plan.faults.require_every_kind &= is_first;

@@ -24,7 +24,9 @@ struct OnePlan(Plan);
 
 impl Plans for OnePlan {
     fn with_seed(&self, seed: u64) -> Result<Plan, String> {
-        Ok(Plan { seed, ..self.0.clone() })
+        // A plan at speed stands for one that draws its speed.
+        let is_slowed = self.0.store.is_at_speed() && seed % 2 == 1;
+        Ok(Plan { seed, ..if is_slowed { self.0.at_speed(1).unwrap() } else { self.0.clone() } })
     }
     fn inform(&self, _: &mut Plan) {}
     fn replay_in(&self, _: &mut Plan) {}
@@ -68,6 +70,7 @@ struct World {
     now_s: u64,
     /// The truth, by run number: each run's seed, and those that were saved, given up and counted.
     seeds: BTreeMap<u64, u64>,
+    replays: BTreeSet<u64>,
     saved: BTreeSet<u64>,
     given_up: BTreeSet<u64>,
     counted: BTreeMap<u64, Fate>,
@@ -100,6 +103,7 @@ impl World {
             committed: serde_json::to_string(&Ledger::default()).unwrap(),
             now_s: 0,
             seeds,
+            replays: BTreeSet::new(),
             saved,
             given_up,
             counted,
@@ -119,7 +123,9 @@ impl World {
             self.now_s += 1;
         }
         let tally = self.hunt.ledger().tally.clone();
-        let of_search = self.counted.len() as u64;
+        let clean_replays =
+            self.counted.iter().filter(|(run, fate)| self.replays.contains(run) && **fate != Fate::Fails);
+        let of_search = (self.counted.len() - clean_replays.count()) as u64 - tally.runs_at_speed;
         assert_eq!((tally.runs(), tally.coverage.episodes), (of_search, of_search * EPISODES_A_RUN));
         let conclusion = tally.conclude(&self.settings);
         assert!(conclusion.verdict != Verdict::Pass || !self.has_heard_of_failure);
@@ -216,6 +222,8 @@ impl World {
         }
         for order in orders {
             assert!(self.seeds.insert(order.number, order.plan.seed).is_none(), "a number was used twice");
+            let is_replay = self.plans.0.store.is_at_speed() && order.plan.faults.kinds.is_empty();
+            self.replays.extend(is_replay.then_some(order.number));
             let fate = (self.fate)(&order.plan, &mut self.rng);
             let ends_s =
                 self.now_s + order.plan.workload.duration.as_secs() / if fate == Fate::Fails { 2 } else { 1 };
@@ -226,15 +234,7 @@ impl World {
 
     /// The failed run had killed each node in turn.
     fn shrinking(&self, run: u64, signatures: Vec<String>) -> Shrinking {
-        let kill = |node| {
-            Step::new(
-                Duration::ZERO,
-                Duration::from_millis(150),
-                Fault::Kill(format!("n{node}").parse().unwrap()),
-            )
-        };
-        let scripts =
-            Vec::from_iter((1..=5).map(|node| Script { steps: vec![kill(node)], ..Script::default() }));
+        let scripts = kills_in_turn();
         let origin = Origin {
             schedules: vec![Schedule::of(scripts.iter().enumerate())],
             shown_after: Duration::from_secs(9),
@@ -242,6 +242,18 @@ impl World {
         let search = Search::new(self.plans.0.clone(), origin, self.hunt.time_to_shrink(self.now()));
         Shrinking { run, signatures, original_steps: 5, goes_on: false, search }
     }
+}
+
+fn kills_in_turn() -> Vec<Script> {
+    let kill = |node| {
+        Step::new(
+            Duration::ZERO,
+            Duration::from_millis(150),
+            Fault::Kill(format!("n{node}").parse().unwrap()),
+        )
+    };
+
+    Vec::from_iter((1..=5).map(|node| Script { steps: vec![kill(node)], ..Script::default() }))
 }
 
 impl Run {
@@ -273,10 +285,15 @@ impl Run {
             self.order.plan.known_failures.iter().find(|it| it.signature == STALE).map(|it| it.note.clone());
         let is_known = fate == Fate::Fails && known.is_some();
         let failure = Failure { signature: STALE.into(), verdict, count: 1, example: String::new(), known };
+        let (counts, failures) =
+            (!self.order.plan.store.is_at_speed(), (fate == Fate::Fails).then_some(failure));
+        let verdict = if counts { verdict } else { Verdict::Invalid };
         Summary {
+            counts,
+            leads: failures.iter().filter(|_| !counts).map(|it| Lead::after(kills_in_turn(), it)).collect(),
             verdict,
             verdict_of_new_failures: if is_known { Verdict::Pass } else { verdict },
-            failures: Vec::from_iter((fate == Fate::Fails).then_some(failure)),
+            failures: Vec::from_iter(failures.filter(|_| counts)),
             reason: (verdict != Verdict::Pass).then(|| "a reason".into()),
             vars: Default::default(),
             seen: Duration::from_secs(self.ends_s),
@@ -443,4 +460,41 @@ fn runs_that_are_under_way_together_have_different_parts_of_the_search() {
     assert_eq!(["a", "b"].map(|machine| assign(&mut hunt, machine)), [[(0, 6), (1, 6)], [(2, 6), (3, 6)]]);
     hunt.lose("a", &Loss::Preempted);
     assert_eq!(["c", "d"].map(|machine| assign(&mut hunt, machine)), [[(0, 6), (1, 6)], [(4, 6), (5, 6)]]);
+}
+
+#[test]
+fn a_lead_is_a_finding_only_once_a_replay_at_true_speed_shows_it_and_else_rules_out_a_pass() {
+    fn hunt(seed: u64, seconds: u64, fate: fn(&Plan, &mut ChaCha8Rng) -> Fate) -> (Tally, Conclusion) {
+        let jobs = if seconds > 20 { 4 } else { 1 };
+        let mut world = World::new(seed, Settings { jobs, ..settings(seconds) }, 2, 0.0005);
+        world.plans.0 = world.plans.0.at_speed(4).unwrap();
+        let (_, tally, conclusion) = world.run(fate);
+        (tally, conclusion)
+    }
+    fn fails_if(is_so: bool) -> Fate {
+        if is_so { Fate::Fails } else { Fate::Passes }
+    }
+    for seed in 0..SEEDS / 10 {
+        let (tally, clean) = hunt(seed, 300, |_, _| Fate::Passes);
+        assert!(clean.verdict == Verdict::Pass && tally.runs_at_speed > 10, "{:?}", clean.problems);
+
+        let (tally, doubted) = hunt(seed, 300, |plan, _| fails_if(plan.store.is_at_speed()));
+        assert_eq!(
+            (doubted.verdict, tally.findings.len(), tally.leads[0].replays),
+            (Verdict::Invalid, 0, 12)
+        );
+
+        // The kills of 150 ms are four times as long at true speed, and the first is five episodes before the lead.
+        let (tally, found) = hunt(seed, 300, |plan, _| {
+            let is_cause = |step: &Step| {
+                step.fault.groups()[0].0 == ["n1"] && step.fixed_length() == Some(Duration::from_millis(600))
+            };
+            fails_if(
+                plan.store.is_at_speed() || plan.faults.scripts.iter().flat_map(|it| &it.steps).any(is_cause),
+            )
+        });
+        assert!(found.verdict == Verdict::Violation && tally.has_reproduced(&tally.leads[0]));
+        assert!(tally.leads[0].replays <= 4, "{:?}", tally.leads);
+    }
+    assert!(hunt(0, 20, |_, _| Fate::Passes).1.problems[0].contains("every run was at speed"));
 }

@@ -9,6 +9,8 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verdict::{Failure, RunResult, Verdict};
 
+use crate::Lead;
+
 /// A reason or an example may quote the store at any length.
 const MAX_TEXT_CHARS: usize = 1000;
 const MAX_CRASH_POINTS: usize = 500;
@@ -18,6 +20,9 @@ pub struct Summary {
     pub verdict: Verdict,
     pub verdict_of_new_failures: Verdict,
     pub failures: Vec<Failure>,
+    pub leads: Vec<Lead>,
+    /// False for a run at speed, and for a replay of a lead that shows no failure.
+    pub counts: bool,
     /// The first reason against a pass.
     pub reason: Option<String>,
     pub vars: Vars,
@@ -48,7 +53,7 @@ pub struct Coverage {
 }
 
 impl Summary {
-    pub fn of(result: &RunResult, seen: Duration, was_saturated: bool) -> Summary {
+    pub fn of(result: &RunResult, leads: Vec<Lead>, seen: Duration, was_saturated: bool) -> Summary {
         let RunResult { run_verdict, load, coverage, .. } = result;
         let mut faults = BTreeMap::new();
         for fault in result.faults.iter().filter(|fault| fault.confirmed) {
@@ -60,6 +65,8 @@ impl Summary {
             verdict: run_verdict.verdict(),
             verdict_of_new_failures: result.verdict_of_new_failures(),
             failures: result.failures.iter().map(clipped).collect(),
+            leads,
+            counts: !result.run.is_at_speed(),
             reason: run_verdict.reasons().first().map(|reason| clip(&reason.why)),
             vars: result.run.vars.clone(),
             seen,
@@ -82,6 +89,7 @@ impl Summary {
     /// What the run is an example of: each of its signatures, or else its verdict.
     pub(crate) fn outcomes(&self) -> Vec<String> {
         match self.failures.as_slice() {
+            [] if !self.counts => self.leads.iter().map(Lead::outcome).collect(),
             [] => vec![self.verdict.to_string()],
             failures => failures.iter().map(|failure| failure.signature.clone()).collect(),
         }

@@ -15,6 +15,6 @@ mod schedule;
 mod search;
 mod suspects;
 
-pub use origin::Origin;
+pub use origin::{Origin, scripts_before};
 pub use schedule::Schedule;
 pub use search::{Best, Search, Trial};

@@ -6,7 +6,7 @@ use history::{Interval, Op, Time, jsonl};
 use plan::{FaultKind, Script};
 use record::Record;
 use verdict::causes::{InjectedFaults, KeyRequests, Suspect, Witness};
-use verdict::{Facts, RunResult};
+use verdict::{Facts, Lead, RunResult, Violation};
 
 use crate::{Schedule, suspects};
 
@@ -77,11 +77,24 @@ impl Origin {
 
 /// The key and the operations of each violation that has one of these `signatures`.
 fn witnesses<'a>(result: &'a RunResult, signatures: &[String]) -> Vec<(&'a str, Vec<Op>)> {
-    let header = result.header();
-    let parse = |object| Some(jsonl::parse_object(&header, object).ok()?.1);
     let violations = result.run_verdict.all_violations();
     let wanted = violations.filter(|it| signatures.contains(&result.signature_of_anomaly(it.kind)));
-    wanted.map(|it| (it.key.as_str(), it.witness.iter().filter_map(parse).collect())).collect()
+    wanted.map(|it| (it.key.as_str(), operations(it, result))).collect()
+}
+
+fn operations(violation: &Violation, result: &RunResult) -> Vec<Op> {
+    let header = result.header();
+    violation.witness.iter().filter_map(|object| Some(jsonl::parse_object(&header, object).ok()?.1)).collect()
+}
+
+/// The scripts of the episodes that had begun when a `lead` of this run showed.
+pub fn scripts_before(lead: &Lead, facts: &Facts, result: &RunResult) -> Vec<Script> {
+    let witness = lead.violation.iter().flat_map(|violation| operations(violation, result));
+    let ends = witness.map(|op| op.end().unwrap_or(op.start));
+    let shown = ends.chain(lead.store_failure.iter().map(|it| it.during.until)).map(|time| time.0).max();
+    let episodes =
+        facts.journal.episodes.iter().filter(|episode| shown.is_none_or(|shown| episode.began.0 <= shown));
+    episodes.map(|episode| episode.script.clone()).collect()
 }
 
 /// Schedules of only the steps that touched the violated keys, the likeliest first.

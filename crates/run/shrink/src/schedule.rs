@@ -87,7 +87,7 @@ impl Schedule {
     }
 
     /// `original` with only these faults, repeated for a load of `duration` or for as long as they take once.
-    pub(crate) fn plan(&self, original: &Plan, duration: Duration) -> Plan {
+    pub fn plan(&self, original: &Plan, duration: Duration) -> Plan {
         let limit = power_limit(original);
         // A script of the plan's own may exceed the limit, and the failure may need that.
         let script = |Episode { script, source, .. }: &Episode| Script {

@@ -225,3 +225,17 @@ fn a_fix_is_confirmed_by_as_many_runs_as_the_failure_rate_calls_for() {
     assert_eq!(confirm(&format!("--out unfixed {CORRUPTS}"), 1)["confirmed"], false);
     assert_eq!(confirm("--out hasty --for 1s", 5)["confirmed"], false);
 }
+
+#[test]
+fn a_hunt_at_speed_reproduces_a_lead_at_true_speed_and_never_passes() {
+    let user_dir = user_dir();
+    let command = "faultline hunt p.toml --speed 4 --jobs 1 --fail-fast";
+    let hunt = user_dir.json(&format!("{command} {CORRUPTS} --for 24h --out h"), 1);
+    let (lead, finding) = (&hunt["leads"][0], &hunt["findings"][0]);
+    assert_eq!((&lead["signature"], &lead["reproduced"]), (&json!(SIGNATURE), &json!(true)));
+    assert_ne!(lead["run"], finding["run"]);
+    user_dir.run(&format!("faultline-verify {}", finding["run"]), 0);
+
+    let hunt = user_dir.json(&format!("{command} --for 1s --out correct"), 5);
+    assert_eq!((&hunt["runs"], &hunt["runs_at_speed"], &hunt["leads"]), (&json!(0), &json!(1), &json!([])));
+}
