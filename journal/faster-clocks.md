@@ -19,3 +19,20 @@ and clients whose heartbeat the server dictates.
 
 A run at speed is judged as any other, and one function then turns all its failures into leads. The alternative was a test of the speed in each rule,
 where a forgotten one would blame a store. A lead keeps its witness, since an illegal history is usually a real bug that only a slow machine would meet.
+
+## Converting waits with no trap
+
+At speed every timed wait must be shortened. The first version used the trap that `clock-rate` has, which stops the thread with ptrace. With five nodes of the reference store at speed 4,
+the inits took half of all CPU. Sixteen such runs on one machine completed fewer episodes than at true speed, probably because each attach and detach takes the kernel's one lock on its list of tasks.
+
+| Option | Outcome |
+| --- | --- |
+| A preloaded library | It misses static programs |
+| A `SIGSYS` handler in the process | It would have to take over `sigaction` and every signal mask, and costs 8 µs |
+| Rewrite every `syscall` at `exec` | Libraries are not loaded yet, and a search for two bytes also finds them inside other instructions |
+| **Rewrite a call site once it has been trapped 16 times** | Chosen. The trap proves that the instruction is real, and any site of an unknown form stays trapped |
+
+Each init's CPU fell from 0.29 to 0.08 cores, in single runs on a busy machine.
+
+Runs at true speed are not rewritten, although `clock-rate` pays for the same traps. Init does not see a wait that the shim converts, so it can't move that
+wait when the rate changes, and a Go thread that is preempted inside the five replaced bytes would crash. Either could blame a correct store. At speed it could only give a lead.
