@@ -64,13 +64,21 @@ fn frequent_waits_come_to_be_converted_with_no_trap() {
     let (rig, _program) = running_at(include_str!("speed.c"), speed);
     // The others are made by the C library's own functions, whose code depends on its version.
     let by_syscall = [0, 1, 2, 4, 6];
-    let mut line = String::new();
-    let are_converted = eventually(|| {
-        line = rig.await_lines(N1, rig.output(N1).len() + 1).pop().unwrap();
-        line.split(',').enumerate().all(|(kind, figures)| {
-            let (millis, blocks) = figures.split_once(' ').expect(&line);
-            millis.parse::<u32>().expect(&line) < 4 * 32 && (blocks == "1" || !by_syscall.contains(&kind))
-        })
-    });
-    assert!(are_converted, "{line}");
+    for percent in [0, -50, 50] {
+        if percent != 0 {
+            // A wait that is under way at the change would end early.
+            rig.act(&[N1], Action::Kill);
+            drop(rig.attempt(Action::SetClockRate { percent }));
+            rig.act(&[N1], Action::Start);
+        }
+        let mut line = String::new();
+        let are_converted = eventually(|| {
+            line = rig.await_lines(N1, rig.output(N1).len() + 1).pop().unwrap();
+            line.split(',').enumerate().all(|(kind, figures)| {
+                let (millis, blocks) = figures.split_once(' ').expect(&line);
+                millis.parse::<u32>().expect(&line) < 3 * 32 && (blocks == "1" || !by_syscall.contains(&kind))
+            })
+        });
+        assert!(are_converted, "at {percent}%: {line}");
+    }
 }

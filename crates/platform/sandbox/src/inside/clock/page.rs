@@ -15,7 +15,7 @@ use nix::sys::time::TimeValLike;
 use nix::sys::uio::{RemoteIoVec, process_vm_readv};
 use nix::time::{ClockId, clock_gettime};
 
-use super::drift::Drift;
+use super::drift::{Drift, RATE_BITS};
 use super::speed::Speed;
 use crate::ClockSpeed;
 use crate::inside::processes::Process;
@@ -60,8 +60,11 @@ pub struct State {
     pub speed: AtomicI64,
     pub wall_origin: AtomicI64,
     pub monotonic_origin: AtomicI64,
-    /// 1 only while the clock has no drift, so that the shim can convert a wait by the speed alone.
-    pub is_steady: AtomicU64,
+    /// How the shim converts a wait by itself: the true nanoseconds in one of the node's, with [`RATE_BITS`] fractional
+    /// bits, or 0 if it must not. Then a reading of the monotonic clock, and the true time of that reading.
+    pub wait_scale: AtomicI64,
+    pub wait_reading: AtomicI64,
+    pub wait_reached: AtomicI64,
 }
 
 /// How the node's clocks differ from the true ones.
@@ -165,7 +168,7 @@ impl Page {
     /// `change` is given a time after every reading that used the old drift, and before any that uses the new.
     pub fn change_drift(&mut self, change: impl FnOnce(Drift, i64) -> Drift) {
         let state = self.state;
-        state.is_steady.store(0, SeqCst);
+        state.wait_scale.store(0, SeqCst);
         state.drift_sequence.fetch_add(1, SeqCst);
         self.drift = change(self.drift, monotonic_now());
         state.drift_from.store(self.drift.from, SeqCst);
@@ -175,9 +178,22 @@ impl Page {
         state.drift_sequence.fetch_add(1, SeqCst);
     }
 
-    /// Tells the shim if the drift has ended.
-    pub fn note_steadiness(&self) {
-        self.state.is_steady.store(self.drift.is_over(monotonic_now()).into(), SeqCst);
+    /// Lets the shim convert waits, if the clock is fast and will keep its present rate.
+    pub fn share_wait_scale(&self) {
+        let (clocks, one) = (self.clocks(), 1_u128 << RATE_BITS);
+        let rate = match self.drift.span {
+            _ if self.state.wait_scale.load(SeqCst) != 0 => return,
+            i64::MAX => self.drift.rate,
+            _ if self.drift.is_over(monotonic_now()) => 0,
+            _ => return,
+        };
+        let pace = one.saturating_add_signed(rate.into()) * self.speed.monotonic.factor as u128;
+        if pace >= one {
+            let reading = clocks.monotonic();
+            self.state.wait_reading.store(reading, SeqCst);
+            self.state.wait_reached.store(clocks.reaches(reading), SeqCst);
+            self.state.wait_scale.store((one * one).div_ceil(pace) as i64, SeqCst);
+        }
     }
 
     /// A true monotonic time from `since` on, and the reading that a thread of the store had then. If there is none

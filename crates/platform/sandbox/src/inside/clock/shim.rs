@@ -141,8 +141,9 @@ faultline_shim_start:
     mov qword ptr [rsp + {frame_rate}], 0
     mov qword ptr [rsp + {frame_unit}], 1
     movabs r8, {state}
-    cmp qword ptr [r8 + {is_steady}], 0
-    je .Ldecline
+    mov r8, [r8 + {wait_scale}]
+    test r8, r8
+    jz .Ldecline
     cmp eax, {futex}
     je .Lfutex
     cmp eax, {clock_nanosleep}
@@ -183,15 +184,16 @@ faultline_shim_start:
     imul rax, [rdi], 1000000000
     add rax, [rdi + 8]
     test ecx, ecx
-    cmovnz rcx, [r8 + {monotonic_origin}]
-    jnz 2f
+    jnz 4f
     cmp rax, {shortest_wait}
-    jb 3f
-2:  sub rax, rcx
-    add rax, [r8 + {speed}]
-    dec rax
-    cqo
-    idiv qword ptr [r8 + {speed}]
+    jae 2f
+    jmp 3f
+4:  movabs rcx, {state}
+    sub rax, [rcx + {wait_reading}]
+    mov rcx, [rcx + {wait_reached}]
+2:  imul r8
+    shrd rax, rdx, {rate_bits}
+    inc rax
     xor edx, edx
     add rax, rcx
     cmovs rax, rdx
@@ -215,9 +217,10 @@ faultline_shim_start:
     cmove r10, rdx
     test r10d, r10d
     jle .Ldecline
-    lea eax, [r10 - 1]
-    xor edx, edx
-    div qword ptr [r8 + {speed}]
+    mov eax, r10d
+    imul rax, r8
+    dec rax
+    shr rax, {rate_bits}
     lea ecx, [rax + 1]
     call .Lrestore
     cmp eax, {poll}
@@ -428,7 +431,9 @@ faultline_shim_end:
     speed = const offset_of!(State, speed),
     wall_origin = const offset_of!(State, wall_origin),
     monotonic_origin = const offset_of!(State, monotonic_origin),
-    is_steady = const offset_of!(State, is_steady),
+    wait_scale = const offset_of!(State, wait_scale),
+    wait_reading = const offset_of!(State, wait_reading),
+    wait_reached = const offset_of!(State, wait_reached),
     shortest_wait = const SHORTEST_WAIT_AT_SPEED,
     converted = const CONVERTED,
     timeout_at = const TIMEOUT_AT,

@@ -132,8 +132,11 @@ impl Trapper {
             _ => {
                 let (clocks, request) = (page.clocks(), waits::Request::of(&call, page.clocks()));
                 self.deadlines.note(call.thread, &call.data, request, clocks);
-                page.note_steadiness();
-                let site = (!clocks.speed.is_true()).then(|| self.trap_counts.note(&call)).flatten();
+                let mut site = None;
+                if !clocks.speed.is_true() {
+                    page.share_wait_scale();
+                    site = self.trap_counts.note(&call);
+                }
                 waits::serve(call, request, site, clocks, self.vdso.trampoline, tracer)
             }
         };
