@@ -54,8 +54,12 @@ impl Conversion {
             if step.fixed_length().is_some_and(|length| !length.is_zero() && length < Step::SHORTEST) {
                 step.until = step.at.plus(Step::SHORTEST);
             }
-            if let Fault::Delay { by, .. } | Fault::SlowDisk { by, .. } = &mut step.fault {
-                *by = self.of(*by).max(SHORTEST_DELAY);
+            match &mut step.fault {
+                Fault::Delay { by, .. } | Fault::SlowDisk { by, .. } => {
+                    *by = self.of(*by).max(SHORTEST_DELAY)
+                }
+                Fault::ConnectionReset { every, .. } => *every = self.of(*every).max(Step::SHORTEST),
+                _ => {}
             }
         }
     }

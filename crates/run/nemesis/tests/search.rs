@@ -104,6 +104,16 @@ fn whatever_is_drawn_obeys_the_rules_for_scripts_that_people_write() {
     }
 }
 
+#[test]
+fn every_region_is_cut_off_whole_and_killed_whole() {
+    let regions = "[network.regions]\nus.nodes = 'n1 n4'\neu.nodes = 'n2 n5'\nap.nodes = 'n3 n6 n7'";
+    let scripts = scripts(&plan(1, 7, &format!("kinds = ['partition', 'kill']\n{regions}")), 40);
+    let steps = scripts.iter().flat_map(|script| &script.steps);
+    let victims = steps.map(|step| (step.fault.kind(), step.fault.groups()[0].0.join(" ")));
+    let whole = BTreeSet::from_iter(victims.filter(|(_, nodes)| regions.contains(&format!("'{nodes}'"))));
+    assert_eq!(whole.len(), 6, "{whole:?}");
+}
+
 /// A partition may then cut every replica of a shard off from the other nodes.
 #[test]
 fn a_script_can_be_drawn_for_a_shard_of_any_size() {
