@@ -17,8 +17,24 @@ use verdict::{Analysis, CheckConfig, Facts, RunDir, RunResult, conclude, questio
 pub use self::key_verdict::KeyVerdict;
 pub use self::unrecorded::never_sent;
 
-/// Computes a run's verdict again, from the record as it is now. Evidence goes into the folder `evidence`.
+/// Computes a run's verdict again, from the record as it is now. The evidence of its last segment goes into the folder
+/// `evidence`.
 pub fn check_run(
+    run_dir: &RunDir,
+    facts: &Facts,
+    check_config: &CheckConfig,
+    evidence: Option<&Path>,
+) -> Result<(RunResult, Analysis)> {
+    let earlier = |number| {
+        let (segment, facts) = (run_dir.segment(number), run_dir.segment(number).facts().ok()?);
+        Some(check_segment(&segment, &facts, &CheckConfig::after(&facts), None).ok()?.0)
+    };
+    let (last, analysis) = check_segment(run_dir, facts, check_config, evidence)?;
+    Ok((verdict::segments::join(last, facts, (1..=facts.earlier.len()).map(earlier).collect()), analysis))
+}
+
+/// As [`check_run`], without the run's earlier segments.
+pub fn check_segment(
     run_dir: &RunDir,
     facts: &Facts,
     check_config: &CheckConfig,

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use history::{Interval, NodeId, Time};
 use plan::Plan;
 use record::{Gap, Record};
+use results::Harm;
 use results::event_log::LoggedEvent;
 use results::journal::{Incident, Journal};
 use schemars::JsonSchema;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attribution::Timeline;
 use crate::migration::Version;
+use crate::segments::EarlierSegment;
 use crate::{Hosts, Violation};
 
 /// A store that stops as soon as it starts would otherwise fill a result's `unplanned`.
@@ -76,6 +78,12 @@ pub struct Facts {
     pub checked: Option<Time>,
     /// The CPU time and memory of each process, with its machine's name.
     pub usage: Vec<(String, results::Usage)>,
+    /// The incident that ended this segment of the run, if one did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub harm: Option<Harm>,
+    /// The run's segments before this one, which is its last. All other facts are of this segment alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<EarlierSegment>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +189,8 @@ impl Facts {
             first_violation: None,
             checked: None,
             usage: Vec::new(),
+            harm: None,
+            earlier: Vec::new(),
         }
     }
 }

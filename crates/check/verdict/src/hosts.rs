@@ -54,6 +54,23 @@ impl Hosts {
         self.0.get(machine).is_some_and(|host| !host.problems.is_empty())
     }
 
+    /// Whether the machine of `node` has reported all its problems up to that `time`.
+    pub(crate) fn was_checked_after(&self, node: NodeId, time: Time) -> bool {
+        self.0
+            .values()
+            .any(|host| host.nodes.contains(&node) && host.checked.is_some_and(|checked| checked.0 >= time.0))
+    }
+
+    /// Whether the machine of `node` was out of memory, or nearly, at about that time.
+    pub(crate) fn lacked_memory(&self, node: NodeId, during: Interval) -> bool {
+        self.problems().any(|(_, host, HostProblem { problem, after, until })| {
+            host.nodes.contains(&node)
+                && matches!(problem.cause, Cause::OomKill | Cause::LowMemory)
+                && after.is_none_or(|after| after.0 <= (during.until + RESOLUTION).0)
+                && until.is_none_or(|until| during.from.0 <= (until + 2 * RESOLUTION).0)
+        })
+    }
+
     /// Adds what `other` knows of the same run.
     pub(crate) fn add(&mut self, other: Hosts) {
         for (machine, Host { nodes, checked, problems }) in other.0 {

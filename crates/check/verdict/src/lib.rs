@@ -24,6 +24,7 @@ mod restores;
 mod result;
 mod rules;
 mod run_dir;
+pub mod segments;
 mod signatures;
 mod store_failures;
 

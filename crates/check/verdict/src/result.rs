@@ -12,6 +12,7 @@ use results::journal::{Attempt, Coverage, Episode, FaultReport, Incident};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::segments::SegmentReport;
 use crate::{Analysis, Event, Facts, Failure, Lead, Load, Point, RunVerdict, ToleratedAnomalies, Writes};
 
 /// The result of a run. Times that are not in seconds are nanoseconds on the run's timeline.
@@ -62,6 +63,9 @@ pub struct RunResult {
     pub counts_during_faults: Counts,
     pub timing: Timing,
     pub cost: CostReport,
+    /// The segments that an incident ended, in order. Each but the run's last was followed by a fresh cluster.
+    #[serde(default)]
+    pub segments: Vec<SegmentReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -239,6 +243,7 @@ impl RunResult {
             counts: analysis.counts.clone(),
             counts_during_faults: analysis.counts_during_faults.clone(),
             cost: CostReport::of(facts),
+            segments: Vec::new(),
         }
     }
 }

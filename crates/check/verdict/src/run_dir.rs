@@ -68,6 +68,17 @@ impl ConfirmedSoFar {
 impl RunDir {
     /// The files that [`facts`](Self::facts) reads.
     pub const FACT_FILES: [&str; 2] = [FACTS, CONFIRMED];
+    /// What each segment has of its own, besides its logs.
+    pub const SEGMENT_FILES: [&str; 8] = [
+        crate::RESULT_FILE,
+        FACTS,
+        SERIES,
+        PLAN,
+        SCHEDULE,
+        Record::FOLDER,
+        history::evidence::FOLDER,
+        results::SAVED_DISKS,
+    ];
 
     pub fn at(folder: impl Into<PathBuf>) -> RunDir {
         RunDir { folder: folder.into() }
@@ -80,6 +91,11 @@ impl RunDir {
 
     pub fn folder(&self) -> &Path {
         &self.folder
+    }
+
+    /// The folder of one of the run's earlier segments, which are numbered from 1.
+    pub fn segment(&self, number: usize) -> RunDir {
+        RunDir::at(history::segments::folder_of(&self.folder, number))
     }
 
     pub fn record(&self) -> PathBuf {
@@ -153,7 +169,7 @@ impl RunDir {
 
     /// Also writes the plan, and the faults as they ran, each as a plan that can be run.
     pub fn save_facts(&self, facts: &Facts) -> Result<()> {
-        self.write(PLAN, facts.plan.to_toml()?.as_bytes())?;
+        self.write(PLAN, facts.whole_plan().to_toml()?.as_bytes())?;
         if let Some(load) = facts.load {
             self.write(SCHEDULE, facts.journal.replay(&facts.plan, load.start).to_toml()?.as_bytes())?;
         }

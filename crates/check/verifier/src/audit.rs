@@ -23,7 +23,7 @@ const MAX_OBJECTIONS: usize = 100;
 pub struct Audit {
     /// The rules by which the keys were verified.
     pub model: Option<Model>,
-    operations: u64,
+    pub operations: u64,
     #[serde(skip)]
     any_ok: bool,
     pub passed: u64,
@@ -52,11 +52,10 @@ pub enum Objection {
     Rejected(#[from] Rejection),
 }
 
-pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
-    history::require_plain_files(dir)?;
+/// Verifies the `claims` about one history.
+pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Audit> {
     let (mut audit, mut items) = (Audit::default(), Groups::new(MEMORY));
-    let source = audit.read(dir, &mut items)?;
-    let claims = Claims::load(dir)?;
+    let source = audit.read(dir, claims, &mut items)?;
     source.gaps.iter().for_each(|gap| audit.object(format!("the history has a gap: {gap}")));
     let mut witnesses = Vec::new();
     for violation in claims.violations.iter().chain(&claims.further_violations) {
@@ -79,11 +78,11 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
             Err(why) => audit.reject(key, &why),
         })?;
     }
-    audit.compare(&claims, &source);
+    audit.compare(claims, &source);
     audit.model = Some(source.header.model);
     let used = CheckSettings { model: source.header.model, drained: source.drained };
-    claims::disagreement(dir, &claims, used)?.into_iter().for_each(|how| audit.object(how));
-    if let Some(obstacle) = crate::obstacles::first(dir)?.filter(|_| claims.verdict == "pass") {
+    claims::disagreement(dir, claims, used)?.into_iter().for_each(|how| audit.object(how));
+    if let Some(obstacle) = crate::obstacles::first(dir, false)?.filter(|_| claims.verdict == "pass") {
         audit.object(format!("result.json says pass, but the run's own facts say that {obstacle}"));
     }
     Ok(audit)
@@ -98,7 +97,7 @@ fn shown(violation: &ShownViolation, source: &Source) -> Result<Vec<Op>, String>
 }
 
 impl Audit {
-    fn object(&mut self, objection: String) {
+    pub fn object(&mut self, objection: String) {
         if self.objections.len() < MAX_OBJECTIONS {
             self.objections.push(objection);
         }
@@ -115,7 +114,7 @@ impl Audit {
     }
 
     /// Reads the history and the evidence. A run's orders are replayed at once, and the rest goes to `items`.
-    fn read(&mut self, dir: &Path, items: &mut Groups<Item>) -> anyhow::Result<Source> {
+    fn read(&mut self, dir: &Path, claims: &Claims, items: &mut Groups<Item>) -> anyhow::Result<Source> {
         let paths = evidence::files(dir)?;
         if !dir.join(Record::FOLDER).is_dir() {
             let source = source::read_file(dir, |key, op| {
@@ -126,7 +125,7 @@ impl Audit {
         }
 
         let settings = CheckSettings::load(dir)?;
-        let shown = Claims::load(dir)?.violations.iter().map(|shown| shown.key.as_str().into()).collect();
+        let shown = claims.violations.iter().map(|shown| shown.key.as_str().into()).collect();
         let mut orders =
             Replay::new(settings.model).map(|start| Orders::new(start, &paths, shown)).transpose()?;
         let source = source::read_record(dir, settings, |key, op, watermark| {
@@ -158,7 +157,7 @@ impl Audit {
         let tested = self.any_ok && (source.drained || !source.header.model.properties().redelivers);
         let fits = match claims.verdict.as_str() {
             "pass" => violated == 0 && tested && source.caveats.unchecked.is_empty(),
-            "violation" => violated > 0,
+            "violation" => violated + claims.violated_earlier > 0,
             "incomplete" => true,
             _ => violated == 0,
         };

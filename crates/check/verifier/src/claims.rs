@@ -19,7 +19,10 @@ const VERDICTS: [&str; 6] = ["incomplete", "violation", "store-failure", "invali
 #[derive(Deserialize)]
 pub struct Claims {
     pub verdict: String,
-    reasons: Vec<Reason>,
+    pub reasons: Vec<Reason>,
+    /// How many keys have been confirmed as violated in the run's earlier segments.
+    #[serde(skip)]
+    pub violated_earlier: u64,
     pub operations: u64,
     pub keys: KeyCounts,
     pub violations: Vec<ShownViolation>,
@@ -40,8 +43,8 @@ struct HasModel {
 }
 
 #[derive(Deserialize)]
-struct Reason {
-    verdict: String,
+pub struct Reason {
+    pub verdict: String,
 }
 
 #[derive(Deserialize)]

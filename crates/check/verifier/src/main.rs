@@ -9,6 +9,7 @@ mod keys;
 mod long_order;
 mod obstacles;
 mod orders;
+mod segments;
 mod source;
 
 use std::io::{Write, stderr, stdout};
@@ -43,7 +44,7 @@ struct Arguments {
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let (message, code) =
-        match std::panic::catch_unwind(|| audit::audit(&arguments.dir, arguments.key_timeout)) {
+        match std::panic::catch_unwind(|| segments::audit(&arguments.dir, arguments.key_timeout)) {
             Ok(Ok(audit)) => return report(&audit, arguments.json),
             Ok(Err(error)) => (format!("{error:#}"), 2),
             Err(_) => ("faultline-verify has a bug; please report it with the lines above".to_owned(), 70),

@@ -22,6 +22,7 @@ const LOST_REPLY: &str = "a reply of the store was not recorded";
 #[derive(Deserialize)]
 struct Facts {
     plan: serde_json::Value,
+    harm: Option<results::Harm>,
     problems: Vec<IgnoredAny>,
     journal: Journal,
     #[serde(default)]
@@ -45,21 +46,28 @@ struct Journal {
 }
 
 /// The first obstacle to a pass. A folder that is no run's has none. Fails on an event of an unknown kind.
-pub fn first(dir: &Path) -> Result<Option<&'static str>> {
+/// A segment that an incident ended can be part of a pass only if it `has_successor`.
+pub fn first(dir: &Path, has_successor: bool) -> Result<Option<&'static str>> {
     let path = dir.join("facts.json");
     let facts = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
     };
-    let Facts { plan, problems, journal, unrecorded: mut events, client_failures } =
+    let Facts { plan, harm, problems, journal, unrecorded: mut events, client_failures } =
         facts.with_context(|| path.display().to_string())?;
     (Record::in_run_folder(dir).unwrap_or_default())
         .each_event(|json| LoggedEvent::from_json(json).map(|event| events.push(event)))
         .context("the record has an event that this version does not know; use the version that wrote it")?;
 
+    if let Some(harm) = &harm {
+        events.retain(|logged| {
+            logged.during.until.0 <= harm.since.0 || !matches!(logged.event, RunEvent::Service(_))
+        });
+    }
     let of_facts = [
+        (harm.is_some() && !has_successor, "an incident ended the run"),
         (!journal.failures.is_empty(), CRASHED),
-        (journal.given_up.is_some() || journal.unserved.is_some(), UNSERVED),
+        (journal.given_up.is_some() && harm.is_none() || journal.unserved.is_some(), UNSERVED),
         (!problems.is_empty(), "the run did not go as planned"),
         (client_failures.iter().any(|(_, failure)| failure.lost_reply), LOST_REPLY),
     ];
@@ -78,9 +86,11 @@ fn among(events: &[LoggedEvent], expects_exits: bool) -> Option<&'static str> {
     events.iter().find_map(|logged| match &logged.event {
         RunEvent::Reply(ReplyEvent::Unreadable { .. }) => Some(LOST_REPLY),
         RunEvent::Reply(ReplyEvent::BrokenModel { .. }) => Some("the model's file failed"),
-        RunEvent::Process(ProcessEvent::Exited { node, exit, .. }) => {
-            (!expects_exits && !exposed.contains(node) && !exit.is_orderly_stop()).then_some(CRASHED)
-        }
+        RunEvent::Process(ProcessEvent::Exited { node, exit, .. }) => (!expects_exits
+            && !exposed.contains(node)
+            && !exit.is_orderly_stop()
+            && !exit.was_caused_by_host())
+        .then_some(CRASHED),
         RunEvent::Process(
             ProcessEvent::ExitsForgotten { .. }
             | ProcessEvent::Concluded(Conclusion::Crash { .. } | Conclusion::LeftOut { .. }),

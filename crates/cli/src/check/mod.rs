@@ -15,7 +15,7 @@ use analysis::batch::{Checked, FileError, Limits};
 use bytesize::ByteSize;
 use history::transaction::{Isolation, Settings};
 use history::{Initial, Options};
-use verdict::{CheckConfig, RunDir, Tally};
+use verdict::{Analysis, CheckConfig, Facts, RunDir, RunResult, Tally};
 
 use self::model::ModelArgument;
 use self::result_dir::ResultDir;
@@ -208,35 +208,57 @@ fn check_run(run: &RunDir, out: Option<&Path>, effort: &Effort, output: Output) 
         )));
     }
     let facts = run.facts().map_err(usage)?;
+    let _claim = out.map(|folder| Claim::of(folder, Purpose::CheckOfRun)).transpose()?;
+    let copy = out.map(RunDir::at);
+    let (last, analysis) = check_segment(run, &facts, copy.as_ref(), effort)?;
+    let mut earlier = Vec::new();
+    for number in 1..=facts.earlier.len() {
+        let (segment, copy) = (run.segment(number), copy.as_ref().map(|copy| copy.segment(number)));
+        let Ok(facts) = segment.facts() else {
+            earlier.push(None);
+            continue;
+        };
+        let (result, analysis) = check_segment(&segment, &facts, copy.as_ref(), effort)?;
+        copy.iter().try_for_each(|copy| copy.save_result(&result, &analysis))?;
+        earlier.push(Some(result));
+    }
+    let mut result = verdict::segments::join(last, &facts, earlier);
+    result.run_verdict.list_at_most(effort.max_violations);
+    copy.iter().try_for_each(|copy| copy.save_result(&result, &analysis))?;
+    summary::announce(&result, out, output)
+}
+
+/// Checks one segment of a run. The `copy` gets all its files but the result.
+fn check_segment(
+    run: &RunDir,
+    facts: &Facts,
+    copy: Option<&RunDir>,
+    effort: &Effort,
+) -> anyhow::Result<(RunResult, Analysis)> {
     let key_timeout = effort.key_timeout.unwrap_or(facts.plan.tester.key_timeout);
     let key_memory = effort.key_memory.unwrap_or(facts.plan.tester.key_memory).as_u64();
     let check_config = CheckConfig {
         key_timeout,
         key_memory,
-        keep_certificates: out.is_some(),
-        ..CheckConfig::after(&facts)
+        keep_certificates: copy.is_some(),
+        ..CheckConfig::after(facts)
     };
-    let _claim = out.map(|folder| Claim::of(folder, Purpose::CheckOfRun)).transpose()?;
-    let copy = out.map(RunDir::at);
-    if let Some(copy) = &copy {
+    if let Some(copy) = copy {
         if copy.record().is_symlink() {
             return Err(usage(format!(
                 "{} is not empty; give --out a new or empty folder",
                 copy.folder().display()
             )));
         }
+        std::fs::create_dir_all(copy.folder())?;
         std::os::unix::fs::symlink(std::path::absolute(run.record())?, copy.record())?;
         std::os::unix::fs::symlink(std::path::absolute(run.logs())?, copy.logs())?;
     }
-    let evidence = copy.as_ref().map(RunDir::evidence);
-    let (mut result, analysis) =
-        effort.pool()?.install(|| analysis::check_run(run, &facts, &check_config, evidence.as_deref()))?;
-    result.run_verdict.list_at_most(effort.max_violations);
-    if let Some(copy) = &copy {
-        copy.save_facts(&facts)?;
-        copy.save_result(&result, &analysis)?;
-    }
-    summary::announce(&result, out, output)
+    let evidence = copy.map(RunDir::evidence);
+    let checked =
+        effort.pool()?.install(|| analysis::check_segment(run, facts, &check_config, evidence.as_deref()))?;
+    copy.iter().try_for_each(|copy| copy.save_facts(facts))?;
+    Ok(checked)
 }
 
 fn details(checked: &Checked, out: Option<&Path>) -> Vec<(&'static str, String)> {

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use agent::{Bundle, Local, Reservation};
 use anyhow::Result;
-use controller::{Mode, Unfit, remember_violations};
+use controller::{Mode, Unfit, follow_violations};
 use coordination::{Access, RunId};
 use plan::Plan;
 use sandbox::health::{Monitor, Report};
@@ -80,10 +80,10 @@ async fn conduct(
                 .await?;
         // Save the facts now, so that even a run that is killed leaves a folder that can be checked.
         run_dir.save_facts(&facts)?;
-        let log = recorder::RecordedLog::reader(&store, &access.dialer);
+
         let ending = tokio::select! {
             biased;
-            never = remember_violations(&store, &log, &so_far, Some(run_dir)) => match never {},
+            never = follow_violations(&store, &access.dialer, &so_far, Some(run_dir)) => match never {},
             ending = watch(&store, &plan, Some(&mut interrupts), options) => ending,
         };
         if let Ok(ending @ (Ending::Broken(_) | Ending::Leaderless(_))) = &ending {

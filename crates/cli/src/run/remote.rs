@@ -6,7 +6,7 @@ use agent::archive::{Archive, UNARCHIVED};
 use agent::{Reservation, Survey};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use controller::{RunSpec, Submission, remember_violations};
+use controller::{RunSpec, Submission, follow_violations};
 use coordination::{Access, Coordinator, RunId};
 use futures::future::OptionFuture;
 use plan::Plan;
@@ -153,10 +153,10 @@ async fn follow(
         || format!("run {id} is unreachable, and may still be running; try `faultline fleet attach {id}`");
     // The folder stays empty until the fetch, so that `fleet attach` can use it if this command dies.
     let (store, seen) = (access.run(id)?, tokio::sync::watch::Sender::default());
-    let log = recorder::RecordedLog::reader(&store, &access.dialer);
+
     let ending = tokio::select! {
         biased;
-        never = remember_violations(&store, &log, &seen, None) => match never {},
+        never = follow_violations(&store, &access.dialer, &seen, None) => match never {},
         ending = watch(&store, &run_spec.plan, interrupts.as_deref_mut(), options) => ending.with_context(later)?,
     };
     let conclude = async {
@@ -264,6 +264,7 @@ mod tests {
             began: SystemTime::UNIX_EPOCH,
             bundle: Default::default(),
             machines: Vec::new(),
+            past: Default::default(),
             setup_notes: Vec::new(),
         };
         assert!(forget(&Coordinator::embedded(), true).await);

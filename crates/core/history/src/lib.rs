@@ -30,6 +30,7 @@ mod repeats;
 mod restores;
 mod revision;
 pub mod scan;
+pub mod segments;
 pub mod set;
 mod time;
 pub mod transaction;

@@ -30,6 +30,15 @@ pub fn require_plain_files(folder: &Path) -> io::Result<()> {
                 _ => return Err(refusal(&path)),
             },
             _ if is_shared || is_data || name == crate::evidence::FOLDER => unchecked.push(entry),
+            kind if name == crate::segments::FOLDER => {
+                let segments = if kind.is_dir() { entries(&path)? } else { return Err(refusal(&path)) };
+                for segment in segments {
+                    match segment.file_type()?.is_dir() {
+                        true => require_plain_files(&segment.path())?,
+                        false => unchecked.push(segment),
+                    }
+                }
+            }
             _ => {}
         }
     }

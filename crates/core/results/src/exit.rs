@@ -28,6 +28,9 @@ pub struct Exit {
     pub was_terminating: bool,
     #[serde(default)]
     pub outside_signal: OutsideSignal,
+    /// Whether the store had just held over half of its memory limit, or much of a machine that had little left.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_memory_tight: bool,
     /// What the process had met that Linux rules out.
     #[serde(default)]
     pub deviation: Option<DeviationKind>,
@@ -92,12 +95,21 @@ impl Exit {
             io_error: None,
             was_terminating: false,
             outside_signal: OutsideSignal::None,
+            was_memory_tight: false,
             deviation: None,
         }
     }
 
     pub fn had_io_error(&self) -> bool {
         self.io_error.is_some_and(|error| error.is_its_own)
+    }
+
+    /// Whether a process outside the node was seen to send the signal that this exit answers, and not for the store's
+    /// use of memory.
+    pub fn was_caused_by_host(&self) -> bool {
+        !self.was_memory_tight
+            && self.outside_signal == OutsideSignal::Seen
+            && (self.status.is_sigkill_or_sigterm() || self.status == ExitStatus::Code(0))
     }
 
     /// Whether a supervised server stopped in good order, or was killed. That is no crash, but may have lost data.

@@ -8,6 +8,7 @@ pub mod event_log;
 pub mod events;
 mod evidence;
 mod exit;
+mod harm;
 pub mod health;
 pub mod incidents;
 pub mod journal;
@@ -20,7 +21,9 @@ pub mod transitions;
 pub use deviation::DeviationKind;
 pub use evidence::Evidence;
 pub use exit::{Exit, ExitStatus, IoError, OutsideSignal, StoreProcess};
+pub use harm::Harm;
 pub use node_files::{EXIT_LOG_LINE, FINAL_DISKS, LogSpan, SAVED_DISKS, exit_id, log_index, saved_disk};
 pub use payload::{DamagedValue, Payloads, payload_digest};
+
 pub use progress::{Counts, DriverProgress, ErrorCount, Phase, Status, Usage, Waits};
 pub use store_failure::{StoreFailure, StoreFailureKind};

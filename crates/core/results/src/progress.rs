@@ -19,6 +19,8 @@ pub enum Phase {
     Checking,
     /// The verdict is known, and the run's files are being gathered.
     Saving,
+    /// A segment has ended, and a fresh cluster is being set up for the next.
+    Replacing,
     Done,
 }
 
@@ -63,6 +65,7 @@ impl fmt::Display for Phase {
             Phase::Reading => "final reads",
             Phase::Checking => "checking",
             Phase::Saving => "saving",
+            Phase::Replacing => "replacing the cluster",
             Phase::Done => "done",
         })
     }

@@ -32,6 +32,9 @@ pub struct Claim {
     pub machines: Vec<MachineName>,
     /// The addresses of those machines' agents at the time of the grant.
     pub addresses: Vec<SocketAddr>,
+    /// The revision of the grant, once a spare has changed the claim.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_grant: Option<Revision>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +51,7 @@ impl Claim {
     const ALL: Dir<Claim> = Dir::new("claims");
 
     pub fn waiting(team: Team, run: RunId, wanted: usize, needs: Needs) -> Claim {
-        Claim { run, team, wanted, needs, machines: Vec::new(), addresses: Vec::new() }
+        Claim { run, team, wanted, needs, machines: Vec::new(), addresses: Vec::new(), first_grant: None }
     }
 
     pub fn key(run: &RunId) -> Key<Claim> {
@@ -100,6 +103,45 @@ impl Claim {
 
     /// Grants the run its machines if enough are free after every earlier run has been served.
     pub async fn take_turn(store: &Coordinator, team: &Team, run: &RunId) -> anyhow::Result<Turn> {
+        Self::grant(store, team, run, |schedule, mine| {
+            mine.value.is_waiting().then(|| {
+                let (machines, addresses) =
+                    schedule.choose(&mine.value)?.into_iter().map(|one| (one.name, one.agent.socket)).unzip();
+                Ok(Claim { machines, addresses, ..mine.value.clone() })
+            })
+        })
+        .await
+    }
+
+    /// Swaps a free machine for the first of a running run's machines that it does not `keep`. The others go on hosting the
+    /// run, and the one that has left drops it as soon as it hears.
+    pub async fn take_spare(
+        store: &Coordinator,
+        team: &Team,
+        run: &RunId,
+        keep: &BTreeSet<MachineName>,
+    ) -> anyhow::Result<Turn> {
+        let lost =
+            Self::find(store, team, run).await?.value.machines.into_iter().find(|name| !keep.contains(name));
+        Self::grant(store, team, run, |schedule, mine| {
+            let place = mine.value.machines.iter().position(|name| Some(name) == lost.as_ref())?;
+            let mut claim = Claim { first_grant: Some(mine.grant()), ..mine.value.clone() };
+            Some(schedule.choose(&Claim { wanted: 1, ..claim.clone() }).map(|spares| {
+                (claim.machines[place], claim.addresses[place]) =
+                    (spares[0].name.clone(), spares[0].agent.socket);
+                claim
+            }))
+        })
+        .await
+    }
+
+    /// Commits what `choose` makes of the run's claim, until it returns `None` for a claim that needs no more machines.
+    async fn grant(
+        store: &Coordinator,
+        team: &Team,
+        run: &RunId,
+        choose: impl Fn(&Schedule, &Entry<Claim>) -> Option<Result<Claim, Queue>>,
+    ) -> anyhow::Result<Turn> {
         loop {
             let snapshot = ClaimSnapshot::read(store).await?;
             let drains = Drain::epoch(store).await?;
@@ -109,19 +151,17 @@ impl Claim {
             let mine = mine.with_context(|| {
                 format!("run {run} has lost its claim: it was cancelled, or the claim's lease expired")
             })?;
-            if !mine.value.is_waiting() {
-                let held =
-                    members.into_iter().map(|one| one.machine).filter(|one| mine.value.holds(&one.name));
-                return Ok(Turn::Granted(held.collect()));
-            }
             let claims: Vec<Claim> = snapshot.claims.iter().map(|claim| claim.value.clone()).collect();
-            let chosen = match Schedule::new(&members, &claims).choose(&mine.value) {
-                Ok(chosen) => chosen,
-                Err(queue) => return Ok(Turn::Waiting(queue)),
+            let granted = match choose(&Schedule::new(&members, &claims), mine) {
+                Some(Ok(granted)) => granted,
+                Some(Err(queue)) => return Ok(Turn::Waiting(queue)),
+                None => {
+                    let held =
+                        members.into_iter().map(|one| one.machine).filter(|one| mine.value.holds(&one.name));
+                    return Ok(Turn::Granted(held.collect()));
+                }
             };
             let (key, last_grant) = (Self::key(run), Self::ALL.key(LAST_GRANT));
-            let (names, addresses) = chosen.iter().map(|one| (one.name.clone(), one.agent.socket)).unzip();
-            let granted = Claim { machines: names, addresses, ..mine.value.clone() };
             let grant = drains
                 .transaction(store)
                 .require(&last_grant, snapshot.last_grant)
@@ -155,6 +195,18 @@ impl Claim {
 
     pub fn holds(&self, machine: &MachineName) -> bool {
         self.machines.contains(machine)
+    }
+}
+
+impl Entry<Claim> {
+    /// Tells one grant from any other, whatever spares it has taken since.
+    pub fn grant(&self) -> Revision {
+        self.value.first_grant.unwrap_or(self.revision)
+    }
+
+    /// The lease is compared too, since revisions repeat once etcd has been restored from a backup.
+    pub fn is_same_grant(&self, other: &Entry<Claim>) -> bool {
+        (&self.value.run, self.grant(), self.lease) == (&other.value.run, other.grant(), other.lease)
     }
 }
 

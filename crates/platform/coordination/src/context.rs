@@ -58,6 +58,13 @@ pub struct Role {
     pub address: Address,
 }
 
+impl RoleKind {
+    /// Whether a role of this kind lives on when its run replaces the store's cluster.
+    pub fn outlives_a_segment(self) -> bool {
+        matches!(self, RoleKind::Controller | RoleKind::Clock)
+    }
+}
+
 impl Role {
     /// Every live role of a run.
     pub const ALL: Dir<Role> = Dir::new("roles");

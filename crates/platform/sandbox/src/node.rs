@@ -14,6 +14,9 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, anyhow};
 use history::NodeId;
 use nix::sched::{CloneFlags, unshare};
+use nix::sys::signal::Signal;
+use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
+use nix::unistd::Pid;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -111,6 +114,18 @@ impl Node {
         let written = self.channel.receive_stream(to).map_err(|error| self.give_up(error))?;
         self.receive::<()>()?;
         Ok(written?)
+    }
+
+    /// Whether the node has ended because a signal killed its init or its disk's daemon. No store can send that.
+    pub fn was_killed(&self) -> bool {
+        // The processes are left unreaped, as every node's are until the sandbox is dropped.
+        let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
+        let end = |process: &Child| waitid(Id::Pid(Pid::from_raw(process.id() as i32)), flags).ok();
+        let ends = Vec::from_iter([&self.init].into_iter().chain(&self.daemon).map(end));
+        !ends.contains(&Some(WaitStatus::StillAlive))
+            && ends
+                .iter()
+                .any(|end| matches!(end, Some(WaitStatus::Signaled(_, Signal::SIGKILL | Signal::SIGTERM, _))))
     }
 
     /// Tells the node to end, without waiting.

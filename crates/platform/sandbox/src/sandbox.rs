@@ -16,10 +16,11 @@ use serde::de::DeserializeOwned;
 use crate::address::Endpoint;
 use crate::channel::{Observation, Request};
 use crate::health::{Cause, Monitor, Problem, Report};
+use crate::inside::exits::Exits;
 use crate::network::{Network, probe_hold, probe_rules};
 use crate::node::{Interrupter, Node};
 use crate::{
-    Action, ClientId, Clock, Condition, Evidence, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
+    Action, ClientId, Clock, Condition, Evidence, Exit, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
     SharedFolder, Status, Traced, lock, wait,
 };
 
@@ -28,6 +29,8 @@ const MAX_CLIENTS: u16 = 65_000;
 const CLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A wait that its caller has abandoned holds a thread, and keeps the sandbox from being dropped.
 const MAX_FIRING_WAIT: Duration = Duration::from_secs(1);
+/// How long a killed node's processes may outlive its channel.
+const DYING_TIME: Duration = Duration::from_millis(500);
 
 /// One run's nodes and network on one machine. Dropping it, or the death of this process, removes all but the
 /// nodes' logs.
@@ -37,6 +40,8 @@ const MAX_FIRING_WAIT: Duration = Duration::from_secs(1);
 pub struct Sandbox {
     spec: SandboxSpec,
     nodes: Mutex<BTreeMap<NodeId, Arc<Mutex<Node>>>>,
+    /// The nodes that the host has killed.
+    killed: Mutex<Vec<Arc<Mutex<Node>>>>,
     network: Mutex<Network>,
     shared_folder: Mutex<SharedFolder>,
     interrupter: Interrupter,
@@ -57,6 +62,7 @@ impl Sandbox {
             shared_folder: Mutex::new(shared_folder),
             spec,
             nodes: Mutex::default(),
+            killed: Mutex::default(),
             network: Mutex::new(network),
             interrupter: Interrupter::default(),
         })
@@ -116,6 +122,22 @@ impl Sandbox {
         lock(&self.nodes).keys().copied().collect()
     }
 
+    /// Takes the node out of the sandbox if the host has killed its init or its disk's daemon, so that it can be added again.
+    pub fn remove_if_killed(&self, id: NodeId) -> Result<()> {
+        let mut nodes = lock(&self.nodes);
+        if nodes.get(&id).is_some_and(|node| node.try_lock().is_ok_and(|node| node.was_killed())) {
+            lock(&self.network).detach(Endpoint::Node(id))?;
+            lock(&self.killed).extend(nodes.remove(&id));
+        }
+        Ok(())
+    }
+
+    /// The last exits of a node's store, even if the node is gone.
+    pub fn saved_exits(&self, node: NodeId) -> Result<Vec<Exit>> {
+        ensure!(node.0 < self.spec.nodes, "there is no {node} in a run of {} nodes", self.spec.nodes);
+        Ok(Exits::saved_at(&self.spec.exits_file(node))?.recent())
+    }
+
     /// An error means that the node itself is lost, with its disk.
     pub fn status(&self, node: NodeId) -> Result<Status> {
         self.ask(node, &Request::Status)
@@ -157,10 +179,14 @@ impl Sandbox {
         for (id, node) in nodes {
             let (mut node, asked) = (lock(&node), Instant::now());
             let reports = node.send(&Request::Health).and_then(|()| node.receive::<Vec<Report>>());
+            let was_killed = reports.is_err()
+                && wait::within(DYING_TIME, || Ok(node.was_killed())).is_ok_and(|was_killed| was_killed);
             monitor.with_log(|log| match reports {
                 Ok(reports) => reports.into_iter().for_each(|report| {
                     log.merge(Report { problem: report.problem.of_node(id), ..report }, asked);
                 }),
+                // The nemesis takes that for an outage.
+                Err(_) if was_killed => {}
                 Err(error) => {
                     log.record(Problem::new(Cause::NodeLost, format!("{error:#}")).of_node(id), asked)
                 }

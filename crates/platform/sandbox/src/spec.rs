@@ -202,3 +202,9 @@ impl fmt::Display for Persistence {
         })
     }
 }
+
+impl SandboxSpec {
+    pub(crate) fn exits_file(&self, node: NodeId) -> PathBuf {
+        self.logs.join(format!("{node}.exits.jsonl"))
+    }
+}

@@ -14,8 +14,8 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use history::evidence::CheckSettings;
-use history::{Moment, edn, jsonl};
-use record::{Margin, Reading, Record, SuspectClocks, Timed};
+use history::{Header, Moment, edn, jsonl, segments};
+use record::{Gap, Margin, Reading, Record, SuspectClocks, Timed};
 use verdict::RunDir;
 
 /// A run that was killed while it was checked has no evidence folder, and its facts hold the same settings.
@@ -31,6 +31,16 @@ fn settings_of(folder: &Path) -> io::Result<CheckSettings> {
 
 /// The history in a run's folder.
 pub struct Source {
+    /// In order. They share one timeline, and no worker.
+    segments: Vec<Segment>,
+    settings: CheckSettings,
+    /// One for each segment whose folder is missing.
+    gaps: Vec<Gap>,
+}
+
+struct Segment {
+    /// What comes before the name of each of its keys.
+    prefix: String,
     settings: CheckSettings,
     /// As [`verdict::Facts::drained_at`].
     drained_at: std::collections::BTreeMap<u64, history::Time>,
@@ -43,31 +53,43 @@ pub struct Source {
 impl Source {
     pub fn open(folder: &Path) -> io::Result<Source> {
         history::require_plain_files(folder)?;
-        let (mut settings, record) = (settings_of(folder)?, Record::in_run_folder(folder)?);
-        // Whoever reads an export also trusts its drain.
-        settings.drained &= !RunDir::at(folder).may_hide_a_message();
-        let mut widest = 0;
-        let clocks = record.suspect_clocks(settings.model, |timed| {
-            if let Margin::Causal(widths) = timed.margin {
-                widest = widest.max(widths.before_ns());
+        let last = Segment::open(folder, String::new())?;
+        let (mut settings, mut segments, mut gaps) = (last.settings, Vec::new(), Vec::new());
+        for number in 1..=RunDir::at(folder).facts().map_or(0, |facts| facts.earlier.len()) {
+            match Segment::open(&segments::folder_of(folder, number), segments::key_name(number, "")) {
+                Ok(segment) if segment.settings.model != settings.model => {
+                    return Err(io::Error::other(format!(
+                        "clock faults gave its segments different rules, so export each folder in {} by itself",
+                        segments::FOLDER
+                    )));
+                }
+                Ok(segment) => {
+                    settings.drained &= segment.settings.drained;
+                    segments.push(segment);
+                }
+                Err(error) => gaps.push(Gap {
+                    what: format!("segment {number} can't be read: {error}"),
+                    after: Moment::BEGINNING,
+                }),
             }
-        });
-        let widened_by_ns = if clocks.is_some() { widest } else { 0 };
-        let drained_at = RunDir::at(folder).facts().map(|facts| facts.drained_at).unwrap_or_default();
-        Ok(Source { settings, drained_at, record, clocks, widened_by_ns })
+        }
+        segments.push(last);
+        Ok(Source { segments, settings, gaps })
     }
 
     /// Whether the operations are exported with their causal bounds, since a clock broke the drift limit.
     pub fn is_widened(&self) -> bool {
-        self.clocks.is_some()
+        self.segments.iter().any(|segment| segment.clocks.is_some())
     }
 
     pub fn to_jsonl(&self, out: impl Write) -> io::Result<Reading> {
-        let mut writer = jsonl::Writer::new(out, self.record.header(self.settings.model))?;
-        self.drained_at.iter().for_each(|(&key, &at)| writer.note_drain(record::key_name(key), at));
-        let reading = self.record.with_gaps_in_events(
-            self.record.each(|timed| writer.push(&timed.key_name(), &self.exported(timed).op))?,
-        );
+        let mut writer = jsonl::Writer::new(out, self.header())?;
+        let reading = self.read(|segment| {
+            segment.drained_at.iter().for_each(|(&key, &at)| writer.note_drain(segment.key_name(key), at));
+            segment
+                .record
+                .each(|timed| writer.push(&segment.key_name(timed.key), &segment.exported(timed).op))
+        })?;
         if reading.gaps.is_empty() {
             writer.finish(self.settings.drained)
         } else {
@@ -83,19 +105,64 @@ impl Source {
 
     pub fn to_jepsen(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = edn::Writer::new(out, self.settings.model, self.settings.drained)?;
-        let reading = self
-            .record
-            .with_gaps_in_events(self.by_earliest(|timed| writer.push(&timed.key_name(), &timed.op))?);
+        let reading = self.read(|segment| {
+            segment.by_earliest(|timed| writer.push(&segment.key_name(timed.key), &timed.op))
+        })?;
         if reading.gaps.is_empty() { writer.finish() } else { writer.leave_incomplete() }?;
         Ok(reading)
     }
 
     pub fn to_parquet(&self, out: impl Write + Send) -> io::Result<Reading> {
-        let mut table = table::Writer::new(out, self.record.header(self.settings.model))?;
-        let reading =
-            self.record.with_gaps_in_events(self.record.each(|timed| table.push(&self.exported(timed)))?);
+        let mut table = table::Writer::new(out, self.header())?;
+        let reading = self.read(|segment| {
+            Ok(segment
+                .record
+                .each(|timed| table.push(&segment.key_name(timed.key), &segment.exported(timed)))?)
+        })?;
         table.finish(reading.gaps.is_empty())?;
         Ok(reading)
+    }
+
+    /// Each segment numbers its hosts from 0.
+    fn header(&self) -> Header {
+        let headers = self.segments.iter().map(|segment| segment.record.header(self.settings.model));
+        headers.max_by_key(|header| header.hosts.as_ref().map(Vec::len)).expect("a run has a last segment")
+    }
+
+    /// Adds up what `read` finds in each segment.
+    fn read(&self, mut read: impl FnMut(&Segment) -> io::Result<Reading>) -> io::Result<Reading> {
+        let mut all = Reading { issued: 0, recorded: 0, gaps: self.gaps.clone(), streams: Vec::new() };
+        for segment in &self.segments {
+            let Reading { issued, recorded, gaps, streams } =
+                segment.record.with_gaps_in_events(read(segment)?);
+            (all.issued, all.recorded) = (all.issued + issued, all.recorded + recorded);
+            all.gaps.extend(gaps);
+            all.streams.extend(streams);
+        }
+        Ok(all)
+    }
+}
+
+impl Segment {
+    fn open(folder: &Path, prefix: String) -> io::Result<Segment> {
+        let (mut settings, record) = (settings_of(folder)?, Record::in_run_folder(folder)?);
+        // Whoever reads an export also trusts its drain.
+        settings.drained &= !RunDir::at(folder).may_hide_a_message();
+        let mut widest = 0;
+        let clocks = record.suspect_clocks(settings.model, |timed| {
+            if let Margin::Causal(widths) = timed.margin {
+                widest = widest.max(widths.before_ns());
+            }
+        });
+        let widened_by_ns = if clocks.is_some() { widest } else { 0 };
+        let drained_at = RunDir::at(folder).facts().map(|facts| facts.drained_at).unwrap_or_default();
+        Ok(Segment { prefix, settings, drained_at, record, clocks, widened_by_ns })
+    }
+
+    fn key_name(&self, key: u64) -> String {
+        let mut name = record::key_name(key);
+        name.insert_str(0, &self.prefix);
+        name
     }
 
     fn exported<'a>(&self, timed: &'a Timed) -> Cow<'a, Timed> {

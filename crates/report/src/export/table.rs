@@ -83,8 +83,8 @@ impl<W: Write + Send> Writer<W> {
         Ok(Writer { file, header, rows: Rows::default() })
     }
 
-    pub fn push(&mut self, timed: &Timed) -> Result<()> {
-        self.rows.push_call(timed, &self.header);
+    pub fn push(&mut self, key: &str, timed: &Timed) -> Result<()> {
+        self.rows.push_call(key, timed, &self.header);
         self.rows.push_values(&timed.op.call, timed.op.reply());
         if self.rows.list.entries() >= GROUP_ENTRIES { self.flush() } else { Ok(()) }
     }
@@ -108,7 +108,7 @@ impl<W: Write + Send> Writer<W> {
 }
 
 impl Rows {
-    fn push_call(&mut self, timed: &Timed, header: &Header) {
+    fn push_call(&mut self, key: &str, timed: &Timed, header: &Header) {
         let op = &timed.op;
         let host = header.host_of(op);
 
@@ -116,7 +116,7 @@ impl Rows {
         self.seq.push(i64::try_from(op.id.seq).ok());
         self.host.push(host.map(|host| text(&host.name)));
         self.node.push(op.node.map(|node| text(&node.to_string())));
-        self.key.push(text(&timed.key_name()));
+        self.key.push(text(key));
         self.f.push(text(op.call.name()));
         self.outcome.push(text(op.outcome.name()));
         self.start_ns.push(op.start.0);

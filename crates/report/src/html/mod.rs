@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use askama::Template;
+use history::segments;
 
 use crate::html::page::Page;
 use crate::html::source::Source;
@@ -62,6 +63,13 @@ pub fn write_featuring(folder: &Path, keys: &[String]) -> Result<PathBuf> {
     for key in keys {
         let is_listed = source.run_verdict().violations().iter().any(|violation| violation.key == *key);
         ensure!(is_listed, "the result lists no violation of the key {key:?}; name one that it does");
+    }
+    for number in 1..=source.run().map_or(0, |run| run.facts.earlier.len()) {
+        let (segment, prefix) = (segments::folder_of(folder, number), segments::key_name(number, ""));
+        let own = keys.iter().filter_map(|key| Some(key.strip_prefix(&prefix)?.to_owned()));
+        if holds_result(&segment) {
+            write_featuring(&segment, &Vec::from_iter(own))?;
+        }
     }
     save(folder, FILE, &Page::of(&source, keys).render()?)
 }

@@ -17,13 +17,14 @@ const VERDICTS: [Verdict; 6] = [
     Verdict::StoreFailure,
 ];
 
-const PHASES: [Phase; 7] = [
+const PHASES: [Phase; 8] = [
     Phase::Starting,
     Phase::Loading,
     Phase::Healing,
     Phase::Reading,
     Phase::Checking,
     Phase::Saving,
+    Phase::Replacing,
     Phase::Done,
 ];
 

@@ -250,11 +250,21 @@ impl Agent {
         self.ask(Enqueue(machines, needs)).await
     }
 
+    /// Swaps a free machine for one that the run holds and does not `keep`.
+    pub async fn take_spare(&self, keep: BTreeSet<MachineName>) -> anyhow::Result<Turn> {
+        self.ask(TakeSpare(keep)).await
+    }
+
+    /// The last exits of a node's store, even if the node is gone.
+    pub async fn saved_exits(&self, node: NodeId) -> anyhow::Result<Vec<results::Exit>> {
+        self.ask(SavedExits(node)).await
+    }
+
     pub(crate) async fn requeue(&self, avoid: BTreeSet<MachineName>) -> anyhow::Result<()> {
         self.ask(Requeue(avoid)).await
     }
 
-    pub(crate) async fn take_turn(&self) -> anyhow::Result<Turn> {
+    pub async fn take_turn(&self) -> anyhow::Result<Turn> {
         self.ask(TakeTurn).await
     }
 

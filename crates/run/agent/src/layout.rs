@@ -1,5 +1,6 @@
 //! Which machine hosts which part of a run's private network.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 
 use coordination::{Key, Machine};
@@ -11,8 +12,14 @@ use serde::{Deserialize, Serialize};
 /// The store's members and their builds, once an operator action has changed them. Only the nemesis writes it.
 pub const TOPOLOGY: Key<Topology> = Key::new("topology");
 
+/// The nodes that get no final reads, since they did not survive the incident that ended the segment.
+pub const LOST_NODES: Key<BTreeSet<NodeId>> = Key::new("lost-nodes");
+/// The number of the run's segment, from its second on. Once this is written, an agent that is asked to admit the run gives
+/// it a new sandbox.
+pub const SEGMENT: Key<usize> = Key::new("segment");
+
 /// The machines of a run, and what each hosts. The controller writes it before it launches any role. Nodes
-/// never move. Clients come and go with their roles, and a lost machine is dropped unless it hosted nodes.
+/// move only between segments. Clients come and go with their roles, and a lost machine is dropped unless it hosted nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     pub places: Vec<Place>,

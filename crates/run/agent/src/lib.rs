@@ -20,7 +20,7 @@ mod transfer;
 
 pub use client::Agent;
 pub use hunting::{Borrower, HunterAssignment, StartHunter};
-pub use layout::{Layout, Place, TOPOLOGY};
+pub use layout::{LOST_NODES, Layout, Place, SEGMENT, TOPOLOGY};
 pub use local::Local;
 pub use path::RelativePath;
 pub use request::{
@@ -28,5 +28,7 @@ pub use request::{
     Usage, WORK, configuration,
 };
 pub use reservation::{Reservation, Survey};
-pub use server::{ArchiveStore, Config, Folders, HealthLimits, Retention, serve, termination};
+pub use server::{
+    ArchiveStore, Config, Folders, HealthLimits, Retention, serve, set_earlier_files_aside, termination,
+};
 pub use shipping::Shipment;

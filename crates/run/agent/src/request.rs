@@ -259,6 +259,8 @@ arguments! {
     MeasureDisk;
     Enqueue(usize, Needs);
     Requeue(BTreeSet<MachineName>);
+    TakeSpare(BTreeSet<MachineName>);
+    SavedExits(NodeId);
     Recheck;
     BadPaths;
     TakeTurn;
@@ -305,6 +307,8 @@ rpc::requests! {
     MeasureDisk => DiskUse, within SLOW;
     Enqueue => (), within SLOW;
     Requeue => (), within SLOW;
+    TakeSpare => Turn, within SLOW;
+    SavedExits => Vec<results::Exit>;
     Recheck => Health, within SLOW;
     BadPaths => Vec<(MachineName, String)>, within SLOW;
     TakeTurn => Turn, within Duration::from_secs(10);

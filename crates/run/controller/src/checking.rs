@@ -21,7 +21,7 @@ use record::{Manifest, Record};
 use results::{Phase, StoreFailure};
 use tokio::time::timeout;
 use tracing::warn;
-use verdict::{Analysis, CheckConfig, Facts, Questions, RunDir, RunResult};
+use verdict::{Analysis, CheckConfig, Facts, Questions, RunDir};
 
 use crate::Mode;
 use crate::phases::WAS_CANCELLED;
@@ -39,15 +39,17 @@ const MAX_ATTEMPTS: usize = 4;
 const LOGS: &str = "logs";
 
 impl Run {
-    pub(crate) async fn check_and_save(&self) -> Result<()> {
+    /// Returns the next phase.
+    pub(crate) async fn check_and_save(&self) -> Result<Phase> {
         let is_on_fleet = self.run_spec.mode == Mode::Fleet;
         if is_on_fleet {
             // A predecessor's archive stands: since then, part of the record may have been lost.
             if self.context.access.team()?.get(&Archived::ALL.key(&self.context.run)).await?.is_some() {
-                return Ok(());
+                return Ok(Phase::Done);
             }
             self.store.put(&RESULT_MACHINE, &None).await?;
         }
+        self.prepare_next_segment().await?;
         let mut attempts = 1;
         while let Err(error) = self.check().await {
             if attempts == MAX_ATTEMPTS {
@@ -56,6 +58,9 @@ impl Run {
             attempts += 1;
             self.note_event(format!("checking was restarted: {error:#}")).await?;
         }
+        if self.state().ended.is_some() {
+            return Ok(Phase::Replacing);
+        }
         if is_on_fleet {
             self.store.put(&RESULT_MACHINE, &Some(self.context.machine.clone())).await?;
             // The verdict does not depend on the archive. A run that is not archived stays on its machines.
@@ -63,12 +68,16 @@ impl Run {
                 warn!("{error:#}");
             }
         }
-        Ok(())
+        Ok(Phase::Done)
     }
 
     /// Archives the run with all that its other machines would otherwise take with them when they prune it.
     async fn archive(&self) -> Result<()> {
         let mut folders = vec![LOGS, results::SAVED_DISKS];
+        let of_segment =
+            |number| folders.iter().map(move |name| format!("{}/{number}/{name}", history::segments::FOLDER));
+        let earlier = Vec::from_iter((1..=self.run_spec.past.segments.len()).flat_map(of_segment));
+        folders.extend(earlier.iter().map(String::as_str));
         if !blocking(|| self.run_dir.result()).is_ok_and(|result| result.record.gaps.is_empty()) {
             folders.push(Record::FOLDER);
         }
@@ -107,13 +116,20 @@ impl Run {
             }
             None => (self.check_alone(manifest.as_ref(), &facts).await?, None),
         };
-        let mut result = self.reach_verdict(manifest.as_ref(), &facts, &analysis).await?;
+        let mut facts = self.last_facts(&facts).await?;
+        let mut result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
         if !result.store_failures.is_empty() {
             self.gather_failed_nodes(&result.store_failures).await;
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
         }
+        let is_last = !self.goes_on_after(&result);
+        match is_last {
+            true => result = verdict::segments::join(result, &facts, self.earlier_results().await),
+            false => facts.earlier.clear(),
+        }
+        blocking(|| self.run_dir.save_facts(&facts))?;
         // A local run needs no early headline, since its whole result is ready at once.
-        if self.run_spec.mode == Mode::Fleet {
+        if self.run_spec.mode == Mode::Fleet && is_last {
             blocking(|| self.unfinished().save_result(&result, &analysis))?;
             self.reports().headline = Some(result.run_verdict.headline().to_owned());
         }
@@ -140,7 +156,7 @@ impl Run {
         self.update_state(|_| ()).await?;
         blocking(|| self.run_dir.save_result(&result, &analysis))?;
         blocking(|| self.remove_unfinished());
-        Ok(())
+        self.note_end_of_segment((!is_last).then_some(&result)).await
     }
 
     /// Has every process commit its last events, and seals the record. Returns `None` if it can't be sealed.
@@ -211,12 +227,7 @@ impl Run {
         }
     }
 
-    async fn reach_verdict(
-        &self,
-        manifest: Option<&Manifest>,
-        sealed: &Facts,
-        analysis: &Analysis,
-    ) -> Result<RunResult> {
+    async fn last_facts(&self, sealed: &Facts) -> Result<Facts> {
         let now = self.now();
         self.update_state(|state| state.checked = state.checked.or(now)).await?;
         let (answers, usage, hosts, collected, ()) = tokio::join!(
@@ -227,7 +238,12 @@ impl Run {
             self.have_agents_check_their_commits()
         );
         collected?;
-        if !cancellation::close(&self.store).await? {
+        // A segment that an incident has ended is no pass, and the next can still be cancelled.
+        let is_cancelled = match self.state().harm {
+            Some(_) => self.store.value(&coordination::CANCELLED).await?.is_some(),
+            None => !cancellation::close(&self.store).await?,
+        };
+        if is_cancelled {
             self.note_problem(WAS_CANCELLED.into()).await?;
         }
         let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts_without_events().await)? }
@@ -236,8 +252,7 @@ impl Run {
             // The facts may have been read from a backup of etcd. If so, an agent has noticed by now.
             self.context.lease.confirm(&self.context.access.store).await?;
         }
-        blocking(|| self.run_dir.save_facts(&facts))?;
-        Ok(verdict::conclude(&facts, manifest, analysis))
+        Ok(facts)
     }
 
     /// Returns `None` if the record has a gap, or a checker met one or does not answer. A checker may have read frames

@@ -66,9 +66,31 @@ impl Run {
         };
         tokio::select! {
             biased;
-            done = self.read_back() => done,
+            done = self.read_back_through_outages() => done,
             held_up = held_up => held_up.map_err(|why| anyhow!("the final reads were given up, since {why}")),
         }
+    }
+
+    /// A node that goes missing is waited for as during the load. The reads are then made with it, or by the survivors.
+    async fn read_back_through_outages(&self) -> Result<()> {
+        for _ in 1..MAX_PASSES {
+            let (since, was_given_up) = (self.stamp().await?, self.state().reads_given_up.is_some());
+            let Err(problem) = self.read_back().await else { return Ok(()) };
+            if was_given_up || self.state().harm.is_some() || !self.await_outage(since).await {
+                return Err(problem);
+            }
+            self.adopt_harm().await?;
+            self.update_state(|state| (state.reads_given_up, state.exits_collected) = (None, false)).await?;
+        }
+        self.read_back().await
+    }
+
+    async fn await_outage(&self, since: Time) -> bool {
+        let limit = nemesis::finish_timeout(&self.run_spec.plan) + ROLE_FAILOVER_TIMEOUT;
+        self.roles
+            .ask(Slot::NEMESIS, &nemesis::AwaitOutage { since }, limit)
+            .await
+            .is_ok_and(|(_, had_one)| had_one)
     }
 
     async fn read_back(&self) -> Result<()> {

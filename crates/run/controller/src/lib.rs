@@ -9,6 +9,9 @@
 //!
 //! The leader takes the run through its `phases`. Meanwhile its `supervisor` keeps the `placement` filled from the
 //! `machines` that are left, and it publishes the run's `status`. The `simulation` tests all of that from a seed.
+//!
+//! An incident that may have harmed the store ends one of the run's `segments`. After the cluster's `replacement`, the
+//! leader begins again as if it had just taken over a new run.
 
 mod abandoned;
 mod abilities;
@@ -28,10 +31,13 @@ mod network_checks;
 mod phases;
 mod placement;
 mod provision;
+mod replacement;
 mod roles;
 mod run;
 mod run_spec;
 mod saved_keys;
+mod segment_files;
+mod segments;
 mod shares;
 #[cfg(test)]
 mod simulation;
@@ -53,10 +59,11 @@ use self::world::{RealWorld, World};
 
 pub use abandoned::seal_abandoned;
 pub use agent::WORK;
-pub use fallback::{fallback_copies, remember_violations};
+pub use fallback::fallback_copies;
 pub use provision::{Unfit, abilities_needed, machines_for, provision};
 pub use run::last_known;
 pub use run_spec::{Mode, OnFailure, RunSpec};
+pub use segments::follow_violations;
 pub use status::STATUS;
 pub use submission::Submission;
 
@@ -68,14 +75,14 @@ pub async fn serve(context: RoleContext) -> Result<()> {
     tokio::select! {
         biased;
         ended = serve_in(context.clone(), RealWorld::start) => ended,
-        never = fallback::keep_copy(&context) => match never {},
+        never = segments::keep_copies(&context) => match never {},
     }
 }
 
-/// As [`serve`]. `start_world` is called once this controller leads.
+/// As [`serve`]. `start_world` is called once this controller leads, and again for each later segment.
 async fn serve_in<W: World + 'static>(
     context: RoleContext,
-    start_world: impl FnOnce(&RoleContext, recorder::Policy) -> Result<W>,
+    start_world: impl Fn(&RoleContext, recorder::Policy) -> Result<W>,
 ) -> Result<()> {
     let leader_key = LEADER_KEY;
     let store = tokio::select! {
@@ -83,9 +90,16 @@ async fn serve_in<W: World + 'static>(
         store = context.lead(&leader_key) => store?,
         Err(error) = standby::watch_leader(&context) => return Err(error),
     };
-    let run_spec = RunSpec::load(&store).await?.context("the run has no spec")?;
-    let world = Box::new(start_world(&context, run_spec.policy())?);
-    let run = Run::take_over(context, store, run_spec, world).await?;
+    loop {
+        replacement::complete(&context, &store).await?;
+        let run_spec = RunSpec::load(&store).await?.context("the run has no spec")?;
+        let world = Box::new(start_world(&context, run_spec.policy())?);
+        lead(Run::take_over(context.clone(), store.clone(), run_spec, world).await?).await?;
+    }
+}
+
+/// Returns once the segment has ended, if another is to follow.
+async fn lead(run: Run) -> Result<()> {
     info!("leading from the phase \"{}\"", run.phase());
     tokio::select! {
         biased;

@@ -133,7 +133,7 @@ impl Run {
         Ok(())
     }
 
-    /// Ends the load for a lost node. A running agent never recreates one, so the run can't pass. The nemesis would
+    /// Ends the load for a node that broke down by itself. It is never recreated, so the run can't pass. The nemesis would
     /// learn that only from its timeouts, which restart each time that it is moved off a sick machine.
     async fn end_load(&self, why: String) -> Result<()> {
         if self.phase() == Phase::Loading && self.state().problems.is_empty() {

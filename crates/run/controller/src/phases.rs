@@ -50,7 +50,8 @@ impl Run {
                     (self.unless_stopped(self.read_back_while_checked()).await, Phase::Checking)
                 }
                 // A controller that can't save a result exits, and its standby tries on another machine.
-                Phase::Checking | Phase::Saving => (Ok(self.check_and_save().await?), Phase::Done),
+                Phase::Checking | Phase::Saving => (Ok(()), self.check_and_save().await?),
+                Phase::Replacing => return self.publish_status().await,
                 Phase::Done => return self.release().await,
             };
             if let Err(problem) = outcome {
@@ -286,8 +287,9 @@ impl Run {
             return Ok(());
         }
         let (_, healed) = healed?;
+        let is_harmed = self.adopt_harm().await?;
         ensure!(
-            healed.confirmed || self.is_worth_reading_anyway().await?,
+            healed.confirmed || is_harmed || self.is_worth_reading_anyway().await?,
             "the store did not recover after the last fault: {}",
             healed.detail
         );

@@ -99,16 +99,29 @@ impl Placement {
             RoleKind::Nemesis,
             RoleKind::Controller,
         ];
-        let candidate =
-            |machine: &MachineName| Candidate { machine: machine.clone(), is_sick: false, suspicion: None };
-        let (mut placement, candidates) =
-            (Placement::default(), Vec::from_iter(machines.iter().map(candidate)));
+        let mut placement = Placement::default();
         for slot in kinds.into_iter().flat_map(|kind| Slot::all(kind, plan)) {
-            let best = placement.rank(slot, candidates.clone()).into_iter().next();
-            let machine = best.with_context(|| format!("no machine is left for a {}", slot.kind))?.machine;
-            placement.instances.push(RoleInstance { slot, number: slot.index, machine });
+            placement.add(slot, slot.index, machines)?;
         }
         Ok(placement)
+    }
+
+    /// The placement for the next segment. Every instance but those that `stay` gives way to a successor on one of `machines`.
+    pub fn renewed(&self, plan: &Plan, machines: &[MachineName], stay: &[RoleInstance]) -> Result<Placement> {
+        let mut next = Placement { instances: stay.to_vec() };
+        for RoleInstance { slot, number, .. } in self.instances.iter().filter(|old| !stay.contains(old)) {
+            next.add(*slot, number + slot_count(slot.kind, plan), machines)?;
+        }
+        Ok(next)
+    }
+
+    fn add(&mut self, slot: Slot, number: u32, machines: &[MachineName]) -> Result<()> {
+        let candidate =
+            |machine: &MachineName| Candidate { machine: machine.clone(), is_sick: false, suspicion: None };
+        let best = self.rank(slot, machines.iter().map(candidate).collect()).into_iter().next();
+        let machine = best.with_context(|| format!("no machine is left for a {}", slot.kind))?.machine;
+        self.instances.push(RoleInstance { slot, number, machine });
+        Ok(())
     }
 
     /// Gives `slot` to a new process on `machine`.

@@ -149,7 +149,16 @@ impl Setup<'_> {
                 warn!("{name} is not the build that this plan was saved with, whose BLAKE3 hash was {saved}");
             }
         }
-        let run_spec = RunSpec { plan, mode, on_failure, began, bundle, machines, setup_notes };
+        let run_spec = RunSpec {
+            plan,
+            mode,
+            on_failure,
+            began,
+            bundle,
+            machines,
+            setup_notes,
+            past: Default::default(),
+        };
         let found = store.transaction().put(&Layout::KEY, &layout).put(&Placement::KEY, &placement);
         run_spec.add_to(found, store).await?.commit().await?;
         let launch = async |instance: &RoleInstance| {
@@ -197,7 +206,7 @@ async fn admit(plan: &Plan, mode: Mode, agents: &[Agent], machines: &[Descriptio
     Ok(Layout { places: try_join_all(agents.iter().enumerate().map(admit)).await? })
 }
 
-async fn set_up_machine(agent: &Agent, place: &Place, layout: &Layout, plan: &Plan) -> Result<()> {
+pub(crate) async fn set_up_machine(agent: &Agent, place: &Place, layout: &Layout, plan: &Plan) -> Result<()> {
     agent.connect(&layout.peers_of(place)).await?;
     let topology = Topology::founding(&plan.store);
     let add = async |&id: &NodeId| agent.add_node(NewNode::of(plan, id, &topology)?).await;

@@ -11,10 +11,11 @@ use history::{NodeId, Time};
 use live_check::Confirmed;
 use parking_lot::{Mutex, MutexGuard};
 use results::event_log::EventLog;
-use results::{Counts, Phase};
+use results::{Counts, Harm, Phase, Status};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tracing::{info, warn};
+use verdict::segments::EarlierSegment;
 use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
 use crate::RunSpec;
@@ -24,9 +25,9 @@ use crate::placement::RoleInstance;
 use crate::roles::Roles;
 use crate::world::World;
 
-const STATE: Key<State> = Key::new("state");
+pub(crate) const STATE: Key<State> = Key::new("state");
 /// Each driver's counts, by its name. The verdict needs them, and a lost driver can't be asked again.
-const COUNTS: Key<BTreeMap<String, Counts>> = Key::new("driver-counts");
+pub(crate) const COUNTS: Key<BTreeMap<String, Counts>> = Key::new("driver-counts");
 // These limits keep the state within one value of the coordination store, which may have 1.5 MiB.
 const EVENTS_KEPT: usize = 2000;
 const EVENTS_BYTES: usize = 512 << 10;
@@ -57,6 +58,12 @@ pub(crate) struct State {
     pub events: Vec<Event>,
     pub first_violation: Option<Time>,
     pub checked: Option<Time>,
+    /// The incident that ends this segment, once the final reads allow for it.
+    pub harm: Option<Harm>,
+    /// This segment, once it has its result, if another is to follow.
+    pub ended: Option<EarlierSegment>,
+    /// The last status of the segment before this one, which the live view continues from.
+    pub earlier_status: Status,
 }
 
 impl State {
@@ -79,6 +86,7 @@ impl State {
             clocks_are_suspect: store.value(&Confirmed::CLOCKS_ARE_SUSPECT).await?.unwrap_or(false),
             first_violation: self.first_violation,
             checked: self.checked,
+            harm: self.harm,
             ..run_spec.first_facts(run)
         })
     }
@@ -117,7 +125,14 @@ fn json_bytes(value: &impl Serialize) -> usize {
 
 /// The facts that the run's controllers committed, for when no controller is left. `store` is the run's.
 pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Result<Facts> {
-    let mut facts = store.value(&STATE).await?.unwrap_or_default().facts(run, run_spec, store).await?;
+    // The caller's spec may be that of an earlier segment.
+    let latest = RunSpec::load(store).await?;
+    let mut facts = store
+        .value(&STATE)
+        .await?
+        .unwrap_or_default()
+        .facts(run, latest.as_ref().unwrap_or(run_spec), store)
+        .await?;
     // A run that has been pruned has no state either.
     facts.ended_before_load &= RunSpec::load(store).await?.is_some();
     Ok(facts)

@@ -1,4 +1,4 @@
-//! What a run was asked to do. It is written once, before any controller starts.
+//! What a run was asked to do. It is written before any controller starts, and again for each later segment.
 
 use std::time::SystemTime;
 
@@ -9,6 +9,7 @@ use plan::Plan;
 use recorder::Policy;
 use serde::{Deserialize, Serialize};
 use verdict::Facts;
+use verdict::segments::EarlierSegment;
 
 /// etcd takes 1.5 MiB in one request, and a piece may double in length as a JSON string.
 const PIECE_BYTES: usize = 512 << 10;
@@ -27,6 +28,16 @@ pub struct RunSpec {
     /// Each set-up that failed before this one, and why.
     #[serde(default)]
     pub setup_notes: Vec<String>,
+    #[serde(default)]
+    pub past: Past,
+}
+
+/// What is left of the run's earlier segments.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Past {
+    pub segments: Vec<EarlierSegment>,
+    /// The machines that spares have replaced. They may still have logs of the run.
+    pub machines: Vec<MachineName>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,11 +102,12 @@ impl RunSpec {
 
     /// The facts of a run that has just begun.
     pub fn first_facts(&self, run: &RunId) -> Facts {
-        Facts::new(run.to_string(), self.plan.clone(), self.began, self.machines.len())
+        let facts = Facts::new(run.to_string(), self.plan.clone(), self.began, self.machines.len());
+        Facts { earlier: self.past.segments.clone(), ..facts }
     }
 
     pub fn machine_names(&self) -> Vec<MachineName> {
-        self.machines.iter().map(|machine| machine.name.clone()).collect()
+        self.machines.iter().map(|machine| &machine.name).chain(&self.past.machines).cloned().collect()
     }
 
     pub(crate) fn policy(&self) -> Policy {

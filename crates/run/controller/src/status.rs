@@ -126,6 +126,6 @@ impl Run {
             status.counts += driver.counts;
             status.record_wait_longest = status.record_wait_longest.max(driver.waits.longest);
         }
-        status
+        self.with_earlier_segments(status, &state.earlier_status)
     }
 }

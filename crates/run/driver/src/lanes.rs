@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use adapters::{Adapter, Key, Shard};
 use history::NodeId;
+use parking_lot::Mutex;
 use plan::Workload;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -88,6 +89,8 @@ pub struct Lanes {
     shards: Vec<Shard>,
     /// The nodes of all the shards, in order.
     members: Vec<NodeId>,
+    /// The nodes that an incident has left out of the final reads. The next survey takes them out of their shards.
+    pub lost: Arc<Mutex<BTreeSet<NodeId>>>,
     lanes: FxHashMap<LaneId, Lane>,
     rng: SmallRng,
     leader_share: f64,
@@ -148,6 +151,7 @@ impl Lanes {
         Lanes {
             adapter,
             members: whole.nodes.clone(),
+            lost: Arc::default(),
             shards: vec![whole],
             lanes: FxHashMap::default(),
             rng,
@@ -166,8 +170,22 @@ impl Lanes {
         }
     }
 
+    /// `shards` is empty if the survey failed, as it may for want of those nodes.
+    fn without_lost_nodes(&self, mut shards: Vec<Shard>) -> Vec<Shard> {
+        let lost = self.lost.lock();
+        if shards.is_empty() && !lost.is_empty() {
+            shards.clone_from(&self.shards);
+        }
+        for shard in shards.iter_mut().filter(|shard| shard.nodes.iter().any(|node| !lost.contains(node))) {
+            shard.nodes.retain(|node| !lost.contains(node));
+            shard.leader.take_if(|leader| lost.contains(leader));
+        }
+        shards
+    }
+
     /// Updates the shards from a survey, unless that would leave some key without a node.
     pub fn learn(&mut self, shards: Vec<Shard>) {
+        let shards = self.without_lost_nodes(shards);
         if !shards.is_empty() && shards.iter().all(|shard| !shard.nodes.is_empty()) {
             for (shard, (old, new)) in self.shards.iter().zip(&shards).enumerate() {
                 if self.shards.len() == shards.len() {

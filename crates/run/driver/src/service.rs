@@ -10,7 +10,7 @@ use adapters::{Adapter, Key, Retries, Unsupported};
 use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::timeouts::{DRIVER_CLOCK_TIMEOUT, HEARTBEAT_TTL};
-use coordination::{ActiveTime, RoleContext};
+use coordination::{ActiveTime, Coordinator, RoleContext};
 use history::{Interval, NodeId, Time};
 use plan::HomeKeys;
 use rand::SeedableRng;
@@ -148,6 +148,9 @@ fn allow_many_connections() -> anyhow::Result<()> {
 
 struct Driver {
     settings: Settings,
+    store: Coordinator,
+    /// As [`Lanes::lost`].
+    lost_nodes: Arc<parking_lot::Mutex<BTreeSet<NodeId>>>,
     worker_context: Arc<WorkerContext>,
     log: Arc<RecordedLog>,
     writer: Writer,
@@ -234,6 +237,7 @@ impl Driver {
             handles.len().try_into()?,
             rng,
         );
+        let lost_nodes = lanes.lost.clone();
         let scoreboard = Scoreboard::default();
         let resources = Resources {
             settings: settings.clone(),
@@ -248,6 +252,8 @@ impl Driver {
         let workload = Mutex::new(Some(workloads::open(resources, Arc::clone(&compactions))));
         Ok(Driver {
             wait_log: WaitLog::new(&settings),
+            store: context.store.clone(),
+            lost_nodes,
             settings,
             worker_context,
             log,
@@ -491,10 +497,17 @@ impl Driver {
         self.wait_log.flush(&self.worker_context).await
     }
 
+    async fn note_lost_nodes(&self) -> anyhow::Result<()> {
+        let lost = self.store.value(&agent::LOST_NODES).await?;
+        *self.lost_nodes.lock() = lost.unwrap_or_default();
+        Ok(())
+    }
+
     async fn read_finally(
         self: Arc<Self>,
         ReadFinally { keys, silent }: ReadFinally,
     ) -> anyhow::Result<BTreeSet<NodeId>> {
+        self.note_lost_nodes().await?;
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
         let silent = self.or_die(workload.read_finally(keys, silent).await)?;
@@ -517,6 +530,7 @@ impl Driver {
     }
 
     async fn drain(self: Arc<Self>, drain: Drain) -> anyhow::Result<Drained> {
+        self.note_lost_nodes().await?;
         let resumed = self.begin_draining(drain.is_early)?;
         let mut idle = self.workload.lock().await;
         let workload = idle.as_mut().context("the stream is closed")?;
@@ -525,6 +539,7 @@ impl Driver {
     }
 
     async fn search(self: Arc<Self>, search: Search) -> anyhow::Result<Searched> {
+        self.note_lost_nodes().await?;
         let resumed = self.begin_draining(search.is_early)?;
         let mut idle = self.workload.lock().await;
         let workload = idle.as_mut().context("the stream is closed")?;

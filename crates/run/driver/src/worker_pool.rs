@@ -110,9 +110,7 @@ impl WorkerPool {
 
     /// Asks the store afresh which nodes serve which keys.
     pub async fn survey(&mut self) -> &Lanes {
-        if let Some(shards) = shards(&*self.worker_context.adapter).await {
-            self.lanes.learn(shards);
-        }
+        self.lanes.learn(shards(&*self.worker_context.adapter).await.unwrap_or_default());
         &self.lanes
     }
 

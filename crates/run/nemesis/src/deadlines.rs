@@ -26,7 +26,7 @@ pub(crate) fn min_fault_free(plan: &Plan) -> Duration {
 }
 
 /// How long the nemesis waits for every node to be back and the store to be ready. A longer run is worth a longer wait.
-pub(crate) fn outage_timeout(plan: &Plan) -> Duration {
+pub fn outage_timeout(plan: &Plan) -> Duration {
     plan.workload.duration.clamp(MIN_MACHINE_OUTAGE, MAX_MACHINE_OUTAGE).saturating_add(plan.store.ready.heal)
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use coordination::{Coordinator, Dir, Error, Key};
 use history::NodeId;
+use results::Harm;
 use results::journal::{Episode, Incident, Journal};
 use tokio::sync::Mutex;
 
@@ -12,6 +13,8 @@ use crate::cluster::Cluster;
 const EPISODES: Dir<Episode> = Dir::new("faults/episodes");
 const INCIDENTS: Dir<Incident> = Dir::new("faults/incidents");
 const GIVEN_UP: Key<String> = Key::new("faults/given-up");
+/// Written if the nemesis has given up for an incident, and not for anything that the store did.
+pub const HARM: Key<Harm> = Key::new("faults/harm");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
 const PAGE: usize = 64;
 
@@ -32,6 +35,10 @@ pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
 
 pub(crate) async fn write_given_up(store: &Coordinator, why: &String) -> Result<(), Error> {
     store.put(&GIVEN_UP, why).await
+}
+
+pub(crate) async fn write_harm(store: &Coordinator, harm: &Harm) -> Result<(), Error> {
+    store.transaction().put(&HARM, harm).put(&GIVEN_UP, &harm.what).commit().await.map(drop)
 }
 
 pub(crate) async fn write_episode(

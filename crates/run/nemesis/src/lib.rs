@@ -29,6 +29,7 @@ mod episode {
     pub mod binding;
     mod checks;
     mod final_reads;
+    mod harm;
     mod incidents;
     pub mod load_end;
     mod node_event;
@@ -66,13 +67,13 @@ use rpc::Router;
 
 pub use cluster::Cluster;
 pub use cluster::world::{StartNodes, World};
-pub use deadlines::{finish_timeout, schedule_timeout};
-pub use journal::read_journal;
+pub use deadlines::{finish_timeout, outage_timeout, schedule_timeout};
+pub use journal::{HARM, read_journal};
 pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{
-    AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, ExamineCluster, Examined, Finish,
-    FlushEvents, FoundCluster, Hold, PollExits, Progress, Settings,
+    AwaitOutage, AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, ExamineCluster, Examined,
+    Finish, FlushEvents, FoundCluster, Hold, PollExits, Progress, Settings,
 };
 pub use schedule::{Learned, Schedule, Scheduler, Situation, Turn, scheduler};
 
@@ -120,6 +121,7 @@ pub async fn serve_in<W: World + 'static>(
         })
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
         .on(|nemesis, Hold { is_held }| async move { Ok(nemesis.hold(is_held)) })
+        .on(|nemesis, AwaitOutage { since }| async move { Ok(nemesis.await_outage(since).await) })
         .on(|nemesis, _: PollExits| async move { Ok(nemesis.poll_exits().await) })
         .on(|nemesis, CollectExits { within }| async move { Ok(nemesis.collect_exits(within).await) })
         .on(|nemesis, ExamineCluster { since }| async move { nemesis.examine_cluster(since).await })

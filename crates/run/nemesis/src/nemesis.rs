@@ -72,7 +72,13 @@ impl Nemesis {
         Progress {
             in_force: planned.into_iter().chain(outages).collect(),
             done: self.load_end.is_allowed(&self.executor, load.start),
-            invalid_reason: self.executor.given_up.get().or(self.executor.invalid_reason.get()).cloned(),
+            invalid_reason: self
+                .executor
+                .given_up
+                .get()
+                .or(self.executor.invalid_reason.get())
+                .filter(|_| !self.executor.harm.initialized())
+                .cloned(),
             has_given_up: self.executor.given_up.initialized(),
             failures: self.executor.failed_checks.added_to(self.executor.failures.summary()),
             is_load_paused: self.executor.windows.is_load_paused(),
@@ -96,8 +102,13 @@ impl Nemesis {
     /// Answers [`CollectExits`](crate::CollectExits).
     pub async fn collect_exits(&self, within: Duration) -> CollectedExits {
         self.taken_over.wait().await;
-        let is_silent =
-            async |node| (!self.executor.watchdog.collect_exits(node, within).await).then_some(node);
+        let is_silent = async |node| {
+            let has_answered = match self.executor.lost_nodes().contains(&node) {
+                true => self.executor.collect_saved_exits(node).await,
+                false => self.executor.watchdog.collect_exits(node, within).await,
+            };
+            (!has_answered).then_some(node)
+        };
         let silent = join_all(self.executor.plan.store.provisioned().map(is_silent)).await;
         CollectedExits {
             silent: silent.into_iter().flatten().collect(),
@@ -105,6 +116,23 @@ impl Nemesis {
             starts: self.executor.failures.starts(),
             last_start: self.executor.failures.last_start(),
         }
+    }
+
+    /// Answers [`AwaitOutage`](crate::AwaitOutage).
+    pub async fn await_outage(&self, since: Time) -> bool {
+        let Executor { machine_monitor, given_up, .. } = &self.executor;
+        machine_monitor.unless_outage(async {}).await;
+        if !machine_monitor.has_missed_a_node_since(since) {
+            return false;
+        }
+        // One that took over during the final reads has not been told to finish.
+        self.executor.finishing.cancel();
+        tokio::select! {
+            biased;
+            _ = given_up.wait() => {}
+            () = machine_monitor.end_of_alarm() => {}
+        }
+        true
     }
 
     /// Answers [`ExamineCluster`](crate::ExamineCluster).
@@ -141,6 +169,7 @@ impl Nemesis {
         tokio::select! {
             biased;
             failed = self.work() => failed,
+            Err(error) = self.executor.watch_for_harmful_kills() => Err(error),
             never = self.executor.machine_monitor.run() => never,
             never = self.executor.keep_watching() => never,
             never = self.executor.windows.keep_flushing() => never,

@@ -123,6 +123,13 @@ pub struct CollectedExits {
     pub last_start: Time,
 }
 
+/// Whether a node or its machine has been missing at any time `since` then. If so, the answer waits until the node is back,
+/// or has been given up.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AwaitOutage {
+    pub since: Time,
+}
+
 /// Asks every node for its exits once.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PollExits;
@@ -158,6 +165,7 @@ rpc::requests! {
     ExamineCluster => Examined;
     CollectExits => CollectedExits;
     Hold => bool;
+    AwaitOutage => bool;
     PollExits => FailureSummary;
     FlushEvents => ();
 }

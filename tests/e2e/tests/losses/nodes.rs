@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coordination::{Machine, MachineName, RoleKind};
 use e2e::{eventually, shell};
+use results::Phase;
 use tokio::time::sleep;
 use verdict::{RunResult, Verdict};
 
@@ -75,14 +76,24 @@ async fn as_root_a_node_comes_back_empty_if_the_store_tolerates_that() {
 }
 
 #[tokio::test]
-async fn as_root_a_disk_from_before_a_reboot_is_not_trusted_and_the_run_ends_early() {
-    let mut run = Run::of_plan(Rack::up(1).await, Subject::Correct, "1h", &LONG_FAULTS).await;
+async fn as_root_a_disk_from_before_a_reboot_is_not_trusted_and_a_spare_takes_a_fresh_segment() {
+    let mut run = start(&[]).await;
     let machine = strike(&mut run, Kill).await;
     let mark = run.rack.machine(&machine).disk.join(format!("disks/red/{}/n1/boot", run.id));
     assert!(mark.exists());
     fs::write(mark, "another boot").unwrap();
     run.rack.machine(&machine).recover(Kill);
-    assert_ends_for_want_of_a_disk(run).await;
+    // Now the machine is lost for good, and so is the controller that would have replaced it.
+    eventually("the load has ended", async || run.phase().await > Phase::Loading).await;
+    run.lose(&machine, Kill).await;
+    let controller = run.key_role(RoleKind::Controller).await.machine;
+    run.lose(&controller, Kill).await;
+    let result = assert_goes_on_without_the_disk(run).await;
+    assert!(
+        result.events.iter().any(|event| event.what.contains(&format!("took the place of {machine},"))),
+        "{:#?}",
+        result.events
+    );
 }
 
 /// As when a volume is put back from a snapshot, or fails and is mounted again, while its machine stays up.
@@ -113,7 +124,7 @@ async fn as_root_disks_that_went_back_in_time_with_no_reboot_are_not_held_agains
 /// The copy is put back into the same directory, as a snapshot would be. Files may vanish while it is taken.
 #[tokio::test]
 async fn as_root_a_directory_that_went_back_in_time_is_not_trusted() {
-    let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, "1h").await;
+    let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, "15s").await;
     let machine = run.node_machine().await;
     let kept = run.rack.machine(&machine).disk.join(format!("disks/red/{}/n1", run.id));
     shell(&format!("cd {kept:?}; cp -a disk older || test -d older/data"));
@@ -121,7 +132,7 @@ async fn as_root_a_directory_that_went_back_in_time_is_not_trusted() {
     run.lose(&machine, Kill).await;
     shell(&format!("cd {kept:?}; flock disk/vigil true; rm -rf disk/data/*; cp -a older/. disk"));
     run.rack.machine(&machine).recover(Kill);
-    assert_ends_for_want_of_a_disk(run).await;
+    assert_goes_on_without_the_disk(run).await;
 }
 
 /// The faults are long, so that the loss comes before the last is over, and some remain after it.
@@ -139,17 +150,13 @@ async fn strike(run: &mut Run, loss: Loss) -> MachineName {
     machine
 }
 
-async fn assert_ends_for_want_of_a_disk(mut run: Run) {
-    let why = "n1 with a lost or damaged disk";
-    let is_told = async || run.status().await.cannot_pass.is_some_and(|told| told.contains(why));
-    eventually("the status says that it can't pass", is_told).await;
-    let result = run.result().await;
-    let reasons = format!("{:#?}", result.run_verdict.reasons());
-    assert_eq!(result.run_verdict.verdict(), Verdict::Invalid, "{reasons}");
-    assert!(reasons.contains(why), "{reasons}");
-    // This reason lists every silent node, and is given only once the rest have answered for every key.
-    assert!(reasons.contains("\"n1 did not answer the final reads"), "{reasons}");
+/// The other nodes make the final reads, and the run passes on a fresh cluster.
+async fn assert_goes_on_without_the_disk(mut run: Run) -> RunResult {
+    let result = run.assert_expected_verdict().await;
+    let harm = &result.segments[0].harm;
+    assert!(harm.what.contains("n1 with a lost or damaged disk") && harm.lost.len() == 1, "{harm:?}");
     assert!(!tells(&result, "recreated"), "{:#?}", result.unplanned);
+    result
 }
 
 fn tells(result: &RunResult, what: &str) -> bool {

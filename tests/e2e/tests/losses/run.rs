@@ -213,7 +213,9 @@ impl Run {
             self.acknowledged.values().map(|position| position.issued).sum::<u64>() > 0,
             "nothing was at stake"
         );
-        let record = Record::open(&RunDir::at(folder).record()).unwrap();
+        // Every loss is in the run's first segment.
+        let first = Some(RunDir::at(folder).segment(1)).filter(RunDir::exists).unwrap_or(RunDir::at(folder));
+        let record = Record::open(&first.record()).unwrap();
         assert_eq!(record.each_event(|_| anyhow::Ok(())).unwrap(), []);
         let (read, events) =
             (record.each(|_| anyhow::Ok(())).unwrap().streams, &record.manifest().unwrap().event_streams);

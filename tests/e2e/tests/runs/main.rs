@@ -32,6 +32,7 @@ mod record;
 mod refusals;
 mod regions;
 mod roles;
+mod segments;
 mod speed;
 mod store_failures;
 mod stores;

@@ -124,6 +124,16 @@ pub struct Writes {
     pub audited: u64,
 }
 
+impl std::ops::AddAssign for Writes {
+    fn add_assign(&mut self, other: Writes) {
+        self.acknowledged += other.acknowledged;
+        self.unobserved += other.unobserved;
+        self.lost += other.lost;
+        self.excused += other.excused;
+        self.audited += other.audited;
+    }
+}
+
 impl Analysis {
     /// The analysis of an empty record.
     pub fn none(check_config: &CheckConfig, questions: &Questions) -> Analysis {
@@ -166,11 +176,7 @@ impl Analysis {
         self.coverage.merge(other.coverage);
         self.service.merge(other.service);
         self.unread += other.unread;
-        self.writes.acknowledged += other.writes.acknowledged;
-        self.writes.unobserved += other.writes.unobserved;
-        self.writes.lost += other.writes.lost;
-        self.writes.excused += other.writes.excused;
-        self.writes.audited += other.writes.audited;
+        self.writes += other.writes;
         self.tolerated_anomalies += other.tolerated_anomalies;
         self.counts += &other.counts;
         self.counts_during_faults += &other.counts_during_faults;

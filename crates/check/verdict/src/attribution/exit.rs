@@ -40,6 +40,8 @@ pub enum Account {
     Expected,
     /// A supervised server was asked to stop, or killed, from outside its node.
     OutsideStop,
+    /// A process on the host was seen to send the signal.
+    HostKill,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +70,8 @@ pub(super) fn answer(plan: &Plan, exit: &Exit, hazards: &[Hazard], faults: &BTre
         Answer::Accounted(Account::DamagedDisk)
     } else if is_expected(plan, &exit.status, faults) {
         Answer::Accounted(Account::Expected)
+    } else if exit.was_caused_by_host() {
+        Answer::Accounted(Account::HostKill)
     } else {
         doubt(plan, exit).map_or(Answer::Crash, Answer::Inconclusive)
     }
@@ -119,7 +123,7 @@ impl Answer {
     pub fn may_be_from_the_host(&self) -> bool {
         matches!(
             self,
-            Answer::Accounted(Account::OutsideStop)
+            Answer::Accounted(Account::OutsideStop | Account::HostKill)
                 | Answer::Inconclusive(Doubt::HostSignal | Doubt::UnwatchedSignal)
         )
     }
@@ -170,7 +174,7 @@ impl fmt::Display for Account {
             Account::PartOfFault => "as it may during that fault",
             Account::DamagedDisk => "as it may on a damaged disk",
             Account::Expected => "as store.expected_exits allows",
-            Account::OutsideStop => "after a signal from outside its node",
+            Account::OutsideStop | Account::HostKill => "after a signal from outside its node",
         })
     }
 }

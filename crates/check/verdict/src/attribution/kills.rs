@@ -114,6 +114,21 @@ impl Kills {
                     &what,
                 );
             }
+            ProcessEvent::Abandoned { nodes, roles } => {
+                let what = format!("{} did not come back from an outage", names(nodes).join(" "));
+                // A register or a list must refuse a read that needs a missing node. Other models may answer without what it held.
+                let model = plan.workload.model;
+                if model.group().is_some() || model.properties().needs_drain {
+                    return self.add_excess(during.from, EVERY_EFFECT, what);
+                }
+                let nodes = &(nodes | &self.killed);
+                self.count_unplanned(
+                    plan,
+                    Kill { nodes, roles: Some(roles), since: during.from, is_such: FaultKind::kills },
+                    &what,
+                );
+                self.add_excess(during.from, &[Effect::Silence, Effect::Crash], what);
+            }
             ProcessEvent::Concluded(Conclusion::ExcessKill { what, is_restart }) => {
                 self.add_excess(
                     during.from,

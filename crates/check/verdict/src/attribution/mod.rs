@@ -49,6 +49,8 @@ pub struct Timeline {
     awaiting_start: BTreeMap<NodeId, usize>,
     /// From each time on, the nodes with damage that they don't claim to repair.
     unrepaired: Vec<(Time, Nodes)>,
+    /// Each time that a node's host is known to have ended it, or its store.
+    host_kills: Vec<(NodeId, Interval)>,
 }
 
 impl Timeline {
@@ -64,6 +66,15 @@ impl Timeline {
         };
         let mut timeline = Timeline::of(&facts.plan, facts.log.iter().filter(matters));
         timeline.hosts.add(facts.hosts.clone());
+        for exit in
+            timeline.exits.iter_mut().filter(|exit| exit.answer == Answer::Accounted(Account::HostKill))
+        {
+            if !timeline.hosts.was_checked_after(exit.node, exit.during.until)
+                || timeline.hosts.lacked_memory(exit.node, exit.during)
+            {
+                exit.answer = Answer::Inconclusive(Doubt::HostSignal);
+            }
+        }
         timeline
     }
 
@@ -81,6 +92,7 @@ impl Timeline {
             deviations: BTreeMap::new(),
             awaiting_start: BTreeMap::new(),
             unrepaired: Vec::new(),
+            host_kills: Vec::new(),
         };
         for (during, event) in in_order(log) {
             timeline.observe(during, event);
@@ -113,6 +125,9 @@ impl Timeline {
                     let exit = self.awaiting_start.remove(node);
                     self.excuses.extend(exit.and_then(|index| self.excuse_of(&self.exits[index], during)));
                 }
+            }
+            ProcessEvent::DiedInOutage { nodes, .. } | ProcessEvent::Abandoned { nodes, .. } => {
+                self.host_kills.extend(nodes.iter().map(|node| (*node, during)));
             }
             ProcessEvent::EpisodeBegins { .. } => self.episodes.push((during.from, Vec::new())),
             ProcessEvent::FaultBegins { kind } => {
@@ -169,6 +184,21 @@ impl Timeline {
     /// The exits that a result lists as unplanned. Those that are a part of a fault are too many.
     pub fn incidents(&self) -> impl Iterator<Item = Incident> {
         self.exits.iter().filter_map(JudgedExit::as_incident)
+    }
+
+    /// The first kill by a host that the plan does not say the store survives. Nothing that the cluster does afterwards can
+    /// be held against it.
+    pub fn harmful_kill(&self) -> Option<&Excuse> {
+        self.host_kills.first()?;
+        self.kills.excess().iter().find(|excess| excess.effects.contains(&Effect::Crash))
+    }
+
+    /// A reason against a pass for each node that died while its machine was short of memory, which the store may have used up.
+    pub(crate) fn deaths_for_memory(&self) -> impl Iterator<Item = String> {
+        let deaths = self.host_kills.iter().filter(|(node, during)| self.hosts.lacked_memory(*node, *during));
+        Nodes::from_iter(deaths.map(|(node, _)| *node)).into_iter().map(|node| {
+            format!("{node} died while its machine was short of memory, which the store may have used up")
+        })
     }
 
     /// At least this many exits were never judged.
@@ -229,6 +259,7 @@ impl Timeline {
 
     fn add_exit(&mut self, judged: JudgedExit, roles: Option<&Roles>) {
         if judged.answer.is_foreign() {
+            self.host_kills.extend(judged.exit.was_caused_by_host().then_some((judged.node, judged.during)));
             self.kills.note_outside_stop(&self.plan, &judged, roles);
         }
         self.list_exit(judged);

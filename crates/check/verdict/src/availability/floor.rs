@@ -29,7 +29,10 @@ pub(super) fn requirements(facts: &Facts) -> Vec<Requirement> {
     let Some(Load { start, end: Some(end) }) = facts.load else { return Vec::new() };
     let (windows, interval) =
         (facts.journal.recovery_windows(), last_quarter(Interval { from: start, until: end }));
-    let is_covered = windows.last().is_some_and(|window| window.from.0 >= interval.from.0);
+    let ends_in_a_fault = facts.journal.episodes.last().is_some_and(|last| !last.stands());
+    let was_cut_short =
+        facts.harm.is_some() && (ends_in_a_fault || length(interval) < facts.plan.store.ready.heal);
+    let is_covered = was_cut_short || windows.last().is_some_and(|window| window.from.0 >= interval.from.0);
     let at_the_end =
         Requirement { interval, when: "in the last quarter of the load".into(), covers_nodes: false };
     let has_no_events = super::stored_conclusions(facts).is_some();

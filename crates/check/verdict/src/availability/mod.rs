@@ -235,7 +235,8 @@ impl Judge<'_> {
         let batches = self.facts.journal.batches();
         let begun = batches.filter(|batch| !matches!(batch.last_to_end().ending, Some(Ending::Skipped(_))));
         let owed_from = begun.clone().map(|batch| batch.owes_a_window().then_some(batch.began()));
-        let untils = begun.map(|batch| batch.began()).chain([Time(i64::MAX)]);
+        let untils =
+            begun.map(|batch| batch.began()).chain(self.facts.harm.is_none().then_some(Time(i64::MAX)));
         let lacks_window = |(from, until): (Option<Time>, Time)| {
             let from = from?;
             let next = self.accounted_for.get(self.accounted_for.partition_point(|at| at.0 < from.0));

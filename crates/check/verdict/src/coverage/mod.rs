@@ -59,6 +59,12 @@ pub(crate) fn are_the_testers(
     reasons.iter().all(|reason| shortfalls.contains(&reason.why))
 }
 
+/// Those of the [`shortfalls`] that more load could make up for.
+pub(crate) fn too_little_load(facts: &Facts, analysis: &Analysis) -> Vec<String> {
+    let unsent = load(facts).into_iter().flat_map(|load| load::shortfalls(facts, analysis, load));
+    unsent.chain(operations::shortfalls(facts, analysis)).collect()
+}
+
 fn load(facts: &Facts) -> Option<Interval> {
     let Load { start, end } = facts.load?;
     Some(Interval { from: start, until: end? })

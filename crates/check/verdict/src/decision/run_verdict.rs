@@ -94,6 +94,39 @@ impl RunVerdict {
         self
     }
 
+    /// Adds `more` reasons against a pass.
+    pub(crate) fn add_reasons(&mut self, more: Vec<Reason>) {
+        if !more.is_empty() {
+            self.reasons.splice(..0, more);
+            self.reasons.sort_by_key(|reason| reason.verdict);
+            (self.verdict, self.headline) = (self.reasons[0].verdict, headline(&self.reasons));
+        }
+    }
+
+    /// Adds the keys of an `earlier` segment, each under the name that `rename` gives it, but none of its reasons.
+    pub(crate) fn add_keys_of(&mut self, mut earlier: RunVerdict, rename: impl Fn(&str) -> String) {
+        for violation in earlier.violations.iter_mut().chain(&mut earlier.further_violations) {
+            violation.key = rename(&violation.key);
+            for key in violation.witness.iter_mut().filter_map(|op| op.get_mut("key")) {
+                *key = violation.key.clone().into();
+            }
+        }
+        earlier.unknown_keys.iter_mut().for_each(|unknown| unknown.key = rename(&unknown.key));
+        self.operations += earlier.operations;
+        self.certified_operations += earlier.certified_operations;
+        self.searched_keys += earlier.searched_keys;
+        self.keys.total += earlier.keys.total;
+        self.keys.passed += earlier.keys.passed;
+        self.keys.violated += earlier.keys.violated;
+        self.keys.unknown += earlier.keys.unknown;
+        self.violations.splice(..0, earlier.violations);
+        self.further_violations.splice(..0, earlier.further_violations);
+        self.unknown_keys.splice(..0, earlier.unknown_keys);
+        for (kind, keys) in earlier.violated_by_kind {
+            *self.violated_by_kind.entry(kind).or_default() += keys;
+        }
+    }
+
     /// Says what the verdict does not cover.
     pub fn note(&mut self, note: impl Into<String>) {
         self.notes.push(note.into());

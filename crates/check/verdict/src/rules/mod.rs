@@ -21,6 +21,7 @@ pub use self::hidden_messages::{clock_faults_outlasted_at, hidden_until};
 use crate::checks::Checks;
 use crate::rules::attribution::Attribution;
 use crate::rules::restored::Restored;
+use crate::segments::{self, SegmentReport};
 use crate::{
     Analysis, Availability, ClockReport, Facts, Questions, Reason, RecordReport, RunResult, RunVerdict,
     availability, coverage, incidents, signatures, store_failures,
@@ -35,6 +36,7 @@ const UNTIMED_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// The questions that an [`Analysis`] must answer for [`conclude`].
 pub fn questions(facts: &Facts) -> Questions {
+    let facts = &*facts.until_harm();
     let intervals = coverage::fault_windows(facts).map(|(_, window)| window).collect();
     let faults = masked_losses::fault_windows(facts).into_iter().map(|(_, window)| window).collect();
     Questions {
@@ -48,8 +50,9 @@ pub fn questions(facts: &Facts) -> Questions {
     }
 }
 
-/// The result of a run. `manifest` is `None` if its record was never sealed.
+/// The result of one [segment](crate::segments), which is nearly always the whole run. `manifest` is `None` if its record was never sealed.
 pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> RunResult {
+    let facts = &*facts.until_harm();
     // The controller commits the load's start before any driver hears of it, so such a run has nothing to record.
     let is_empty = facts.ended_before_load && analysis.tally.operations() == 0;
     let gaps = if is_empty && manifest.is_none() { Vec::new() } else { gaps(facts, manifest, analysis) };
@@ -76,6 +79,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(listed(untimed_streams(facts, manifest, analysis)))
         .chain(closed_without_clock(manifest))
         .chain(crate::restores::invalid_reasons(facts))
+        .chain(timeline.deaths_for_memory())
         .chain(timeline.hosts().hidden_server());
     let mut invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
     if invalid.is_empty() && record.gaps.is_empty() {
@@ -95,6 +99,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .at_level_of(facts.plan.workload.model)
         .stopped_by(stop_at_violation(facts).as_deref());
     let mut result = RunResult::new(run_verdict, facts, record, failures, analysis);
+    result.segments.extend(SegmentReport::of(facts, analysis));
     if hidden_messages::doubt(facts).is_some() {
         result.writes.lost = result.writes.lost.min(facts.drained_at.len() as u64);
     }
@@ -165,7 +170,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<String>
         .chain(listed(clients::lost_replies(facts)))
         .chain(listed(clients::unexplained_hangs(facts)))
         .chain(clients::misplaced_value(facts, analysis))
-        .chain(coverage::shortfalls(facts, analysis))
+        .chain(segments::shortfalls(facts, analysis).unwrap_or_else(|| coverage::shortfalls(facts, analysis)))
         .chain(listed(inconclusive))
         .chain(missing_final_reads(facts, analysis))
         .chain(store_failures::uncollected(facts))
@@ -176,7 +181,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<String>
 /// The reason against a pass for a run that was asked to stop at its first violation, and did.
 fn stop_at_violation(facts: &Facts) -> Option<String> {
     let why = coverage::load_cut_short(facts)
-        .filter(|_| facts.problems.is_empty() && facts.first_violation.is_some())?;
+        .filter(|_| facts.problems.is_empty() && facts.harm.is_none() && facts.first_violation.is_some())?;
     Some(format!("{why}, at its first violation"))
 }
 

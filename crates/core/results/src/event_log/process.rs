@@ -97,6 +97,11 @@ pub enum ProcessEvent {
         lost_power: bool,
         roles: Roles,
     },
+    /// These nodes were lost within the interval, and will not come back.
+    Abandoned {
+        nodes: Nodes,
+        roles: Roles,
+    },
 
     HostProblem {
         machine: String,

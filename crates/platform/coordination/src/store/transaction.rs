@@ -59,6 +59,11 @@ impl<'a> Transaction<'a> {
         self.write(Ok(Write::Delete(span)))
     }
 
+    pub fn delete_all<T>(self, dir: &Dir<T>) -> Self {
+        let span = self.store.span(dir);
+        self.write(Ok(Write::Delete(span)))
+    }
+
     fn put_with<T: Serialize>(self, key: &Key<T>, value: &T, lease: Option<LeaseId>) -> Self {
         let key = self.store.path(key);
         let json = serde_json::to_string(value).map_err(|cause| Error::malformed(&key, cause));

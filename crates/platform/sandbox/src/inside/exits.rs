@@ -1,7 +1,6 @@
 //! The exits of a node's store that the tester did not cause.
 //!
-//! A node that may be created again, after its agent has died, keeps them in a file too. The nemesis may not have asked
-//! for them by then.
+//! They are kept in a file too, since init may be killed before the nemesis has asked for them.
 
 use std::collections::VecDeque;
 use std::fs::File;

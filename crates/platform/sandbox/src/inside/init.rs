@@ -103,10 +103,7 @@ impl Init {
         // The freezer clones a mount, which takes a mount namespace of our own.
         unshare(CloneFlags::CLONE_NEWNS)?;
         let freezer = Arc::new(Freezer::best());
-        let exits = match node.persistent {
-            Some(_) => Exits::saved_at(&sandbox.logs.join(format!("{}.exits.jsonl", node.id)))?,
-            None => Exits::default(),
-        };
+        let exits = Exits::saved_at(&sandbox.exits_file(node.id))?;
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
         command::add_shared_folder(&SharedFolder::in_sandbox(&sandbox.folder), &root)?;
         let mut disk = NodeDisk::create(&node, &sandbox.folder, &root, daemon, freezer.clone())?;

@@ -26,11 +26,17 @@ const MAX_MEMORY_PERCENT: u64 = 85;
 const GROWTH_BYTES_PER_SECOND: f64 = 2e9;
 const MIN_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// Daemons such as earlyoom kill the largest process when about 10% of the memory is left.
+const TIGHT_PERCENT: u64 = 15;
+/// A store with less of the machine's memory than this is not what used it up.
+const LARGE_PERCENT: u64 = 2;
 
 pub struct Limiter {
     memory_bytes: u64,
     cores: Option<CpuSet>,
     next_check: Instant,
+    /// When the store last held much of a machine that had little to spare.
+    last_tight: Option<Instant>,
 }
 
 impl Limiter {
@@ -41,6 +47,7 @@ impl Limiter {
             memory_bytes: limits.memory_bytes.unwrap_or(u64::MAX).min(total / 100 * MAX_MEMORY_PERCENT),
             cores: limits.cores.map(|count| choose_cores(node, count.get().into())).transpose()?,
             next_check: Instant::now(),
+            last_tight: None,
         })
     }
 
@@ -50,6 +57,11 @@ impl Limiter {
             .iter()
             .try_for_each(|cores| sched_setaffinity(Pid::from_raw(0), cores))
             .context("cannot set its cores")
+    }
+
+    /// Whether the store has just held so much memory that the host may have killed it for that.
+    pub fn was_memory_tight(&self) -> bool {
+        self.last_tight.is_some_and(|at| at.elapsed() < 5 * MAX_INTERVAL)
     }
 
     pub fn next_check(&self) -> Instant {
@@ -91,11 +103,21 @@ impl Limiter {
                 used = files + exact_use(&pids);
             }
         }
+        if used > self.memory_bytes / 2 || crowds_the_machine(used) {
+            self.last_tight = Some(Instant::now());
+        }
         let until_full = self.memory_bytes.saturating_sub(used) as f64 / GROWTH_BYTES_PER_SECOND;
         self.next_check =
             Instant::now() + Duration::from_secs_f64(until_full).clamp(MIN_INTERVAL, MAX_INTERVAL);
         Ok((used > self.memory_bytes).then_some(self.memory_bytes))
     }
+}
+
+fn crowds_the_machine(used: u64) -> bool {
+    let memory = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let percent = bytes(&memory, "MemTotal").unwrap_or_default() / 100;
+    used > LARGE_PERCENT * percent
+        && bytes(&memory, "MemAvailable").is_some_and(|left| left < TIGHT_PERCENT * percent)
 }
 
 /// The bytes in an adapter's writable folders. A file that is mapped counts here and for its process.

@@ -16,7 +16,7 @@ mod damage;
 mod deviations;
 mod disk;
 mod exceptions;
-mod exits;
+pub(crate) mod exits;
 mod ext4;
 mod fuse;
 mod hold;

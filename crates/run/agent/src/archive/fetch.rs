@@ -18,7 +18,7 @@ use tracing::warn;
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, TooLarge, parse, unless_lost};
 use super::{
     Archive, Archived, FILES_AT_ONCE, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, ask_all, file_of, has_hash,
-    is_at_top, is_record_manifest, is_under, names,
+    is_at_top, is_record_manifest, is_under, is_under_in_any_segment, names,
 };
 use crate::RelativePath;
 use crate::server::blocking;
@@ -266,7 +266,9 @@ impl Archive {
             }
             tried.push(manifest);
             let mut wanted = manifest.clone();
-            wanted.retain(|path, _| !is_under(path, left_out) && (is_at_top(path) || !is_trimmed));
+            wanted.retain(|path, _| {
+                !is_under_in_any_segment(path, left_out) && (is_at_top(path) || !is_trimmed)
+            });
             missing = self.withdraw_all(copies, &wanted, to).await;
             if missing.is_empty() {
                 break;

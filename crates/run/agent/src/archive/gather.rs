@@ -20,7 +20,8 @@ use super::entry::ARCHIVING;
 use super::fetch::{Shortfall, name_files};
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
-    has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under, origin, own_hashes,
+    has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under, is_under_in_any_segment, origin,
+    own_hashes,
 };
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath, WORK};
@@ -199,7 +200,9 @@ impl Archive {
         let hashed = machines_whose(&listings, |files| files.iter().any(|file| file.path == hashes));
         for (_, files) in &mut listings {
             files.retain(|file| {
-                !is_under(&file.path, left_out) && file.path != hashes && !origin::is_mark(&file.path)
+                !is_under_in_any_segment(&file.path, left_out)
+                    && file.path != hashes
+                    && !origin::is_mark(&file.path)
             });
         }
         if retrieval.named_attempt.is_none() {

@@ -144,13 +144,19 @@ fn is_under(path: &RelativePath, top_folders: &[&str]) -> bool {
     path.parts().next().is_some_and(|top| top_folders.contains(&top))
 }
 
+/// As [`is_under`], in the run's last segment or in an earlier one.
+fn is_under_in_any_segment(path: &RelativePath, folders: &[&str]) -> bool {
+    let depth = if is_under(path, &[history::segments::FOLDER]) { 2 } else { 0 };
+    path.parts().nth(depth).is_some_and(|folder| folders.contains(&folder))
+}
+
 /// Whether a file is at the top of a run's folder, where trimming leaves it.
 fn is_at_top(path: &RelativePath) -> bool {
     path.parts().count() == 1
 }
 
 fn is_log(path: &RelativePath) -> bool {
-    is_under(path, &["logs"])
+    is_under_in_any_segment(path, &["logs"])
 }
 
 /// Each controller writes its own, so the longest is not the latest.

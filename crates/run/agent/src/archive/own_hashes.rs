@@ -13,7 +13,10 @@ use record::Record;
 
 use super::gather::draft_in;
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, parse, read_limited};
-use super::{Archive, Manifest, has_hash, hash_of, is_log, is_record_manifest, is_under, replace};
+use super::{
+    Archive, Manifest, has_hash, hash_of, is_log, is_record_manifest, is_under, is_under_in_any_segment,
+    replace,
+};
 use crate::server::{blocking, folder};
 use crate::{FileInfo, RelativePath};
 
@@ -73,7 +76,7 @@ impl Archive {
         }
         let mut files =
             blocking(move || read(&draft)).await.with_context(|| format!("{} is damaged", path()))?;
-        files.retain(|path, _| !is_under(path, left_out));
+        files.retain(|path, _| !is_under_in_any_segment(path, left_out));
         let damaged = blocking(move || {
             files.retain(|path, hash| !has_hash(&path.under(&folder), hash));
             Ok(files)

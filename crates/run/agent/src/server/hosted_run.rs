@@ -1,5 +1,7 @@
 //! The run that this machine hosts: its sandbox, its files and its roles.
 
+pub(super) mod segment;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::net::{SocketAddr, SocketAddrV4};
@@ -9,7 +11,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use coordination::{Assignment, Claim, Coordinator, Entry, Machine, MachineName, Role, RoleKind, RoleName};
+use coordination::{
+    Assignment, Claim, Coordinator, Entry, Machine, MachineName, Revision, Role, RoleKind, RoleName,
+};
 use futures::future::{join_all, try_join_all};
 use history::NodeId;
 use parking_lot::Mutex as SyncMutex;
@@ -30,7 +34,7 @@ use super::{Config, blocking, folder, reserve};
 use crate::archive::origin;
 use crate::log_span::LogIndexer;
 use crate::request::{IMAGES, *};
-use crate::{Bundle, Layout};
+use crate::{Bundle, Layout, SEGMENT};
 
 /// The limit on roles started here, dead ones included. A run that reaches it is crash-looping.
 const MAX_ROLES: usize = 4096;
@@ -43,7 +47,9 @@ pub struct HostedRun {
     config: Config,
     pub claim: Entry<Claim>,
     pub tunnel: Option<SocketAddrV4>,
-    pub fences: Fences,
+    pub fences: Arc<Fences>,
+    /// The revision of the run's [`SEGMENT`] for which the sandbox was made, or else of its grant.
+    epoch: Revision,
     folder: PathBuf,
     /// Every address at which one of the run's machines is known to have listened.
     addresses: SyncMutex<BTreeSet<SocketAddr>>,
@@ -67,6 +73,8 @@ pub struct HostedRun {
     log_indexer: Arc<SyncMutex<LogIndexer>>,
     health: Arc<Monitor>,
     agent_cpu_before: Duration,
+    /// The CPU time that each role had used in the run's earlier segments.
+    earlier_cpu: BTreeMap<RoleName, Duration>,
     adapters_cpu: Arc<std::sync::Mutex<Duration>>,
 }
 
@@ -96,17 +104,18 @@ impl HostedRun {
             SocketAddr::V6(_) => bail!("a run on several machines needs agents that listen on IPv4"),
         };
         let folder = config.folders.run(team, run);
+        let segment = store.of_run(team, run).get(&SEGMENT).await?;
+        let epoch = segment.as_ref().map_or(claim.grant(), |segment| segment.revision);
         let spec = SandboxSpec {
             run: run.to_string(),
             nodes,
             folder: config.folders.scratch().join("site"),
             logs: folder.join("logs"),
             host: config.confinement(),
-            // No two grants share a revision. The id has 24 bits, and 0 is reserved.
-            overlay: tunnel.map(|tunnel| Overlay {
-                id: (claim.revision.number() % 0xff_ffff) as u32 + 1,
-                port: tunnel.port(),
-            }),
+            // No two grants or segments share a revision, so a node that was left running on a lost machine can't reach the
+            // next cluster. The id has 24 bits, and 0 is reserved.
+            overlay: tunnel
+                .map(|tunnel| Overlay { id: (epoch.number() % 0xff_ffff) as u32 + 1, port: tunnel.port() }),
         };
         let log_indexer = Arc::new(SyncMutex::new(LogIndexer::new(spec.logs.clone())));
         let folders = [config.folders.disks(), spec.logs.clone()];
@@ -116,6 +125,9 @@ impl HostedRun {
         let (private, run_folder) = (config.clone(), folder.clone());
         let sandbox = blocking(move || {
             private.keep_private()?;
+            segment
+                .iter()
+                .try_for_each(|segment| segment::set_earlier_files_aside(&run_folder, segment.value))?;
             [&spec.folder, &spec.logs].into_iter().try_for_each(fs::create_dir_all)?;
             if is_on_fleet {
                 origin::mark(&run_folder, (!has_begun).then_some(&private.name))?;
@@ -133,7 +145,8 @@ impl HostedRun {
             config,
             claim,
             tunnel,
-            fences: Fences::new(),
+            fences: Arc::new(Fences::new()),
+            epoch,
             folder,
             installed: Mutex::default(),
             adding: Mutex::default(),
@@ -143,27 +156,18 @@ impl HostedRun {
             log_indexer,
             health,
             agent_cpu_before,
+            earlier_cpu: BTreeMap::new(),
             adapters_cpu: Arc::default(),
         })
     }
 
     /// Kills the roles and the nodes, which ends every fault. Only the run's folder and its kept disks stay.
     pub async fn tear_down(&self) -> anyhow::Result<()> {
-        self.is_leaving.store(true, Ordering::Relaxed);
-        let mut unused = std::pin::pin!(self.sandbox.write());
-        let sandbox = match timeout(REMOVAL_GRACE, &mut unused).await {
-            Ok(mut sandbox) => sandbox.take(),
-            Err(_) => {
-                self.interrupter.end_nodes();
-                unused.await.take()
-            }
-        };
-        let killed = join_all(self.roles().iter().map(|role| role.kill())).await;
+        let killed = self.end_sandbox(|_| true).await;
         let (scratch, cache) = (self.config.folders.scratch(), self.cache());
         let (run, guard) = (self.folder.clone(), self.config.archive_guard());
         let is_guest = matches!(self.config.folders, folder::Folders::Guest { .. });
         blocking(move || {
-            drop(sandbox);
             guard.remove(&scratch)?;
             // A hunter has the roles' user, and the cache is the fleet's agent's.
             if is_guest {
@@ -174,6 +178,24 @@ impl HostedRun {
             cache.prune()
         })
         .await?;
+        killed
+    }
+
+    /// Kills the nodes, and the roles of each kind that `must_end`.
+    async fn end_sandbox(&self, must_end: fn(RoleKind) -> bool) -> anyhow::Result<()> {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        let mut unused = std::pin::pin!(self.sandbox.write());
+        let sandbox = match timeout(REMOVAL_GRACE, &mut unused).await {
+            Ok(mut sandbox) => sandbox.take(),
+            Err(_) => {
+                self.interrupter.end_nodes();
+                unused.await.take()
+            }
+        };
+        let mut roles = self.roles();
+        roles.retain(|role| must_end(role.kind));
+        let killed = join_all(roles.iter().map(|role| role.kill())).await;
+        tokio::task::spawn_blocking(move || drop(sandbox)).await?;
         killed.into_iter().collect()
     }
 
@@ -337,7 +359,9 @@ impl HostedRun {
         &self,
         SurvivingStateOf(node): SurvivingStateOf,
     ) -> anyhow::Result<SurvivingState> {
-        if self.at_sandbox(move |sandbox| Ok(sandbox.nodes().contains(&node))).await? {
+        let is_there =
+            move |sandbox: &Sandbox| sandbox.remove_if_killed(node).map(|()| sandbox.nodes().contains(&node));
+        if self.at_sandbox(is_there).await? {
             return self.persist_incarnation(node).await.map(|()| SurvivingState::Node);
         }
         let Some(kept) = self.disk_of(node) else { return Ok(SurvivingState::Nothing) };
@@ -347,6 +371,10 @@ impl HostedRun {
             kept.surviving_state(last_incarnation)
         })
         .await
+    }
+
+    pub async fn saved_exits(&self, node: NodeId) -> anyhow::Result<Vec<results::Exit>> {
+        self.at_sandbox(move |sandbox| sandbox.saved_exits(node)).await
     }
 
     /// Whether there are only nodes here, or a role that has not been replaced.
@@ -573,7 +601,8 @@ impl HostedRun {
         let adapters = self.adapters_cpu.lock().ok().map(|cpu| *cpu).filter(|cpu| !cpu.is_zero());
         cost.extend(adapters.map(|cpu| Usage { process: "adapters".into(), cpu, peak_memory_bytes: 0 }));
         for role in roles {
-            cost.push(role.usage().await?);
+            let (usage, earlier) = (role.usage().await?, self.earlier_cpu.get(&role.name).copied());
+            cost.push(Usage { cpu: usage.cpu.saturating_sub(earlier.unwrap_or_default()), ..usage });
         }
         for (node, status) in self.statuses(Statuses).await? {
             cost.push(Usage { process: node.to_string(), cpu: status.init_cpu, peak_memory_bytes: 0 });

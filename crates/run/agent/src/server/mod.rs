@@ -39,6 +39,7 @@ pub use archive_store::ArchiveStore;
 pub use config::Config;
 pub use folder::Folders;
 pub use health::HealthLimits;
+pub use hosted_run::segment::set_earlier_files_aside;
 pub use retention::Retention;
 
 /// How long nodes keep running while their agent can't rejoin the fleet. No run waits that long for them.

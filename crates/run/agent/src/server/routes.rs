@@ -56,6 +56,12 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         .for_team(|host, team, run, Requeue(avoid)| async move {
             Claim::requeue(&host.store(), &team, &run, avoid).await
         })
+        .for_team(|host, team, run, TakeSpare(keep)| async move {
+            Claim::take_spare(&host.store(), &team, &run, &keep).await
+        })
+        .for_team(|host, team, run, SavedExits(node)| async move {
+            host.hosted_run(&team, &run).await?.saved_exits(node).await
+        })
         .for_team(|host, team, run, Recheck| async move { host.recheck(&team, &run).await })
         .for_team(|host, team, run, BadPaths| async move { host.bad_paths(&team, &run).await })
         .for_team(

@@ -1,13 +1,14 @@
 //! Simulated machines and their agents, which answer the real [`agent::Agent`] client.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use agent::{Launch, NewNode, SurvivingState};
+use agent::{Launch, NewNode, SEGMENT, SurvivingState};
 use anyhow::{Context, Result, bail, ensure};
-use coordination::{Coordinator, Machine, Revision, Role, RoleKind, RoleName, RunId};
+use coordination::{Coordinator, Machine, Revision, Role, RoleKind, RoleName, RunId, Turn};
 use futures::FutureExt;
 use history::NodeId;
 use parking_lot::{Mutex, MutexGuard};
@@ -41,8 +42,8 @@ pub struct Fleet {
     pub run: RunId,
     /// The run's part of the coordination store, with no delay in front of it.
     pub store: Coordinator,
-    /// The events that the roles have committed.
-    pub log: MemoryLog,
+    /// The events that the roles have committed in this segment.
+    pub log: Mutex<MemoryLog>,
     folder: TempDir,
     hosts: Mutex<Vec<Host>>,
     launches: mpsc::UnboundedSender<(usize, Launch)>,
@@ -51,6 +52,10 @@ pub struct Fleet {
 pub struct Host {
     pub incarnation: u32,
     pub build: String,
+    /// How many spares have taken this place in the fleet, each with a name of its own.
+    spares: usize,
+    /// The revision of the [`SEGMENT`] that the agent was last set up for.
+    segment: Option<Revision>,
     is_admitted: bool,
     pub node: Option<Node>,
     rules: Vec<Rule>,
@@ -93,6 +98,8 @@ impl Host {
         Host {
             incarnation,
             build: String::new(),
+            spares: 0,
+            segment: None,
             is_admitted: incarnation == 0,
             node,
             rules,
@@ -118,7 +125,7 @@ impl Fleet {
         let fleet = Arc::new(Fleet {
             oracle: Arc::new(Oracle::new(network.clone(), store.clone())),
             hosts: Mutex::new((0..MACHINES).map(host).collect()),
-            log: MemoryLog::default(),
+            log: Mutex::default(),
             folder: TempDir::new().unwrap(),
             network,
             plan,
@@ -142,7 +149,7 @@ impl Fleet {
     pub fn machine(&self, index: usize) -> Machine {
         let host = &self.hosts()[index];
         Machine {
-            name: format!("m{index}").parse().unwrap(),
+            name: format!("m{}", index + MACHINES * host.spares).parse().unwrap(),
             agent: address(&format!("m{index}")),
             incarnation: host.incarnation,
             build: host.build.clone(),
@@ -152,7 +159,7 @@ impl Fleet {
     }
 
     pub fn index_of(&self, machine: &coordination::MachineName) -> usize {
-        machine.as_str()[1..].parse().unwrap()
+        machine.as_str()[1..].parse::<usize>().unwrap() % MACHINES
     }
 
     pub fn run_folder(&self, machine: usize) -> PathBuf {
@@ -178,7 +185,10 @@ impl Fleet {
             }
         });
         self.change_host(index, |host| {
-            *host = Host::new(host.incarnation + 1, host.node.as_ref().map(|_| Node::new(surviving)));
+            *host = Host {
+                spares: host.spares,
+                ..Host::new(host.incarnation + 1, host.node.as_ref().map(|_| Node::new(surviving)))
+            };
         });
         self.oracle.note_power_off(index);
     }
@@ -250,7 +260,10 @@ impl Fleet {
             let fence = {
                 let host = &mut self.hosts()[index];
                 ensure!(incarnation == host.incarnation, "its agent has restarted");
-                ensure!(host.is_admitted || name == "Admit", "the run is not on this machine");
+                ensure!(
+                    host.is_admitted || matches!(name.as_str(), "Admit" | "TakeTurn" | "TakeSpare"),
+                    "the run is not on this machine"
+                );
                 command.map(|command| (host.fences[&command.kind].clone(), command.epoch))
             };
             let _in_command = match fence {
@@ -283,8 +296,28 @@ impl Fleet {
         }
         Ok(match name {
             "Admit" => {
-                self.hosts()[index].is_admitted = true;
+                self.admit(index)?;
                 Value::Null
+            }
+            "TakeTurn" => to_value(self.turn())?,
+            "TakeSpare" => {
+                let keep: BTreeSet<coordination::MachineName> = from_value(request)?;
+                (0..MACHINES)
+                    .filter(|lost| !keep.contains(&self.machine(*lost).name))
+                    .take(1)
+                    .for_each(|lost| self.swap_in_a_spare(lost));
+                to_value(self.turn())?
+            }
+            "SavedExits" => {
+                to_value(self.hosts()[index].node.as_ref().context("no such node")?.status(now).recent_exits)?
+            }
+            "ListFiles" => {
+                let folder: agent::RelativePath = from_value(request)?;
+                let is_a_segments = folder.parts().count() == 2;
+                let entries =
+                    fs::read_dir(folder.under(&self.run_folder(index))).into_iter().flatten().flatten();
+                let file = |entry: fs::DirEntry| json!({ "path": format!("{folder}/{}", entry.file_name().display()), "bytes": 1 });
+                entries.filter(|entry| is_a_segments && entry.path().is_file()).map(file).collect()
             }
             "Connect" | "Install" | "DateLogs" | "SaveDisk" => Value::Null,
             "Renew" => {
@@ -295,7 +328,7 @@ impl Fleet {
                 }
                 Value::Null
             }
-            "CheckHealth" | "Cost" | "ListFiles" => json!([]),
+            "CheckHealth" | "Cost" => json!([]),
             "TakeTrace" => json!([{ "kind": "fsync log-#", "age": Duration::ZERO, "count": 1 }]),
             "Start" => {
                 self.launch(index, from_value::<(Launch, Value)>(request)?.0);
@@ -389,6 +422,39 @@ impl Fleet {
             }
             unknown => panic!("the simulated agent does not know the request {unknown}"),
         })
+    }
+
+    /// As the real agent, this begins a new segment if the run has.
+    fn admit(self: &Arc<Self>, index: usize) -> Result<()> {
+        let was_admitted = std::mem::replace(&mut self.hosts()[index].is_admitted, true);
+        let Some(segment) = at_once(self.store.get(&SEGMENT)) else { return Ok(()) };
+        let is_new = self.hosts()[index].segment.replace(segment.revision) != Some(segment.revision);
+        if is_new && was_admitted {
+            let is_over = |one: &&Process| one.machine == index && !one.role.kind.outlives_a_segment();
+            let roles = Vec::from_iter(
+                self.network.state().processes.values().filter(is_over).map(|one| one.role.name()),
+            );
+            roles.iter().for_each(|role| self.end_process(role, "its segment has ended"));
+            self.change_host(index, |host| {
+                host.rules.clear();
+                host.node.iter_mut().for_each(|node| *node = Node::new(SurvivingState::Nothing));
+                host.fences.insert(RoleKind::Nemesis, Arc::new(RwLock::new(segment.revision)));
+            });
+        }
+        agent::set_earlier_files_aside(&self.run_folder(index), segment.value)
+    }
+
+    fn turn(&self) -> Turn {
+        let alive = |index| read(&self.network.store, &Machine::ALL.key(self.machine(index).name));
+        Turn::Granted((0..MACHINES).filter_map(alive).collect())
+    }
+
+    fn swap_in_a_spare(&self, index: usize) {
+        self.power_off(index, SurvivingState::Nothing);
+        fs::remove_dir_all(self.run_folder(index)).ok();
+        self.hosts()[index].spares += 1;
+        self.network.log(format!("{} takes the place of m{index}", self.machine(index).name));
+        self.join(index);
     }
 
     /// Whether the agent really carries out a change, which either injects an effect or heals.

@@ -113,6 +113,7 @@ fn provision(fleet: &Fleet) {
         bundle: Default::default(),
         machines,
         setup_notes: Vec::new(),
+        past: Default::default(),
     };
     let setup = fleet.store.transaction().put(&Layout::KEY, &layout).put(&Placement::KEY, &placement);
     at_once(setup.put(&RunSpec::KEY, &run_spec).commit());
@@ -155,7 +156,10 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
         let run_dir = RunDir::at(fleet.run_folder(machine));
         let files = run_dir.facts().and_then(|facts| Ok((facts, run_dir.result()?)));
         let (facts, result) = files.map_err(|error| format!("result: the run is done, but {error:#}"))?;
-        fleet.oracle.check_result(&facts, &result, &record.lock()).map_or(Ok(()), Err)?;
+        fleet
+            .oracle
+            .check_result(&facts, &result, &record.lock(), fleet.plan.workload.duration)
+            .map_or(Ok(()), Err)?;
         verdict = Some(result.run_verdict.verdict());
         violations = result.run_verdict.violations().len();
         reasons = result.run_verdict.reasons().iter().map(|reason| reason.why.clone()).collect();

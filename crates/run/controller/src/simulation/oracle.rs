@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use agent::Layout;
 use coordination::backend::{Batch, Write};
 use coordination::{Coordinator, Role, RoleKind, RoleName};
-use history::Time;
+use history::{NodeId, Time};
 use parking_lot::Mutex;
 use results::Phase;
 use results::journal::{Ending, Episode, Injection};
@@ -39,6 +40,10 @@ struct Truth {
     placements: Vec<Placement>,
     state: State,
     phases: Vec<Phase>,
+    /// The last state of each earlier segment.
+    earlier: Vec<State>,
+    /// Each time that a node's machine lost power.
+    losses: Vec<(Time, usize)>,
     /// The problems that were committed before the checking phase began.
     early_problems: Vec<String>,
     /// The machine of the controller that committed the last phase.
@@ -154,6 +159,7 @@ impl Oracle {
     pub fn note_power_off(&self, machine: usize) {
         let mut truth = self.truth.lock();
         truth.crashes.retain(|(_, node)| *node != machine);
+        truth.losses.push((self.network.now(), machine));
         truth.commanders.retain(|(agent, _), _| *agent != machine);
     }
 
@@ -197,6 +203,7 @@ impl Oracle {
     pub fn check_batch(&self, writer: &RoleName, batch: &Batch) {
         let (kind, mut events) = (self.kind_of(writer), Vec::new());
         let reported = self.truth.lock().state.events.len();
+        let is_set_up = self.phase() == Phase::Replacing;
         for write in &batch.writes {
             let Write::Put { key, json, .. } = write else { continue };
             let key = key.split_once("/runs/run/").expect("a role writes only within its run").1;
@@ -228,7 +235,7 @@ impl Oracle {
         }
         // The writer may be lost before its next write, and its successor would not know what to report.
         let truth = &mut *self.truth.lock();
-        for due in events {
+        for due in events.into_iter().filter(|_| !is_set_up) {
             let is_reported = truth.state.events.iter().skip(reported).any(|event| event.what.contains(&due));
             truth.require(is_reported, || format!("events: a change was committed without \"{due}\""));
         }
@@ -238,6 +245,14 @@ impl Oracle {
     /// nothing that stands against a pass is forgotten.
     fn check_state(&self, truth: &mut Truth, writer: &RoleName, state: State) {
         let before = std::mem::replace(&mut truth.state, state.clone());
+        if (before.phase, state.phase) == (Phase::Replacing, Phase::Starting) {
+            self.network.log("a segment begins");
+            truth.require(before.problems.is_empty(), || {
+                "facts: a problem was left behind in a segment".into()
+            });
+            (truth.phases, truth.episode) = (Vec::new(), None);
+            return truth.earlier.push(before);
+        }
         let events = state.events.iter().skip(before.events.len()).map(|event| &event.what);
         events
             .chain(state.problems.iter().skip(before.problems.len()))
@@ -247,7 +262,10 @@ impl Oracle {
         });
         if state.phase != before.phase {
             self.network.log(format!("phase {:?}", state.phase));
-            let is_next = state.phase as u8 == before.phase as u8 + 1;
+            let is_next = match state.phase {
+                Phase::Done => before.phase == Phase::Saving,
+                phase => phase as u8 == before.phase as u8 + 1,
+            };
             let never_began =
                 state.phase == Phase::Checking && state.load.is_none() && !state.problems.is_empty();
             truth.require(is_next || never_began, || {
@@ -317,7 +335,13 @@ impl Oracle {
     }
 
     /// Checks the run's result, and returns the first violation of any invariant.
-    pub fn check_result(&self, facts: &Facts, result: &RunResult, record: &Record) -> Option<String> {
+    pub fn check_result(
+        &self,
+        facts: &Facts,
+        result: &RunResult,
+        record: &Record,
+        planned: Duration,
+    ) -> Option<String> {
         let truth = &mut *self.truth.lock();
         for injection in facts.journal.injections().filter(|injection| injection.is_confirmed()) {
             check_confirmed(truth, injection);
@@ -325,7 +349,7 @@ impl Oracle {
         let has_problems = facts.problems.starts_with(&truth.early_problems);
         truth.require(has_problems, || "facts: the result lacks a problem that was committed".into());
         if result.run_verdict.verdict() == Verdict::Pass {
-            check_pass(truth, facts, record);
+            check_pass(truth, facts, record, planned);
         }
         truth.violations.first().cloned()
     }
@@ -364,28 +388,47 @@ fn check_confirmed(truth: &mut Truth, injection: &Injection) {
 }
 
 /// What a pass promises.
-fn check_pass(truth: &mut Truth, facts: &Facts, record: &Record) {
+fn check_pass(truth: &mut Truth, facts: &Facts, record: &Record, planned: Duration) {
     let mut lacks = Vec::new();
     let mut need = |holds: bool, what: &str| lacks.extend((!holds).then(|| what.to_owned()));
-    need(truth.phases.len() == Phase::Done as usize, "every phase");
+    need(
+        truth.phases
+            == [Phase::Loading, Phase::Healing, Phase::Reading, Phase::Checking, Phase::Saving, Phase::Done],
+        "every phase",
+    );
     need(truth.state.problems.is_empty(), "a run without problems");
-    need(!record.has_gap, "a record without a gap");
     need(truth.crashes.is_empty(), &format!("a store that did not crash: {:?}", truth.crashes));
-    let lasted = truth.state.load.and_then(|load| Some(load.end?.since(load.start)));
-    need(lasted >= Some(facts.plan.workload.duration), "a load of the planned length");
+    // A load counts until the loss of a machine whose node never came back.
+    let lasted = |state: &State| {
+        let (start, end) = state.load.and_then(|load| Some((load.start, load.end?)))?;
+        let loss = |node: &NodeId| {
+            truth.losses.iter().find(|(at, lost)| {
+                *lost == usize::from(node.0) && Some(at.0) >= state.harm.as_ref().map(|harm| harm.since.0)
+            })
+        };
+        let losses = state.harm.iter().flat_map(|harm| &harm.lost).filter_map(loss);
+        losses.map(|(at, _)| *at).chain([end]).map(|until| until.since(start)).min()
+    };
+    let lasted: Option<Duration> = truth.earlier.iter().chain([&truth.state]).map(lasted).sum();
+    need(lasted >= Some(planned), "a load of the planned length");
     need(truth.episode.as_ref().is_some_and(|last| last.ending.is_some()), "an end to its last episode");
     for kind in facts.plan.faults.planned_kinds() {
         let mut confirmed = facts.journal.injections().filter(|injection| injection.is_confirmed());
         need(confirmed.any(|injection| injection.fault.kind() == kind), &format!("a confirmed {kind}"));
     }
-    let last_request = record.requests.last().map_or(i64::MAX, |(at, _)| at.0);
-    need(
-        facts.healed.is_some_and(|healed| last_request <= healed.0),
-        "stopping its load before the final reads",
-    );
-    for (key, read) in &record.final_reads {
-        let is_final = read.is_some_and(|read| read.0 >= last_request && truth.effects_at(read).is_empty());
-        need(is_final, &format!("a read of key {key} after the last request and the last heal"));
+    let healed = truth.earlier.iter().map(|state| state.healed).chain([facts.healed]);
+    for (record, healed) in record.earlier.iter().chain([record]).zip(healed) {
+        need(!record.has_gap, "a record without a gap");
+        let last_request = record.requests.last().map_or(i64::MAX, |(at, _)| at.0);
+        need(
+            healed.is_some_and(|healed| last_request <= healed.0),
+            "stopping its load before the final reads",
+        );
+        for (key, read) in &record.final_reads {
+            let is_final =
+                read.is_some_and(|read| read.0 >= last_request && truth.effects_at(read).is_empty());
+            need(is_final, &format!("a read of key {key} after the last request and the last heal"));
+        }
     }
     truth.violations.extend(lacks.into_iter().map(|what| format!("pass: the run passed without {what}")));
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fs;
 use std::future::pending;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +34,8 @@ use verdict::{Analysis, Attempts, CheckConfig, Questions, RunDir, Violation};
 
 use super::failures::Flaw;
 use super::fleet::{CREDENTIALS, Fleet, NODES, address};
-use super::network::{Endpoint, Link, broken};
+use super::network::{Endpoint, Link, broken, read};
+use crate::{segment_files, segments};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
@@ -58,6 +59,8 @@ pub struct Record {
     pub has_gap: bool,
     pub is_sealed: bool,
     pub flaw: Option<Flaw>,
+    /// The records of the run's earlier segments.
+    pub earlier: Vec<Record>,
 }
 
 /// What one role's process can reach.
@@ -75,7 +78,7 @@ pub struct Process {
 impl Process {
     pub async fn run(fleet: Arc<Fleet>, record: Arc<Mutex<Record>>, machine: usize, launch: Launch) {
         let name = launch.role.name();
-        let log = Arc::new(fleet.log.open(name.as_str()));
+        let log = Arc::new(fleet.log.lock().open(name.as_str()));
         let process =
             Process { fleet: fleet.clone(), record, role: launch.role, machine, log, synced: Arc::default() };
         if let Some(Err(error)) = fleet.network.run_as(&name, process.main(launch)).await {
@@ -132,7 +135,11 @@ impl Process {
 
     async fn serve(&self, context: RoleContext) -> Result<()> {
         match self.role.kind {
-            RoleKind::Controller => crate::serve_in(context, |_, _| Ok(self.clone())).await,
+            RoleKind::Controller => tokio::select! {
+                biased;
+                ended = crate::serve_in(context.clone(), |_, _| Ok(self.in_present_segment())) => ended,
+                never = self.copy_segments(&context) => match never {},
+            },
             RoleKind::Nemesis => {
                 nemesis::serve_in(&context, |_, _| Ok(self.clone()), async |router| self.listen(router).await)
                     .await
@@ -140,6 +147,33 @@ impl Process {
             RoleKind::Driver => Driver::serve(self).await,
             RoleKind::Checker => self.serve_as_checker(context).await,
             RoleKind::Recorder | RoleKind::Clock => pending().await,
+        }
+    }
+
+    /// This process as a controller's world. The first controller to lead a segment begins its record.
+    fn in_present_segment(&self) -> Process {
+        let (record, mut log) = (&mut *self.record.lock(), self.fleet.log.lock());
+        if read(&self.fleet.store, &segments::ENDED).is_some_and(|ended| ended > record.earlier.len()) {
+            let (flaw, mut earlier) = (record.flaw, std::mem::take(&mut record.earlier));
+            earlier.push(std::mem::take(record));
+            (*record, *log) = (Record { flaw, earlier, ..Record::default() }, MemoryLog::default());
+        }
+        match record.earlier.is_empty() {
+            true => self.clone(),
+            false => Process { log: Arc::new(log.open(self.role.name().as_str())), ..self.clone() },
+        }
+    }
+
+    async fn copy_segments(&self, context: &RoleContext) -> Infallible {
+        let download =
+            |agent, path, to: PathBuf| async move { crate::World::download(self, &agent, &path, &to).await };
+        let mut copied = None;
+        loop {
+            let ended = read(&self.fleet.store, &segments::ENDED);
+            if std::mem::replace(&mut copied, ended) != ended {
+                segment_files::keep_copy_by(context, download).await;
+            }
+            sleep(Duration::from_secs(1)).await;
         }
     }
 
@@ -469,10 +503,16 @@ impl Driver {
             sleep(Duration::from_secs(1)).await;
             self.state.lock().progress.counts.issued += 1;
         }
+        let lost = read(&fleet.store, &agent::LOST_NODES).unwrap_or_default();
+        let silent = || {
+            &BTreeSet::from_iter(
+                fleet.plan.store.node_ids().filter(|node| !fleet.serving_nodes().contains(node)),
+            ) - &lost
+        };
         let read = async {
             for key in request.keys {
                 sleep(Duration::from_millis(50)).await;
-                while fleet.serving_nodes().len() < NODES || !self.can_record() {
+                while fleet.serving_nodes().is_empty() || !silent().is_empty() || !self.can_record() {
                     sleep(Duration::from_millis(200)).await;
                 }
                 record.lock().final_reads.insert(key, Some(self.process.now()));
@@ -480,9 +520,7 @@ impl Driver {
         };
         match timeout(fleet.plan.tester.final_reads_timeout, read).await {
             Ok(()) => Ok(BTreeSet::new()),
-            Err(_) => {
-                Ok(fleet.plan.store.node_ids().filter(|node| !fleet.serving_nodes().contains(node)).collect())
-            }
+            Err(_) => Ok(silent()),
         }
     }
 }
@@ -514,7 +552,9 @@ impl crate::world::World for Process {
     }
 
     async fn maintain_record(&self) -> Result<Infallible> {
-        pending().await
+        // In the first segment the process commits the same log.
+        let is_first = self.record.lock().earlier.is_empty();
+        if is_first { pending().await } else { Ok(self.keep_committing_events().await) }
     }
 
     async fn can_spare_recorders(&self, _: &[coordination::Role]) -> Result<bool> {

@@ -352,6 +352,7 @@ impl<M: Listed> Session<M> {
             _ => {}
         }
         let reply = reply.and_then(|reply| require_known_nodes(reply, self.shared.nodes));
+        let reply = reply.map(|reply| without_lost_replicas(reply, &self.shared.lanes));
 
         let (answer, error_text) = answer(worker_context, call, reply, annotate);
         outstanding.inspect(|outstanding| outstanding.answered(record_send..Instant::now(), &answer));
@@ -413,6 +414,15 @@ fn require_known_nodes(reply: GroupReply, nodes: usize) -> Result<GroupReply, Fa
         )));
     }
     Ok(reply)
+}
+
+/// A topic's final read must ask every replica that the record names, so a node that is lost for good is not named.
+fn without_lost_replicas(mut reply: GroupReply, lanes: &Mutex<Lanes>) -> GroupReply {
+    if let GroupReply::Log(history::log::Reply::Opened { replicas }) = &mut reply {
+        let lost = lanes.lock().lost.lock().clone();
+        replicas.iter_mut().for_each(|nodes| nodes.retain(|node| !lost.contains(node)));
+    }
+    reply
 }
 
 impl Shared {

@@ -312,8 +312,7 @@ impl Shared {
     }
 
     async fn survey(&self) {
-        if let Some(shards) = shards(&*self.worker_context.adapter).await {
-            self.lanes.lock().learn(shards);
-        }
+        let shards = shards(&*self.worker_context.adapter).await;
+        self.lanes.lock().learn(shards.unwrap_or_default());
     }
 }

@@ -189,6 +189,10 @@ impl Cluster for Agents {
         surviving_state
     }
 
+    async fn saved_exits(&self, node: NodeId) -> Result<Vec<sandbox::Exit>> {
+        query(self.host_of(node)?.saved_exits(node)).await
+    }
+
     async fn recreate(&self, node: NodeId, keeps_disk: bool) -> Result<()> {
         self.host_of(node)?
             .add_node(NewNode { keeps_disk, ..NewNode::of(&self.plan, node, &self.world.topology())? })

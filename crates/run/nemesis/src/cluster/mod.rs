@@ -35,6 +35,10 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Fails only if the node's machine is out of reach.
     async fn surviving_state(&self, node: NodeId) -> Result<SurvivingState>;
+    /// The last exits of a node that is gone, if its machine answers.
+    async fn saved_exits(&self, _node: NodeId) -> Result<Vec<sandbox::Exit>> {
+        Ok(Vec::new())
+    }
     /// Recreates a node, with its store not yet started, unless that has been done.
     async fn recreate(&self, node: NodeId, keeps_disk: bool) -> Result<()>;
     /// Once this has succeeded, no earlier request can still take effect.

@@ -20,7 +20,7 @@ use crate::cluster::{evidence_at, evidence_of, together};
 use crate::deadlines::outage_timeout;
 use crate::executor::{Executor, RunningEpisode, StepContext, retry_for};
 use crate::fault_budget::FaultBudget;
-use crate::{faults, journal};
+use crate::faults;
 
 /// How long to heal the machines that answer at the start of an outage. The same calls also wait for those that don't.
 const PARTIAL_HEAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -261,9 +261,7 @@ impl Executor {
                 missing => format!("{} did not come back within {limit:?}", missing.join(" ")),
             },
         };
-        tracing::warn!("giving up: {why}");
-        journal::write_given_up(&self.store, &why).await?;
-        self.given_up.set(why.clone()).ok();
+        self.give_up(why.clone()).await?;
         Ok(Evidence::unconfirmed(why))
     }
 

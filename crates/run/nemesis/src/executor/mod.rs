@@ -43,6 +43,8 @@ pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
     pub traffic: Traffic,
     pub given_up: SetOnce<String>,
+    /// Set with `given_up`, if an incident was the cause.
+    pub harm: SetOnce<results::Harm>,
     pub store: coordination::Coordinator,
     pub plan: Plan,
     pub cluster: Arc<dyn Cluster>,
@@ -96,6 +98,7 @@ impl Executor {
         });
         let last_seen = last_seen.unwrap_or(Time(i64::MIN));
         Ok(Executor {
+            harm: SetOnce::new_with(store.value(&crate::HARM).await?),
             watchdog: Watchdog::new(
                 cluster.clone(),
                 incidents.clone(),

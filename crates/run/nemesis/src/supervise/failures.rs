@@ -11,11 +11,12 @@ use clock::Bounds;
 use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::{FaultKind, Plan};
+use results::Harm;
 use results::event_log::{EventLog, Hazard, LogError, ProcessEvent, RunEvent};
 use results::journal::Nodes;
 use sandbox::{Condition, Exit, State, Status};
 use tokio::time::{Instant, timeout};
-use verdict::attribution::{Answer, Timeline, may_be_foreign};
+use verdict::attribution::{Answer, Excuse, Timeline, may_be_foreign};
 
 use crate::cluster::Cluster;
 use crate::observe::leaders::Leaders;
@@ -177,6 +178,29 @@ impl Failures {
             (Interval { from: since, until: self.cluster.now().latest }, self.leaders.roles_since(since));
         self.append(during, ProcessEvent::DiedInOutage { nodes, lost_power, roles });
         self.flush().await
+    }
+
+    /// These `nodes` were lost no earlier than `since`. The final reads must not leave them out if this fails.
+    pub async fn note_abandoned(&self, nodes: Nodes, since: Time) -> Result<(), LogError> {
+        let during = Interval { from: since, until: self.cluster.now().latest };
+        self.append(during, ProcessEvent::Abandoned { nodes, roles: self.leaders.roles_since(since) });
+        self.flush().await
+    }
+
+    /// Logs those `exits` of a lost node that are new. Its machine reported them at a time within `polled`.
+    pub fn note_saved_exits(&self, node: NodeId, exits: Vec<Exit>, polled: Bounds) {
+        for exit in exits.into_iter().filter(|exit| !self.has_seen(exit.id)) {
+            let during =
+                Interval { from: before(polled.earliest, exit.age), until: before(polled.latest, exit.age) };
+            self.append(during, ProcessEvent::Exited { node, exit, full_disk_unnoticed: false, roles: None });
+        }
+    }
+
+    /// The first kill by a host that was more than the plan tolerates.
+    pub fn harmful_kill(&self) -> Option<Harm> {
+        let harm =
+            |kill: &Excuse| Harm { since: kill.during.from, lost: Nodes::new(), what: kill.why.clone() };
+        self.timeline.lock().harmful_kill().map(harm)
     }
 
     /// Logs the exits and the deviations in `status` that are new. The node reported it at a time within `polled`.

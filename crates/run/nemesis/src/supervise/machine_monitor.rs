@@ -45,6 +45,8 @@ struct View {
     alarm: bool,
     /// When the node that raised the alarm was last known to exist.
     first_silence: Option<Time>,
+    /// When a node was last found to be missing.
+    last_miss: Option<Time>,
 }
 
 impl MachineMonitor {
@@ -105,6 +107,14 @@ impl MachineMonitor {
         let view = self.view.borrow();
         let outage = view.first_silence.filter(|_| view.alarm);
         self.first_pause().map(place).into_iter().chain(outage).min_by_key(|time| time.0)
+    }
+
+    pub fn has_missed_a_node_since(&self, time: Time) -> bool {
+        self.is_alarmed() || self.view.borrow().last_miss.is_some_and(|missed| missed.0 >= time.0)
+    }
+
+    pub async fn end_of_alarm(&self) {
+        self.view.subscribe().wait_for(|view| !view.alarm).await.expect("we are the sender");
     }
 
     pub async fn alarm(&self) {
@@ -215,6 +225,7 @@ impl MachineMonitor {
     fn miss(&self, node: NodeId, surviving_state: Option<SurvivingState>) {
         self.view.send_modify(|view| {
             view.missing.insert(node, surviving_state);
+            view.last_miss = Some(self.cluster.now().latest);
             if !std::mem::replace(&mut view.alarm, true) {
                 view.first_silence = Some(self.last_seen.lock()[&node]);
             }

@@ -224,9 +224,14 @@ impl Host {
     ) -> anyhow::Result<Option<SocketAddrV4>> {
         let claim = self.claim_here(team, run).await?;
         let mut occupancy = self.occupancy.lock().await;
-        match &*occupancy {
+        match &mut *occupancy {
             Occupancy::Closed => anyhow::bail!("this machine's agent is stopping"),
-            Occupancy::Let(same) if same.hosted_run.claim == claim => return Ok(same.hosted_run.tunnel),
+            Occupancy::Let(same) if same.hosted_run.claim.is_same_grant(&claim) => {
+                if let Some(next) = same.hosted_run.next_segment(&self.store(), claim, nodes).await? {
+                    *same = self.host(next);
+                }
+                return Ok(same.hosted_run.tunnel);
+            }
             Occupancy::Let(other) => {
                 // Revisions go back when etcd is restored from a backup, so a lower one proves nothing.
                 let hosted = &other.hosted_run.claim;
@@ -245,11 +250,17 @@ impl Host {
         if let Some(why) = reserve::objection(&self.config, team, run).await? {
             anyhow::bail!(why);
         }
-        let hosted_run = Arc::new(HostedRun::set_up(self.config.clone(), &self.store(), claim, nodes).await?);
-        let following = AbortOnDropHandle::new(tokio::spawn(self.clone().follow(hosted_run.clone())));
-        *occupancy = Occupancy::Let(Hosting { hosted_run: hosted_run.clone(), _following: following });
+        let hosted_run = HostedRun::set_up(self.config.clone(), &self.store(), claim, nodes).await?;
+        let tunnel = hosted_run.tunnel;
+        *occupancy = Occupancy::Let(self.host(hosted_run));
         debug!("hosting run {run} of team {team}");
-        Ok(hosted_run.tunnel)
+        Ok(tunnel)
+    }
+
+    fn host(self: &Arc<Self>, hosted_run: HostedRun) -> Hosting {
+        let hosted_run = Arc::new(hosted_run);
+        let following = AbortOnDropHandle::new(tokio::spawn(self.clone().follow(hosted_run.clone())));
+        Hosting { hosted_run, _following: following }
     }
 
     pub async fn close(&self) {
@@ -299,7 +310,8 @@ impl Host {
         let mut claim = self.store().watch(&Claim::key(&hosted_run.claim.value.run));
         loop {
             match claim.next().await {
-                Ok(Some(claim)) if claim == hosted_run.claim => {}
+                Ok(Some(claim))
+                    if claim.is_same_grant(&hosted_run.claim) && claim.value.holds(&self.config.name) => {}
                 Ok(_) => return,
                 Err(error) => {
                     warn!(

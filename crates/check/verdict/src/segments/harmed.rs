@@ -1,0 +1,87 @@
+//! The rules for a segment that an incident ended.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use history::{Interval, Time};
+use results::Harm;
+use results::event_log::{LoggedEvent, RunEvent, ServiceEvent};
+use results::journal::Ending;
+
+use super::SegmentReport;
+use crate::rules::masked_losses;
+use crate::{Analysis, Facts, Load, coverage};
+
+impl Facts {
+    /// The facts as if the load and the faults had ended when the harm began, since the store owed no service afterwards.
+    /// Its exits and its replies still count, whenever they came.
+    pub(crate) fn until_harm(&self) -> Cow<'_, Facts> {
+        let (Some(harm), Some(Load { start, end: Some(end) })) = (&self.harm, self.load) else {
+            return Cow::Borrowed(self);
+        };
+        let (mut facts, end) = (self.clone(), Time(harm.since.0.min(end.0).max(start.0)));
+        facts.load = Some(Load { start, end: Some(end) });
+
+        let journal = &mut facts.journal;
+        journal.given_up = None;
+        journal.episodes.retain(|episode| episode.began.0 < harm.since.0);
+        let last_batch = journal.batches().next_back().map_or(0, |batch| batch.episodes().len());
+        for episode in journal.episodes.iter_mut().rev().take(last_batch) {
+            if episode.ended().is_none_or(|ended| ended.0 > harm.since.0) {
+                episode.ending = Some(Ending::Spoiled(harm.since));
+            }
+        }
+
+        // The harm may have come between an attempt that misfired and its retry.
+        let done = BTreeSet::from_iter(journal.episodes.iter().filter(|it| it.stands()).map(|it| it.turn));
+        for episode in journal.episodes.iter_mut().filter(|it| !done.contains(&it.turn)) {
+            episode.ending = episode.voided_at().map(Ending::Spoiled);
+        }
+
+        let is_about_service = |event: &RunEvent| matches!(event, RunEvent::Service(_) | RunEvent::Check(_));
+        facts.log.retain(|logged| logged.during.until.0 <= harm.since.0 || !is_about_service(&logged.event));
+        facts.log.push(LoggedEvent {
+            source: "verdict".into(),
+            during: Interval { from: harm.since, until: harm.since },
+            event: RunEvent::Service(ServiceEvent::Interrupted),
+        });
+        Cow::Owned(facts)
+    }
+}
+
+impl SegmentReport {
+    /// `facts` are those [until the harm](Facts::until_harm).
+    pub(crate) fn of(facts: &Facts, analysis: &Analysis) -> Option<SegmentReport> {
+        let (harm, Load { start, end }) = (facts.harm.clone()?, facts.load?);
+        let too_little = coverage::too_little_load(&as_if_planned(facts), analysis);
+        let shortfall = too_little.into_iter().chain(masked_losses::unaudited_faults(facts, analysis)).next();
+        Some(SegmentReport {
+            start,
+            harm,
+            counted_until: end.filter(|_| shortfall.is_none()).unwrap_or(start),
+            shortfall,
+        })
+    }
+}
+
+/// If a harm ended the segment, these take the place of [`coverage::shortfalls`].
+pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Option<Vec<String>> {
+    let (harm, facts) = (facts.harm.as_ref()?, as_if_planned(facts));
+    let made_up = coverage::too_little_load(&facts, analysis);
+    let lasting = coverage::shortfalls(&facts, analysis).into_iter().filter(|why| !made_up.contains(why));
+    Some(lasting.chain([cut_short(harm)]).collect())
+}
+
+/// The facts with a plan that asks for no more than there was time for. The run's last segment owes the rest of the
+/// duration, and every fault of the plan.
+fn as_if_planned(facts: &Facts) -> Facts {
+    let mut facts = facts.clone();
+    facts.plan.workload.duration =
+        facts.load.and_then(|load| Some(load.end?.since(load.start))).unwrap_or_default();
+    (facts.plan.faults.kinds, facts.plan.faults.scripts) = Default::default();
+    facts
+}
+
+pub(super) fn cut_short(harm: &Harm) -> String {
+    format!("the load on this cluster was ended early, since {}", harm.what)
+}

@@ -1,0 +1,89 @@
+//! A run whose cluster was replaced after an incident.
+//!
+//! A *segment* is one load on one cluster, with a record, a journal, certificates and a result of its own. So no key, model
+//! or rule ever sees two clusters. A segment that a [`Harm`] ended must meet every rule up to the harm, and have its
+//! final reads. If it had too little load by then, its time does not count. By itself it is always `invalid`, since it was
+//! cut short (`harmed`). The run's last segment carries out the whole plan for the time that is left, and its result takes
+//! on every other reason of the earlier ones ([`join`]).
+
+mod harmed;
+mod join;
+
+use std::time::Duration;
+
+use history::Time;
+use plan::Plan;
+use results::Harm;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::harmed::shortfalls;
+pub use self::join::join;
+use crate::{Facts, Reason, RunResult};
+
+/// A run with more incidents than this has a cause that no fresh cluster cures.
+pub const MAX_SEGMENTS: usize = 10;
+/// A fresh cluster is loaded for at least this long, or for the plan's whole duration, so that every operation has its turn.
+const MIN_DURATION: Duration = Duration::from_secs(20);
+
+/// A segment that an incident ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct SegmentReport {
+    /// When its load began.
+    pub start: Time,
+    pub harm: Harm,
+    /// Its load counts towards the plan's duration up to this time.
+    pub counted_until: Time,
+    /// How it fell short of the plan before the incident. If it did, none of its load counts.
+    pub shortfall: Option<String>,
+}
+
+/// What a run knows of an earlier segment even if that segment's folder is lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierSegment {
+    pub report: SegmentReport,
+    /// For how long its load was meant to last.
+    pub planned: Duration,
+    /// Its reasons against a pass, but for its having been cut short.
+    pub reasons: Vec<Reason>,
+    /// The BLAKE3 hash of its `result.json`, which tells its folder from what a replaced controller left.
+    pub digest: String,
+}
+
+impl SegmentReport {
+    pub fn counted(&self) -> Duration {
+        self.counted_until.since(self.start)
+    }
+}
+
+impl RunResult {
+    /// The reasons of one segment's result that no later segment can make up for.
+    pub fn lasting_reasons(&self) -> Vec<Reason> {
+        let cut_short = self.segments.last().map(|own| Reason::invalid(harmed::cut_short(&own.harm)));
+        self.run_verdict
+            .reasons()
+            .iter()
+            .filter(|reason| Some(*reason) != cut_short.as_ref())
+            .cloned()
+            .collect()
+    }
+}
+
+impl Facts {
+    /// The plan with the duration of the whole run.
+    pub fn whole_plan(&self) -> Plan {
+        let mut plan = self.plan.clone();
+        plan.workload.duration = self.earlier.first().map_or(plan.workload.duration, |first| first.planned);
+        plan
+    }
+}
+
+/// The plan for the segment that follows the `earlier` ones. `plan` is that of any of them.
+pub fn next_plan(plan: &Plan, earlier: &[EarlierSegment]) -> Plan {
+    let mut plan = plan.clone();
+    let whole = earlier.first().map_or(plan.workload.duration, |first| first.planned);
+    let left = whole.saturating_sub(earlier.iter().map(|segment| segment.report.counted()).sum());
+    let least = MIN_DURATION.max(plan.faults.least_duration());
+    plan.workload.duration = Duration::from_secs(left.as_secs() + 1).max(least).min(whole);
+    plan
+}

@@ -1,0 +1,151 @@
+//! Ends a segment for an incident that may have harmed the store, and decides whether another follows.
+//!
+//! The nemesis declares the harm. The segment then goes through the same phases as a whole run, with the final reads made by
+//! the nodes that are left. [`verdict::segments`] has the rules, and [`crate::replacement`] sets up the next cluster.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use coordination::{Coordinator, Key, RoleContext};
+use recorder::RecordedLog;
+use results::Status;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use verdict::segments::{EarlierSegment, MAX_SEGMENTS};
+use verdict::{ConfirmedSoFar, RunDir, RunResult};
+
+use crate::phases::WAS_CANCELLED;
+use crate::replacement::Replacement;
+use crate::run::{Run, shorten};
+use crate::world::blocking;
+use crate::{OnFailure, fallback, segment_files};
+
+/// How many segments have ended. It is written as the keys of the last of them are deleted.
+pub(crate) const ENDED: Key<usize> = Key::new("segments-ended");
+/// Of a segment's reasons, so many of the most severe are kept in the coordination store.
+const REASONS_KEPT: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+impl Run {
+    /// Takes on the harm that the nemesis has declared, and returns whether there is one.
+    pub(crate) async fn adopt_harm(&self) -> Result<bool> {
+        let Some(harm) = self.store.value(&nemesis::HARM).await? else { return Ok(false) };
+        self.store.put(&agent::LOST_NODES, &harm.lost).await?;
+        self.update_state(|state| state.harm = Some(harm)).await.map(|()| true)
+    }
+
+    /// A run that can't pass goes on, unless it was asked not to, since a fresh cluster may still show a violation. A problem
+    /// ends it, as at any other time.
+    fn may_go_on(&self) -> bool {
+        let state = self.state();
+        state.harm.is_some()
+            && state.problems.is_empty()
+            && (self.run_spec.on_failure == OnFailure::Continue || state.first_violation.is_none())
+    }
+
+    /// `result` is this segment's own.
+    pub(crate) fn goes_on_after(&self, result: &RunResult) -> bool {
+        self.may_go_on()
+            && result.record.gaps.is_empty()
+            && (self.run_spec.on_failure == OnFailure::Continue || result.lasting_reasons().is_empty())
+    }
+
+    /// Gets the machines for a fresh cluster while this segment can still end the run with a result that says why not.
+    pub(crate) async fn prepare_next_segment(&self) -> Result<()> {
+        let prepare = async {
+            let number = self.run_spec.past.segments.len() + 1;
+            ensure!(number < MAX_SEGMENTS, "the run has had {MAX_SEGMENTS} already");
+            let replacement = Replacement::new(&self.context, &self.store, &self.run_spec).await?;
+            tokio::select! {
+                biased;
+                Ok(()) = async { self.store.wait_for(&coordination::CANCELLED).await } => bail!(WAS_CANCELLED),
+                found = replacement.await_machines() => found.map(drop),
+            }
+        };
+        if self.may_go_on()
+            && let Err(error) = prepare.await
+        {
+            self.note_problem(format!("no fresh cluster was set up: {error:#}")).await?;
+        }
+        Ok(())
+    }
+
+    /// `result` has been saved, and is `None` if this segment is the run's last.
+    pub(crate) async fn note_end_of_segment(&self, result: Option<&RunResult>) -> Result<()> {
+        let summarize = |result: &RunResult| {
+            let mut reasons = result.lasting_reasons();
+            reasons.truncate(REASONS_KEPT);
+            reasons.iter_mut().for_each(|reason| reason.why = shorten(std::mem::take(&mut reason.why)));
+            anyhow::Ok(EarlierSegment {
+                report: result.segments.last().cloned().context("no incident has ended the segment")?,
+                planned: self.run_spec.plan.workload.duration,
+                reasons,
+                digest: blocking(|| {
+                    segment_files::digest(&self.run_dir.folder().join(verdict::RESULT_FILE))
+                })?,
+            })
+        };
+        let ended = result.map(summarize).transpose()?;
+        if ended != self.state().ended {
+            self.update_state(|state| state.ended = ended).await?;
+        }
+        Ok(())
+    }
+
+    /// The `status` of this segment, as that of the whole run.
+    pub(crate) fn with_earlier_segments(&self, mut status: Status, earlier: &Status) -> Status {
+        let segments = &self.run_spec.past.segments;
+        status.elapsed += segments.iter().map(|segment| segment.report.counted()).sum::<Duration>();
+        status.counts += earlier.counts;
+        status.acknowledged += earlier.acknowledged;
+        status.violated_keys += earlier.violated_keys;
+        status.store_failures += earlier.store_failures;
+        let lasting = segments.iter().find_map(|segment| segment.reasons.first());
+        status.cannot_pass = lasting.map(|reason| reason.why.clone()).or(status.cannot_pass);
+        status
+    }
+}
+
+/// Keeps what this controller would need if the other's machine, or the coordination store, were lost. Never returns.
+pub(crate) async fn keep_copies(context: &RoleContext) -> Infallible {
+    loop {
+        tokio::select! {
+            biased;
+            () = end_of_segment(&context.store) => RunDir::at(&context.folder).remove_confirmed(),
+            (never, ()) = futures::future::join(fallback::keep_copy(context), segment_files::keep_copy(context)) => return never,
+        }
+    }
+}
+
+/// Keeps `so_far` up to date with the violations of the run's present segment, and what may excuse them. The `copy` gets the
+/// same. `store` is the run's. Never returns.
+pub async fn follow_violations(
+    store: &Coordinator,
+    dialer: &rpc::Dialer,
+    so_far: &watch::Sender<ConfirmedSoFar>,
+    copy: Option<&RunDir>,
+) -> Infallible {
+    loop {
+        let log = RecordedLog::reader(store, dialer);
+        tokio::select! {
+            biased;
+            () = end_of_segment(store) => {}
+            never = fallback::remember_violations(store, &log, so_far, copy) => return never,
+        }
+        so_far.send_replace(ConfirmedSoFar::default());
+        copy.into_iter().for_each(RunDir::remove_confirmed);
+    }
+}
+
+async fn end_of_segment(store: &Coordinator) {
+    let (mut changes, mut first) = (store.watch(&ENDED), None);
+    loop {
+        match changes.next().await.map(|ended| ended.map(|ended| ended.value)) {
+            // A run that has been pruned has no such key either.
+            Ok(ended) if ended > *first.get_or_insert(ended) => return,
+            Ok(_) => {}
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}

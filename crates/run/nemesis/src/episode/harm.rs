@@ -1,0 +1,66 @@
+//! Gives up on a cluster that an incident may have harmed. The controller then ends the segment, and sets up a fresh one.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::Result;
+use clock::Bounds;
+use history::NodeId;
+use results::Harm;
+use results::journal::Nodes;
+use tokio::time::sleep;
+
+use crate::executor::Executor;
+use crate::journal;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Executor {
+    /// Stops waiting for the store. If nodes are missing, that is the incident's doing, and otherwise it may be the store's.
+    pub(crate) async fn give_up(&self, why: String) -> Result<()> {
+        tracing::warn!("giving up: {why}");
+        let lost = self.machine_monitor.missing();
+        match self.machine_monitor.last_seen(&lost) {
+            Some(since) => {
+                self.failures.note_abandoned(lost.clone(), since).await?;
+                self.declare(Harm { since, lost, what: why }).await
+            }
+            None => {
+                journal::write_given_up(&self.store, &why).await?;
+                self.given_up.set(why).ok();
+                Ok(())
+            }
+        }
+    }
+
+    /// Once a host has killed more than the plan tolerates, further faults could prove nothing. After the load there are none.
+    pub(crate) async fn watch_for_harmful_kills(&self) -> Result<Infallible> {
+        while !self.finishing.is_cancelled() && !self.given_up.initialized() {
+            // An outage is waited out first, so that the final reads can have every node.
+            if let Some(harm) = self.failures.harmful_kill().filter(|_| !self.machine_monitor.is_alarmed()) {
+                self.declare(harm).await?;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        std::future::pending().await
+    }
+
+    async fn declare(&self, harm: Harm) -> Result<()> {
+        journal::write_harm(&self.store, &harm).await?;
+        self.harm.set(harm.clone()).ok();
+        self.given_up.set(harm.what).ok();
+        Ok(())
+    }
+
+    pub(crate) fn lost_nodes(&self) -> Nodes {
+        self.harm.get().map(|harm| harm.lost.clone()).unwrap_or_default()
+    }
+
+    /// A store may have crashed just before its node was lost. If the machine is lost too, that is never known.
+    pub(crate) async fn collect_saved_exits(&self, node: NodeId) -> bool {
+        let earliest = self.cluster.now().earliest;
+        let exits = self.cluster.saved_exits(node).await.unwrap_or_default();
+        self.failures.note_saved_exits(node, exits, Bounds { earliest, latest: self.cluster.now().latest });
+        self.failures.flush().await.is_ok()
+    }
+}

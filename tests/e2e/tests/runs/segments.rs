@@ -1,0 +1,105 @@
+//! A host kills a part of the store, and the run goes on: with a fresh cluster, if the plan does not tolerate the kill.
+
+use std::fs;
+
+use e2e::{NODES, Outcome, Run, Setup, check, faultline, output, require_root, verify};
+use verdict::Verdict;
+
+const NO_KILLS: &str =
+    "store.tolerates.damaged_disks = 0\nfaults.kinds = ['partition']\nworkload.duration = '4s'";
+
+#[test]
+fn as_root_a_run_passes_through_two_fresh_clusters_and_every_command_agrees() {
+    require_root();
+    let run = Setup::new(NO_KILLS).under_load();
+    run.process("n1").kill();
+    await_load_of_segment(&run, 2);
+    run.store("n2").kill();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    let lost = outcome.result.segments.iter().map(|segment| segment.harm.lost.len());
+    assert_eq!(Vec::from_iter(lost), [1, 0]);
+
+    for format in ["jsonl", "jepsen"] {
+        let again = check(&outcome.export(format).unwrap());
+        assert_eq!((again.verdict(), again.keys()), (Verdict::Pass, outcome.result.run_verdict.keys()));
+    }
+    assert!(outcome.export("parquet").is_some());
+    assert!(outcome.folder().join("segments/2/report.html").is_file());
+    output(faultline().arg("check").arg(outcome.folder()).arg("--out").arg(outcome.beside("again")));
+    assert_eq!(verify(&outcome.beside("again")), 0);
+
+    // One segment's folder can't stand in for another's.
+    fs::remove_dir_all(outcome.folder().join("segments/1")).unwrap();
+    output(
+        std::process::Command::new("cp")
+            .args(["-r", "2", "1"])
+            .current_dir(outcome.folder().join("segments")),
+    );
+    assert_eq!(check(&outcome.folder()).verdict(), Verdict::Incomplete);
+    assert!(!outcome.verify());
+}
+
+#[test]
+fn as_root_a_kill_that_the_plan_tolerates_needs_no_fresh_cluster() {
+    require_root();
+    let script = "scripts = [{ name = 'late', start = '3s', steps = [{ at = '0s', until = '500ms', fault.kill = 'all' }] }]";
+    let run =
+        Setup::new(&format!("workload.duration = '4s'\nfaults = {{ kinds = [], {script} }}")).under_load();
+    run.store("n2").kill();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert_eq!(outcome.result.segments, []);
+    assert!(
+        outcome
+            .result
+            .unplanned
+            .iter()
+            .any(|exit| exit.what.contains("SIGKILL, after a signal from outside"))
+    );
+}
+
+#[test]
+fn as_root_violations_before_and_after_an_incident_both_stand() {
+    require_root();
+    let run = Setup::new(NO_KILLS).under_load();
+    plant_a_value(&run);
+    run.process("n1").kill();
+    await_load_of_segment(&run, 2);
+    plant_a_value(&run);
+    let outcome = run.finish();
+    outcome.assert_verdict(Verdict::Violation);
+    assert!(outcome.verify());
+    assert_eq!(violated_keys(&outcome), ["s1/k0", "k0"]);
+    assert_eq!(check(&outcome.export("jsonl").unwrap()).keys(), outcome.result.run_verdict.keys());
+    assert!(fs::read_to_string(outcome.folder().join("report.html")).unwrap().contains("segments/1"));
+}
+
+fn await_load_of_segment(run: &Run, number: usize) {
+    let earlier = run.folder().join(format!("segments/{}", number - 1));
+    let bytes = || {
+        e2e::frame_files(&run.folder().join("record"))
+            .iter()
+            .flat_map(fs::metadata)
+            .map(|file| file.len())
+            .sum::<u64>()
+    };
+    run.wait_for("a fresh cluster's load", || {
+        (earlier.is_dir() && run.folder().join("record").is_dir() && bytes() > 4096).then_some(())
+    });
+}
+
+/// Writes a value that no worker wrote, until a read has seen it.
+fn plant_a_value(run: &Run) {
+    run.wait_for("a violation", || {
+        let set = r"read own _ < <(hostname -I); exec 3<>/dev/tcp/$own/6379; printf '*3\r\n$3\r\nSET\r\n$2\r\nk0\r\n$1\r\nx\r\n' >&3; read -t 0.2 <&3";
+for node in NODES {
+run.process(node).enter("--net", set).output().unwrap();
+}
+        fs::read_to_string(run.folder().join("confirmed.json")).ok()?.contains("\"k0\"").then_some(())
+    });
+}
+
+fn violated_keys(outcome: &Outcome) -> Vec<&str> {
+    outcome.result.run_verdict.violations().iter().map(|violation| violation.key.as_str()).collect()
+}
