@@ -1,7 +1,8 @@
 //! Confirming a pass: replay the order, one operation at a time.
 
 use fixedbitset::FixedBitSet;
-use history::{KeyHistory, Model, Op, OpSetDigest, Outcome, Time, Value};
+use history::{KeyHistory, Model, Op, OpId, OpSetDigest, Outcome, Time, Value};
+use serde::{Deserialize, Serialize};
 
 use crate::state::State;
 use crate::{Rejection, confirm_revisions, group, state};
@@ -47,13 +48,19 @@ pub fn confirm_order(history: KeyHistory, order: &[u32]) -> Result<Certified, Re
 
 /// An order, replayed so far. It holds no operations, so a long history can pass through it in pieces.
 /// It does not look at revisions, which are for [`confirm_revisions`]. Each step consumes it, so that it can't be used after a rejection.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replay {
     state: State,
     /// The latest start of anything placed. What ended before this can't be placed any more.
     floor: Time,
-    /// The digest of all operations that were placed or left out.
+    /// The digest of all operations that were placed or left out. A replay that is read from a checkpoint began with a state
+    /// that nothing verified, so it counts an operation that no record has, and can be part of no pass.
+    #[serde(skip, default = "unverified")]
     op_set_digest: OpSetDigest,
+}
+
+fn unverified() -> OpSetDigest {
+    OpSetDigest::of(OpId { worker: -1, seq: 0 })
 }
 
 impl Replay {

@@ -8,8 +8,9 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use history::{Call, Found, KeyHistory, Model, Moment, Op, Outcome, Reply, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[expect(clippy::box_collection, reason = "a run keeps millions of registers, at half the size this way")]
 pub(crate) enum State {
     Register(Option<Value>),
@@ -19,7 +20,7 @@ pub(crate) enum State {
 }
 
 /// Stands for a list in constant space, since a night ends with millions of full lists.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct ListDigest {
     pub length: usize,
     /// 128 bits of SipHash, chained over the values.

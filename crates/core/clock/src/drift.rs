@@ -22,7 +22,7 @@ pub struct Stall {
     pub lost_ns: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DriftMonitor {
     /// The exchanges that give the highest lower bound and the lowest upper bound on the present offset.
     tightest: Option<(Exchange, Exchange)>,

@@ -9,13 +9,14 @@
 use std::collections::VecDeque;
 
 use history::{Skew, Time};
+use serde::{Deserialize, Serialize};
 
 use crate::drift::DriftMonitor;
 use crate::exchange::{drift_over, shift};
 use crate::{Bounds, Exchange, Local, Stall};
 
 /// The exchanges of one clock. The bounds that it gives for a reading never change afterwards.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
     segments: VecDeque<Segment>,
     last: Option<Exchange>,
@@ -39,7 +40,7 @@ pub struct Backwards {
 }
 
 /// The readings from one exchange's reply to the next one's.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Segment {
     from: Local,
     /// When the closing exchange was sent. Its stamp bounds only the readings up to here.

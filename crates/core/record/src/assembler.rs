@@ -20,7 +20,7 @@ use crate::{
 const ORPHAN_STEP: Duration = Duration::from_millis(100);
 
 /// An operation of a run. It lies on just two cache lines, with `key` on one and the flags on the other.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub struct Timed {
     pub key: u64,
@@ -79,7 +79,7 @@ pub struct Summary {
 }
 
 /// Reads consecutive frames of one stream.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assembler {
     decoder: Decoder,
     first: FrameNo,
@@ -88,7 +88,7 @@ pub struct Assembler {
 }
 
 /// The operations that have started and not yet come out, and the clock that will time them.
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Pending {
     first_worker: i64,
     /// Set when reading began in mid-stream, where a finish may belong to a start that was not read.
@@ -107,7 +107,7 @@ struct Pending {
     summary: Summary,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Begun {
     id: OpId,
     start: Start,

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use clock::Local;
 use history::{Call, Found, NodeId, OpId, Reply, Value};
+use serde::{Deserialize, Serialize};
 
 use crate::codec::{Input, LIST_SLOTS, MAX_SHARED, TICK_NS, tag};
 use crate::{Answer, Checkpoint, Entry, Finish, Frame, Malformed, Start};
 
 /// Reads consecutive frames of one stream, from any that opens a chunk.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Decoder {
     first_worker: i64,
     /// Empty until the first checkpoint, so that no worker is valid before it.

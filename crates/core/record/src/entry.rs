@@ -2,6 +2,7 @@
 
 use clock::{Exchange, Local};
 use history::{Call, NodeId, Reply, Revisions, Value};
+use serde::{Deserialize, Serialize};
 
 /// One entry of a stream. Workers are counted from the stream's first.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,7 +54,7 @@ pub struct Checkpoint {
 }
 
 /// A request that is about to be sent.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Start {
     pub key: u64,
     pub call: Call,
@@ -65,7 +66,7 @@ pub struct Start {
 }
 
 /// The outcome of a request. The record rounds both times outward, to a microsecond.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finish {
     /// Read once the start was durable, just before the send.
     pub sent: Local,
@@ -77,7 +78,7 @@ pub struct Finish {
 }
 
 /// A [`history::Outcome`] that has no place on the run's timeline yet.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     Ok(Reply),
     Failed,

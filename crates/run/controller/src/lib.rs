@@ -76,6 +76,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         biased;
         ended = serve_in(context.clone(), RealWorld::start) => ended,
         never = segments::keep_copies(&context) => match never {},
+        never = live_check::copy_checkpoints(&context) => match never {},
     }
 }
 

@@ -37,6 +37,7 @@ impl FailedWrite {
     }
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct FailedWrites {
     workers_per_driver: u32,
     /// For each driver by its number, when its last such write began.

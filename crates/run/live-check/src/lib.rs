@@ -1,9 +1,12 @@
 //! The `faultline checker` process, which analyses one share of a run's record as it grows, and the requests that a
 //! controller can send it. Each request may be repeated.
 
+mod checkpoints;
 mod confirmed;
 mod failed_writes;
+mod following;
 mod questions;
+mod reading;
 mod undelivered;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,28 +15,28 @@ use std::io::{self, BufWriter, Write};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use analysis::streaming::{
-    Arrivals, Batch, Ending, Frontier, LiveCheck, Lookup, Recheck, Share, Suspect, Traffic, lost_messages,
-};
+use analysis::streaming::{Ending, LiveCheck, Lookup, Recheck, Share, Suspect, Traffic, lost_messages};
 use anyhow::{Context, Result};
 use clock::Clock;
 use clock_sync::Follower;
 use coordination::RoleContext;
+use futures::future::OptionFuture;
 use history::{Header, Interval, Moment, OpId, Time};
 use record::{Summary, Timed, key_name};
 use recorder::{Fetcher, Tail, Urgency};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, SetOnce, watch};
+use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
 use tokio::task::{block_in_place, spawn_blocking};
 use verdict::{CheckConfig, Questions, ServiceAnswers, Violation};
 
+pub use self::checkpoints::copy_checkpoints;
 pub use self::confirmed::Confirmed;
 pub use self::failed_writes::FailedWrite;
-use self::failed_writes::FailedWrites;
+use self::following::Readings;
 pub use self::questions::{Assembly, Conclude, Pieces};
-use self::undelivered::UndeliveredMessages;
+use self::reading::{Evidence, Reading};
 
 /// Where a checker leaves its [`Analysis`](verdict::Analysis), which may be too large for a reply.
 pub const ANALYSIS_FILE: &str = "analysis.json";
@@ -139,18 +142,18 @@ rpc::requests! {
 struct Checker {
     context: RoleContext,
     settings: Settings,
-    /// `None` once the checker has concluded.
-    shard: Mutex<Option<LiveCheck<BufWriter<File>>>>,
-    /// The statistics that do not depend on keys. `None` once the checker has concluded.
+    readings: Mutex<Readings>,
+    /// The whole reading's statistics that do not depend on keys. `None` once the checker has concluded.
     traffic: Mutex<Option<Traffic>>,
-    undelivered: Mutex<UndeliveredMessages>,
+    whole_watermark: watch::Sender<Moment>,
+    clocks_are_suspect: OnceCell<()>,
     early_drain: SetOnce<ConfirmLosses>,
-    failed_writes: Mutex<FailedWrites>,
     progress: watch::Sender<Progress>,
     pieces: Mutex<Pieces>,
     questions: watch::Sender<Option<Questions>>,
     concluded: watch::Sender<bool>,
-    urgency: Urgency,
+    /// One for each tail.
+    urgencies: Vec<Urgency>,
 }
 
 pub async fn serve(context: RoleContext) -> Result<()> {
@@ -164,24 +167,34 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         first: None,
     };
     let tail = Tail::follow(&context);
+    let (resumed, resumed_tail) = following::resume(&context, &settings)
+        .await
+        .map(|(reading, tail, first)| (reading, (tail, first)))
+        .unzip();
+    let whole = Some(Reading::new(&settings, Box::new(evidence), &context.folder));
+    let tails = || resumed_tail.iter().map(|(tail, _)| tail).chain([&tail]);
+    let record = Recorders {
+        context: context.clone(),
+        fetchers: tails().map(Tail::fetcher).collect(),
+        runtime: Handle::current(),
+    };
     let checker = Arc::new(Checker {
         context: context.clone(),
-        shard: Mutex::new(Some(LiveCheck::new(
-            settings.check_config,
-            settings.share,
-            evidence,
-            &context.folder,
-        ))),
-        failed_writes: Mutex::new(FailedWrites::new(settings.workers_per_driver)),
+        readings: Mutex::new(Readings {
+            whole,
+            resumed,
+            next_checkpoint: Instant::now() + checkpoints::INTERVAL,
+        }),
         traffic: Mutex::new(Some(Traffic::new(&settings.check_config))),
-        undelivered: Mutex::new(UndeliveredMessages::new(settings.redelivery)),
+        whole_watermark: watch::Sender::new(Moment::BEGINNING),
+        clocks_are_suspect: OnceCell::new(),
         early_drain: SetOnce::new(),
         settings,
         progress: watch::Sender::new(progress),
         pieces: Mutex::default(),
         questions: watch::Sender::new(None),
         concluded: watch::Sender::new(false),
-        urgency: tail.urgency(),
+        urgencies: tails().map(Tail::urgency).collect(),
     });
     let router = Router::new(checker.clone())
         .on(Checker::poll)
@@ -193,7 +206,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         .on(Checker::lost_drivers_writes)
         .on(Checker::served)
         .on(Checker::conclude);
-    let work = tokio::spawn(checker.work(tail));
+    let work = tokio::spawn(checker.work(tail, resumed_tail, record));
     tokio::select! {
         never = context.listener.serve(router) => never,
         Err(error) = async { work.await? } => Err(error),
@@ -201,68 +214,40 @@ pub async fn serve(context: RoleContext) -> Result<()> {
 }
 
 impl Checker {
-    async fn work(self: Arc<Self>, tail: Tail) -> Result<()> {
+    async fn work(
+        self: Arc<Self>,
+        tail: Tail,
+        resumed: Option<(Tail, recorder::Batch)>,
+        record: Recorders,
+    ) -> Result<()> {
         let time = Follower::start(&self.context, Clock::default())?;
-        let record =
-            Recorders { context: self.context.clone(), fetcher: tail.fetcher(), runtime: Handle::current() };
+
         // Not bounded, since following must not wait. It holds each key once at most.
         let (suspect_sender, suspects) = mpsc::channel();
         let recheck_suspects = spawn_blocking({
-            let (checker, record) = (self.clone(), record.clone());
+            let (checker, record, time) = (self.clone(), record.clone(), time.clone());
             move || checker.recheck_suspects(&suspects, &record, &time)
         });
         let follow = async {
+            let follow_resumed = OptionFuture::from(
+                resumed.map(|(tail, first)| self.follow_resumed(tail, first, suspect_sender.clone())),
+            );
             tokio::select! {
+                Some(Err(error)) = follow_resumed => Err(error),
                 Err(error) = self.find_lost_messages(&record, suspect_sender.clone()) => Err(error),
-                streams = self.follow(tail, suspect_sender) => streams,
+                streams = self.follow_whole(tail, suspect_sender, &time) => streams,
             }
         };
         let (streams, recheck) = tokio::try_join!(follow, async { recheck_suspects.await? })?;
 
         let questions =
             self.questions.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default();
-        let shard = self.shard.lock().await.take().context("the checker has already concluded")?;
+        let shard =
+            self.readings.lock().await.whole.take().context("the checker has already concluded")?.shard;
         let traffic = self.traffic.lock().await.take().context("the checker has already concluded")?;
         block_in_place(|| self.write_files(shard, recheck, (traffic, streams), &questions, &record))?;
         self.concluded.send_replace(true);
         Ok(())
-    }
-
-    /// Follows the record to its end. Returns each stream's summary.
-    async fn follow(&self, mut tail: Tail, suspect_sender: mpsc::Sender<Suspect>) -> Result<Vec<Summary>> {
-        let mut streams = Vec::new();
-        let (mut arrivals, mut gap) = (Arrivals::default(), Moment::NEVER);
-        let mut trusts_clocks = true;
-        while let Some(recorder::Batch { mut ops, watermark, ended, has_contradiction }) = tail.next().await?
-        {
-            if has_contradiction && std::mem::take(&mut trusts_clocks) {
-                self.context.store.put(&Confirmed::CLOCKS_ARE_SUSPECT, &true).await?;
-            }
-            gap = ended.iter().map(Summary::watermark).fold(gap, Moment::min);
-            streams.extend(ended);
-            ops.retain(|timed| self.settings.share.has(timed.key));
-            let mut traffic = self.traffic.lock().await;
-            let traffic = traffic.as_mut().context("the checker concluded before the record ended")?;
-            traffic.note(&ops);
-            self.failed_writes.lock().await.note(&ops);
-            arrivals.add(Batch::new(1).fill(|own| own.append(&mut ops)));
-
-            let mut shard = self.shard.lock().await;
-            let shard = shard.as_mut().context("the checker concluded before the record ended")?;
-            let frontier = Frontier { watermark, gap };
-            if self.settings.check_config.model.properties().redelivers {
-                self.undelivered.lock().await.note(arrivals.due(0, frontier).map(|due| due.timed), watermark);
-            }
-            for suspect in shard.advance(frontier, arrivals.due(0, frontier))? {
-                suspect_sender.send(suspect).ok().context("the recheck of suspect keys has stopped")?;
-            }
-            arrivals.pass(frontier);
-            self.progress.send_modify(|progress| {
-                (progress.operations, progress.watermark) = (traffic.operations(), watermark);
-                progress.has_gap = gap != Moment::NEVER;
-            });
-        }
-        Ok(streams)
     }
 
     /// Passes on the violations of a run's one early drain that ended with a message missing.
@@ -270,7 +255,7 @@ impl Checker {
         let ConfirmLosses { drained_at, as_of } = self.early_drain.wait().await;
         let mut drained = BTreeMap::new();
         for (&key, &at) in drained_at.iter().filter(|(key, _)| self.settings.share.has(**key)) {
-            drained.insert(key, (at, self.undelivered.lock().await.operations(key)));
+            drained.insert(key, (at, self.reading().await?.undelivered.operations(key)));
         }
         if !drained.is_empty() {
             let (config, until, record) = (self.settings.check_config, as_of.exact(), record.clone());
@@ -334,7 +319,7 @@ impl Checker {
 
     fn write_files(
         &self,
-        shard: LiveCheck<BufWriter<File>>,
+        shard: LiveCheck<Evidence>,
         recheck: Recheck,
         (traffic, streams): (Traffic, Vec<Summary>),
         questions: &Questions,
@@ -343,7 +328,7 @@ impl Checker {
         let (mut analysis, others) = shard.conclude(questions)?;
         analysis.merge(traffic.conclude(questions));
         let ending = Ending {
-            watermark: self.progress.borrow().watermark,
+            watermark: *self.whole_watermark.borrow(),
             drained: questions.drained,
             drained_at: questions.drained_at.clone(),
             operations: streams.iter().map(|summary| summary.recorded).sum(),
@@ -366,7 +351,7 @@ impl Checker {
 
     async fn read_up_to(&self, time: Time) -> Result<()> {
         if self.progress.borrow().watermark < time.exact() {
-            self.urgency.hurry();
+            self.urgencies.iter().for_each(Urgency::hurry);
         }
         self.progress.subscribe().wait_for(|progress| progress.watermark >= time.exact()).await?;
         Ok(())
@@ -378,9 +363,7 @@ impl Checker {
 
     async fn unread(self: Arc<Self>, Unread { healed, as_of, from }: Unread) -> Result<Vec<u64>> {
         self.read_up_to(as_of).await?;
-        let shard = self.shard.lock().await;
-        let shard = shard.as_ref().context("the checker has already concluded")?;
-        let mut keys = shard.unread(healed, from);
+        let mut keys = self.reading().await?.shard.unread(healed, from);
         if keys.len() > MAX_UNREAD_PER_REPLY {
             keys.select_nth_unstable(MAX_UNREAD_PER_REPLY);
             keys.truncate(MAX_UNREAD_PER_REPLY);
@@ -390,18 +373,18 @@ impl Checker {
 
     async fn undelivered(self: Arc<Self>, Undelivered { as_of }: Undelivered) -> Result<BTreeMap<u64, u64>> {
         self.read_up_to(as_of).await?;
-        Ok(self.undelivered.lock().await.by_queue())
+        Ok(self.reading().await?.undelivered.by_queue())
     }
 
     async fn used_queues(self: Arc<Self>, UsedQueues { as_of }: UsedQueues) -> Result<Vec<u64>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
-        Ok(self.undelivered.lock().await.used_queues())
+        Ok(self.reading().await?.undelivered.used_queues())
     }
 
     async fn overdue(self: Arc<Self>, Overdue { as_of }: Overdue) -> Result<Vec<u64>> {
         let as_of = as_of.map_or(Moment::BEGINNING, Time::exact);
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of).await?;
-        Ok(self.undelivered.lock().await.overdue())
+        Ok(self.reading().await?.undelivered.overdue())
     }
 
     async fn confirm_losses(self: Arc<Self>, drain: ConfirmLosses) -> Result<()> {
@@ -415,11 +398,12 @@ impl Checker {
         LostDriversWrites { live, keys_below, awaited, as_of }: LostDriversWrites,
     ) -> Result<Vec<FailedWrite>> {
         self.read_up_to(as_of).await?;
-        Ok(self.failed_writes.lock().await.of_lost_drivers(&live, keys_below, &awaited))
+        Ok(self.reading().await?.failed_writes.of_lost_drivers(&live, keys_below, &awaited))
     }
 
     async fn served(self: Arc<Self>, Served { waits, as_of }: Served) -> Result<ServiceAnswers> {
         self.read_up_to(as_of).await?;
+        self.whole_watermark.subscribe().wait_for(|watermark| *watermark >= as_of.exact()).await?;
         let traffic = self.traffic.lock().await;
         Ok(traffic.as_ref().context("the checker has already concluded")?.service(&waits))
     }
@@ -430,7 +414,7 @@ impl Checker {
             Assembly::Whole(questions) => questions,
         };
         self.questions.send_replace(Some(questions));
-        self.urgency.hurry();
+        self.urgencies.iter().for_each(Urgency::hurry);
         self.concluded.subscribe().wait_for(|&concluded| concluded).await?;
         Ok(None)
     }
@@ -440,13 +424,17 @@ impl Checker {
 #[derive(Clone)]
 struct Recorders {
     context: RoleContext,
-    fetcher: Fetcher,
+    /// One for each tail, since either may have read further.
+    fetchers: Vec<Fetcher>,
     runtime: Handle,
 }
 
 impl Lookup for Recorders {
     fn fetch(&self, id: OpId, _: Moment) -> Result<Option<Timed>> {
-        self.runtime.block_on(self.fetcher.fetch(id))
+        self.fetchers
+            .iter()
+            .find_map(|fetcher| self.runtime.block_on(fetcher.fetch(id)).transpose())
+            .transpose()
     }
 
     fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {

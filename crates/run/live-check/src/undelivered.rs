@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use history::{Call, Interval, Moment, Op, Outcome, Reply, Time, Value};
 use record::Timed;
+use serde::{Deserialize, Serialize};
 
 /// The enqueues of one queue that begin within 2^26 ns, or 67 ms, share one [`Batch`], since a backlog may have millions.
 const BATCH_BITS: u32 = 26;
@@ -24,6 +25,7 @@ const MARGIN: f64 = 1.5;
 /// A queue and a value.
 type Message = (u64, i64);
 
+#[derive(Serialize, Deserialize)]
 pub struct UndeliveredMessages {
     /// With the number of each one's batch.
     waiting: HashMap<Message, i64>,
@@ -36,7 +38,7 @@ pub struct UndeliveredMessages {
     watermark: Moment,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Queue {
     operations: u32,
     batches: BTreeMap<i64, Batch>,
@@ -47,6 +49,7 @@ struct Queue {
     has_unknown_dequeue: bool,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Batch {
     messages: u64,
     enqueued: Interval,

@@ -1,7 +1,12 @@
 //! The [`Journal`]'s keys in the coordination store.
+//!
+//! An episode has a key of its own while it is being rewritten. A night's would take hundreds of megabytes of an etcd that
+//! all runs share, so each full page of episodes that have ended is compressed into one key.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use coordination::{Coordinator, Dir, Error, Key};
 use history::NodeId;
 use results::Harm;
@@ -11,18 +16,24 @@ use tokio::sync::Mutex;
 use crate::cluster::Cluster;
 
 const EPISODES: Dir<Episode> = Dir::new("faults/episodes");
+/// By page, its episodes as JSON, compressed with zstd, in base64.
+const PACKED: Dir<String> = Dir::new("faults/packed");
 const INCIDENTS: Dir<Incident> = Dir::new("faults/incidents");
 const GIVEN_UP: Key<String> = Key::new("faults/given-up");
 /// Written if the nemesis has given up for an incident, and not for anything that the store did.
 pub const HARM: Key<Harm> = Key::new("faults/harm");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
-const PAGE: usize = 64;
+pub(crate) const PAGE: usize = 64;
+/// A page takes a few milliseconds at this level.
+const ZSTD_LEVEL: i32 = 6;
+/// etcd takes 1.5 MiB in one request.
+const MAX_PACKED_BYTES: usize = 1 << 20;
 
 /// Reads the journal from the run's part of the coordination store.
-pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
+pub async fn read_journal(store: &Coordinator) -> anyhow::Result<Journal> {
     let mut episodes = Vec::new();
     loop {
-        let page = store.values(&EPISODES.dir(episodes.len() / PAGE)).await?;
+        let page = read_page(store, episodes.len() / PAGE).await?;
         let last = page.len() < PAGE;
         episodes.extend(page);
         if last {
@@ -31,6 +42,40 @@ pub async fn read_journal(store: &Coordinator) -> Result<Journal, Error> {
             return Ok(Journal { episodes, incidents, given_up, restores });
         }
     }
+}
+
+async fn read_page(store: &Coordinator, page: usize) -> anyhow::Result<Vec<Episode>> {
+    if let Some(episodes) = read_packed(store, page).await? {
+        return Ok(episodes);
+    }
+    let episodes = store.values(&EPISODES.dir(page)).await?;
+    // The page may have been packed between the two reads.
+    Ok(if episodes.is_empty() { read_packed(store, page).await?.unwrap_or_default() } else { episodes })
+}
+
+async fn read_packed(store: &Coordinator, page: usize) -> anyhow::Result<Option<Vec<Episode>>> {
+    let Some(text) = store.value(&PACKED.key(page)).await? else { return Ok(None) };
+    Ok(Some(serde_json::from_slice(&zstd::decode_all(&BASE64_STANDARD.decode(text)?[..])?)?))
+}
+
+/// Packs each page that is full now that the episodes at these places have `ended`, as all before them have.
+pub(crate) async fn pack_pages(store: &Coordinator, ended: Range<usize>) -> anyhow::Result<()> {
+    for page in ended.start / PAGE..ended.end / PAGE {
+        let episodes = store.values(&EPISODES.dir(page)).await?;
+        if episodes.len() == PAGE {
+            let text =
+                BASE64_STANDARD.encode(zstd::bulk::compress(&serde_json::to_vec(&episodes)?, ZSTD_LEVEL)?);
+            if text.len() <= MAX_PACKED_BYTES {
+                store
+                    .transaction()
+                    .put(&PACKED.key(page), &text)
+                    .delete_all(&EPISODES.dir(page))
+                    .commit()
+                    .await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 pub(crate) async fn write_given_up(store: &Coordinator, why: &String) -> Result<(), Error> {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use history::Time;
+use parking_lot::Mutex;
 use plan::Plan;
 use results::event_log::{EventLog, Hazard, ServiceEvent};
 use results::journal::{Ending, Episode, Journal};
@@ -24,8 +25,8 @@ use crate::schedule::Situation;
 use crate::schedule_state::ScheduleState;
 
 pub struct Nemesis {
-    /// What predecessors journalled.
-    inherited: Journal,
+    /// What predecessors journalled, until it has been replayed.
+    inherited: Mutex<Journal>,
     taken_over: SetOnce<()>,
     load: SetOnce<Begin>,
     /// By how much incidents of the tester have put off the end in `load`.
@@ -46,7 +47,7 @@ impl Nemesis {
         let journal = journal::read_journal(&store).await?;
         Ok(Nemesis {
             executor: Executor::new(plan, cluster, store, log, &journal).await?,
-            inherited: journal,
+            inherited: Mutex::new(journal),
             taken_over: SetOnce::new(),
             load: SetOnce::new(),
             extension: watch::Sender::default(),
@@ -190,7 +191,9 @@ impl Nemesis {
         };
         let work = async {
             let mut past = ScheduleState::new(&self.executor.plan);
-            self.take_over(&self.inherited, &mut past).await?;
+            let inherited = std::mem::take(&mut *self.inherited.lock());
+            self.take_over(&inherited, &mut past).await?;
+            drop(inherited);
             self.taken_over.set(()).ok();
             let load = load().await;
             while let Some(load) = load {
@@ -304,6 +307,7 @@ impl Nemesis {
         end: impl Fn() -> Instant,
         past: &mut ScheduleState<'_>,
     ) -> Result<()> {
+        let mut packed = past.episodes().saturating_sub(2 * journal::PAGE);
         while self.can_inject_more(end(), past).await? {
             let time_left = past.time_for_faults(end().saturating_duration_since(Instant::now()));
             let shards = self.executor.leaders.last_known();
@@ -311,7 +315,18 @@ impl Nemesis {
             let earliest = self.instant(start) + turn.script.start.unwrap_or_default();
             let begins = earliest.max(Instant::now() + turn.quiet);
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
-                Some(true) => Box::pin(run_batch(&self.executor, past, turn, end())).await?,
+                Some(true) => {
+                    // The last batch may yet be voided, so only those before it are packed.
+                    let first = past.episodes();
+                    Box::pin(run_batch(&self.executor, past, turn, end())).await?;
+                    if past.episodes() > first {
+                        journal::pack_pages(
+                            &self.executor.store,
+                            std::mem::replace(&mut packed, first)..first,
+                        )
+                        .await?;
+                    }
+                }
                 Some(false) => break,
                 None => {}
             }

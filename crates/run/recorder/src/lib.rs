@@ -32,7 +32,7 @@ pub use events::RecordedLog;
 pub use policy::Policy;
 pub use server::{Settings, serve};
 pub use stream_manager::{Health, StreamManager};
-pub use tail::{Batch, Fetcher, Tail, Urgency};
+pub use tail::{Batch, Fetcher, Place, Tail, Urgency};
 pub use writer::{OverdueHandle, Stopped, Waits, WorkerHandle, Writer};
 
 /// Locks a mutex, and panics if it is poisoned: after a panic under a lock the record's state can't be

@@ -15,14 +15,15 @@ use history::evidence::{self, Evidence};
 use history::{Anomaly, Call, Counts, KeyHistory, Moment, Op, Time};
 use record::{Timed, key_name};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 use verifier::Certified;
 
 use crate::KeyVerdict;
 use crate::streaming::arrivals::{Due, Frontier};
-use crate::streaming::nanos;
 use crate::streaming::recheck::{BEHIND_A_GAP, Suspect, UnresolvedKey, violation_before};
 use crate::streaming::spill::{Counted, Piece, Spill};
+use crate::streaming::{checkpoint, nanos};
 
 /// The age in nanoseconds at which a group is first checked early. Most groups have retired by then.
 const FIRST_EARLY_CHECK: i128 = 2_000_000_000;
@@ -44,12 +45,15 @@ pub struct GroupShard<W> {
     evidence: evidence::Writer<W>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct Group {
+    #[serde(skip)]
     state: State,
     operations: u32,
     /// About how much memory its whole history takes. One reply may hold thousands of values.
     bytes: u64,
     /// The operations that are not in memory.
+    #[serde(skip)]
     spilled: Option<Piece>,
     /// The latest end of an `ok` operation, and of a write among those that is no final read.
     last_end: i64,
@@ -59,6 +63,7 @@ struct Group {
     was_violated: bool,
 }
 
+#[derive(Default)]
 enum State {
     /// With the operations that have not been spilled.
     Open(Vec<Op>),
@@ -66,7 +71,9 @@ enum State {
     /// The recheck holds the group's witness.
     Violated,
     Undecided(Box<str>),
-    /// The group outgrew the memory limit, or has a witness that its whole history did not repeat.
+    /// The group outgrew the memory limit, has a witness that its whole history did not repeat, or had retired by a
+    /// checkpoint.
+    #[default]
     Unresolved,
 }
 
@@ -84,6 +91,24 @@ impl<W: Write> GroupShard<W> {
             spill: Spill::new(spill.to_owned()),
             evidence: evidence::Writer::new(evidence),
         }
+    }
+
+    pub fn save(&self, out: &mut Vec<u8>) {
+        checkpoint::put(out, &(&self.groups, &self.retiring, &self.early_checks, &self.watermark));
+        // The spill stays behind, so only a group that is wholly in memory can be checked any further.
+        let in_memory = self.groups.iter().filter_map(|(key, group)| match (&group.state, group.spilled) {
+            (State::Open(ops), None) => Some((key, ops)),
+            _ => None,
+        });
+        checkpoint::put(out, &Vec::from_iter(in_memory));
+    }
+
+    pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
+        (self.groups, self.retiring, self.early_checks, self.watermark) = checkpoint::take(bytes)?;
+        for (key, ops) in checkpoint::take::<Vec<(u64, Vec<Op>)>>(bytes)? {
+            self.groups.entry(key).and_modify(|group| group.state = State::Open(ops));
+        }
+        Ok(())
     }
 
     /// Returns the groups that were found to be violated.

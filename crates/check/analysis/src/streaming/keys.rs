@@ -10,9 +10,10 @@ use std::hint::black_box;
 use history::{Call, Model, Op, Outcome, Reply, Time};
 use record::Timed;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::streaming::follow::KeyOrder;
-use crate::streaming::{Share, nanos};
+use crate::streaming::{Share, checkpoint, nanos};
 
 /// A run numbers its keys from 0, so those below this are found by their place in an array.
 const DENSE_KEYS: u64 = 1 << 24;
@@ -27,9 +28,10 @@ pub(crate) struct Keys {
     states: Vec<Key>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Slot(u32);
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Key {
     /// `None` once the key has been passed to the recheck.
     pub order: Option<KeyOrder>,
@@ -61,6 +63,15 @@ impl Keys {
             slot => slot,
         };
         &mut self.states[slot as usize]
+    }
+
+    pub fn save(&self, out: &mut Vec<u8>) {
+        checkpoint::put(out, &(&self.dense, &self.sparse, &self.states));
+    }
+
+    pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
+        (self.dense, self.sparse, self.states) = checkpoint::take(bytes)?;
+        Ok(())
     }
 
     /// Brings these keys into the cache.

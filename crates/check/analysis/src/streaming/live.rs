@@ -6,11 +6,11 @@ use std::path::Path;
 use history::Time;
 use verdict::{Analysis, CheckConfig, Questions};
 
-use crate::streaming::Share;
 use crate::streaming::arrivals::{Due, Frontier};
 use crate::streaming::groups::GroupShard;
 use crate::streaming::recheck::{Suspect, UnresolvedKey};
 use crate::streaming::shard::Shard;
+use crate::streaming::{Share, checkpoint};
 
 pub enum LiveCheck<W> {
     /// Keys that last the whole run are certified a piece at a time.
@@ -25,6 +25,22 @@ impl<W: Write> LiveCheck<W> {
         match check_config.model.group() {
             None => LiveCheck::InPieces(Box::new(Shard::new(check_config, share, evidence))),
             Some(_) => LiveCheck::AtRetirement(Box::new(GroupShard::new(check_config, evidence, spill))),
+        }
+    }
+
+    /// Appends what another process needs to go on looking for violations and unread keys.
+    pub fn save(&self, out: &mut Vec<u8>) {
+        match self {
+            LiveCheck::InPieces(shard) => shard.save(out),
+            LiveCheck::AtRetirement(shard) => shard.save(out),
+        }
+    }
+
+    /// Goes on from what [`save`](Self::save) wrote. No certificate is restored, so this check can't conclude with a pass.
+    pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
+        match self {
+            LiveCheck::InPieces(shard) => shard.restore(bytes),
+            LiveCheck::AtRetirement(shard) => shard.restore(bytes),
         }
     }
 

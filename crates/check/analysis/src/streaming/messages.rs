@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 
 use history::{Call, Interval, Moment, Op, Outcome, Reply, Value};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use verdict::{Analysis, Questions};
 
 use crate::streaming::nanos;
 
 /// The messages of one shard's queues.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Messages {
     /// Messages of which only the enqueue or only the delivery has been read, by queue and value.
     unmatched: FxHashMap<(u64, i64), Half>,
@@ -27,7 +28,7 @@ pub(crate) struct Messages {
 }
 
 /// Times are in [`nanos`], since a night's backlog is millions of messages.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 enum Half {
     /// `i64::MAX` if the enqueue's outcome is unknown.
     Enqueue {
@@ -39,6 +40,7 @@ enum Half {
     },
 }
 
+#[derive(Serialize, Deserialize)]
 struct Delivered {
     key: u64,
     acknowledged: Moment,
@@ -46,6 +48,7 @@ struct Delivered {
     ended: Moment,
 }
 
+#[derive(Serialize, Deserialize)]
 struct UnknownDequeues {
     first_began: Moment,
     count: u64,
@@ -53,7 +56,7 @@ struct UnknownDequeues {
 
 /// When audited messages were certainly in their queues: from each key until its value. An interval that lies within
 /// another is dropped, so the values ascend too, and few are kept.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct QueuedIntervals(BTreeMap<Moment, Moment>);
 
 impl Messages {

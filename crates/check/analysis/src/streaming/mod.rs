@@ -9,6 +9,7 @@
 //! `recheck` reads the record again for a witness. Key groups are checked whole instead (`groups`).
 
 mod arrivals;
+pub mod checkpoint;
 mod counters;
 mod finished;
 mod follow;

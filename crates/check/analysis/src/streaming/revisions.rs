@@ -5,10 +5,11 @@
 
 use history::{KeyHistory, Model, Moment, Op};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::KeyVerdict;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Revisions {
     /// For each key, the operations that a later one may conflict with, packed.
     recent: FxHashMap<u64, Box<[u8]>>,

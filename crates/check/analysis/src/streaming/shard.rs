@@ -14,7 +14,7 @@ use crate::streaming::later_ops::LaterOpsByKey;
 use crate::streaming::messages::Messages;
 use crate::streaming::recheck::{BEHIND_A_GAP, Suspect, UnresolvedKey};
 use crate::streaming::revisions::Revisions;
-use crate::streaming::{Share, nanos};
+use crate::streaming::{Share, checkpoint, nanos};
 
 const WARMED_AT_ONCE: usize = 64;
 const WORTH_A_RADIX_SORT: usize = 256;
@@ -46,6 +46,19 @@ impl<W: Write> Shard<W> {
             revisions,
             evidence: evidence::Writer::new(evidence),
         }
+    }
+
+    pub fn save(&self, out: &mut Vec<u8>) {
+        self.keys.save(out);
+        self.shared.save(out);
+        checkpoint::put(out, &(&self.waiting, &self.messages, &self.revisions));
+    }
+
+    pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
+        self.keys.restore(bytes)?;
+        self.shared.restore(bytes)?;
+        (self.waiting, self.messages, self.revisions) = checkpoint::take(bytes)?;
+        Ok(())
     }
 
     /// Names the pending writes that some operation is known to see.

@@ -5,11 +5,13 @@
 //! after every timestamp that had been seen before that read of the catalog.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use history::Moment;
-use record::{FrameNo, Summary, Timed};
+use record::{Assembler, FrameNo, Stream, Summary, Timed};
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -39,6 +41,21 @@ pub struct Batch {
     pub ended: Vec<Summary>,
     /// Whether a clock has broken the drift limit in what was read so far.
     pub has_contradiction: bool,
+    /// Where the tail is after this batch, if that [was asked for](super::Tail::ask_for_place).
+    pub place: Option<Place>,
+}
+
+/// How far a tail has read, so that another can go on from there.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Place(Vec<StreamPlace>);
+
+#[derive(Debug, Serialize, Deserialize)]
+struct StreamPlace {
+    stream: Stream,
+    assembler: Assembler,
+    chunks: Vec<FrameNo>,
+    watermark: Moment,
+    ended: bool,
 }
 
 pub struct Merger {
@@ -55,10 +72,11 @@ pub struct Merger {
     unlisted: Moment,
     watermark: Moment,
     has_contradiction: bool,
+    pub(super) is_place_wanted: Arc<AtomicBool>,
 }
 
 struct Lane {
-    /// Absent while it takes a step, and once its stream has ended.
+    /// Absent while it takes a step.
     waiting: Option<StreamTail>,
     watermark: Moment,
     horizon: Moment,
@@ -79,10 +97,14 @@ impl Merger {
             unlisted: Moment::BEGINNING,
             watermark: Moment::BEGINNING,
             has_contradiction: false,
+            is_place_wanted: Arc::default(),
         }
     }
 
-    pub async fn run(mut self, batches: mpsc::Sender<Result<Option<Batch>>>) {
+    pub async fn run(mut self, from: Place, batches: mpsc::Sender<Result<Option<Batch>>>) {
+        if let Err(error) = self.resume(from).await {
+            return drop(batches.send(Err(error)).await);
+        }
         loop {
             let batch = self.next().await;
             let is_last = !matches!(batch, Ok(Some(_)));
@@ -94,26 +116,66 @@ impl Merger {
 
     async fn next(&mut self) -> Result<Option<Batch>> {
         while !(self.catalog.ended && self.lanes.iter().all(|lane| lane.ended)) {
-            self.launch();
+            if !self.is_place_wanted.load(Ordering::Relaxed) {
+                self.launch();
+            } else if self.steps.is_empty() {
+                self.is_place_wanted.store(false, Ordering::Relaxed);
+                return Ok(Some(Batch { place: Some(self.place()), ..self.batch(Vec::new(), None) }));
+            }
             let (ops, summary) = self.wait().await?;
             let lowest = self.lanes.iter().map(|lane| lane.watermark).fold(self.unlisted, Moment::min);
             if lowest > self.watermark || !ops.is_empty() || summary.is_some() {
                 self.watermark = self.watermark.max(lowest);
-                return Ok(Some(Batch {
-                    ops,
-                    watermark: self.watermark,
-                    ended: summary.into_iter().collect(),
-                    has_contradiction: self.has_contradiction,
-                }));
+                return Ok(Some(self.batch(ops, summary)));
             }
         }
         Ok(None)
     }
 
+    fn batch(&self, ops: Vec<Timed>, ended: Option<Summary>) -> Batch {
+        let Merger { watermark, has_contradiction, .. } = *self;
+        Batch { ops, watermark, ended: ended.into_iter().collect(), has_contradiction, place: None }
+    }
+
+    /// No lane may be taking a step.
+    fn place(&self) -> Place {
+        let bookmarks = lock(&self.bookmarks);
+        let places = self.lanes.iter().zip(&self.catalog.listings).map(|(lane, listing)| StreamPlace {
+            stream: listing.stream,
+            assembler: lane.waiting.as_ref().expect("no step is under way").assembler.clone(),
+            chunks: bookmarks
+                .get(&listing.stream.id)
+                .map(|bookmark| bookmark.chunks.clone())
+                .unwrap_or_default(),
+            watermark: lane.watermark,
+            ended: lane.ended,
+        });
+        Place(places.collect())
+    }
+
+    async fn resume(&mut self, Place(streams): Place) -> Result<()> {
+        if !streams.is_empty() {
+            self.refresh().await?;
+        }
+        for (index, StreamPlace { stream, assembler, chunks, watermark, ended }) in
+            streams.into_iter().enumerate()
+        {
+            let is_listed = self.catalog.listings.get(index).is_some_and(|listing| listing.stream == stream);
+            anyhow::ensure!(is_listed, "{} of that place is not in this record", stream.id);
+            self.bookmark(index, assembler.wanted(), chunks);
+            let lane = &mut self.lanes[index];
+            (lane.watermark, lane.horizon, lane.ended) = (watermark, assembler.horizon(), ended);
+            lane.waiting.as_mut().expect("no step has been taken").assembler = assembler;
+        }
+        Ok(())
+    }
+
     fn launch(&mut self) {
         let slowest = self.lanes.iter().filter(|lane| !lane.ended).map(|lane| lane.horizon).min();
         let in_step = |lane: &Lane| slowest.is_some_and(|slowest| lane.horizon.0 <= slowest.0 + LEAD_NS);
-        for (index, lane) in self.lanes.iter_mut().enumerate().filter(|(_, lane)| in_step(lane)) {
+        for (index, lane) in
+            self.lanes.iter_mut().enumerate().filter(|(_, lane)| !lane.ended && in_step(lane))
+        {
             if let Some(mut tail) = lane.waiting.take() {
                 let view = self.catalog.view(&self.catalog.listings[index]);
                 self.steps.spawn(async move {

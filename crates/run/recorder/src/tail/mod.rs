@@ -1,7 +1,6 @@
 //! A checker's end of the record: every operation of the run, as soon as it is acknowledged and timed.
 //!
-//! A tail has no durable state. A checker that dies is replaced by one that reads the record again from its
-//! beginning, and no writer ever waits for a tail.
+//! A tail has no durable state, and no writer ever waits for one.
 
 mod fetcher;
 mod merger;
@@ -9,6 +8,7 @@ mod stream;
 mod urgency;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result};
 use coordination::RoleContext;
@@ -20,7 +20,7 @@ use self::merger::Merger;
 use crate::world::{RealWorld, World};
 
 pub use fetcher::Fetcher;
-pub use merger::Batch;
+pub use merger::{Batch, Place};
 pub(crate) use stream::StreamTail;
 pub use urgency::Urgency;
 
@@ -32,6 +32,7 @@ pub struct Tail {
     ended: bool,
     bookmarks: Bookmarks,
     urgency: Urgency,
+    is_place_wanted: Arc<AtomicBool>,
     _merger: AbortOnDropHandle<()>,
 }
 
@@ -41,11 +42,30 @@ impl Tail {
         Tail::follow_in(RealWorld::around(context))
     }
 
+    /// Follows all streams from where another tail was. The first batch is an error if that was in another record.
+    pub fn resume(context: &RoleContext, from: Place) -> Tail {
+        Tail::resume_in(RealWorld::around(context), from)
+    }
+
     pub(crate) fn follow_in(world: Arc<dyn World>) -> Tail {
+        Tail::resume_in(world, Place::default())
+    }
+
+    pub(crate) fn resume_in(world: Arc<dyn World>, from: Place) -> Tail {
         let (bookmarks, (sender, batches)) = (Bookmarks::default(), mpsc::channel(BATCHES_AHEAD));
         let urgency = Urgency::default();
-        let merger = tokio::spawn(Merger::new(world.clone(), bookmarks.clone(), urgency.clone()).run(sender));
-        Tail { world, batches, ended: false, bookmarks, urgency, _merger: AbortOnDropHandle::new(merger) }
+        let merger = Merger::new(world.clone(), bookmarks.clone(), urgency.clone());
+        let (is_place_wanted, merger) =
+            (merger.is_place_wanted.clone(), tokio::spawn(merger.run(from, sender)));
+        Tail {
+            world,
+            batches,
+            ended: false,
+            bookmarks,
+            urgency,
+            is_place_wanted,
+            _merger: AbortOnDropHandle::new(merger),
+        }
     }
 
     /// `None` once the record is sealed and all of it has been given. An error means that this process
@@ -57,6 +77,11 @@ impl Tail {
         let batch = self.batches.recv().await.context("the tail stopped before the record's end")??;
         self.ended = batch.is_none();
         Ok(batch)
+    }
+
+    /// Has one of the next batches carry the tail's [`Place`].
+    pub fn ask_for_place(&self) {
+        self.is_place_wanted.store(true, Ordering::Relaxed);
     }
 
     pub fn urgency(&self) -> Urgency {

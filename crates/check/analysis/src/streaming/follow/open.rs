@@ -5,10 +5,12 @@
 //! a long backlog again in every round would take quadratic time, so that waits until the backlog has grown.
 
 use history::{Model, Moment, Op, Reply};
+use serde::{Deserialize, Serialize};
 
 /// Up to this many open operations are checked again whenever another arrives.
 const SHORT: usize = 64;
 
+#[derive(Serialize, Deserialize)]
 pub(crate) enum OpenOps {
     Loose(Vec<Op>),
     Packed {

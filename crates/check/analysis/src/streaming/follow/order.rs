@@ -5,6 +5,7 @@ use std::panic::{self, AssertUnwindSafe};
 use checker::CheckResult;
 use history::{Call, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Value};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use verdict::Writes;
 use verifier::{Certified, Replay};
 
@@ -13,9 +14,10 @@ use super::cut::cut;
 use super::open::OpenOps;
 use super::window::{Origin, Window, needs};
 use crate::streaming::arrivals::Due;
-use crate::streaming::nanos;
+use crate::streaming::{checkpoint, nanos};
 
 /// A run has millions of keys, nearly all idle, so what only some keys need is in [`Shared`].
+#[derive(Serialize, Deserialize)]
 pub(crate) struct KeyOrder {
     replay: Replay,
     /// The last operation that was placed, as [`OpId::value`].
@@ -47,6 +49,7 @@ pub(crate) struct Shared {
 }
 
 /// The deletes of one key that are outside its window.
+#[derive(Serialize, Deserialize)]
 struct Deletes {
     /// The last delete that was placed, as [`OpId::value`].
     last: i64,
@@ -81,6 +84,15 @@ impl Shared {
             writes: Writes::default(),
             placed: Vec::new(),
         }
+    }
+
+    pub fn save(&self, out: &mut Vec<u8>) {
+        checkpoint::put(out, &(&self.watermark, &self.open, &self.pending, &self.deletes));
+    }
+
+    pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
+        (self.watermark, self.open, self.pending, self.deletes) = checkpoint::take(bytes)?;
+        Ok(())
     }
 
     fn note_delete(&mut self, key: u64, delete: &Op) -> &mut Deletes {

@@ -8,8 +8,9 @@ use std::collections::hash_map::Entry;
 
 use history::{Call, Op, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Pending {
     /// By the value written, which in a run is an integer.
     writes: FxHashMap<i64, Packed>,
@@ -22,6 +23,7 @@ pub(crate) struct Pending {
 }
 
 /// A night leaves millions of writes pending, and packing takes each to a third of its size.
+#[derive(Serialize, Deserialize)]
 struct Packed {
     key: u64,
     op: Box<[u8]>,
