@@ -57,7 +57,9 @@ pub fn salvage(facts: &Facts, run_dir: &RunDir) -> Result<RunResult> {
         let checked = analysis::check_run(run_dir, &facts, &check_config, None);
         Ok(checked.map(|(result, _)| result).unwrap_or_else(|error| {
             facts.problems.push(format!("the record could not be checked: {error:#}"));
-            verdict::conclude(&facts, None, &Analysis::none(&check_config, &verdict::questions(&facts)))
+            let last =
+                verdict::conclude(&facts, None, &Analysis::none(&check_config, &verdict::questions(&facts)));
+            verdict::segments::join(last, &facts, Vec::new())
         }))
     })
 }

@@ -124,7 +124,7 @@ impl Run {
         }
         let is_last = !self.goes_on_after(&result);
         match is_last {
-            true => result = verdict::segments::join(result, &facts, self.earlier_results().await),
+            true => result = self.whole_result(result, &facts).await,
             false => facts.earlier.clear(),
         }
         blocking(|| self.run_dir.save_facts(&facts))?;

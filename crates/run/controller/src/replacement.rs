@@ -15,7 +15,7 @@ use futures::future::{join_all, try_join_all};
 use history::NodeId;
 use live_check::Confirmed;
 use results::Phase;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::{info, warn};
 use verdict::Event;
 
@@ -37,12 +37,15 @@ type Assignment = (Machine, Vec<NodeId>);
 
 /// Takes the run to the start of its next segment, if one has just ended. `store` is the leader's fenced handle.
 pub(crate) async fn complete(context: &RoleContext, store: &Coordinator) -> Result<()> {
-    let Some(State { phase: Phase::Replacing, ended: Some(ended), .. }) = store.value(&STATE).await? else {
+    let Some(State { phase: Phase::Replacing, ended: Some(ended), checked, .. }) =
+        store.value(&STATE).await?
+    else {
         return Ok(());
     };
     let mut run_spec = RunSpec::load(store).await?.context("the run has no spec")?;
+    let ended_at = checked.unwrap_or(ended.report.start);
     run_spec.past.segments.push(ended);
-    run_spec.plan = verdict::segments::next_plan(&run_spec.plan, &run_spec.past.segments);
+    run_spec.plan = verdict::segments::next_plan(&run_spec.plan, &run_spec.past.segments, ended_at);
     let replacement = Replacement::new(context, store, &run_spec).await?;
     for _ in 1..MAX_SET_UPS {
         let Err(error) = replacement.set_up(replacement.await_machines().await?).await else { return Ok(()) };
@@ -173,7 +176,12 @@ impl<'a> Replacement<'a> {
         let sources = Vec::from_iter(assignments.iter().map(|(machine, _)| agent_of(machine)));
         let admit = async |(machine, nodes): &Assignment| {
             let agent = agent_of(machine);
-            let tunnel = timeout(ADMIT_TIMEOUT, agent.admit(plan.store.provisioned().len() as u16)).await??;
+            let tunnel = self
+                .context
+                .active_time()
+                .timeout(ADMIT_TIMEOUT, agent.admit(plan.store.provisioned().len() as u16))
+                .await
+                .context("the agent does not answer")??;
             agent.install(bundle, &sources).await?;
             anyhow::Ok(Place { machine: machine.clone(), tunnel, nodes: nodes.clone(), clients: Vec::new() })
         };

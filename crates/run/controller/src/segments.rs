@@ -12,14 +12,14 @@ use recorder::RecordedLog;
 use results::Status;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use verdict::segments::{EarlierSegment, MAX_SEGMENTS};
-use verdict::{ConfirmedSoFar, RunDir, RunResult};
+use verdict::segments::{EarlierSegment, MAX_SEGMENTS, SegmentReport, time_lost};
+use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult};
 
 use crate::phases::WAS_CANCELLED;
 use crate::replacement::Replacement;
 use crate::run::{Run, shorten};
 use crate::world::blocking;
-use crate::{OnFailure, fallback, segment_files};
+use crate::{OnFailure, RunSpec, fallback, segment_files};
 
 /// How many segments have ended. It is written as the keys of the last of them are deleted.
 pub(crate) const ENDED: Key<usize> = Key::new("segments-ended");
@@ -44,11 +44,29 @@ impl Run {
             && (self.run_spec.on_failure == OnFailure::Continue || state.first_violation.is_none())
     }
 
+    /// How much more time the run may lose, once the `latest` segments have ended too.
+    fn extension_left(&self, latest: &[SegmentReport]) -> Option<Duration> {
+        let RunSpec { plan, past, .. } = &self.run_spec;
+        let limit = past.segments.first().map_or(plan.tester.max_extension, |first| first.max_extension);
+        let ended = past.segments.iter().map(|segment| &segment.report).chain(latest);
+        limit.checked_sub(self.now().map(|now| time_lost(ended, now)).unwrap_or_default())
+    }
+
     /// `result` is this segment's own.
     pub(crate) fn goes_on_after(&self, result: &RunResult) -> bool {
         self.may_go_on()
             && result.record.gaps.is_empty()
+            && self.extension_left(&result.segments).is_some()
             && (self.run_spec.on_failure == OnFailure::Continue || result.lasting_reasons().is_empty())
+    }
+
+    /// The run's result, from that of its `last` segment.
+    pub(crate) async fn whole_result(&self, mut last: RunResult, facts: &Facts) -> RunResult {
+        if facts.harm.is_some() && self.extension_left(&last.segments).is_none() {
+            last.run_verdict
+                .note("No fresh cluster was set up, since the run had used up tester.max_extension.");
+        }
+        verdict::segments::join(last, facts, self.earlier_results().await)
     }
 
     /// Gets the machines for a fresh cluster while this segment can still end the run with a result that says why not.
@@ -80,6 +98,7 @@ impl Run {
             anyhow::Ok(EarlierSegment {
                 report: result.segments.last().cloned().context("no incident has ended the segment")?,
                 planned: self.run_spec.plan.workload.duration,
+                max_extension: self.run_spec.plan.tester.max_extension,
                 reasons,
                 digest: blocking(|| {
                     segment_files::digest(&self.run_dir.folder().join(verdict::RESULT_FILE))

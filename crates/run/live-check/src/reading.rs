@@ -85,3 +85,95 @@ impl Reading {
         self.shard.restore(bytes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use analysis::streaming::Share;
+    use history::{Call, Model, Op, OpId, OpSetDigest, Outcome, Reply, Skew, Time};
+    use verdict::{CheckConfig, Questions};
+
+    use super::*;
+
+    fn reading() -> Reading {
+        let minute = Duration::from_secs(60);
+        let check_config = CheckConfig {
+            model: Model::Register,
+            all_keys_are_home_keys: false,
+            key_timeout: minute,
+            key_memory: 1 << 30,
+            keep_certificates: false,
+            searches_violated_keys: false,
+            latency_limit: None,
+            duration: minute,
+            timeout: minute,
+        };
+        let settings = Settings {
+            check_config,
+            share: Share { index: 0, of: 1 },
+            workers_per_driver: 1,
+            redelivery: minute,
+        };
+        Reading::new(&settings, Box::new(io::sink()), &std::env::temp_dir())
+    }
+
+    fn op(start: i64, call: Call, reply: Option<Reply>) -> Timed {
+        let (id, outcome) = (
+            OpId { worker: 0, seq: start as u64 },
+            reply.map_or(Outcome::Unknown, |reply| Outcome::Ok { end: Time(start + 1), reply }),
+        );
+        let op = Op {
+            id,
+            call,
+            start: Time(start),
+            outcome,
+            skew: Skew(0),
+            host: None,
+            node: None,
+            revisions: None,
+        };
+        Timed { key: 0, op, is_final: false, orphan: false, is_late: false, margin: Default::default() }
+    }
+
+    /// At the checkpoint, 1 has been overwritten by 2, 3 is pending, and the write of 4 is ahead of the watermark.
+    fn writes() -> Vec<Timed> {
+        let write = |value: i64, reply| op(10 * value, Call::Write(value.into()), reply);
+        vec![
+            write(1, Some(Reply::Done)),
+            write(2, Some(Reply::Done)),
+            write(3, None),
+            write(4, Some(Reply::Done)),
+        ]
+    }
+
+    fn resumed() -> Reading {
+        let (mut first, mut second, mut bytes) = (reading(), reading(), Vec::new());
+        assert!(first.advance(writes(), Moment(35), &[]).unwrap().is_empty());
+        first.save(&mut bytes);
+        second.restore(&mut &bytes[..]).unwrap();
+        second
+    }
+
+    #[test]
+    fn a_resumed_reading_knows_which_values_a_key_may_hold() {
+        for (start, value, is_legal) in
+            [(36, 1, false), (36, 2, true), (50, 2, false), (50, 3, true), (50, 4, true)]
+        {
+            let read = op(start, Call::Read, Some(Reply::Saw(Some(value.into()))));
+            let suspects = resumed().advance(vec![read], Moment::NEVER, &[]).unwrap();
+            assert_eq!(suspects.is_empty(), is_legal, "a read of {value} at {start}");
+        }
+    }
+
+    #[test]
+    fn a_resumed_reading_certifies_neither_the_record_nor_an_empty_one() {
+        let certified = |mut reading: Reading, ops| {
+            reading.advance(ops, Moment::NEVER, &[]).unwrap();
+            reading.shard.conclude(&Questions::default()).unwrap().0.tally.certified()
+        };
+        let recorded: OpSetDigest = writes().iter().map(|timed| OpSetDigest::of(timed.op.id)).sum();
+        assert_eq!(certified(reading(), writes()), recorded);
+        assert!(![recorded, OpSetDigest::default()].contains(&certified(resumed(), Vec::new())));
+    }
+}

@@ -194,6 +194,7 @@ impl Nemesis {
             let inherited = std::mem::take(&mut *self.inherited.lock());
             self.take_over(&inherited, &mut past).await?;
             drop(inherited);
+            tracing::info!("has taken over, after {}", history::count(past.episodes() as u64, "episode"));
             self.taken_over.set(()).ok();
             let load = load().await;
             while let Some(load) = load {

@@ -46,7 +46,10 @@ fn a_store_that_crashes_for_good_with_no_fault_planned() {
 fn a_store_that_its_host_kills_for_good_with_no_fault_planned() {
     let run = Setup::new(&[SHORT_TIMEOUTS, ONE_INCARNATION].concat()).under_load();
     NODES.into_iter().for_each(|node| run.store(node).kill());
-    run.finish().assert_because(Verdict::Invalid, &["the plan has no kills", "did not recover"]);
+    run.finish().assert_because(
+        Verdict::Invalid,
+        &["the plan has no kills", "not attributed to the store: n1 crashed"],
+    );
 }
 
 #[test]

@@ -330,3 +330,16 @@ fn a_run_whose_controllers_stall_before_the_load_is_not_incomplete() {
     outcome.assert_because(Verdict::Invalid, &["the controller and its standby were both lost"]);
     assert_eq!(e2e::check(&outcome.folder()).verdict(), Verdict::Invalid);
 }
+
+#[test]
+fn a_checker_goes_on_from_a_checkpoint_and_still_certifies_the_whole_record() {
+    let run = Setup::new("workload.duration = '18s'").under_load();
+    run.wait_for("a checkpoint", || {
+        std::fs::read_dir(run.folder().join("work/checkpoints")).ok()?.next().map(drop)
+    });
+    run.process("checker-0").kill();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    let log = std::fs::read_to_string(outcome.folder().join("logs/checker-1.log")).unwrap();
+    assert!(log.contains("went on from a checkpoint"), "{log}");
+}

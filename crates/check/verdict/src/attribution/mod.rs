@@ -51,6 +51,8 @@ pub struct Timeline {
     unrepaired: Vec<(Time, Nodes)>,
     /// Each time that a node's host is known to have ended it, or its store.
     host_kills: Vec<(NodeId, Interval)>,
+    /// When the last check began that found the store ready.
+    last_ready: Time,
 }
 
 impl Timeline {
@@ -93,6 +95,7 @@ impl Timeline {
             awaiting_start: BTreeMap::new(),
             unrepaired: Vec::new(),
             host_kills: Vec::new(),
+            last_ready: Time(i64::MIN),
         };
         for (during, event) in in_order(log) {
             timeline.observe(during, event);
@@ -126,6 +129,7 @@ impl Timeline {
                     self.excuses.extend(exit.and_then(|index| self.excuse_of(&self.exits[index], during)));
                 }
             }
+            ProcessEvent::StoreReady { .. } => self.last_ready = during.from,
             ProcessEvent::DiedInOutage { nodes, .. } | ProcessEvent::Abandoned { nodes, .. } => {
                 self.host_kills.extend(nodes.iter().map(|node| (*node, during)));
             }
@@ -191,6 +195,17 @@ impl Timeline {
     pub fn harmful_kill(&self) -> Option<&Excuse> {
         self.host_kills.first()?;
         self.kills.excess().iter().find(|excess| excess.effects.contains(&Effect::Crash))
+    }
+
+    /// The kills by a host that had happened by that `time`, and since which the store has not been found ready.
+    pub fn unrecovered_host_kills(&self, time: Time) -> impl Iterator<Item = (NodeId, Interval)> {
+        let recent = self
+            .host_kills
+            .iter()
+            .filter(move |(_, during)| self.last_ready.0 < during.until.0 && during.until.0 <= time.0);
+        recent.map(|&(node, during)| {
+            (node, Interval { from: Time(during.from.0.max(self.last_ready.0)), ..during })
+        })
     }
 
     /// A reason against a pass for each node that died while its machine was short of memory, which the store may have used up.

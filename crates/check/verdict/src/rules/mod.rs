@@ -88,10 +88,11 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         invalid = objectives.inconclusive;
     }
     let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
-    // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
+    // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note. A harm
+    // gives one reason of its own.
     let unhealthy = timeline.hosts().describe(facts.load.map(|load| load.start)).into_iter();
     let (causes, survived): (Vec<_>, Vec<_>) =
-        unhealthy.partition(|_| !invalid.is_empty() || !record.gaps.is_empty());
+        unhealthy.partition(|_| invalid.len() > facts.harm.iter().len() || !record.gaps.is_empty());
     let invalid = listed(causes).chain(invalid).map(Reason::invalid);
     let unknown = unknown.into_iter().chain(store_failures::left_out(&timeline)).map(Reason::unknown);
     let reasons = incomplete.chain(failed).chain(invalid).chain(unknown).collect();

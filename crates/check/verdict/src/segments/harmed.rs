@@ -55,12 +55,12 @@ impl SegmentReport {
         let (harm, Load { start, end }) = (facts.harm.clone()?, facts.load?);
         let too_little = coverage::too_little_load(&as_if_planned(facts), analysis);
         let shortfall = too_little.into_iter().chain(masked_losses::unaudited_faults(facts, analysis)).next();
-        Some(SegmentReport {
-            start,
-            harm,
-            counted_until: end.filter(|_| shortfall.is_none()).unwrap_or(start),
-            shortfall,
-        })
+        let counted = end
+            .filter(|_| shortfall.is_none())
+            .unwrap_or(start)
+            .since(start)
+            .saturating_sub(facts.uncounted());
+        Some(SegmentReport { start, harm, counted_ns: counted.as_nanos() as u64, shortfall })
     }
 }
 

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use history::Time;
 use history::segments::{FOLDER, key_name};
+use results::event_log::IncidentKind;
+use results::incidents::Incident;
 
-use super::EarlierSegment;
-use crate::{Facts, GapReport, Reason, RunResult, signatures};
+use super::{EarlierSegment, SegmentReport};
+use crate::{Facts, GapReport, Reason, RunResult, signatures, too_many_incidents};
 
 /// Adds the `earlier` segments to the result of the `last`, whose `facts` list them. An earlier result is `None` if its
 /// folder is lost. That is a gap, and its reasons still stand.
@@ -18,6 +21,9 @@ pub fn join(mut last: RunResult, facts: &Facts, mut earlier: Vec<Option<RunResul
         let mut reasons = result.as_ref().map_or(known.reasons.clone(), RunResult::lasting_reasons);
         reasons.iter_mut().for_each(|reason| reason.why = format!("in segment {number}, {}", reason.why));
         let report = result.as_ref().map_or(&known.report, |result| &result.segments[0]).clone();
+        let ahead =
+            last.load.start.or(facts.checked).map_or(report.counted(), |next| next.since(report.start));
+        add_replacement(&mut last, &report, ahead);
         match result {
             Some(result) => add_figures(&mut last, result, number),
             None => {
@@ -35,6 +41,10 @@ pub fn join(mut last: RunResult, facts: &Facts, mut earlier: Vec<Option<RunResul
             format!("only {counted:.1?} of the load on earlier clusters counts, so the run was too short");
         last.run_verdict.add_reasons(vec![Reason::invalid(why)]);
     }
+    let uncounted = Duration::try_from_secs_f64(last.load.uncounted_s).unwrap_or(Duration::MAX);
+    let too_many = too_many_incidents(&facts.whole_plan(), uncounted);
+    last.only_lacks_coverage &= is_whole;
+    last.run_verdict.add_reasons(too_many.map(Reason::invalid).into_iter().collect());
     for (number, known) in (1..).zip(&facts.earlier) {
         last.run_verdict.note(format!(
             "The cluster of segment {number} was replaced, since {}. Its keys are named as in {}, and its files and its \
@@ -51,20 +61,40 @@ fn is_result_of(known: &EarlierSegment, result: &RunResult, facts: &Facts) -> bo
     result.run.id == facts.run && matches!(&result.segments[..], [own] if own.start == known.report.start)
 }
 
+/// Moves the load's start back to that of the `earlier` segment, which was so far `ahead`.
+fn add_replacement(all: &mut RunResult, earlier: &SegmentReport, ahead: Duration) {
+    let SegmentReport { start, harm, shortfall, .. } = earlier;
+    let (from, what) = match shortfall {
+        None => (Time(harm.since.0.max(start.0)), harm.what.clone()),
+        Some(shortfall) => {
+            (*start, format!("{}. The load until then does not count, since {shortfall}", harm.what))
+        }
+    };
+    all.incidents
+        .insert(0, Incident { from, until: *start + ahead, kind: IncidentKind::ClusterReplaced, what });
+    all.load.start = Some(*start);
+    all.load.seconds += ahead.as_secs_f64();
+    all.load.uncounted_s += ahead.saturating_sub(earlier.counted()).as_secs_f64();
+    all.timing.first_violation_s.iter_mut().for_each(|after| *after += ahead.as_secs_f64());
+}
+
 /// Medians can't be added, so those of the longer load are kept.
 fn add_figures(all: &mut RunResult, mut earlier: RunResult, number: usize) {
-    let start = earlier.segments[0].start;
-    let ahead = all.load.start.map_or(earlier.load.seconds, |later| later.since(start).as_secs_f64());
     all.run_verdict.add_keys_of(earlier.run_verdict, |key| key_name(number, key));
 
     for disk in earlier.store_failures.iter_mut().flat_map(|failure| &mut failure.disks) {
         *disk = format!("{FOLDER}/{number}/{disk}");
     }
     all.store_failures.splice(..0, earlier.store_failures);
+    all.leads.splice(..0, earlier.leads);
     all.faults.splice(..0, earlier.faults);
     all.faults_not_reached.splice(..0, earlier.faults_not_reached);
     all.unplanned.splice(..0, earlier.unplanned);
     all.events.splice(..0, earlier.events);
+    // A controller logs its earlier pauses again in each segment.
+    let replaced = all.incidents[0].from;
+    all.incidents.retain(|incident| incident.until.0 >= replaced.0);
+    all.incidents.splice(..0, earlier.incidents.into_iter().filter(|incident| incident.until.0 < replaced.0));
     all.coverage.episodes += earlier.coverage.episodes;
 
     let (record, more) = (&mut all.record, earlier.record);
@@ -88,19 +118,19 @@ fn add_figures(all: &mut RunResult, mut earlier: RunResult, number: usize) {
     }
 
     let (load, more) = (&mut all.load, earlier.load);
-    if more.seconds > load.seconds {
+    if more.seconds > load.seconds / 2.0 {
         (load.median_ops_per_s, load.median_latency_s, load.p99_latency_s) =
             (more.median_ops_per_s, more.median_latency_s, more.p99_latency_s);
         (load.errors, all.timing.median_recovery_s) = (more.errors, earlier.timing.median_recovery_s);
     }
-    (load.start, load.seconds) = (Some(start), ahead + load.seconds);
+
     load.longest_stall_s = load.longest_stall_s.max(more.longest_stall_s);
     load.ok += more.ok;
     load.failed += more.failed;
     load.unknown += more.unknown;
 
     let (timing, more) = (&mut all.timing, earlier.timing);
-    timing.first_violation_s = more.first_violation_s.or(timing.first_violation_s.map(|after| ahead + after));
+    timing.first_violation_s = more.first_violation_s.or(timing.first_violation_s);
     timing.longest_recovery_s =
         timing.longest_recovery_s.into_iter().chain(more.longest_recovery_s).reduce(f64::max);
 

@@ -32,8 +32,8 @@ pub struct SegmentReport {
     /// When its load began.
     pub start: Time,
     pub harm: Harm,
-    /// Its load counts towards the plan's duration up to this time.
-    pub counted_until: Time,
+    /// How much of its load counts towards the plan's duration.
+    pub counted_ns: u64,
     /// How it fell short of the plan before the incident. If it did, none of its load counts.
     pub shortfall: Option<String>,
 }
@@ -44,6 +44,8 @@ pub struct EarlierSegment {
     pub report: SegmentReport,
     /// For how long its load was meant to last.
     pub planned: Duration,
+    /// Its plan's `tester.max_extension`.
+    pub max_extension: Duration,
     /// Its reasons against a pass, but for its having been cut short.
     pub reasons: Vec<Reason>,
     /// The BLAKE3 hash of its `result.json`, which tells its folder from what a replaced controller left.
@@ -52,7 +54,7 @@ pub struct EarlierSegment {
 
 impl SegmentReport {
     pub fn counted(&self) -> Duration {
-        self.counted_until.since(self.start)
+        Duration::from_nanos(self.counted_ns)
     }
 }
 
@@ -73,17 +75,29 @@ impl Facts {
     /// The plan with the duration of the whole run.
     pub fn whole_plan(&self) -> Plan {
         let mut plan = self.plan.clone();
-        plan.workload.duration = self.earlier.first().map_or(plan.workload.duration, |first| first.planned);
+        if let Some(first) = self.earlier.first() {
+            (plan.workload.duration, plan.tester.max_extension) = (first.planned, first.max_extension);
+        }
         plan
     }
 }
 
-/// The plan for the segment that follows the `earlier` ones. `plan` is that of any of them.
-pub fn next_plan(plan: &Plan, earlier: &[EarlierSegment]) -> Plan {
+/// The plan for the segment that follows the `earlier` ones, of which the last ended at that `time`. `plan` is that of any
+/// of them.
+pub fn next_plan(plan: &Plan, earlier: &[EarlierSegment], time: Time) -> Plan {
     let mut plan = plan.clone();
-    let whole = earlier.first().map_or(plan.workload.duration, |first| first.planned);
-    let left = whole.saturating_sub(earlier.iter().map(|segment| segment.report.counted()).sum());
-    let least = MIN_DURATION.max(plan.faults.least_duration());
-    plan.workload.duration = Duration::from_secs(left.as_secs() + 1).max(least).min(whole);
+    let Some(first) = earlier.first() else { return plan };
+    let counted = earlier.iter().map(|segment| segment.report.counted()).sum();
+    let (left, least) =
+        (first.planned.saturating_sub(counted), MIN_DURATION.max(plan.faults.least_duration()));
+    plan.workload.duration = Duration::from_secs(left.as_secs() + 1).max(least).min(first.planned);
+    let lost = time_lost(earlier.iter().map(|segment| &segment.report), time);
+    plan.tester.max_extension = Duration::from_secs(first.max_extension.saturating_sub(lost).as_secs());
     plan
+}
+
+/// How much of the time from the start of these `segments` `until` then does not count.
+pub fn time_lost<'a>(segments: impl Iterator<Item = &'a SegmentReport> + Clone, until: Time) -> Duration {
+    let start = segments.clone().next().map_or(until, |first| first.start);
+    until.since(start).saturating_sub(segments.map(SegmentReport::counted).sum())
 }

@@ -44,7 +44,7 @@ macro_rules! scripts {
 scripts! {
     attribution: [exits, exposure, kills, silence],
     checks: [commands],
-    incidents: [uncounted_time],
+    incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
         hung_node, objectives,

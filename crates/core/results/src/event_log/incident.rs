@@ -23,6 +23,8 @@ pub enum IncidentKind {
     WideSkew,
     /// A heal was not confirmed, and succeeded when it was repeated.
     RepeatedHeal,
+    /// A host killed a node or its store, as the plan's own faults may, and the store had yet to recover.
+    NodeKilled,
     /// The store may have been harmed, and the run went on with a fresh cluster.
     ClusterReplaced,
 }

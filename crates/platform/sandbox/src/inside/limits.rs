@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use history::NodeId;
 use nix::errno::Errno;
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sys::resource::{UsageWho, getrusage};
 use nix::unistd::Pid;
 use rustix::fs::{Mode, OFlags};
 
@@ -30,6 +31,8 @@ const MAX_INTERVAL: Duration = Duration::from_secs(1);
 const TIGHT_PERCENT: u64 = 15;
 /// A store with less of the machine's memory than this is not what used it up.
 const LARGE_PERCENT: u64 = 2;
+/// An OOM kill on the machine is taken for that of a store which has been this large. The verdict has a stricter rule.
+const OOM_VICTIM_KIB: i64 = 128 << 10;
 
 pub struct Limiter {
     memory_bytes: u64,
@@ -37,6 +40,8 @@ pub struct Limiter {
     next_check: Instant,
     /// When the store last held much of a machine that had little to spare.
     last_tight: Option<Instant>,
+    /// The machine's count of OOM kills at the last two checks, the earlier first.
+    oom_kills: [u64; 2],
 }
 
 impl Limiter {
@@ -48,6 +53,7 @@ impl Limiter {
             cores: limits.cores.map(|count| choose_cores(node, count.get().into())).transpose()?,
             next_check: Instant::now(),
             last_tight: None,
+            oom_kills: [count_oom_kills(); 2],
         })
     }
 
@@ -61,7 +67,11 @@ impl Limiter {
 
     /// Whether the store has just held so much memory that the host may have killed it for that.
     pub fn was_memory_tight(&self) -> bool {
+        // A store can fill a cgroup between two checks.
+        let was_large =
+            getrusage(UsageWho::RUSAGE_CHILDREN).is_ok_and(|usage| usage.max_rss() > OOM_VICTIM_KIB);
         self.last_tight.is_some_and(|at| at.elapsed() < 5 * MAX_INTERVAL)
+            || was_large && count_oom_kills() > self.oom_kills[0]
     }
 
     pub fn next_check(&self) -> Instant {
@@ -106,11 +116,17 @@ impl Limiter {
         if used > self.memory_bytes / 2 || crowds_the_machine(used) {
             self.last_tight = Some(Instant::now());
         }
+        self.oom_kills = [self.oom_kills[1], count_oom_kills()];
         let until_full = self.memory_bytes.saturating_sub(used) as f64 / GROWTH_BYTES_PER_SECOND;
         self.next_check =
             Instant::now() + Duration::from_secs_f64(until_full).clamp(MIN_INTERVAL, MAX_INTERVAL);
         Ok((used > self.memory_bytes).then_some(self.memory_bytes))
     }
+}
+
+fn count_oom_kills() -> u64 {
+    let counters = fs::read_to_string("/proc/vmstat").unwrap_or_default();
+    counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok()).unwrap_or_default()
 }
 
 fn crowds_the_machine(used: u64) -> bool {

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 
 use super::fleet::{Defect, Fleet, MACHINES, NODES};
 use super::network::{LateInjection, Link, Quality, at_once, read};
+use super::nodes::Node;
 use super::roles::Record;
 use crate::placement::Placement;
 
@@ -55,6 +56,16 @@ pub enum Scenario {
     LateCancel,
     /// A key refuses its final reads until they have been given up and the leading controller has been killed.
     LateAnswer,
+    /// At any step, a node's machine reboots or is lost for good. A role is lost while the cluster is being replaced,
+    /// and the leader's machine afterwards.
+    Replacement,
+    /// A node crashes, and another's machine reboots at once.
+    CrashBeforeReplacement,
+    /// A load of so many seconds, with a [night's incidents](super::nights).
+    Night {
+        seconds: u64,
+        has_bug: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +84,7 @@ impl Scenario {
     pub fn load_seconds(self) -> u64 {
         match self {
             Scenario::Outage | Scenario::Upgrade => 90,
+            Scenario::Night { seconds, .. } => seconds,
             Scenario::Flawed(_) => 40,
             _ => 15,
         }
@@ -80,7 +92,7 @@ impl Scenario {
 }
 
 #[derive(Clone, Debug)]
-enum Failure {
+pub enum Failure {
     Kill(RoleName),
     Freeze(RoleName, Duration),
     CutOff(usize, Duration),
@@ -90,6 +102,12 @@ enum Failure {
     StoreElection(Duration),
     BreakAgent(usize, Defect, Duration),
     CrashNode(usize),
+    /// The machine never comes back.
+    Lose(usize),
+    /// The host kills a node's store.
+    KillStore(usize),
+    /// The host kills a node's init.
+    KillInit(usize),
     LoseFrames,
     Cancel,
 }
@@ -104,6 +122,52 @@ impl Injector {
         let network = &self.fleet.network;
         match scenario {
             Scenario::NoFailures => {}
+            Scenario::Night { seconds, has_bug } => {
+                self.inflict_a_night(Duration::from_secs(seconds), has_bug).await
+            }
+            Scenario::Replacement => {
+                self.await_phase(Phase::Loading).await;
+                match self.chance(0.3) {
+                    true => {
+                        self.await_phase(if self.chance(0.5) { Phase::Healing } else { Phase::Reading }).await
+                    }
+                    false => sleep(self.up_to(14)).await,
+                }
+                let node = network.state().rng.random_range(0..NODES);
+                let reboot = Failure::Reboot(node, AGENT_LEASE_TTL + self.up_to(10), SurvivingState::Nothing);
+                tokio::spawn(self.clone().inflict(if self.chance(0.5) {
+                    reboot
+                } else {
+                    Failure::Lose(node)
+                }));
+                while read(&self.fleet.store, &agent::LOST_NODES).is_none() {
+                    network.after_messages(1).await;
+                }
+                let phase = *[Phase::Reading, Phase::Saving, Phase::Replacing]
+                    .choose(&mut network.state().rng)
+                    .unwrap();
+                while self.fleet.oracle.phase() < phase {
+                    network.after_messages(1).await;
+                }
+                let messages = network.state().rng.random_range(1..150);
+                network.after_messages(messages).await;
+                let any = self.live_roles(None).into_iter().choose(&mut network.state().rng);
+                let role =
+                    self.fleet.oracle.leader(RoleKind::Controller).filter(|_| self.chance(0.6)).or(any);
+                self.clone().inflict(Failure::Kill(role.unwrap())).await;
+
+                while read(&self.fleet.store, &crate::segments::ENDED).is_none() {
+                    sleep(Duration::from_millis(100)).await;
+                }
+                sleep(Duration::from_secs(4)).await;
+                let machine = self.await_leaders_machine().await;
+                self.inflict(Failure::Lose(machine)).await;
+            }
+            Scenario::CrashBeforeReplacement => {
+                self.await_leaders_machine().await;
+                self.crash_once(1).await;
+                self.inflict(Failure::Reboot(0, AGENT_LEASE_TTL, SurvivingState::Nothing)).await;
+            }
             Scenario::UnnoticedRestore => {
                 let machine = network.state().rng.random_range(0..MACHINES);
                 self.fleet.hosts()[machine].has_lost_commit = true;
@@ -239,6 +303,14 @@ impl Injector {
         network.change(|state| state.late_injection = LateInjection::None);
     }
 
+    /// Crashes a node's store as soon as it runs.
+    pub async fn crash_once(self: &Arc<Self>, node: usize) {
+        while !self.fleet.hosts()[node].node.as_ref().is_some_and(Node::is_running) {
+            sleep(Duration::from_millis(50)).await;
+        }
+        self.clone().inflict(Failure::CrashNode(node)).await;
+    }
+
     async fn kill_in_turn(&self, kind: RoleKind) {
         for name in self.live_roles(Some(kind)) {
             self.fleet.end_process(&name, "it was killed");
@@ -272,7 +344,7 @@ impl Injector {
         self.fleet.network.after_messages(messages).await;
     }
 
-    async fn await_phase(&self, phase: Phase) {
+    pub async fn await_phase(&self, phase: Phase) {
         while self.fleet.oracle.phase() < phase {
             sleep(Duration::from_millis(10)).await;
         }
@@ -292,7 +364,7 @@ impl Injector {
         }
     }
 
-    fn live_roles(&self, kind: Option<RoleKind>) -> Vec<RoleName> {
+    pub fn live_roles(&self, kind: Option<RoleKind>) -> Vec<RoleName> {
         let state = self.fleet.network.state();
         let live = state.processes.iter().filter(|(_, process)| process.ended.is_none());
         live.filter(|(_, process)| kind.is_none_or(|kind| process.role.kind == kind))
@@ -300,11 +372,11 @@ impl Injector {
             .collect()
     }
 
-    fn chance(&self, probability: f64) -> bool {
+    pub fn chance(&self, probability: f64) -> bool {
         self.fleet.network.state().rng.random_bool(probability)
     }
 
-    fn up_to(&self, seconds: u64) -> Duration {
+    pub fn up_to(&self, seconds: u64) -> Duration {
         Duration::from_millis(self.fleet.network.state().rng.random_range(100..seconds * 1000))
     }
 
@@ -337,7 +409,7 @@ impl Injector {
         }
     }
 
-    async fn inflict(self: Arc<Self>, failure: Failure) {
+    pub async fn inflict(self: Arc<Self>, failure: Failure) {
         let (fleet, network) = (&self.fleet, &self.fleet.network);
         network.log(format!("FAILURE {failure:?}"));
         let link = |machine: usize| network.state().links[machine];
@@ -389,6 +461,24 @@ impl Injector {
                     node.crash(network.now());
                     fleet.oracle.note_crash(machine);
                 }
+            }),
+            Failure::Lose(machine) => {
+                let name = fleet.machine(machine).name;
+                fleet.power_off(machine, SurvivingState::Nothing);
+                sleep(AGENT_LEASE_TTL).await;
+                at_once(network.store.delete(&Machine::ALL.key(name)));
+            }
+            Failure::KillStore(machine) => fleet.change_host(machine, |host| {
+                host.node
+                    .iter_mut()
+                    .filter(|node| node.is_running())
+                    .for_each(|node| node.kill_store(network.now()))
+            }),
+            Failure::KillInit(machine) => fleet.change_host(machine, |host| {
+                host.node
+                    .iter_mut()
+                    .filter(|node| node.exists())
+                    .for_each(|node| node.renew(SurvivingState::Disk))
             }),
             Failure::LoseFrames => {
                 let record = &mut *self.record.lock();

@@ -367,8 +367,10 @@ impl Fleet {
                 self.network
                     .log(format!("{caller} recreates the node of m{index} (keeps its disk: {keeps_disk})"));
                 self.change_host(index, |host| {
-                    host.node =
-                        host.node.take().filter(Node::exists).or(Some(Node::new(SurvivingState::Node)))
+                    host.node
+                        .iter_mut()
+                        .filter(|node| !node.exists())
+                        .for_each(|node| node.renew(SurvivingState::Node))
                 });
                 Value::Null
             }

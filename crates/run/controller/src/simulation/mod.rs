@@ -10,6 +10,7 @@
 mod failures;
 mod fleet;
 mod network;
+mod nights;
 mod nodes;
 mod oracle;
 mod roles;
@@ -54,7 +55,7 @@ const KINDS: [&str; 12] = [
     "disk-error",
     "connection-reset",
 ];
-/// In simulated time. The load is planned to last 90 s at most.
+/// In simulated time. Only a night's load is planned to last over 90 s.
 const RUN_LIMIT: Duration = Duration::from_secs(900);
 
 #[derive(Debug, PartialEq)]
@@ -63,6 +64,8 @@ struct Outcome {
     verdict: Option<Verdict>,
     reasons: Vec<String>,
     violations: usize,
+    /// How many clusters an incident ended.
+    segments: usize,
     /// Every placement after the first.
     placements: Vec<Placement>,
     lasted: Duration,
@@ -143,7 +146,11 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
             .values()
             .any(|one| one.role.kind == RoleKind::Controller && one.ended.is_none())
     };
-    let limit = if scenario == Scenario::LongFinalReads { RUN_LIMIT * 5 } else { RUN_LIMIT };
+    let limit = match scenario {
+        Scenario::LongFinalReads => RUN_LIMIT * 5,
+        Scenario::Night { .. } => fleet.plan.workload.duration + RUN_LIMIT * 5,
+        _ => RUN_LIMIT,
+    };
     while fleet.oracle.result_machine().is_none() && has_controller() {
         sleep(Duration::from_millis(100)).await;
         fleet.oracle.first_violation().map_or(Ok(()), Err)?;
@@ -151,7 +158,7 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
             return Err(format!("liveness: the run is still in {:?} after {limit:?}", fleet.oracle.phase()));
         }
     }
-    let (mut verdict, mut reasons, mut violations) = (None, Vec::new(), 0);
+    let (mut verdict, mut reasons, mut violations, mut segments) = (None, Vec::new(), 0, 0);
     if let Some(machine) = fleet.oracle.result_machine() {
         let run_dir = RunDir::at(fleet.run_folder(machine));
         let files = run_dir.facts().and_then(|facts| Ok((facts, run_dir.result()?)));
@@ -162,6 +169,7 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
             .map_or(Ok(()), Err)?;
         verdict = Some(result.run_verdict.verdict());
         violations = result.run_verdict.violations().len();
+        segments = result.segments.len();
         reasons = result.run_verdict.reasons().iter().map(|reason| reason.why.clone()).collect();
     }
     let (lasted, takeovers) = (network.now().since(Time(0)), fleet.oracle.leaders().saturating_sub(2));
@@ -172,6 +180,7 @@ async fn run(network: Arc<Network>, plan: Plan, scenario: Scenario) -> Result<Ou
         verdict,
         reasons,
         violations,
+        segments,
         placements,
         lasted,
         launches,
@@ -254,6 +263,19 @@ fn a_run_without_failures_passes_and_replaces_no_role() {
 #[test]
 fn a_run_passes_through_one_failure_at_a_time() {
     simulate_all(Scenario::OneAtATime, seeds(), passed);
+}
+
+#[test]
+fn a_run_passes_on_a_fresh_cluster_whichever_role_or_machine_is_lost_during_the_replacement() {
+    simulate_all(Scenario::Replacement, half_the_seeds(), |outcome| passed(outcome) && outcome.segments == 1);
+}
+
+#[test]
+fn no_fresh_cluster_hides_a_crash_of_the_last() {
+    let is_found = |outcome: &Outcome| {
+        outcome.reasons.iter().any(|why| why.starts_with("in segment 1") && why.contains("n2 crashed"))
+    };
+    simulate_all(Scenario::CrashBeforeReplacement, few_seeds(), is_found);
 }
 
 #[test]

@@ -74,6 +74,8 @@ pub struct Node {
     pub state: State,
     /// When the store crashed by itself.
     pub crashes: Vec<Time>,
+    /// When its host killed it.
+    host_kills: Vec<Time>,
     clock: Clock,
     clock_rate: i32,
     is_resetting: bool,
@@ -95,6 +97,7 @@ impl Node {
             surviving,
             state,
             crashes,
+            host_kills: Vec::new(),
             clock,
             clock_rate,
             is_resetting,
@@ -169,16 +172,32 @@ impl Node {
         self.crashes.push(now);
     }
 
+    pub fn kill_store(&mut self, now: Time) {
+        self.state = State::Exited("SIGKILL".into());
+        self.host_kills.push(now);
+    }
+
+    /// Ends or recreates the node. Its machine remembers its exits.
+    pub fn renew(&mut self, surviving: SurvivingState) {
+        let Node { crashes, host_kills, .. } = std::mem::replace(self, Node::new(surviving));
+        (self.crashes, self.host_kills) = (crashes, host_kills);
+    }
+
     pub fn status(&self, now: Time) -> Status {
         let exit = |at: &Time| Exit {
             age: now.since(*at),
             ..Exit::new(at.0 as u64, ExitStatus::Signal("SIGSEGV".into()))
         };
+        let kill = |at| Exit {
+            status: ExitStatus::Signal("SIGKILL".into()),
+            outside_signal: results::OutsideSignal::Seen,
+            ..exit(at)
+        };
         Status {
             state: self.state.clone(),
-            unplanned_exits: self.crashes.len() as u32,
+            unplanned_exits: (self.crashes.len() + self.host_kills.len()) as u32,
             log_error: None,
-            recent_exits: self.crashes.iter().map(exit).collect(),
+            recent_exits: self.crashes.iter().map(exit).chain(self.host_kills.iter().map(kill)).collect(),
             has_pending_exit: false,
             is_terminating: false,
             stop_delay: Default::default(),

@@ -381,7 +381,8 @@ fn check_confirmed(truth: &mut Truth, injection: &Injection) {
     let found = |(at, node, found): &(Time, usize, Effect)| {
         *found == effect && nodes.contains(node) && (begun.0..=last).contains(&at.0)
     };
-    let was_probed = truth.probes.iter().any(found);
+    let was_probed =
+        truth.probes[truth.probes.partition_point(|(at, ..)| at.0 < begun.0)..].iter().any(found);
     truth.require(was_probed, || {
         format!("probes: {injection} at {begun:?} is confirmed, but no probe found it")
     });

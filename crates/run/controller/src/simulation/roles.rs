@@ -237,7 +237,7 @@ impl Process {
     }
 
     async fn serve_as_checker(&self, context: RoleContext) -> Result<()> {
-        let folder = context.folder.clone();
+        let (folder, pieces) = (context.folder.clone(), Mutex::new(live_check::Pieces::default()));
         // Only the first checker finds it, since the record is lost before any other reads it.
         if self.record.lock().flaw == Some(Flaw::Violation) && self.role.number == 0 {
             let (key, explanation) = ("k0".to_owned(), "a write is missing".to_owned());
@@ -265,10 +265,11 @@ impl Process {
                 Ok(Vec::from_iter((!live.contains(&0)).then_some(write)))
             })
             .on(move |checker, piece: live_check::Conclude| {
-                let folder = folder.clone();
+                let (folder, assembly) = (folder.clone(), pieces.lock().add(piece));
                 async move {
-                    let Assembly::Whole(questions) = live_check::Pieces::default().add(piece)? else {
-                        unreachable!("a short run's questions fit in one piece")
+                    let questions = match assembly? {
+                        Assembly::Wants(number) => return Ok(Some(number)),
+                        Assembly::Whole(questions) => questions,
                     };
                     sleep(Duration::from_millis(300)).await;
                     ensure!(checker.record.lock().is_sealed, "the record is not sealed");
@@ -286,9 +287,8 @@ impl Process {
         use verdict::{Service, Wait};
         let plan = &self.fleet.plan;
         let answer = |wait: &Interval| {
-            let mut sent =
-                Vec::from_iter(requests.iter().filter(|(at, _)| (wait.from.0..wait.until.0).contains(&at.0)));
-            sent.sort_by_key(|(at, _)| at.0);
+            let place = |time: Time| requests.partition_point(|(at, _)| at.0 < time.0);
+            let sent = &requests[place(wait.from)..place(wait.until).max(place(wait.from))];
             let attempts = Vec::from_iter(sent.iter().take_while(|(_, ok)| !ok).map(|(at, _)| *at));
             let wait =
                 Wait { first_success: sent.get(attempts.len()).map(|it| it.0), edge_success: None, attempts };
@@ -296,8 +296,9 @@ impl Process {
                 plan.store.provisioned().map(Service::Node).chain([Service::Writes, Service::Reads]);
             services.map(|service| (service, wait.clone())).collect()
         };
-        let sending =
-            requests.iter().map(|&(from, _)| Interval { from, until: from + plan.workload.timeout });
+        let stretches = requests.chunk_by(|(one, _), (next, _)| next.since(*one) <= plan.workload.timeout);
+        let sending = stretches
+            .map(|sent| Interval { from: sent[0].0, until: sent[sent.len() - 1].0 + plan.workload.timeout });
         verdict::ServiceAnswers { waits: waits.iter().map(answer).collect(), sending: sending.collect() }
     }
 
@@ -307,7 +308,8 @@ impl Process {
         analysis.unread = self.unread_keys(questions.healed).len() as u64;
         let record = self.record.lock();
         let had_request = |asked: &Interval| {
-            record.outstanding.iter().any(|span| span.from.0 < asked.until.0 && asked.from.0 < span.until.0)
+            let first = record.outstanding.partition_point(|span| span.until.0 <= asked.from.0);
+            record.outstanding.get(first).is_some_and(|span| span.from.0 < asked.until.0)
         };
         analysis.had_request = questions.intervals.iter().map(had_request).collect();
         analysis.service = self.service(&record.requests, &questions.waits);

@@ -12,7 +12,7 @@ use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::{FaultKind, Plan};
 use results::Harm;
-use results::event_log::{EventLog, Hazard, LogError, ProcessEvent, RunEvent};
+use results::event_log::{EventLog, Hazard, IncidentKind, LogError, ProcessEvent, RunEvent};
 use results::journal::Nodes;
 use sandbox::{Condition, Exit, State, Status};
 use tokio::time::{Instant, timeout};
@@ -136,6 +136,13 @@ impl Failures {
         let Bounds { earliest, latest } = self.cluster.now();
         let during = Interval { from: before(earliest, asked.elapsed()), until: latest };
         let is_awaited = self.has_unrecovered_stop() || !self.nodes_with(|_| true).is_empty();
+        for (node, killed) in self.timeline.lock().unrecovered_host_kills(during.from) {
+            let incident =
+                RunEvent::incident(IncidentKind::NodeKilled, format!("{node} was killed by its host"));
+            // A new nemesis may never have seen the node.
+            let from = if killed.from == Time(i64::MIN) { killed.until } else { killed.from };
+            self.log.append(Interval { from, until: latest }, incident);
+        }
         self.append(during, ProcessEvent::StoreReady { is_changing });
         if is_awaited {
             self.flush_or_warn().await;

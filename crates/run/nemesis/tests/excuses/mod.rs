@@ -186,7 +186,7 @@ async fn a_sigterm_from_the_host_may_explain_an_exit_code_but_no_abort() {
         nemesis.until(|progress| progress.done).await;
         run.model.facts().exit(N1, status.clone());
         run.model.facts().exits.get_mut(&N1).unwrap()[0].0.outside_signal = results::OutsideSignal::Seen;
-        assert_eq!(nemesis.nemesis.poll_exits().await.count, 1);
+        assert_eq!(nemesis.nemesis.poll_exits().await.count, u64::from(!may_be_from_the_host));
         assert_eq!(run.timeline().exits()[0].answer.may_be_from_the_host(), may_be_from_the_host, "{status}");
     }
 }
