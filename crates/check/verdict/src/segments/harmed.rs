@@ -76,8 +76,8 @@ pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Option<Vec<Strin
 /// duration, and every fault of the plan.
 fn as_if_planned(facts: &Facts) -> Facts {
     let mut facts = facts.clone();
-    facts.plan.workload.duration =
-        facts.load.and_then(|load| Some(load.end?.since(load.start))).unwrap_or_default();
+    let lasted = facts.load.and_then(|load| Some(load.end?.since(load.start))).unwrap_or_default();
+    facts.plan.workload.duration = lasted.saturating_sub(facts.uncounted());
     (facts.plan.faults.kinds, facts.plan.faults.scripts) = Default::default();
     facts
 }

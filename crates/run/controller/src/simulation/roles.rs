@@ -304,7 +304,8 @@ impl Process {
 
     /// The analysis of a legal history, with true answers to `questions`. So only the run's facts can prevent a pass.
     fn analysis(&self, questions: &Questions) -> Result<String> {
-        let mut analysis = Analysis::none(&CheckConfig::of(&self.fleet.plan), questions);
+        let run_spec = read(&self.fleet.store, &crate::RunSpec::KEY).expect("the run has begun");
+        let mut analysis = Analysis::none(&CheckConfig::of(&run_spec.plan), questions);
         analysis.unread = self.unread_keys(questions.healed).len() as u64;
         let record = self.record.lock();
         let had_request = |asked: &Interval| {
