@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddrV4;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Context;
 use blake3::Hash;
@@ -18,11 +19,15 @@ use rpc::Request;
 use sandbox::health::Report;
 use sandbox::{Action, Condition, Evidence, Peer, Rule, Status};
 use tokio::fs::File;
+use tokio::sync::Semaphore;
 
 use crate::archive;
 use crate::request::*;
 use crate::transfer::{Keep, Transfer, TransferRequest};
 use crate::{Bundle, RelativePath};
+
+/// Each call at once takes a connection. Beyond those that [`rpc::Client`] keeps open, each also takes a TLS handshake.
+const MAX_NODE_QUERIES: usize = 24;
 
 #[derive(Clone)]
 pub struct Agent {
@@ -31,13 +36,25 @@ pub struct Agent {
     client: rpc::Client,
     run: RunId,
     command: Option<Command>,
+    /// Limit the queries that a node answers, and apart from them those that the agent does, which must not wait for a node.
+    node_queries: Arc<Semaphore>,
+    survival_queries: Arc<Semaphore>,
 }
 
 impl Agent {
     /// A role passes `context.access` and `context.run`. The client connects on the first call.
     pub fn new(access: &Access, run: &RunId, machine: &Machine) -> Self {
         let client = access.dialer.client(machine.agent.clone());
-        Self { access: access.clone(), machine: machine.clone(), client, run: run.clone(), command: None }
+        let [node_queries, survival_queries] = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_NODE_QUERIES)));
+        Self {
+            access: access.clone(),
+            machine: machine.clone(),
+            client,
+            run: run.clone(),
+            command: None,
+            node_queries,
+            survival_queries,
+        }
     }
 
     /// Fences the caller's predecessors. Once the agent has received any call from this handle, it has
@@ -113,10 +130,12 @@ impl Agent {
 
     /// Unlike [`statuses`](Self::statuses), it does not wait while another node is acted on.
     pub async fn status(&self, node: NodeId) -> anyhow::Result<Status> {
+        let _turn = self.node_queries.acquire().await?;
         self.ask(StatusOf(node)).await
     }
 
     pub async fn take_trace(&self, node: NodeId) -> anyhow::Result<Vec<sandbox::Traced>> {
+        let _turn = self.node_queries.acquire().await?;
         self.ask(TakeTrace(node)).await
     }
 
@@ -140,6 +159,7 @@ impl Agent {
     /// What the machine still has of `node`. The agent answers without waiting for other requests, so a
     /// timeout means that the machine is unreachable.
     pub async fn surviving_state(&self, node: NodeId) -> anyhow::Result<SurvivingState> {
+        let _turn = self.survival_queries.acquire().await?;
         Self { command: None, ..self.clone() }.ask(SurvivingStateOf(node)).await
     }
 

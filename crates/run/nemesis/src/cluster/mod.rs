@@ -46,7 +46,7 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Replaces every rule in force.
     async fn set_network(&self, rules: &[Rule]) -> Result<()>;
-    /// Probes whether packets are dropped, delayed or delivered as these rules say, between all pairs of nodes.
+    /// Probes whether packets are dropped, delayed or delivered as these rules say.
     async fn probe_network(&self, rules: &[Rule]) -> Result<Vec<Evidence>>;
 
     /// The groups of replicas, busiest first. The caller bounds the wait.
