@@ -94,14 +94,23 @@ pub enum Party {
     Replicas,
     /// The leaders of all shards, but for the node.
     Leaders,
+    /// The nodes that lead no shard, but for the node.
+    Followers,
+    /// One of those, at random.
+    Bystander,
+    /// All nodes but the node.
+    Others,
 }
 
 impl Party {
-    const SUFFIXES: [(Party, &str); 4] = [
+    const SUFFIXES: [(Party, &str); 7] = [
         (Party::Node, "node"),
         (Party::Peer, "peer"),
         (Party::Replicas, "replicas"),
         (Party::Leaders, "leaders"),
+        (Party::Followers, "followers"),
+        (Party::Bystander, "bystander"),
+        (Party::Others, "others"),
     ];
 
     /// The event and the party that `name` stands for.

@@ -32,7 +32,7 @@ mod episode {
     mod harm;
     mod incidents;
     pub mod load_end;
-    mod node_event;
+    pub mod node_event;
     mod readiness;
     mod recovery;
     mod recovery_window;

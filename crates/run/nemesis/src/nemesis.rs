@@ -281,7 +281,7 @@ impl Nemesis {
         if !self.executor.plan.faults.kinds.is_empty() {
             self.executor.finishing.run_until_cancelled(self.executor.shards()).await;
         }
-        past.events.begin(&*self.executor.cluster, &self.executor.all()).await;
+        past.events.begin(&self.executor).await;
         loop {
             self.inject_faults(load.start, &end, past).await?;
             if self.executor.given_up.initialized() {

@@ -1,5 +1,6 @@
 //! What provoked an event, judged only by what the nemesis had just done to its node.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -68,6 +69,7 @@ pub(super) struct Disturbances {
 
 #[derive(Clone, Debug, PartialEq)]
 struct Disturbance {
+    kind: FaultKind,
     /// The nodes that get errors while the fault is in force.
     failing: Nodes,
     injection: Interval,
@@ -86,6 +88,7 @@ impl Disturbances {
             let (kind, healed) = (injection.fault.kind(), injection.healed_at.unwrap_or(window.until));
             let is_failing = kind.fails_disk_requests() || kind == FaultKind::ConnectionReset;
             self.faults.push(Disturbance {
+                kind,
                 failing: if is_failing { injection.nodes() } else { Nodes::new() },
                 // A trigger is armed long before it fires.
                 injection: around(Time(begun.0.max(window.from.0 - nanos(REACTION_TIME))), window.from),
@@ -142,7 +145,18 @@ impl Disturbances {
     }
 
     pub fn is_calm_at(&self, at: Time) -> bool {
-        !self.faults.iter().any(|fault| contains(Interval { until: fault.recovered, ..fault.injection }, at))
+        self.faults_at(at).next().is_none()
+    }
+
+    pub fn kinds_at(&self, at: Time) -> BTreeSet<FaultKind> {
+        self.faults_at(at).map(|fault| fault.kind).collect()
+    }
+
+    /// The faults that are in force, or have just been.
+    fn faults_at(&self, at: Time) -> impl Iterator<Item = &Disturbance> {
+        self.faults
+            .iter()
+            .filter(move |fault| contains(Interval { until: fault.recovered, ..fault.injection }, at))
     }
 
     pub fn calm_in(&self, Interval { from, until }: Interval) -> Duration {

@@ -29,11 +29,15 @@ pub(super) struct Links(BTreeMap<String, BTreeMap<String, Link>>);
 struct Link {
     count: u32,
     total_gap_ms: u64,
+    /// How many of those times one node had both.
+    #[serde(default)]
+    on_one_node: u32,
 }
 
 impl Link {
     fn add(&mut self, other: Link) {
         self.count = self.count.saturating_add(other.count);
+        self.on_one_node = self.on_one_node.saturating_add(other.on_one_node);
         self.total_gap_ms = self.total_gap_ms.saturating_add(other.total_gap_ms);
     }
 }
@@ -59,12 +63,17 @@ impl Links {
                 let window =
                     if is_own && own <= SAME_NODE_EVENTS { SAME_NODE_WINDOW } else { ANY_NODE_WINDOW };
                 if gap <= window && followed.insert(earlier.kind) {
-                    let link = Link { count: 1, total_gap_ms: gap.as_millis() as u64 };
+                    let link =
+                        Link { count: 1, total_gap_ms: gap.as_millis() as u64, on_one_node: is_own.into() };
                     links.entry(earlier.kind.to_owned()).or_default().add(link);
                 }
             }
             keep_likeliest(links);
         }
+    }
+
+    pub fn on_one_node(&self, earlier: &str, later: &str) -> u64 {
+        self.0.get(later).and_then(|links| links.get(earlier)).map_or(0, |link| link.on_one_node.into())
     }
 
     pub fn merge(&mut self, other: Links) {

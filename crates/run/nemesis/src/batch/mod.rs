@@ -258,7 +258,7 @@ impl BatchRun<'_, '_> {
         episode.leader_changes = executor.leaders.take_changes();
         // What provoked an event can be told only once every episode of the batch is known.
         if is_last {
-            self.past.events.describe(&*executor.cluster, &executor.all(), &mut episode).await;
+            self.past.events.describe(executor, &mut episode).await;
         }
         journal::write_episode(&executor.store, number, &episode).await?;
         for injection in &episode.faults {

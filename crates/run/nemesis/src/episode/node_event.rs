@@ -1,17 +1,19 @@
 //! Waits for the events that occur at a node, and names the nodes that steps can then fall on.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use adapters::Shard;
 use futures::future::select_all;
 use history::NodeId;
 use plan::{Occurrence, Party};
-use results::events::{LEADER_CHANGE, PLACEMENT_CHANGE};
+use results::events::{LEADER_CHANGE, LOG_LINES, PLACEMENT_CHANGE, is_file_operation};
 use results::journal::Nodes;
 use sandbox::{Action, Reaction, Trigger, When};
 use tokio::time::sleep;
 
 use crate::executor::Executor;
+use crate::observe::leaders::{moved_replica, new_leader};
 
 const FIRING_WAIT: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(3);
@@ -30,6 +32,7 @@ pub(super) struct Found {
     peer: Option<NodeId>,
     replicas: Nodes,
     leaders: Nodes,
+    others: Nodes,
 }
 
 impl Found {
@@ -53,7 +56,8 @@ impl Found {
             named.into_iter().chain(shard.and_then(|shard| shard.leader)).chain(replicas.first().copied());
         let leaders =
             shards.iter().filter_map(|shard| shard.leader).filter(|leader| *leader != node).collect();
-        Found { node, kind, text, peer: candidates.into_iter().find(|peer| *peer != node), replicas, leaders }
+        let (peer, others) = (candidates.into_iter().find(|peer| *peer != node), all - &[node].into());
+        Found { node, kind, text, peer, replicas, leaders, others }
     }
 
     pub fn nodes(&self, party: Party) -> Nodes {
@@ -62,6 +66,14 @@ impl Found {
             Party::Peer => self.peer.into_iter().collect(),
             Party::Replicas => self.replicas.clone(),
             Party::Leaders => self.leaders.clone(),
+            Party::Followers => &self.others - &self.leaders,
+            Party::Bystander => {
+                let rank = |node: &NodeId| {
+                    BuildHasherDefault::<DefaultHasher>::default().hash_one((&self.text, node))
+                };
+                self.nodes(Party::Followers).into_iter().min_by_key(rank).into_iter().collect()
+            }
+            Party::Others => self.others.clone(),
         }
     }
 }
@@ -129,6 +141,12 @@ fn named_in<'a>(text: &'a str, all: &'a Nodes) -> impl Iterator<Item = NodeId> +
     })
 }
 
+/// Whether the events of this `kind` name their peer. A masked address can't be told from any other number.
+pub(crate) fn names_a_node(kind: &str) -> bool {
+    !kind.starts_with(LOG_LINES) && !is_file_operation(kind)
+        || named_in(&kind.replace('#', "1"), &[NodeId(0)].into()).next().is_some()
+}
+
 /// Surveys the shards until one has a change of this kind.
 pub(super) async fn shard_change(executor: &Executor, on: &Occurrence) -> Found {
     executor.leaders.survey().await.ok();
@@ -139,21 +157,22 @@ pub(super) async fn shard_change(executor: &Executor, on: &Occurrence) -> Found 
         let now = executor.leaders.last_known();
         if let Some(found) = before.iter().zip(&now).find_map(|(old, new)| change(on, old, new)) {
             let leaders = now.iter().filter_map(|shard| shard.leader).filter(|leader| *leader != found.node);
-            return Found { leaders: leaders.collect(), ..found };
+            return Found {
+                leaders: leaders.collect(),
+                others: &executor.all() - &[found.node].into(),
+                ..found
+            };
         }
         before = now;
     }
 }
 
 fn change(on: &Occurrence, old: &Shard, new: &Shard) -> Option<Found> {
-    let [were, are]: [Nodes; 2] = [old, new].map(|shard| shard.nodes.iter().copied().collect());
     let (kind, node, peer) = match on {
-        Occurrence::LeaderChange => {
-            (LEADER_CHANGE, new.leader.filter(|_| new.leader != old.leader)?, Some(old.leader?))
-        }
-        _ => (PLACEMENT_CHANGE, *are.difference(&were).chain(were.difference(&are)).next()?, new.leader),
+        Occurrence::LeaderChange => (LEADER_CHANGE, new_leader(old, new)?, old.leader),
+        _ => (PLACEMENT_CHANGE, moved_replica(old, new)?, new.leader),
     };
-    Some(Found::new(node, kind.to_owned(), kind.to_owned(), peer, &[], &are))
+    Some(Found::new(node, kind.to_owned(), kind.to_owned(), peer, &[], &new.nodes.iter().copied().collect()))
 }
 
 #[cfg(test)]
@@ -185,6 +204,17 @@ mod tests {
                 expected
             );
         }
+    }
+
+    #[test]
+    fn a_bystander_is_neither_the_node_nor_a_leader_and_varies_with_the_event() {
+        let (all, shards) = ((0..6).map(NodeId).collect(), [shard([0, 1, 2], 1), shard([3, 4, 5], 5)]);
+        let found =
+            |slot: u32| Found::new(NodeId(0), String::new(), format!("moving {slot}"), None, &shards, &all);
+        let bystanders: Vec<_> = (0..40).flat_map(|slot| found(slot).nodes(Party::Bystander)).collect();
+        assert_eq!((bystanders.len(), Nodes::from_iter(bystanders)), (40, [2, 3, 4].map(NodeId).into()));
+        assert_eq!(found(0).nodes(Party::Others), (1..6).map(NodeId).collect());
+        assert!(names_a_node("log: adding a replica on node #") && !names_a_node("log: moving slot #"));
     }
 
     #[test]

@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
 use results::events::{Sighting, Trace};
-use results::journal::{Episode, Nodes};
+use results::journal::Episode;
 use sandbox::Traced;
 use tokio::time::timeout;
 
-use crate::cluster::Cluster;
+use crate::executor::Executor;
 
 /// A kind is rare until it has occurred in this many episodes. The journal lists only the rare ones, which bounds it.
 const RARE_EPISODES: u32 = 8;
@@ -25,7 +25,7 @@ const MAX_KINDS: usize = 1024;
 const TRACED_EPISODES: u32 = 128;
 const TRACED_SHARE: u32 = 32;
 /// Of a longer trace only the end is kept.
-const MAX_ENTRIES: usize = 1500;
+const MAX_ENTRIES: usize = 2500;
 const MAX_TRACED_KINDS: usize = 192;
 const TRACE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -46,16 +46,16 @@ struct Tally {
 
 impl EventTally {
     /// Discards what the nodes did before the load.
-    pub async fn begin(&mut self, cluster: &dyn Cluster, nodes: &Nodes) {
-        collect(cluster, nodes).await;
-        let now = cluster.now().latest;
+    pub async fn begin(&mut self, executor: &Executor) {
+        collect(executor).await;
+        let now = executor.cluster.now().latest;
         self.watched = Some(Interval { from: now, until: now });
     }
 
     /// Gives `episode` the events since the last call.
-    pub async fn describe(&mut self, cluster: &dyn Cluster, nodes: &Nodes, episode: &mut Episode) {
-        let events = collect(cluster, nodes).await;
-        let until = cluster.now().latest;
+    pub async fn describe(&mut self, executor: &Executor, episode: &mut Episode) {
+        let events = collect(executor).await;
+        let until = executor.cluster.now().latest;
         let earlier = self.watched.unwrap_or(Interval { from: episode.began, until: episode.began });
         self.watched = Some(Interval { until, ..earlier });
         self.episodes += 1;
@@ -99,7 +99,8 @@ impl Tally {
 }
 
 /// In order of time. Times on different nodes are comparable only to within a round trip.
-async fn collect(cluster: &dyn Cluster, nodes: &Nodes) -> Vec<(Time, NodeId, Traced)> {
+async fn collect(executor: &Executor) -> Vec<(Time, NodeId, Traced)> {
+    let (cluster, nodes) = (&executor.cluster, executor.all());
     let ask = async |&node: &NodeId| {
         let trace = timeout(TRACE_TIMEOUT, cluster.take_trace(node)).await.ok().and_then(Result::ok);
         let now = cluster.now().latest;
@@ -107,6 +108,9 @@ async fn collect(cluster: &dyn Cluster, nodes: &Nodes) -> Vec<(Time, NodeId, Tra
         trace.unwrap_or_default().into_iter().map(dated).collect::<Vec<_>>()
     };
     let mut events = join_all(nodes.iter().map(ask)).await.concat();
+    for Sighting { at, node, kind, count } in executor.leaders.take_sightings() {
+        events.push((at, node, Traced { kind: kind.to_owned(), age: Duration::ZERO, count }));
+    }
     events.sort_by_key(|(at, ..)| at.0);
     events
 }

@@ -10,6 +10,7 @@ use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::Plan;
 use results::event_log::Roles;
+use results::events::{LEADER_CHANGE, PLACEMENT_CHANGE, Sighting};
 use results::journal::{LeaderChange, Nodes};
 use tokio::time::{sleep, timeout};
 
@@ -35,6 +36,8 @@ struct State {
     /// The shards, each with its last known leader.
     shards: Vec<Shard>,
     changes: Vec<LeaderChange>,
+    /// The changes of leader and of placement, as events of the node that each concerns.
+    sightings: Vec<Sighting<'static>>,
     /// The latest values of `shards`, oldest first, each from the first survey that found it to the last.
     surveys: VecDeque<(Interval, Vec<Shard>)>,
     /// By shard, the last survey that named a leader.
@@ -49,6 +52,7 @@ impl Leaders {
         let state = State {
             shards: vec![whole],
             changes: Vec::new(),
+            sightings: Vec::new(),
             surveys: VecDeque::new(),
             named_at: BTreeMap::new(),
             led_until: BTreeMap::new(),
@@ -88,7 +92,14 @@ impl Leaders {
         if state.surveys.len() > MAX_SURVEYS {
             state.surveys.pop_front();
         }
-        state.shards = known;
+        let before = std::mem::replace(&mut state.shards, known);
+        if before.len() == shards.len() && state.sightings.len() < MAX_CHANGES {
+            for (old, new) in before.iter().zip(&shards) {
+                let moved = moved_replica(old, new).map(|node| (node, PLACEMENT_CHANGE));
+                let change = moved.or(new_leader(old, new).map(|node| (node, LEADER_CHANGE)));
+                state.sightings.extend(change.map(|(node, kind)| Sighting { at, node, kind, count: 1 }));
+            }
+        }
         Ok(shards)
     }
 
@@ -149,6 +160,21 @@ impl Leaders {
     pub fn take_changes(&self) -> Vec<LeaderChange> {
         std::mem::take(&mut self.state.lock().changes)
     }
+
+    pub fn take_sightings(&self) -> Vec<Sighting<'static>> {
+        std::mem::take(&mut self.state.lock().sightings)
+    }
+}
+
+pub(crate) fn new_leader(old: &Shard, new: &Shard) -> Option<NodeId> {
+    new.leader.filter(|leader| old.leader.is_some_and(|old| old != *leader))
+}
+
+/// A node that has joined the shard, or else one that has left it.
+pub(crate) fn moved_replica(old: &Shard, new: &Shard) -> Option<NodeId> {
+    let only_in =
+        |one: &Shard, other: &Shard| one.nodes.iter().copied().find(|node| !other.nodes.contains(node));
+    only_in(new, old).or(only_in(old, new))
 }
 
 fn possible_leaders(shard: &Shard) -> Vec<NodeId> {

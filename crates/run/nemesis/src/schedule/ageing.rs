@@ -14,7 +14,8 @@ use rand_chacha::ChaCha8Rng;
 use results::journal::{Episode, Origin};
 
 use super::draw::duration;
-use super::{Scheduler, Situation, Turn};
+use super::transitions::SCRIPT_NAME;
+use super::{Scheduler, Situation, Turn, damages_a_disk};
 use crate::faults::log_uniform;
 
 const KINDS: [FaultKind; 4] = [FaultKind::Partition, FaultKind::Kill, FaultKind::LinkHold, FaultKind::Pause];
@@ -98,10 +99,27 @@ impl<'a, S> Ageing<'a, S> {
     }
 }
 
+/// A store moves data off an absent node, and an episode that aims at moves takes all the nodes. So the two are one episode.
+fn laid_over(absence: Turn, mut turn: Turn) -> Turn {
+    let Some(role) = turn.script.roles.keys().next().cloned() else { return absence };
+    let rename =
+        |names: &Names| if names.0 == [Names::REST] { names.clone() } else { Names(vec![role.clone()]) };
+    let steps =
+        absence.script.steps.iter().map(|step| Step { fault: step.fault.map(rename), ..step.clone() });
+    turn.script.steps.extend(steps);
+    Turn { script: turn.script, ..absence }
+}
+
 impl<S: Scheduler> Scheduler for Ageing<'_, S> {
     fn propose(&self, situation: &Situation) -> Option<Turn> {
         let turn = self.scheduler.propose(situation)?;
-        Some(self.absence(situation).filter(|_| turn.is_dispensable()).unwrap_or(turn))
+        let absence = self.absence(situation).filter(|_| turn.is_dispensable());
+        Some(match absence {
+            Some(absence) if turn.script.name != SCRIPT_NAME => absence,
+            // A store may have given up the absent node's replicas, so no disk is damaged meanwhile.
+            Some(absence) if !damages_a_disk(self.plan, &turn.script) => laid_over(absence, turn),
+            _ => turn,
+        })
     }
 
     fn observe(&mut self, episode: &Episode) {

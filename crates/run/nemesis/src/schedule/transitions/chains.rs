@@ -1,223 +1,251 @@
 //! Faults in the transitions that a store begins by itself: moves, hand-overs, compactions and clean-ups.
 //!
-//! Nobody knows which comes next, or on which node. So each wait is armed on every node, for the least tried step of several
-//! transitions at once, and the first to occur gets the fault. A rare step thus costs no time, and is met the first time that an
-//! earlier fault provokes it. Several chains of such waits run side by side, since a transition that survives a lost message can
-//! still meet a crash at a later step.
+//! A store makes only a few dozen moves a minute, so those are what a run has to spend. Each transition gets a *chain* of waits,
+//! armed on every node, and the chains run side by side. A chain has one *pass* for each occurrence: a few faults at ever later
+//! steps.
+//!
+//! Harm that is done to a move shows only if the move completes, and a coordinator's successor abandons it. So a pass has either
+//! faults that the coordinator survives, or one that it does not.
 
-use std::cmp::Reverse;
-use std::iter::repeat;
 use std::time::Duration;
 
-use plan::{Anchor, Cue, Event, FaultKind, Names, Occurrence, Party, Role, Script, Step, Waits};
+use plan::{Cue, Role, Script, Waits};
 use rand::Rng;
-use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use results::journal::{Episode, Injection};
 
-use super::effects::{Class, EFFECTS, Effect, sized};
-use super::targets::{self, Target};
-use super::{SCRIPT_NAME, Setting, Transitions, Tries};
+use super::effects::{Class, Ending};
+use super::needs::{Hit, Needs};
+use super::steps::Steps;
+use super::targets::{self, Form, Target};
+use super::{SCRIPT_NAME, Setting, Transitions};
 
-struct Chain {
-    classes: &'static [Class],
-    faults: usize,
-    /// How many elections pass between one fault and the wait for the next.
-    gap: u32,
-    /// The transitions are dealt out to this many such chains, so that a frequent one does not use up the faults.
-    copies: usize,
-}
-
-/// A failure ends the transition, so those take turns. Checkpoints are so frequent that crashes in them need gaps.
-const CHAINS: [Chain; 4] = [
-    Chain { classes: FAILURES, faults: 5, gap: 0, copies: 2 },
-    Chain { classes: &[Class::MessageLost], faults: 8, gap: 0, copies: 1 },
-    Chain { classes: &[Class::Stall], faults: 5, gap: 0, copies: 1 },
-    Chain { classes: &[Class::Crash], faults: 2, gap: 4, copies: 1 },
-];
-const FAILURES: &[Class] = &[Class::NodeFails, Class::OthersFail];
-const BESIDE_ANOTHER_SCRIPT: Chain = Chain {
-    classes: &[Class::NodeFails, Class::OthersFail, Class::MessageLost, Class::Stall],
-    faults: 2,
-    gap: 0,
-    copies: 1,
-};
-/// The earliest step that a wait names hides the others, but the transition may be past that one already.
-const STEPS_A_TRANSITION: usize = 2;
-const STEPS_A_WAIT: usize = 12;
 /// How many elections an episode lasts.
-const LENGTH: u32 = 12;
-const LONGEST_EPISODE: Duration = Duration::from_secs(20);
-/// Steps that have been tried more are added to a wait until it is likely to end within this many elections.
-const LIKELY_WAIT: f64 = 10.0;
-/// A step that finds no room within this time has missed its event.
-const PROMPT: Duration = Duration::from_millis(100);
+const LENGTH: u32 = 18;
+pub(super) const LONGEST_EPISODE: Duration = Duration::from_secs(20);
+/// The least tried transitions get chains: so many that have several steps, that have one, and that an episode is
+/// unlikely to see.
+const MAX_CHAINS: [usize; 3] = [7, 3, 4];
+const MAX_PASSES: usize = 8;
+/// The faults of a pass that a coordinator survives. Each costs about an election, and makes a timeout likelier.
+const HITS_A_PASS: usize = 3;
+/// By this share of its steps a transition has mostly been decided, so that a successor completes it.
+const DECIDED: f64 = 0.75;
+const BACKDROP_CHANCE: f64 = 0.6;
+const CLOCK_CHANCE: f64 = 0.15;
+const EXPOSURE_CHANCE: f64 = 0.7;
+/// The share of a transition's occurrences that get a pass, if only faults provoke it or it has only one step.
+const LESSER_SHARE: f64 = 0.5;
+/// Elections between two crashes in tasks, which are too frequent to be crashed every time.
+const TASK_GAP: f64 = 6.0;
 
-#[derive(Clone)]
 pub(super) struct Chains<'a> {
+    transitions: &'a Transitions,
     setting: &'a Setting<'a>,
-    /// With the likely tries of the script so far.
-    tries: Tries,
     targets: Vec<Target<'a>>,
-    effects: Vec<&'static Effect>,
 }
 
-/// An effect that the store never met counts for less, and so does one that a failure at the same event may have hidden.
-pub(super) fn count_tries(episode: &Episode, tries: &mut Tries) {
-    let hit = |(step, injection): (&Step, &Injection)| {
-        let wait = episode.wait_for(&step.at.after).filter(|_| injection.begun.is_some())?;
-        let name = wait.event.rsplit_once('-')?.0;
-        let effect = EFFECTS.iter().find(|effect| effect.name == name)?;
-        Some((effect, wait.found.as_ref()?, wait.ended, injection.not_reached))
-    };
-    let hits: Vec<_> = episode.script.steps.iter().zip(&episode.faults).filter_map(hit).collect();
-    for &(effect, (node, kind), at, is_unmet) in &hits {
-        let is_hidden = !FAILURES.contains(&effect.class)
-            && hits.iter().any(|(other, (victim, _), then, _)| {
-                other.class == Class::NodeFails
-                    && victim == node
-                    && at.since(*then).max(then.since(at)) < PROMPT
-            });
-        tries.add(kind, effect.name, if is_unmet || is_hidden { 0.25 } else { 1.0 });
-    }
+struct Planner<'a> {
+    needs: Needs<'a>,
+    steps: Steps<'a>,
 }
 
 impl<'a> Chains<'a> {
     pub fn new(transitions: &'a Transitions, setting: &'a Setting<'a>) -> Chains<'a> {
-        Chains {
-            setting,
-            tries: transitions.tries.clone(),
-            targets: Target::all_of(&transitions.behaviour),
-            effects: EFFECTS.iter().filter(|effect| effect.is_allowed(setting)).collect(),
-        }
+        Chains { transitions, setting, targets: Target::all_of(&transitions.behaviour, setting) }
     }
 
     pub fn share(&self) -> f64 {
-        targets::share(&self.targets, &self.tries, self.setting)
+        targets::share(&self.targets, &self.transitions.tries, self.setting)
     }
 
     pub fn length(&self) -> Duration {
-        (self.setting.election * LENGTH).min(LONGEST_EPISODE)
+        let elections = if self.setting.can_move_data() { LENGTH } else { LENGTH * 2 / 3 };
+        (self.setting.election * elections).min(LONGEST_EPISODE)
     }
 
-    /// Early in a run little is known, so an episode is no longer than the `run` so far.
-    pub fn script(mut self, run: Duration, time_left: Duration, rng: &mut ChaCha8Rng) -> Option<Script> {
-        let length = self.length().min(run).min(time_left.checked_sub(self.setting.election * 3)?);
-        let length = Some(whole_milliseconds(length)).filter(|it| *it >= self.setting.election)?;
-        let roles = (1..=self.setting.plan.store.nodes.min(9))
-            .map(|number| (format!("A{number}"), Role::Any))
-            .collect();
-        let mut script = Script { name: SCRIPT_NAME.to_owned(), optional: true, roles, ..Script::default() };
-        self.add_chains(&mut script, &CHAINS, &length.into(), rng);
+    /// Early in a run little is known, so an episode is no longer than twice the `run` so far.
+    pub fn script(&self, run: Duration, time_left: Duration, rng: &mut ChaCha8Rng) -> Option<Script> {
+        let length = self.length().min(run * 2).min(time_left.checked_sub(self.setting.election * 3)?);
+        let length = Some(Duration::from_millis(length.as_millis() as u64))
+            .filter(|it| *it >= self.setting.election)?;
+        let roles =
+            (1..=self.setting.plan.store.nodes.min(9)).map(|number| (format!("A{number}"), Role::Any));
+        let mut script = Script {
+            name: SCRIPT_NAME.to_owned(),
+            optional: true,
+            roles: roles.collect(),
+            ..Script::default()
+        };
+        self.add_chains(&mut script, self.targets.iter().collect(), length.into(), rng);
         Some(script).filter(|script| !script.steps.is_empty())
     }
 
     /// Has `script` wait for the transitions that are too rare for episodes of their own, for as long as it lasts anyway.
-    pub fn add_to(mut self, script: &mut Script, rng: &mut ChaCha8Rng) {
+    pub fn add_to(&self, script: &mut Script, rng: &mut ChaCha8Rng) {
         let ends = script.steps.iter().filter(|step| step.deadline.is_none()).map(|step| step.until.clone());
         let end = ends.max_by_key(|end| script.time_of(end, Waits::Longest));
         if let Some(end) = end.filter(|_| self.setting.can_move_data() && self.share() < 0.5) {
-            self.targets.retain(Target::is_rare);
-            self.add_chains(script, &[BESIDE_ANOTHER_SCRIPT], &end, rng);
+            self.add_chains(
+                script,
+                self.targets.iter().filter(|target| target.is_rare()).collect(),
+                end,
+                rng,
+            );
         }
     }
 
-    fn add_chains(&mut self, script: &mut Script, chains: &[Chain], deadline: &Cue, rng: &mut ChaCha8Rng) {
-        self.targets.sort_by_key(|target| Reverse(target.steps_for(Class::NodeFails).0.len()));
-        for (chain, copy) in chains.iter().flat_map(|chain| repeat(chain).zip(0..chain.copies)) {
-            let mut from = Cue::default();
-            for _ in 0..chain.faults {
-                if let Some((effect, steps)) = self.choose(chain, copy, rng) {
-                    let gap = whole_milliseconds(self.setting.election * chain.gap);
-                    from = self.add(script, effect, steps, [&from, deadline], rng).plus(gap);
-                }
+    fn add_chains(&self, script: &mut Script, targets: Vec<&Target>, deadline: Cue, rng: &mut ChaCha8Rng) {
+        let needs = Needs::new(self.transitions.tries.clone(), self.setting);
+        let length = script.time_of(&deadline, Waits::Shortest).unwrap_or_default();
+        let rank = |target: &Target| {
+            // A line that comes all the time, such as that of an election, is near many faults by chance.
+            let by_chance = if target.steps.len() == 1 {
+                target.rate_under_faults * length.as_secs_f64() / 4.0
+            } else {
+                0.0
+            };
+            (needs.uses_of(target) + 1.0) * by_chance.max(1.0).powi(2) / target.steps.len().pow(2) as f64
+        };
+        let mut ranked =
+            Vec::from_iter(targets.into_iter().map(|it| (rank(it) * rng.random_range(1.0..1.5), it)));
+        ranked.sort_by(|(one, _), (other, _)| one.total_cmp(other));
+        let mut planner = Planner { needs, steps: Steps { script, setting: self.setting, deadline, rng } };
+        let mut room = MAX_CHAINS;
+        for (_, target) in ranked {
+            let occurrences = target.rate_under_faults * length.as_secs_f64();
+            let room = &mut room[if occurrences < 0.5 { 2 } else { usize::from(target.steps.len() == 1) }];
+            if *room > 0 {
+                *room -= 1;
+                planner.add_chain(target, occurrences, length);
             }
         }
     }
-
-    /// How much `effect` and its class have been tried at `step`.
-    fn use_of(&self, step: &str, effect: &Effect) -> f64 {
-        let alike = self.effects.iter().filter(|other| other.class == effect.class);
-        alike.map(|other| self.tries.of(step, other.name)).sum::<f64>()
-            + 2.0 * self.tries.of(step, effect.name)
-    }
-
-    /// The next effect of this `copy` of `chain`, and the steps to wait for.
-    fn choose(
-        &mut self,
-        chain: &Chain,
-        copy: usize,
-        rng: &mut ChaCha8Rng,
-    ) -> Option<(&'static Effect, Vec<String>)> {
-        let effects: Vec<_> =
-            self.effects.iter().filter(|effect| chain.classes.contains(&effect.class)).collect();
-        let effect = **effects.choose_weighted(rng, |effect| effect.weight).ok()?;
-        let mut steps = Vec::new();
-        for target in self.targets.iter().skip(copy).step_by(chain.copies) {
-            let (own, handicap) = target.steps_for(effect.class);
-            let uses = |step| self.use_of(step, effect) + handicap + rng.random_range(0.0..0.3);
-            let mut own: Vec<_> = own.iter().copied().map(uses).zip(own.iter().copied()).collect();
-            own.sort_by(|(one, _), (other, _)| one.total_cmp(other));
-            let count = STEPS_A_TRANSITION.min(own.len().div_ceil(4));
-            steps.extend(own[..count].iter().map(|&(uses, step)| (uses, step, target.rate / count as f64)));
-        }
-        steps.sort_by(|(one, ..), (other, ..)| one.total_cmp(other));
-        let (least, wanted) = (steps.first()?.0, 1.0 / (LIKELY_WAIT * self.setting.election.as_secs_f64()));
-        let (mut total, mut count) = (0.0, 0);
-        steps.retain(|&(uses, _, rate)| {
-            let has_room = count < if rate < wanted / 10.0 { STEPS_A_WAIT / 2 } else { STEPS_A_WAIT };
-            let is_kept = has_room && (total < wanted || uses < least + 0.5);
-            (total, count) = if is_kept { (total + rate, count + 1) } else { (total, count) };
-            is_kept
-        });
-        for (_, step, rate) in steps.iter().filter(|_| total > 0.0) {
-            self.tries.add(step, effect.name, (rate / total).sqrt());
-        }
-        Some((effect, steps.into_iter().map(|(_, step, _)| step.to_owned()).collect()))
-    }
-
-    /// Adds a wait for one of `steps`, `from` that cue until the `deadline`, and the effect. Returns when that is over.
-    fn add(
-        &self,
-        script: &mut Script,
-        effect: &Effect,
-        steps: Vec<String>,
-        [from, deadline]: [&Cue; 2],
-        rng: &mut ChaCha8Rng,
-    ) -> Cue {
-        let event = format!("{}-{}", effect.name, script.events.len() + 1);
-        let (nodes, hold) =
-            (Names(vec![Names::ALL.to_owned()]), self.setting.kinds.contains(&FaultKind::Pause));
-        let on = Occurrence::Node { nodes, matches: steps, nth: 1, hold };
-        script.events.insert(
-            event.clone(),
-            Event { on, from: from.clone(), within: LONGEST_EPISODE, deadline: Some(deadline.clone()) },
-        );
-
-        let roles: Vec<String> = script.roles.keys().cloned().collect();
-        let start_of = |step: &String| Cue::from(Anchor::Start(step.clone()));
-        let named =
-            |name: &String, within, step| Step { name: Some(name.clone()), within: Some(within), ..step };
-        let (name, fault) = (format!("at-{event}"), effect.fault(&event, &roles, self.setting, rng));
-        let mut until = start_of(&name).plus(effect.length(self.setting, rng));
-        if effect.ends_in_a_reset {
-            let reset =
-                sized(FaultKind::ConnectionReset, &Names(vec![Party::Node.of(&event)]), self.setting, rng);
-            let name = format!("after-{event}");
-            script.steps.push(named(
-                &name,
-                PROMPT,
-                Step::new(until, start_of(&name).plus(Step::SHORTEST), reset),
-            ));
-            until = start_of(&name);
-        }
-        // A disk's fault begins only with the node's next request.
-        let within = if effect.kind.needs_fuse() { PROMPT * 3 } else { PROMPT };
-        script.steps.push(named(&name, within, Step::new(Anchor::Event(event), until, fault)));
-        Anchor::End(name).into()
-    }
 }
 
-fn whole_milliseconds(duration: Duration) -> Duration {
-    Duration::from_millis(duration.as_millis() as u64)
+impl Planner<'_> {
+    /// An episode of this `length` is likely to see so many `occurrences`.
+    fn add_chain(&mut self, target: &Target, occurrences: f64, length: Duration) {
+        let is_lesser = !target.is_unprovoked || target.steps.len() == 1;
+        let passes = match target.form {
+            Form::Task => 2,
+            _ if is_lesser => ((occurrences * LESSER_SHARE).round() as usize).clamp(1, target.steps.len()),
+            _ => (occurrences.ceil() as usize + 2).min(MAX_PASSES),
+        };
+        // Or else every chain's first fault would fall in the episode's first move.
+        let spare = (1.0 - passes as f64 / occurrences).clamp(0.0, 0.6) * self.steps.rng.random::<f64>();
+        let mut from = Cue::from(Duration::from_millis(length.mul_f64(spare).as_millis() as u64));
+        if let Some(kind) =
+            target.provocation.filter(|kind| occurrences < 0.5 && self.steps.setting.allows(*kind, 1))
+            && self.steps.rng.random_bool(1.0 / (2.0 + self.needs.uses_of(target).max(0.0)))
+            && (!kind.damages_disk() || self.needs.take_damage())
+        {
+            self.steps.provoke(kind);
+        }
+        let mut is_outlasted = false;
+        for _ in 0..passes {
+            let next = match target.form {
+                Form::Coordinated => self.add_coordinated_pass(target, &from, &mut is_outlasted),
+                Form::Local => {
+                    self.add_local_pass(target, &Class::AT_LINES, 1 + usize::from(!is_lesser), &from)
+                }
+                Form::Task => self.add_local_pass(target, &[Class::Crash], 1, &from),
+            };
+            let gap =
+                if target.form == Form::Task { self.steps.elections([TASK_GAP; 2]) } else { Duration::ZERO };
+            from = next.unwrap_or(from).plus(gap);
+        }
+    }
+
+    fn plan(
+        &mut self,
+        target: &Target,
+        classes: &[Class],
+        wanted: impl Fn(usize, Class) -> bool,
+    ) -> Option<Hit> {
+        let hit = self.needs.neediest(target, classes, wanted, self.steps.rng)?;
+        Some(self.needs.plan(target, hit))
+    }
+
+    /// Such a transition mostly goes on after any fault, so each wait begins at the last heal. Returns when the pass is over.
+    fn add_local_pass(
+        &mut self,
+        target: &Target,
+        classes: &[Class],
+        count: usize,
+        from: &Cue,
+    ) -> Option<Cue> {
+        let mut hits: Vec<Hit> = Vec::new();
+        for _ in 0..count {
+            hits.extend(self.plan(target, classes, |place, _| hits.iter().all(|hit| hit.place != place)));
+        }
+        hits.sort_by_key(|hit| hit.place);
+        hits.into_iter().fold(None, |over, hit| {
+            let event = self.steps.wait_for(target.steps[hit.place], over.as_ref().unwrap_or(from));
+            Some(self.add_hit(target, hit, &event))
+        })
+    }
+
+    /// While the last coordinator `is_outlasted` by its fault, its group has no other node to spare.
+    fn add_coordinated_pass(&mut self, target: &Target, from: &Cue, is_outlasted: &mut bool) -> Option<Cue> {
+        let hits = self.plan_coordinated_pass(target, *is_outlasted);
+        let (first, last) = (*hits.first()?, *hits.last()?);
+        let has_backdrop =
+            target.is_unprovoked && !*is_outlasted && self.steps.rng.random_bool(BACKDROP_CHANCE);
+        *is_outlasted = last.effect.class.is_terminal() && last.effect.ending == Ending::NextOccurrence;
+
+        // The wait for the opening keeps the pass out of the occurrence that the last one was in.
+        let opening = target.steps.iter().position(|step| *step == target.opening)?.min(first.place);
+        let (mut place, mut event) = (opening, self.steps.wait_for(target.steps[opening], from));
+        if has_backdrop && let Some(hit) = self.plan(target, &[Class::Backdrop], |place, _| place == opening)
+        {
+            self.steps.add(target, hit, &event, Steps::cue(&event));
+        }
+        let mut over = None;
+        for hit in hits {
+            if hit.place != place {
+                (place, event) =
+                    (hit.place, self.steps.wait_for(target.steps[hit.place], &Steps::cue(&event)));
+            }
+            over = Some(self.add_hit(target, hit, &event));
+        }
+        if last.effect.class.is_terminal() {
+            return over;
+        }
+        if last.place + 1 < target.steps.len() && self.steps.rng.random_bool(EXPOSURE_CHANCE) {
+            self.steps.expose(target, &Steps::cue(&event));
+        }
+        Some(Steps::cue(&event))
+    }
+
+    /// In the order of their steps. Only the last can be terminal.
+    fn plan_coordinated_pass(&mut self, target: &Target, must_survive: bool) -> Vec<Hit> {
+        let decided = (DECIDED * target.steps.len() as f64).ceil() as usize;
+        let may_follow = |(place, class): (usize, Class), (later, later_class): (usize, Class)| {
+            place < later && !class.is_terminal() && (!later_class.is_terminal() || later >= decided)
+        };
+        let mut hits: Vec<Hit> = Vec::new();
+        for _ in 0..HITS_A_PASS.min(target.steps.len().div_ceil(3)) {
+            let fits = |place, class: Class| {
+                let mut others = hits.iter().map(|hit| (hit.place, hit.effect.class));
+                !(must_survive && class.is_terminal())
+                    && others
+                        .all(|other| may_follow(other, (place, class)) || may_follow((place, class), other))
+            };
+            hits.extend(self.plan(target, &Class::AT_LINES, fits));
+        }
+        hits.sort_by_key(|hit| hit.place);
+        hits
+    }
+
+    fn add_hit(&mut self, target: &Target, hit: Hit, event: &str) -> Cue {
+        let [start, over] = self.steps.add(target, hit, event, Steps::cue(event));
+        if target.form != Form::Task
+            && self.steps.rng.random_bool(CLOCK_CHANCE)
+            && let Some(jump) = self.plan(target, &[Class::Clock], |place, _| place == hit.place)
+        {
+            // Setting a clock ends the node's freeze, so the fault comes first.
+            self.steps.add(target, jump, event, start);
+        }
+        over
+    }
 }

@@ -1,204 +1,239 @@
 //! What can be done at a step of a transition, in terms of the event's node.
 //!
-//! A step is a node telling others to do something. So either that node fails, or the others do, or their answer is lost, or
-//! the step takes longer than some timeout. A run is too short for every effect at every step, so each of these classes
-//! comes before a second effect of any one.
+//! A step is a node telling others to do something. So either that node crashes, or is replaced and acts late, or the others
+//! do, or their answer is lost, or the step takes longer than some timeout. A run is too short for every effect at every step,
+//! so each of these classes comes before a second effect of any one.
+//!
+//! A coordinator's line does not say which nodes are the source and the target. So there a fault falls on all the leaders, or on
+//! all other nodes. Their groups elect at the same time, so that takes no longer than a fault on the right one.
 
-use std::time::Duration;
-
-use history::NodeId;
-use plan::FaultKind::{
-    self, ClockJump, ConnectionReset, CrashPoint, DiskError, Kill, LinkHold, Partition, Pause, PowerLoss,
-    SlowDisk,
-};
-use plan::{Connections, Cut, Fault, HoldScope, Names, Party, Shape};
-use rand::Rng;
-use rand::seq::IteratorRandom;
-use rand_chacha::ChaCha8Rng;
-use results::events::LOG_LINES;
+use plan::FaultKind::{self, *};
+use plan::Shape;
 
 use super::Setting;
-use crate::faults::log_uniform;
-use crate::schedule::draw;
+use super::targets::Form;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Class {
-    NodeFails,
-    OthersFail,
+    NodeCrashes,
+    NodeIsReplaced,
+    NodeStalls,
+    OthersCrash,
+    OthersAreCutOff,
+    OthersStall,
     MessageLost,
-    Stall,
+    /// Lasts for a whole occurrence, and holds none of it up.
+    Backdrop,
+    /// Goes with another fault, so that a deadline by the wall clock passes in the middle of the step.
+    Clock,
     /// The only class for file operations.
     Crash,
 }
 
+impl Class {
+    /// The classes that each line is to meet.
+    pub const AT_LINES: [Class; 7] = {
+        use Class::*;
+        [NodeCrashes, NodeIsReplaced, NodeStalls, OthersCrash, OthersAreCutOff, OthersStall, MessageLost]
+    };
+
+    /// Whether a coordinator is likely to lose its place, so that its successor abandons the transition.
+    pub fn is_terminal(self) -> bool {
+        matches!(self, Class::NodeCrashes | Class::NodeIsReplaced | Class::NodeStalls)
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
-enum Victims {
+pub(super) enum Victims {
     Node,
     Peer,
     NodeAndPeer,
+    /// The node, its peer and its shard's other replicas.
+    Group,
     Leaders,
+    Others,
+    Bystander,
+    /// The node and a few others at random.
+    NodeAndSome,
     All,
-    /// For a fault on links: only what is sent to the node, or only what it sends.
+    /// For a fault on links: only what is sent to the node, only what it sends, or only what it sends to those.
     Inbound,
     Outbound,
-    /// For a partition: the node is cut off from the leaders alone, or from a few other nodes.
-    FromLeaders,
-    FromSome,
+    ToPeer,
+    ToLeaders,
+    /// For a partition that leaves some nodes in reach of both sides.
+    NodeFromLeaders,
+    NodeFromPeer,
+    LeadersFromFollowers,
+    /// The bystander reaches only the leaders, so it routes by an old map.
+    BystanderFromFollowers,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ending {
+    Heal,
+    /// The node's connections are reset just before the heal, so that what it has missed is not sent again.
+    Reset,
+    /// The victims lose power just before the heal, and so whatever they have acknowledged and not saved.
+    PowerCut,
+    /// The heal waits for a step of the transition's next occurrence, which so gets this one's messages.
+    NextOccurrence,
 }
 
 pub(super) struct Effect {
     pub name: &'static str,
     pub class: Class,
-    /// Relative to the others of its class.
-    pub weight: f64,
+    /// How often it comes, in a coordinated transition and in any other.
+    weights: [f64; 2],
     pub kind: FaultKind,
-    victims: Victims,
+    pub victims: Victims,
     /// The range of its length, in elections. A store's other timeouts tend to be of that order.
-    length: [f64; 2],
-    /// Whether the node's connections are reset just before the heal, so that what it has missed is not sent again.
-    pub ends_in_a_reset: bool,
+    pub length: [f64; 2],
+    pub ending: Ending,
 }
-
-/// About how many file operations it takes to replace a few files safely.
-const LONGEST_TASK: u32 = 12;
 
 const INSTANT: [f64; 2] = [0.0, 0.0];
 const ROUND_TRIP: [f64; 2] = [0.15, 0.3];
-/// Too short for the node to be replaced, and long enough for it.
-const BRIEF: [f64; 2] = [0.5, 1.0];
-const LONG: [f64; 2] = [1.4, 2.4];
-/// The event's own step may be over before a disk is slow, so the next few are slowed too.
-const SEVERAL_STEPS: [f64; 2] = [2.0, 4.0];
+/// Too short for a node to be replaced, and long enough for it.
+const BRIEF: [f64; 2] = [0.4, 0.8];
+pub(super) const LONG: [f64; 2] = [1.4, 2.2];
+const SEVERAL_STEPS: [f64; 2] = [1.8, 2.6];
+const WHOLE_TRANSITION: [f64; 2] = [3.0, 4.5];
 
 const fn effect(
     name: &'static str,
     class: Class,
-    weight: f64,
+    weights: [f64; 2],
     kind: FaultKind,
     victims: Victims,
     length: [f64; 2],
 ) -> Effect {
-    Effect { name, class, weight, kind, victims, length, ends_in_a_reset: false }
+    Effect { name, class, weights, kind, victims, length, ending: Ending::Heal }
 }
 
-pub(super) static EFFECTS: [Effect; 25] = {
+#[rustfmt::skip]
+pub(super) static EFFECTS: &[Effect] = {
     use Class::*;
+    use Ending::*;
     use Victims::*;
-    [
-        effect("kill", NodeFails, 1.0, Kill, Node, INSTANT),
-        effect("power-loss", NodeFails, 2.5, PowerLoss, Node, INSTANT),
-        effect("power-loss-of-all", NodeFails, 3.0, PowerLoss, All, INSTANT),
-        effect("crash-soon-after", NodeFails, 1.5, CrashPoint, Node, INSTANT),
-        effect("long-pause", NodeFails, 2.0, Pause, Node, LONG),
-        effect("isolation", NodeFails, 2.0, Partition, Node, LONG),
-        effect("late-requests", NodeFails, 1.5, LinkHold, Outbound, LONG),
-        effect("disk-error", NodeFails, 0.7, DiskError, Node, INSTANT),
-        effect("isolation-with-peer", OthersFail, 4.0, Partition, NodeAndPeer, LONG),
-        effect("kill-of-leaders", OthersFail, 0.7, Kill, Leaders, INSTANT),
-        effect("power-loss-of-leaders", OthersFail, 2.0, PowerLoss, Leaders, INSTANT),
-        effect("pause-of-leaders", OthersFail, 1.0, Pause, Leaders, [0.5, 2.0]),
-        effect("power-loss-of-peer", OthersFail, 1.0, PowerLoss, Peer, INSTANT),
-        effect("cut-from-leaders", OthersFail, 1.5, Partition, FromLeaders, LONG),
-        effect("cut-from-some", OthersFail, 1.5, Partition, FromSome, LONG),
-        Effect {
-            ends_in_a_reset: true,
-            ..effect("lost-reply", MessageLost, 1.5, Partition, Inbound, ROUND_TRIP)
-        },
+    &[
+        effect("kill", NodeCrashes, [1.0, 1.0], Kill, Node, INSTANT),
+        effect("power-loss", NodeCrashes, [5.0, 5.0], PowerLoss, Node, INSTANT),
+        effect("power-loss-of-group", NodeCrashes, [0.0, 4.0], PowerLoss, Group, INSTANT),
+        effect("power-loss-of-all", NodeCrashes, [5.0, 0.5], PowerLoss, All, INSTANT),
+        effect("kill-of-all", NodeCrashes, [0.5, 0.2], Kill, All, INSTANT),
+        effect("crash-soon-after", NodeCrashes, [0.5, 2.0], CrashPoint, Node, INSTANT),
+        effect("disk-error", NodeCrashes, [0.5, 1.0], DiskError, Node, INSTANT),
+        effect("disk-full", NodeCrashes, [0.2, 0.6], DiskFull, Node, ROUND_TRIP),
+        effect("wipe", NodeCrashes, [0.2, 0.8], Wipe, Node, INSTANT),
+        effect("bit-flip", NodeCrashes, [0.05, 0.1], BitFlip, Node, INSTANT),
+        effect("truncate", NodeCrashes, [0.05, 0.1], Truncate, Node, INSTANT),
+        effect("lost-write", NodeCrashes, [0.05, 0.1], LostWrite, Node, INSTANT),
+
+        effect("long-pause", NodeIsReplaced, [3.5, 1.5], Pause, Node, LONG),
+        effect("outlasting-pause", NodeIsReplaced, [3.0, 0.5], Pause, Node, LONG).then(NextOccurrence),
+        effect("isolation", NodeIsReplaced, [1.0, 2.5], Partition, Node, LONG),
+        effect("deafness", NodeIsReplaced, [0.5, 2.0], Partition, Inbound, LONG),
+        effect("late-requests", NodeIsReplaced, [2.0, 2.0], LinkHold, Outbound, LONG),
+        effect("outlasting-requests", NodeIsReplaced, [3.0, 1.0], LinkHold, Outbound, LONG).then(NextOccurrence),
+
+        effect("slow-disk", NodeStalls, [4.0, 1.5], SlowDisk, Node, SEVERAL_STEPS),
+        effect("slow-disks", NodeStalls, [0.7, 0.1], SlowDisk, All, LONG),
+        effect("late-replies", NodeStalls, [1.0, 1.0], LinkHold, Inbound, [0.7, 1.8]),
+        effect("short-pause", NodeStalls, [0.7, 0.3], Pause, Node, BRIEF),
+        effect("starved-cpu", NodeStalls, [0.1, 0.1], CpuStarvation, Node, LONG),
+        effect("unsynced-node", NodeStalls, [0.3, 1.5], SlowDisk, Node, ROUND_TRIP).then(PowerCut),
+
+        effect("kill-of-leaders", OthersCrash, [1.0, 0.1], Kill, Leaders, INSTANT),
+        effect("power-loss-of-leaders", OthersCrash, [5.0, 0.3], PowerLoss, Leaders, INSTANT),
+        effect("power-loss-of-others", OthersCrash, [4.0, 0.2], PowerLoss, Others, INSTANT),
+        effect("unsynced-others", OthersCrash, [2.0, 0.1], SlowDisk, Others, ROUND_TRIP).then(PowerCut),
+        effect("disk-error-of-leaders", OthersCrash, [1.5, 0.1], DiskError, Leaders, ROUND_TRIP),
+        effect("disk-full-of-others", OthersCrash, [1.0, 0.1], DiskFull, Others, ROUND_TRIP),
+        effect("kill-of-peer", OthersCrash, [0.0, 0.7], Kill, Peer, LONG),
+        effect("power-loss-of-peer", OthersCrash, [0.0, 2.0], PowerLoss, Peer, INSTANT),
+        effect("crash-of-peer-soon-after", OthersCrash, [0.0, 2.0], CrashPoint, Peer, INSTANT),
+
+        effect("cut-from-leaders", OthersAreCutOff, [3.0, 0.3], Partition, NodeFromLeaders, [1.4, 3.0]),
+        effect("leaders-cut-off", OthersAreCutOff, [3.0, 0.3], Partition, LeadersFromFollowers, LONG),
+        effect("pause-of-leaders", OthersAreCutOff, [1.5, 0.1], Pause, Leaders, LONG),
+        effect("split", OthersAreCutOff, [1.0, 0.5], Partition, NodeAndSome, LONG),
+        effect("late-orders", OthersAreCutOff, [3.0, 0.1], LinkHold, ToLeaders, LONG).then(NextOccurrence),
+        effect("isolation-with-peer", OthersAreCutOff, [0.0, 10.0], Partition, NodeAndPeer, SEVERAL_STEPS),
+        effect("isolation-of-peer", OthersAreCutOff, [0.0, 2.5], Partition, Peer, SEVERAL_STEPS),
+        effect("cut-from-peer", OthersAreCutOff, [0.0, 1.0], Partition, NodeFromPeer, LONG),
+        effect("late-at-peer", OthersAreCutOff, [0.0, 2.5], LinkHold, ToPeer, SEVERAL_STEPS),
+
+        effect("slow-leaders", OthersStall, [2.0, 0.1], SlowDisk, Leaders, LONG),
+        effect("slow-others", OthersStall, [2.0, 0.1], SlowDisk, Others, LONG),
+        effect("slow-peer", OthersStall, [0.0, 1.5], SlowDisk, Peer, LONG),
+
         // A node has mostly sent its request by the time that it is held at a line, and a quick reply beats a cut.
-        Effect { ends_in_a_reset: true, ..effect("unread-reply", MessageLost, 3.0, Pause, Node, ROUND_TRIP) },
-        effect("reset", MessageLost, 1.0, ConnectionReset, Node, INSTANT),
-        effect("slow-disk", Stall, 3.0, SlowDisk, Node, SEVERAL_STEPS),
-        effect("slow-disks", Stall, 1.0, SlowDisk, All, [1.0, 2.5]),
-        effect("late-replies", Stall, 1.5, LinkHold, Inbound, [0.7, 1.8]),
-        effect("short-pause", Stall, 1.0, Pause, Node, BRIEF),
-        effect("clock-jump", Stall, 0.3, ClockJump, Node, BRIEF),
-        effect("kill-in-a-task", Crash, 1.0, Kill, Node, INSTANT),
-        effect("power-loss-in-a-task", Crash, 2.0, PowerLoss, Node, INSTANT),
+        effect("unread-reply", MessageLost, [7.0, 1.5], Pause, Node, ROUND_TRIP).then(Reset),
+        effect("lost-reply", MessageLost, [2.5, 0.7], Partition, Inbound, ROUND_TRIP).then(Reset),
+        effect("resets", MessageLost, [2.5, 1.5], ConnectionReset, All, INSTANT),
+        effect("half-open", MessageLost, [0.3, 0.3], HalfOpen, Node, BRIEF),
+
+        effect("stale-router", Backdrop, [5.0, 0.0], Partition, BystanderFromFollowers, WHOLE_TRANSITION),
+        effect("lagging-replica", Backdrop, [2.5, 0.0], Partition, Bystander, WHOLE_TRANSITION),
+        effect("paused-router", Backdrop, [1.0, 0.0], Pause, Bystander, SEVERAL_STEPS),
+        effect("skewed-clocks", Backdrop, [2.0, 0.0], ClockJump, NodeAndSome, WHOLE_TRANSITION),
+        effect("strobing-clocks", Backdrop, [0.3, 0.0], ClockStrobe, Leaders, LONG),
+        effect("drifting-clocks", Backdrop, [0.3, 0.0], ClockRate, Leaders, LONG),
+        effect("clients-cut-off", Backdrop, [0.1, 0.0], ClientCut, Leaders, BRIEF),
+        // The network's probe is slow under these two, and holds up the heals of other faults.
+        effect("lossy-links", Backdrop, [0.05, 0.0], PacketLoss, Node, LONG),
+        effect("slow-links", Backdrop, [0.05, 0.0], Delay, Node, LONG),
+
+        effect("clock-jump", Clock, [1.0, 1.0], ClockJump, Node, LONG),
+        effect("clock-jump-of-others", Clock, [2.0, 0.3], ClockJump, Others, LONG),
+
+        effect("kill-in-a-task", Crash, [1.0, 1.0], Kill, Node, INSTANT),
+        effect("power-loss-in-a-task", Crash, [2.0, 2.0], PowerLoss, Node, INSTANT),
     ]
 };
 
 impl Effect {
-    pub fn is_allowed(&self, Setting { plan, kinds, shards, .. }: &Setting) -> bool {
+    const fn then(self, ending: Ending) -> Effect {
+        Effect { ending, ..self }
+    }
+
+    /// Unless the step `knows_its_peer`, that is only some replica of one of the node's shards.
+    pub fn weight(&self, form: Form, knows_its_peer: bool) -> f64 {
+        use Victims::*;
+        let is_a_guess =
+            !knows_its_peer && matches!(self.victims, Peer | NodeAndPeer | Group | ToPeer | NodeFromPeer);
+        self.weights[usize::from(form != Form::Coordinated)] * if is_a_guess { 0.1 } else { 1.0 }
+    }
+
+    pub fn last_kind(&self) -> Option<FaultKind> {
+        match self.ending {
+            Ending::Reset => Some(ConnectionReset),
+            Ending::PowerCut => Some(PowerLoss),
+            Ending::Heal | Ending::NextOccurrence => None,
+        }
+    }
+
+    pub fn is_allowed(&self, setting: &Setting) -> bool {
+        use Victims::*;
+        let Setting { plan, shards, .. } = setting;
         let (victims, shape) = match self.victims {
-            Victims::Node | Victims::Peer => (1, Shape::Isolate),
-            Victims::NodeAndPeer => (2, Shape::Isolate),
-            Victims::Leaders | Victims::All => (plan.store.nodes, Shape::Isolate),
-            Victims::Inbound | Victims::Outbound => (1, Shape::OneWay),
-            Victims::FromLeaders | Victims::FromSome => (2, Shape::Bridge),
-        };
-        let needs_leaders = matches!(self.victims, Victims::Leaders | Victims::FromLeaders);
-        kinds.contains(&self.kind)
-            && victims <= plan.store.max_victims(self.kind)
-            && !plan.store.is_damaged_by(self.kind)
-            && (!matches!(self.kind, Partition | LinkHold)
-                || plan.faults.shapes.as_ref().is_none_or(|shapes| shapes.contains(&shape)))
-            && (!self.ends_in_a_reset || kinds.contains(&ConnectionReset))
-            && (!needs_leaders || shards.iter().any(|shard| shard.leader.is_some()))
-            && plan.store.nodes > 1
-    }
-
-    pub fn length(&self, setting: &Setting, rng: &mut ChaCha8Rng) -> Duration {
-        let [least, most] =
-            self.length.map(|elections| setting.election.mul_f64(elections).max(plan::Step::SHORTEST));
-        log_uniform(rng, least, most)
-    }
-
-    /// The fault, on the nodes of `event`. `roles` are bound to random nodes.
-    pub fn fault(
-        &self,
-        event: &str,
-        roles: &[String],
-        setting: &Setting,
-        rng: &mut ChaCha8Rng,
-    ) -> Fault<Names> {
-        let of = |parties: &[Party]| Names(parties.iter().map(|party| party.of(event)).collect());
-        let (node, rest) = (of(&[Party::Node]), Names(vec![Names::REST.to_owned()]));
-        let (victims, others) = match self.victims {
-            Victims::Node | Victims::Outbound => (node, rest),
-            Victims::Peer => (of(&[Party::Peer]), rest),
-            Victims::NodeAndPeer => (of(&[Party::Node, Party::Peer]), rest),
-            Victims::Leaders => (of(&[Party::Leaders]), rest),
-            // With `all`, the fault would be injected even if the event did not occur.
-            Victims::All => (Names([node.0, rest.0].concat()), Names::default()),
-            Victims::Inbound => (rest, node),
-            Victims::FromLeaders => (node, of(&[Party::Leaders])),
-            Victims::FromSome => {
-                let count = rng.random_range(1..=1 + roles.len() / 4);
-                (
-                    node,
-                    Names(roles.iter().cloned().chain([Party::Peer.of(event)]).choose_multiple(rng, count)),
-                )
+            Node | Peer | Bystander => (1, Shape::Isolate),
+            NodeAndPeer => (2, Shape::Isolate),
+            NodeAndSome => (plan.store.nodes / 2, Shape::Halves),
+            Group | Leaders | Others | All => (plan.store.nodes, Shape::Isolate),
+            Inbound | Outbound | ToPeer | ToLeaders => (1, Shape::OneWay),
+            NodeFromLeaders | NodeFromPeer | LeadersFromFollowers | BystanderFromFollowers => {
+                (2, Shape::Bridge)
             }
         };
-        let one_way = matches!(self.victims, Victims::Inbound | Victims::Outbound);
-        match self.kind {
-            Partition => Fault::Partition(vec![Cut { from: victims, to: others, one_way }]),
-            LinkHold => Fault::LinkHold { from: victims, to: others, one_way, of: HoldScope::Link },
-            kind => sized(kind, &victims, setting, rng),
-        }
+        let needs_leaders = matches!(
+            self.victims,
+            Leaders | ToLeaders | NodeFromLeaders | LeadersFromFollowers | BystanderFromFollowers
+        );
+        [self.kind].into_iter().chain(self.last_kind()).all(|kind| setting.allows(kind, victims))
+            && (!matches!(self.kind, Partition | LinkHold)
+                || plan.faults.shapes.as_ref().is_none_or(|shapes| shapes.contains(&shape)))
+            && (!needs_leaders || shards.iter().any(|shard| shard.leader.is_some()))
     }
-}
-
-/// A fault whose size suits one step, unless the plan has given it one.
-pub(super) fn sized(
-    kind: FaultKind,
-    victims: &Names,
-    setting: &Setting,
-    rng: &mut ChaCha8Rng,
-) -> Fault<Names> {
-    let Setting { plan, election, .. } = *setting;
-    let mut fault = draw::fault(plan, kind, [NodeId(0)].into(), Shape::Isolate, rng).map(|_| victims.clone());
-    match &mut fault {
-        _ if plan.faults.tuned_size(kind).is_some() => {}
-        Fault::CrashPoint { at, except, nth, .. } => {
-            (*at, *except) = (vec!["*".to_owned()], vec![format!("{LOG_LINES}*")]);
-            *nth = rng.random_range(1..=LONGEST_TASK);
-        }
-        Fault::SlowDisk { by, .. } => *by = log_uniform(rng, election, election * 2),
-        Fault::ConnectionReset { of, every, .. } => {
-            (*of, *every) = (Connections::Peers, Duration::from_secs(1))
-        }
-        _ => {}
-    }
-    fault
 }

@@ -10,6 +10,8 @@
 mod chains;
 mod crash_points;
 mod effects;
+mod needs;
+mod steps;
 mod targets;
 #[cfg(test)]
 mod tests;
@@ -27,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use self::chains::Chains;
 
-const SCRIPT_NAME: &str = "disturbed transitions";
+pub(super) const SCRIPT_NAME: &str = "disturbed transitions";
 const LARGEST_GROUP: u16 = 5;
 
 /// What a script may use, and how quick the store is.
@@ -43,6 +45,17 @@ impl Setting<'_> {
     /// Whether the store has more nodes than one group of replicas needs. Others have little to coordinate without a fault.
     fn can_move_data(&self) -> bool {
         self.shards.len() > 1 || self.plan.store.nodes > LARGEST_GROUP
+    }
+
+    /// Whether a fault of this `kind` may fall on any so many nodes. Damage may only if each batch begins with none.
+    fn allows(&self, kind: FaultKind, victims: u16) -> bool {
+        let store = &self.plan.store;
+        let is_repaired = kind.damages_disk() && store.tolerates.repairs && store.groups().len() == 1;
+        self.kinds.contains(&kind)
+            && kind != FaultKind::Action
+            && store.nodes > 1
+            && victims <= store.max_victims(kind)
+            && (!store.is_damaged_by(kind) || is_repaired)
     }
 }
 
@@ -78,7 +91,7 @@ impl Tries {
 impl Transitions {
     pub fn observe(&mut self, episode: &Episode) {
         self.behaviour.observe(episode);
-        chains::count_tries(episode, &mut self.tries);
+        steps::count_tries(episode, &mut self.tries);
         self.count_crash_points(episode);
         if let Some(Ending::Recovered(at)) = episode.ending {
             self.run = Some(Interval { from: self.run.map_or(episode.began, |run| run.from), until: at });
@@ -118,7 +131,7 @@ impl Transitions {
         // One episode is more than a single group's share of a short run.
         let advance = chains.length() / if setting.can_move_data() { 4 } else { 1 };
         let is_due = self.spent + advance < (run + advance).mul_f64(chains.share());
-        match is_due.then(|| chains.clone().script(run, time_left, rng)).flatten() {
+        match is_due.then(|| chains.script(run, time_left, rng)).flatten() {
             Some(own) => *script = own,
             None => {
                 self.narrow_placeholders(script, rng);

@@ -2,83 +2,127 @@
 
 use std::time::Duration;
 
-use results::events::{LOG_LINES, is_file_operation, may_announce_a_crash};
+use plan::FaultKind;
+use results::events::{LEADER_CHANGE, PLACEMENT_CHANGE, is_file_operation, may_announce_a_crash};
 use results::transitions::{Behaviour, Cause};
 
-use super::effects::{Class, EFFECTS};
+use super::effects::EFFECTS;
 use super::{Setting, Tries};
+use crate::episode::node_event::names_a_node;
 
 /// A transition that occurs at least this often is worth an episode's wait.
 const WORTH_WAITING: Duration = Duration::from_secs(5);
 /// One that occurs this often is worth a trigger in other episodes.
 const WORTH_ARMING: Duration = Duration::from_secs(120);
+/// Fewer lines of one node mostly report what is over.
+const FEWEST_ORDERS: usize = 3;
+/// How many steps a change of placement stands for, in a store that logs none.
+const STEPS_OF_A_SILENT_MOVE: f64 = 2.0;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Form {
+    /// One node has all its steps, and does not say which nodes it gives orders to. It may lead a group that the adapter does
+    /// not show, such as a placement service.
+    Coordinated,
+    /// Its steps are on the nodes that they concern.
+    Local,
+    /// File operations, between which nothing passes from node to node.
+    Task,
+}
 
 #[derive(Clone)]
 pub(super) struct Target<'a> {
-    /// Occurrences a second.
-    pub rate: f64,
+    pub form: Form,
+    /// In their order. There is at least one.
+    pub steps: Vec<&'a str>,
+    /// The first step that nearly every occurrence has.
+    pub opening: &'a str,
+    /// Occurrences a second, of the store left alone and of the run so far.
+    rate: f64,
+    pub rate_under_faults: f64,
     /// Whether it has been seen while no fault was in force or had just been.
-    is_unprovoked: bool,
-    lines: Vec<&'a str>,
-    file_operations: Vec<&'a str>,
+    pub is_unprovoked: bool,
+    pub provocation: Option<FaultKind>,
 }
 
 impl<'a> Target<'a> {
-    /// A line such as "lost the connection" only reports a fault, and other episodes aim at a node's recovery.
-    pub fn all_of(behaviour: &'a Behaviour) -> Vec<Target<'a>> {
-        let is_a_step = |kind: &&str| {
-            let seen = &behaviour.kinds[*kind];
-            3 * seen.by(Cause::Load) >= seen.total()
-        };
-        let target = |mut sequence: Vec<(&'a str, Duration)>| {
+    pub fn all_of(behaviour: &'a Behaviour, setting: &Setting) -> Vec<Target<'a>> {
+        let mut targets = Vec::new();
+        for mut sequence in behaviour.sequences() {
             // A kill at a store's last words would hide its crash. A line that other steps follow is not those.
             while sequence.pop_if(|(kind, _)| may_announce_a_crash(kind, false)).is_some() {}
-            let steps = sequence.iter().map(|(kind, _)| *kind).filter(is_a_step);
-            Some(Target {
-                rate: steps.clone().map(|kind| behaviour.rate_of(kind)).reduce(f64::max)?,
-                is_unprovoked: steps.clone().any(|kind| behaviour.kinds[kind].in_calm > 0),
-                lines: steps.clone().filter(|kind| kind.starts_with(LOG_LINES)).collect(),
-                file_operations: steps.filter(|kind| is_file_operation(kind)).collect(),
-            })
-        };
-        behaviour.sequences().into_iter().filter_map(target).collect()
+            let (operations, lines): (Vec<_>, Vec<_>) =
+                sequence.into_iter().map(|(kind, _)| kind).partition(|kind| is_file_operation(kind));
+            let is_an_order = |line: &&str| {
+                let is_beside = |other: &&str| !names_a_node(other) && behaviour.share_a_node(line, other);
+                !names_a_node(line) && lines.iter().any(is_beside)
+            };
+            let is_coordinated =
+                setting.can_move_data() && lines.iter().copied().filter(is_an_order).count() >= FEWEST_ORDERS;
+            let (orders, mut others): (Vec<_>, Vec<_>) =
+                lines.iter().partition(|line| is_coordinated && is_an_order(line));
+            // A task's one line reports it.
+            others.retain(|_| operations.is_empty() || lines.len() > 1);
+            let parts = [(Form::Coordinated, orders), (Form::Local, others), (Form::Task, operations)];
+            targets.extend(parts.into_iter().filter_map(|(form, steps)| Target::new(form, steps, behaviour)));
+        }
+        // Other episodes aim at the elections that they cause.
+        let is_shown = |target: &Target| [LEADER_CHANGE, PLACEMENT_CHANGE].contains(&target.opening);
+        targets.retain(|target| !is_shown(target) || target.is_unprovoked && setting.can_move_data());
+        targets
+    }
+
+    /// A line such as "lost the connection" only reports a fault, and other episodes aim at a node's recovery.
+    fn new(form: Form, mut steps: Vec<&'a str>, behaviour: &'a Behaviour) -> Option<Target<'a>> {
+        let (seen, lenience) = (|kind: &str| &behaviour.kinds[kind], if steps.len() > 1 { 5 } else { 3 });
+        let is_a_step = |kind: &&str| lenience * seen(kind).by(Cause::Load) >= seen(kind).total();
+        if form != Form::Coordinated || !steps.iter().any(is_a_step) {
+            steps.retain(is_a_step);
+        }
+        let most = steps.iter().map(|kind| seen(kind).total()).max()?;
+        let opening = *steps.iter().find(|kind| seen(kind).total() >= most - most / 5)?;
+        Some(Target {
+            form,
+            opening,
+            rate: steps.iter().map(|kind| behaviour.rate_of(kind)).reduce(f64::max)?,
+            rate_under_faults: behaviour.rate_under_faults_of(opening),
+            is_unprovoked: steps.iter().any(|kind| seen(kind).in_calm > 0),
+            provocation: behaviour.provocation_of(opening),
+            steps,
+        })
     }
 
     /// Whether it coordinates something, but too seldom to be waited for.
     pub fn is_rare(&self) -> bool {
         let [least, most] = [WORTH_ARMING, WORTH_WAITING].map(|period| period.as_secs_f64().recip());
-        self.lines.len() > 2 && self.is_unprovoked && (least..most).contains(&self.rate)
+        self.coordination() > 1.5 && self.is_unprovoked && (least..most).contains(&self.rate)
     }
 
-    /// The steps that suit this class of effect, and how many tries each counts as having had before its first. A lone line
-    /// mostly reports what is over, and nothing passes between nodes from one file operation to the next.
-    pub fn steps_for(&self, class: Class) -> (&[&'a str], f64) {
-        match self.lines.len() {
-            _ if class == Class::Crash => (&self.file_operations, 0.0),
-            0 => (&self.file_operations[..self.file_operations.len().min(1)], 0.7),
-            1 if !self.file_operations.is_empty() => (&self.lines, 2.0),
-            1 => (&self.lines, 1.0),
-            _ => (&self.lines, 0.0),
+    /// About how many steps of coordination it has. A lone line mostly reports what is over.
+    fn coordination(&self) -> f64 {
+        match self.opening {
+            _ if self.form == Form::Task => 0.0,
+            LEADER_CHANGE => 0.0,
+            PLACEMENT_CHANGE => STEPS_OF_A_SILENT_MOVE,
+            _ => self.steps.len() as f64 - 0.5,
         }
     }
 }
 
-/// About how many frequent steps of coordination the store has. A step counts for less once it has met every
-/// effect. One line of a transition that has file operations, such as a checkpoint, does not count.
-fn coordination(targets: &[Target], tries: &Tries) -> f64 {
-    let rounds = |step: &str| {
-        EFFECTS.iter().map(|effect| tries.of(step, effect.name)).sum::<f64>() / EFFECTS.len() as f64
-    };
-    let steps = |target: &Target| {
-        let lines: f64 = target.lines.iter().map(|step| 1.0 / (1.0 + rounds(step)).sqrt().sqrt()).sum();
-        let local = if target.file_operations.is_empty() { 0.5 } else { 1.0 };
-        (lines - local).max(0.0) * (target.rate * WORTH_WAITING.as_secs_f64()).min(1.0).powi(2)
-    };
-    targets.iter().map(steps).sum()
-}
-
-/// The share of a run's time for episodes that only disturb these `targets`.
+/// The share of a run's time for episodes that only disturb these `targets`. A transition counts for less once its steps have
+/// met every effect.
 pub(super) fn share(targets: &[Target], tries: &Tries, setting: &Setting) -> f64 {
-    let steps = coordination(targets, tries);
-    if setting.can_move_data() { (steps / (steps + 3.0)).min(0.8) } else { (steps / (steps + 25.0)).min(0.1) }
+    let frequent_steps = |target: &Target| {
+        let uses =
+            target.steps.iter().flat_map(|step| EFFECTS.iter().map(|effect| tries.of(step, effect.name)));
+        let rounds = uses.sum::<f64>() / (target.steps.len() * EFFECTS.len()) as f64;
+        let frequency = (target.rate * WORTH_WAITING.as_secs_f64()).min(1.0);
+        target.coordination() * frequency.powi(2) / (1.0 + rounds).sqrt()
+    };
+    let steps: f64 = targets.iter().map(frequent_steps).sum();
+    if setting.can_move_data() {
+        (steps / (steps + 3.0)).min(0.88)
+    } else {
+        (steps / (steps + 25.0)).min(0.1)
+    }
 }
