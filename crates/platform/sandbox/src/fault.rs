@@ -106,6 +106,10 @@ pub enum NodeCommand {
 
 /// The most that [`Action::SetClockRate`] can change a clock's rate by, either way.
 pub const MAX_CLOCK_RATE_PERCENT: u32 = 90;
+/// The heal of a fast clock runs it slow by as much as it was fast, up to the first figure, and beyond that by the second. A
+/// store whose clock all but stood could not recover in time.
+pub const STEEPEST_SLEW_PERCENT: u8 = 50;
+pub const GENTLE_SLEW_PERCENT: u8 = 10;
 
 /// Which of a node's TCP connections are reset, at once and then periodically.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,14 +25,10 @@ impl Drift {
     pub fn changed(self, now: i64, percent: i32) -> Drift {
         let ahead = self.reading(now) - now;
         if percent != 0 {
-            return Drift {
-                from: now,
-                ahead,
-                rate: (i128::from(percent) * ONE / 100) as i64,
-                span: i64::MAX,
-            };
+            return Drift { from: now, ahead, rate: rate_of(percent), span: i64::MAX };
         }
-        let speed = self.rate.abs();
+        let would_crawl = ahead > 0 && self.rate.abs() > rate_of(crate::STEEPEST_SLEW_PERCENT.into());
+        let speed = if would_crawl { rate_of(crate::GENTLE_SLEW_PERCENT.into()) } else { self.rate.abs() };
         let span = (i128::from(ahead.abs()) * ONE).checked_div(speed.into()).unwrap_or(0);
         Drift { from: now, ahead, rate: -ahead.signum() * speed, span: span as i64 }
     }
@@ -58,6 +54,10 @@ impl Drift {
     pub fn is_over(self, now: i64) -> bool {
         now - self.from >= self.span
     }
+}
+
+fn rate_of(percent: i32) -> i64 {
+    (i128::from(percent) * ONE / 100) as i64
 }
 
 #[cfg(test)]
@@ -86,6 +86,16 @@ mod tests {
             assert!(!drift.is_over(now) || (drift.reading(now) - now).abs() <= 1, "{drift:?}");
         }
         assert!(drift.reaches(i64::MAX) > now);
+    }
+
+    #[test]
+    fn a_clock_that_ran_very_fast_does_not_crawl_after_any_heal() {
+        let fast = Drift::default().changed(0, 90);
+        for fault in [fast, fast.changed(1_000_000, -90)] {
+            let healed = fault.changed(1_100_000, 0);
+            assert!((healed.reading(2_100_000) - healed.reading(1_100_000) - 900_000).abs() <= 1);
+            assert!(healed.is_over(11_100_000));
+        }
     }
 
     #[test]

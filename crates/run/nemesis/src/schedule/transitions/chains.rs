@@ -63,11 +63,7 @@ impl<'a> Chains<'a> {
         (self.setting.election * elections).min(LONGEST_EPISODE)
     }
 
-    /// Early in a run little is known, so an episode is no longer than twice the `run` so far.
-    pub fn script(&self, run: Duration, time_left: Duration, rng: &mut ChaCha8Rng) -> Option<Script> {
-        let length = self.length().min(run * 2).min(time_left.checked_sub(self.setting.election * 3)?);
-        let length = Some(Duration::from_millis(length.as_millis() as u64))
-            .filter(|it| *it >= self.setting.election)?;
+    pub fn script(&self, length: Duration, rng: &mut ChaCha8Rng) -> Option<Script> {
         let roles =
             (1..=self.setting.plan.store.nodes.min(9)).map(|number| (format!("A{number}"), Role::Any));
         let mut script = Script {

@@ -10,6 +10,7 @@
 mod chains;
 mod crash_points;
 mod effects;
+mod haste;
 mod needs;
 mod steps;
 mod targets;
@@ -28,6 +29,7 @@ use results::transitions::Behaviour;
 use serde::{Deserialize, Serialize};
 
 use self::chains::Chains;
+use self::haste::Haste;
 
 pub(super) const SCRIPT_NAME: &str = "disturbed transitions";
 const LARGEST_GROUP: u16 = 5;
@@ -69,6 +71,8 @@ pub(super) struct Transitions {
     /// The part of that in this module's own episodes.
     #[serde(skip)]
     spent: Duration,
+    #[serde(skip)]
+    haste: Haste,
     /// How many crash points this run has armed, and how many of them fired.
     #[serde(skip)]
     crash_points: (u32, u32),
@@ -92,6 +96,7 @@ impl Transitions {
     pub fn observe(&mut self, episode: &Episode) {
         self.behaviour.observe(episode);
         steps::count_tries(episode, &mut self.tries);
+        self.haste.observe(episode);
         self.count_crash_points(episode);
         if let Some(Ending::Recovered(at)) = episode.ending {
             self.run = Some(Interval { from: self.run.map_or(episode.began, |run| run.from), until: at });
@@ -131,7 +136,11 @@ impl Transitions {
         // One episode is more than a single group's share of a short run.
         let advance = chains.length() / if setting.can_move_data() { 4 } else { 1 };
         let is_due = self.spent + advance < (run + advance).mul_f64(chains.share());
-        match is_due.then(|| chains.script(run, time_left, rng)).flatten() {
+        // Early in a run little is known, so an episode is no longer than twice the run so far.
+        let length = chains.length().min(run * 2).min(time_left.saturating_sub(setting.election * 3));
+        let script_for = |setting: &Setting, length| Chains::new(self, setting).script(length, rng);
+        let is_due = is_due && length >= setting.election;
+        match is_due.then(|| self.haste.script(setting, run, length, script_for)).flatten() {
             Some(own) => *script = own,
             None => {
                 self.narrow_placeholders(script, rng);

@@ -1,0 +1,61 @@
+//! Has a store make its transitions sooner, if its plan says that its clocks may run much too fast.
+//!
+//! The store's own timers limit how many faults a run can land: the rest between two moves, an election, a request's timeout.
+//! With every node's clock 90% fast, a store made 1.7 times as many moves. That is an ordinary `clock-rate` fault, within what
+//! the plan tolerates, and is healed before any recovery is judged.
+
+use std::time::Duration;
+
+use plan::{Fault, FaultKind, Names, Script, Step};
+use results::journal::Episode;
+use sandbox::{GENTLE_SLEW_PERCENT, STEEPEST_SLEW_PERCENT};
+
+use super::Setting;
+
+const STEP_NAME: &str = "haste";
+/// The clocks get about this far ahead at most, so that a long run is mostly at their true rate.
+const MAX_LEAD: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Haste {
+    /// What the clocks have gained in this run, before any slew.
+    gained: Duration,
+}
+
+impl Haste {
+    pub fn observe(&mut self, episode: &Episode) {
+        let injection = episode.script.step_named(STEP_NAME).and_then(|(index, _)| episode.faults.get(index));
+        if let Some(injection) = injection
+            && let (Fault::ClockRate { percent, .. }, Some(window)) = (&injection.fault, injection.window)
+        {
+            self.gained += window.until.since(window.from) * percent.unsigned_abs() / 100;
+        }
+    }
+
+    /// The script of this `length` that `draw` makes, for a store that is as quick as it can be made. The `run` has lasted so long.
+    pub fn script(
+        &self,
+        setting: &Setting,
+        run: Duration,
+        length: Duration,
+        draw: impl FnOnce(&Setting, Duration) -> Option<Script>,
+    ) -> Option<Script> {
+        let (store, length) = (&setting.plan.store, Duration::from_millis(length.as_millis() as u64));
+        let percent = store.groups().iter().map(|group| group.tolerates.clock_rate_percent()).min()?;
+        // At a lesser rate the slew would take back all that was gained.
+        let is_hastened = percent > STEEPEST_SLEW_PERCENT
+            && setting.allows(FaultKind::ClockRate, store.nodes)
+            && self.gained < MAX_LEAD + run * GENTLE_SLEW_PERCENT.into() / 200;
+        if !is_hastened {
+            return draw(setting, length);
+        }
+        // Disks and the network are no quicker.
+        let election = setting.election.div_f64(1.0 + 0.008 * f64::from(percent));
+        let mut script = draw(&Setting { election, ..*setting }, length)?;
+        let fault = Fault::ClockRate { nodes: Names(vec![Names::ALL.to_owned()]), percent: percent.into() };
+        script
+            .steps
+            .push(Step { name: Some(STEP_NAME.to_owned()), ..Step::new(Duration::ZERO, length, fault) });
+        Some(script)
+    }
+}
