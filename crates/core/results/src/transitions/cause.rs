@@ -81,6 +81,8 @@ impl Disturbances {
     pub fn add(&mut self, episode: &Episode) {
         let recovery = episode.recovery_time().unwrap_or_default().max(SHORTEST_RECOVERY);
         let effective = episode.faults.iter().filter(|each| !each.not_reached || each.is_forgone);
+        // A store does on a fast clock what it would have done anyway.
+        let effective = effective.filter(|each| each.fault.kind() != FaultKind::ClockRate);
         let mut faults: Vec<_> =
             effective.filter_map(|each| Some((each, each.begun?, each.window?))).collect();
         faults.sort_by_key(|(.., window)| window.until.0);

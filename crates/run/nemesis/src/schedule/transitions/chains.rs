@@ -32,8 +32,8 @@ const HITS_A_PASS: usize = 3;
 const DECIDED: f64 = 0.75;
 const BACKDROP_CHANCE: f64 = 0.6;
 const CLOCK_CHANCE: f64 = 0.15;
-const EXPOSURE_CHANCE: f64 = 0.7;
-/// The share of a transition's occurrences that get a pass, if only faults provoke it or it has only one step.
+const EXPOSURE_CHANCE: f64 = 0.6;
+/// The share of a transition's occurrences that get a pass, if it is a sequel or has only one step.
 const LESSER_SHARE: f64 = 0.5;
 /// Elections between two crashes in tasks, which are too frequent to be crashed every time.
 const TASK_GAP: f64 = 6.0;
@@ -121,7 +121,7 @@ impl<'a> Chains<'a> {
 impl Planner<'_> {
     /// An episode of this `length` is likely to see so many `occurrences`.
     fn add_chain(&mut self, target: &Target, occurrences: f64, length: Duration) {
-        let is_lesser = !target.is_unprovoked || target.steps.len() == 1;
+        let is_lesser = target.is_a_sequel || target.steps.len() == 1;
         let passes = match target.form {
             Form::Task => 2,
             _ if is_lesser => ((occurrences * LESSER_SHARE).round() as usize).clamp(1, target.steps.len()),
@@ -186,7 +186,7 @@ impl Planner<'_> {
         let hits = self.plan_coordinated_pass(target, *is_outlasted);
         let (first, last) = (*hits.first()?, *hits.last()?);
         let has_backdrop =
-            target.is_unprovoked && !*is_outlasted && self.steps.rng.random_bool(BACKDROP_CHANCE);
+            !target.is_a_sequel && !*is_outlasted && self.steps.rng.random_bool(BACKDROP_CHANCE);
         *is_outlasted = last.effect.class.is_terminal() && last.effect.ending == Ending::NextOccurrence;
 
         // The wait for the opening keeps the pass out of the occurrence that the last one was in.
@@ -204,13 +204,15 @@ impl Planner<'_> {
             }
             over = Some(self.add_hit(target, hit, &event));
         }
-        if last.effect.class.is_terminal() {
-            return over;
+        // A crash would lose the messages that are to arrive late.
+        if last.effect.ending != Ending::NextOccurrence && self.steps.rng.random_bool(EXPOSURE_CHANCE) {
+            match last.effect.class {
+                Class::NodeCrashes => self.steps.expose_successor(&event),
+                class if class.is_terminal() || last.place + 1 == target.steps.len() => {}
+                _ => self.steps.expose_completion(target, &event),
+            }
         }
-        if last.place + 1 < target.steps.len() && self.steps.rng.random_bool(EXPOSURE_CHANCE) {
-            self.steps.expose(target, &Steps::cue(&event));
-        }
-        Some(Steps::cue(&event))
+        if last.effect.class.is_terminal() { over } else { Some(Steps::cue(&event)) }
     }
 
     /// In the order of their steps. Only the last can be terminal.

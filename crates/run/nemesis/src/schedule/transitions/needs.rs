@@ -20,6 +20,7 @@ const NEIGHBOUR: f64 = 0.3;
 const ELSEWHERE: f64 = 0.3;
 /// The weight of a coordinator's first step, when nothing has happened yet. It rises to 1 by the middle of the transition.
 const FIRST_STEP: f64 = 0.35;
+const LAST_STEP: f64 = 0.5;
 /// Runs that divide the search form at most this many parts. More would be left with only the least likely effects.
 const MAX_PARTS: u32 = 8;
 
@@ -116,10 +117,13 @@ impl<'a> Needs<'a> {
 
     fn weight(&self, target: &Target, Hit { place, effect }: Hit) -> f64 {
         let knows_its_peer = !self.setting.can_move_data() || names_a_node(target.steps[place]);
-        let progress =
-            if target.form == Form::Coordinated { place as f64 / target.steps.len() as f64 } else { 1.0 };
-        effect.weight(target.form, knows_its_peer)
-            * (FIRST_STEP + 2.0 * progress * (1.0 - FIRST_STEP)).min(1.0)
+        let progress = place as f64 / target.steps.len() as f64;
+        let of_step = match target.form {
+            Form::Coordinated if place + 1 == target.steps.len() => LAST_STEP,
+            Form::Coordinated => (FIRST_STEP + 2.0 * progress * (1.0 - FIRST_STEP)).min(1.0),
+            Form::Local | Form::Task => 1.0,
+        };
+        effect.weight(target.form, knows_its_peer) * of_step
     }
 }
 

@@ -23,12 +23,14 @@ use crate::schedule::draw;
 
 /// A step that finds no room within this time has missed its event.
 const PROMPT: Duration = Duration::from_millis(100);
+/// Added to a fault that outlasts an election, for the clients to find the new leader and to read at the old one.
+const CLIENTS_TIME: Duration = Duration::from_millis(150);
 /// About how many file operations it takes to replace a few files safely.
 const LONGEST_TASK: u32 = 12;
 /// For how many more elections a fault waits for the next occurrence.
 const OUTLASTING: [f64; 2] = [3.0, 4.0];
 /// How many elections' time the clients get to see a move's harm, before a crash may undo it.
-const READING: [f64; 2] = [0.2, 0.4];
+const READING: [f64; 2] = [0.4, 0.8];
 /// What an effect that the store never met counts for.
 const UNMET: f64 = 0.5;
 
@@ -69,7 +71,7 @@ impl Steps<'_> {
     pub fn elections(&mut self, range: [f64; 2]) -> Duration {
         let [least, most] =
             range.map(|elections| self.setting.election.mul_f64(elections).max(Step::SHORTEST));
-        log_uniform(self.rng, least, most)
+        log_uniform(self.rng, least, most) + if range[0] > 1.0 { CLIENTS_TIME } else { Duration::ZERO }
     }
 
     /// Adds a wait for a `step` on any node, which is frozen there. Returns its name.
@@ -111,16 +113,26 @@ impl Steps<'_> {
         [start, end]
     }
 
-    /// Crashes the leaders just after the `target` has next completed. Other replicas then show what they made of it, and the
-    /// old leaders what they saved. A coordinator mostly rests between two moves, so this holds nothing up.
-    pub fn expose(&mut self, target: &Target, from: &Cue) {
+    /// Exposes what the `target` has left, once the occurrence that had the `event` has completed.
+    pub fn expose_completion(&mut self, target: &Target, event: &str) {
+        let within = self.elections(OUTLASTING);
+        let completed = self.event(target.steps[target.steps.len() - 1], &Steps::cue(event), within, false);
+        self.expose(&completed, READING);
+    }
+
+    /// The same once a successor has had time to finish or undo what the node of the `event` had begun.
+    pub fn expose_successor(&mut self, event: &str) {
+        self.expose(event, LONG);
+    }
+
+    /// Crashes the leaders. Other replicas then show what they made of a move, the old leaders what they saved of it, and any
+    /// clean-up comes late. A coordinator mostly rests between two moves, so this holds little up.
+    fn expose(&mut self, event: &str, delay: [f64; 2]) {
         let is_allowed = |kind: &FaultKind| self.setting.allows(*kind, self.setting.plan.store.nodes);
         if let Some(kind) = [FaultKind::PowerLoss, FaultKind::Kill].into_iter().find(is_allowed) {
-            let within = self.elections(OUTLASTING);
-            let event = self.event(target.steps[target.steps.len() - 1], from, within, false);
             let party = if self.rng.random() { Party::Leaders } else { Party::Others };
-            let (fault, delay) = (self.sized(kind, &named(&party.of(&event))), self.elections(READING));
-            self.push("exposure", Steps::cue(&event).plus(delay), Step::SHORTEST, fault);
+            let (fault, delay) = (self.sized(kind, &named(&party.of(event))), self.elections(delay));
+            self.push("exposure", Steps::cue(event).plus(delay), Step::SHORTEST, fault);
         }
     }
 

@@ -41,7 +41,9 @@ pub(super) struct Target<'a> {
     rate: f64,
     pub rate_under_faults: f64,
     /// Whether it has been seen while no fault was in force or had just been.
-    pub is_unprovoked: bool,
+    is_unprovoked: bool,
+    /// Whether it is what a coordinator does when a more frequent transition has failed, as far as can be told.
+    pub is_a_sequel: bool,
     pub provocation: Option<FaultKind>,
 }
 
@@ -69,6 +71,10 @@ impl<'a> Target<'a> {
         // Other episodes aim at the elections that they cause.
         let is_shown = |target: &Target| [LEADER_CHANGE, PLACEMENT_CHANGE].contains(&target.opening);
         targets.retain(|target| !is_shown(target) || target.is_unprovoked && setting.can_move_data());
+        let mut coordinated =
+            Vec::from_iter(targets.iter_mut().filter(|target| target.form == Form::Coordinated));
+        coordinated.sort_by(|one, other| other.rate_under_faults.total_cmp(&one.rate_under_faults));
+        coordinated.into_iter().skip(1).for_each(|target| target.is_a_sequel = !target.is_unprovoked);
         targets
     }
 
@@ -87,6 +93,7 @@ impl<'a> Target<'a> {
             rate: steps.iter().map(|kind| behaviour.rate_of(kind)).reduce(f64::max)?,
             rate_under_faults: behaviour.rate_under_faults_of(opening),
             is_unprovoked: steps.iter().any(|kind| seen(kind).in_calm > 0),
+            is_a_sequel: false,
             provocation: behaviour.provocation_of(opening),
             steps,
         })
