@@ -26,7 +26,9 @@ const INTERVAL: Duration = Duration::from_millis(4);
 const MAX_BURST: u32 = 8;
 /// For how long a node that has left a shard, or stopped serving, is asked first.
 const SUSPECT_FOR: Duration = Duration::from_secs(3);
-const MAX_SUSPECTS: usize = 16;
+/// For this long after a move, maps may be stale and old copies whole, so outsiders get more of the shard's reads and writes.
+const JUST_MOVED: Duration = Duration::from_secs(1);
+const MAX_SUSPECTS: usize = 32;
 /// A store may refuse all such requests. So only one draw in this many goes to an outsider whose last request failed.
 const DRAWS_A_PROBE: u32 = 8;
 
@@ -55,14 +57,17 @@ impl Outsiders {
     /// A permit for an outsider, if this request is to go to one.
     pub fn draw(&mut self, lanes: &mut Lanes, key: Key, intent: Intent, now: Instant) -> Option<Permit> {
         let has_room = self.paid_until < now + INTERVAL * MAX_BURST;
-        (lanes.shard_count() > 1 && has_room && self.rng.random_bool(self.share)).then_some(())?;
+        (lanes.shard_count() > 1 && has_room).then_some(())?;
         let (shard, replicas) = (lanes.shard_of(key), lanes.nodes_of(key));
+        let has_moved =
+            self.suspects.iter().any(|&(_, left, at)| left == Some(shard) && now - at < JUST_MOVED);
+        self.rng.random_bool(if has_moved { self.share.sqrt() } else { self.share }).then_some(())?;
         let recent = self.suspects.iter().rev().take_while(|&&(.., at)| now - at < SUSPECT_FOR);
         let suspects =
             recent.filter(|(_, left, _)| left.is_none_or(|left| left == shard)).map(|&(node, ..)| node);
         let is_outsider = |node: &NodeId| !replicas.contains(node) && lanes.members().contains(node);
         let node =
-            suspects.filter(is_outsider).take(2).find(|_| self.rng.random_ratio(1, 3)).or_else(|| {
+            suspects.filter(is_outsider).take(3).find(|_| self.rng.random_ratio(1, 4)).or_else(|| {
                 (0..4).filter_map(|_| lanes.members().choose(&mut self.rng).copied()).find(is_outsider)
             })?;
         let is_due = lanes.is_healthy(node, key, intent, now) || self.rng.random_ratio(1, DRAWS_A_PROBE);
@@ -85,6 +90,10 @@ mod tests {
     /// How many of 1,000 requests for one key go to each of six nodes, just after the first has left every shard of
     /// that key's.
     fn requests(leader_share: f64) -> [u32; 6] {
+        requests_from(Duration::ZERO, leader_share)
+    }
+
+    fn requests_from(since_the_move: Duration, leader_share: f64) -> [u32; 6] {
         let text = format!(
             r#"store = {{ nodes = 6, port = 1, command = ["store"], adapter.kind = "refstore" }}
             workload.leader_share = {leader_share:?}"#
@@ -106,7 +115,7 @@ mod tests {
                 outsiders.suspect(node, Some(shard), began);
             }
         }
-        for now in (0..1000).map(|turn| began + Duration::from_millis(2) * turn) {
+        for now in (0..1000).map(|turn| began + since_the_move + Duration::from_millis(2) * turn) {
             if let Some(permit) = outsiders.draw(&mut lanes, key, Intent::Read, now) {
                 requests[usize::from(permit.lane.node.0)] += 1;
                 lanes.release(permit, true, now);
@@ -119,6 +128,13 @@ mod tests {
     fn every_outsider_is_asked_and_a_former_replica_most() {
         let [former, 0, 0, 0, one, other] = requests(0.5) else { panic!("a replica is no outsider") };
         assert!(one.min(other) > 30 && former > one.max(other) * 3 / 2, "{former} {one} {other}");
+    }
+
+    #[test]
+    fn outsiders_are_asked_more_just_after_a_move() {
+        let [soon, later] =
+            [Duration::ZERO, JUST_MOVED].map(|since| requests_from(since, 0.5).iter().sum::<u32>());
+        assert!(soon > later * 6 / 5, "{soon} {later}");
     }
 
     #[test]
