@@ -33,8 +33,8 @@ const DECIDED: f64 = 0.75;
 const BACKDROP_CHANCE: f64 = 0.6;
 const CLOCK_CHANCE: f64 = 0.15;
 const EXPOSURE_CHANCE: f64 = 0.6;
-/// The share of a transition's occurrences that get a pass, if it is a sequel or has only one step.
-const LESSER_SHARE: f64 = 0.5;
+/// The share of a minor transition's occurrences that get a pass.
+const MINOR_SHARE: f64 = 0.5;
 /// Elections between two crashes in tasks, which are too frequent to be crashed every time.
 const TASK_GAP: f64 = 6.0;
 
@@ -121,10 +121,11 @@ impl<'a> Chains<'a> {
 impl Planner<'_> {
     /// An episode of this `length` is likely to see so many `occurrences`.
     fn add_chain(&mut self, target: &Target, occurrences: f64, length: Duration) {
-        let is_lesser = target.is_a_sequel || target.steps.len() == 1;
         let passes = match target.form {
             Form::Task => 2,
-            _ if is_lesser => ((occurrences * LESSER_SHARE).round() as usize).clamp(1, target.steps.len()),
+            _ if target.is_minor => {
+                ((occurrences * MINOR_SHARE).round() as usize).clamp(1, target.steps.len())
+            }
             _ => (occurrences.ceil() as usize + 2).min(MAX_PASSES),
         };
         // Or else every chain's first fault would fall in the episode's first move.
@@ -142,7 +143,7 @@ impl Planner<'_> {
             let next = match target.form {
                 Form::Coordinated => self.add_coordinated_pass(target, &from, &mut is_outlasted),
                 Form::Local => {
-                    self.add_local_pass(target, &Class::AT_LINES, 1 + usize::from(!is_lesser), &from)
+                    self.add_local_pass(target, &Class::AT_LINES, 1 + usize::from(!target.is_minor), &from)
                 }
                 Form::Task => self.add_local_pass(target, &[Class::Crash], 1, &from),
             };
@@ -185,8 +186,7 @@ impl Planner<'_> {
     fn add_coordinated_pass(&mut self, target: &Target, from: &Cue, is_outlasted: &mut bool) -> Option<Cue> {
         let hits = self.plan_coordinated_pass(target, *is_outlasted);
         let (first, last) = (*hits.first()?, *hits.last()?);
-        let has_backdrop =
-            !target.is_a_sequel && !*is_outlasted && self.steps.rng.random_bool(BACKDROP_CHANCE);
+        let has_backdrop = !target.is_minor && !*is_outlasted && self.steps.rng.random_bool(BACKDROP_CHANCE);
         *is_outlasted = last.effect.class.is_terminal() && last.effect.ending == Ending::NextOccurrence;
 
         // The wait for the opening keeps the pass out of the occurrence that the last one was in.

@@ -31,6 +31,7 @@ const LONGEST_TASK: u32 = 12;
 const OUTLASTING: [f64; 2] = [3.0, 4.0];
 /// How many elections' time the clients get to see a move's harm, before a crash may undo it.
 const READING: [f64; 2] = [0.4, 0.8];
+const SUCCESSION: [f64; 2] = [1.05, 1.3];
 /// What an effect that the store never met counts for.
 const UNMET: f64 = 0.5;
 
@@ -122,7 +123,7 @@ impl Steps<'_> {
 
     /// The same once a successor has had time to finish or undo what the node of the `event` had begun.
     pub fn expose_successor(&mut self, event: &str) {
-        self.expose(event, LONG);
+        self.expose(event, SUCCESSION);
     }
 
     /// Crashes the leaders. Other replicas then show what they made of a move, the old leaders what they saved of it, and any

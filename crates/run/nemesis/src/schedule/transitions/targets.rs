@@ -42,8 +42,8 @@ pub(super) struct Target<'a> {
     pub rate_under_faults: f64,
     /// Whether it has been seen while no fault was in force or had just been.
     is_unprovoked: bool,
-    /// Whether it is what a coordinator does when a more frequent transition has failed, as far as can be told.
-    pub is_a_sequel: bool,
+    /// Whether it is a lone step, or what a coordinator does when a more frequent transition has failed.
+    pub is_minor: bool,
     pub provocation: Option<FaultKind>,
 }
 
@@ -74,7 +74,13 @@ impl<'a> Target<'a> {
         let mut coordinated =
             Vec::from_iter(targets.iter_mut().filter(|target| target.form == Form::Coordinated));
         coordinated.sort_by(|one, other| other.rate_under_faults.total_cmp(&one.rate_under_faults));
-        coordinated.into_iter().skip(1).for_each(|target| target.is_a_sequel = !target.is_unprovoked);
+        coordinated.into_iter().skip(1).for_each(|target| target.is_minor = !target.is_unprovoked);
+        let logs_its_moves =
+            targets.iter().any(|it| it.is_unprovoked && it.coordination() > STEPS_OF_A_SILENT_MOVE);
+        targets
+            .iter_mut()
+            .filter(|it| it.opening == PLACEMENT_CHANGE)
+            .for_each(|it| it.is_minor = logs_its_moves);
         targets
     }
 
@@ -93,7 +99,7 @@ impl<'a> Target<'a> {
             rate: steps.iter().map(|kind| behaviour.rate_of(kind)).reduce(f64::max)?,
             rate_under_faults: behaviour.rate_under_faults_of(opening),
             is_unprovoked: steps.iter().any(|kind| seen(kind).in_calm > 0),
-            is_a_sequel: false,
+            is_minor: steps.len() == 1,
             provocation: behaviour.provocation_of(opening),
             steps,
         })

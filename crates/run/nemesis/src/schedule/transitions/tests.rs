@@ -1,30 +1,37 @@
 //! The search against a simulated store that has transitions of its own, with no clock and no cluster.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 
 use history::{NodeId, Time};
-use plan::{Anchor, Cue, EventSide, Fault, Names, Occurrence, Overrides, Step};
+use plan::{Anchor, Cue, Event, EventSide, Fault, Names, Occurrence, Overrides, Part, Step};
 use rand::SeedableRng;
 use results::Evidence;
-use results::events::{Firing, Sighting, Trace};
+use results::events::{Firing, PLACEMENT_CHANGE, Sighting, Trace};
 use results::journal::{Covers, Injection, Wait};
 use results::transitions::{Cause, Transition};
 
-use super::effects::{Class, EFFECTS};
+use super::effects::{Class, EFFECTS, Effect};
 use super::*;
 
 const MS: i64 = 1_000_000;
 const MOVE: [&str; 5] = ["log: plan #", "log: copy #", "log: seal #", "log: flip #", "log: drop #"];
 const CHECKPOINT: [&str; 4] = ["create c.tmp", "write c.tmp", "fsync c.tmp", "rename c.tmp c"];
 const REBUILD: [&str; 5] = ["unlink old", "create new", "fsyncdir .", "rename new cur", "fsyncdir ."];
+const REPAIR: [&str; 2] = ["log: giving up replica #", "log: replacing replica #"];
+const ALL: &str = "faults.kinds = 'all'";
+const ANY_RATE: &str =
+    "faults.kinds = 'all'\nstore.tolerates.clock_rate_percent = 90\nstore.tolerates.repairs = true";
 const NOISE: &str = "log: lost peer #";
 
-/// A store that moves data and takes checkpoints on timers. A wiped node rebuilds, and a killed one is missed by the others.
+/// A store that moves data and takes checkpoints on timers. A wiped node rebuilds and is replaced, and a killed one is missed by the others.
 struct Simulation {
     plan: Plan,
     /// The milliseconds between moves.
     period: i64,
+    /// What a move shows of itself.
+    steps: &'static [&'static str],
     transitions: Transitions,
     episodes: Vec<Episode>,
     now: i64,
@@ -39,17 +46,25 @@ impl Simulation {
         );
         let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
         let rng = ChaCha8Rng::seed_from_u64(seed);
-        Simulation { plan, period, transitions: Transitions::default(), episodes: Vec::new(), now: 0, rng }
+        Simulation {
+            plan,
+            period,
+            steps: &MOVE,
+            transitions: Transitions::default(),
+            episodes: Vec::new(),
+            now: 0,
+            rng,
+        }
     }
 
     /// What the store does by itself in these milliseconds.
-    fn events(&self, during: std::ops::Range<i64>) -> impl Iterator<Item = Sighting<'static>> {
+    fn events(&self, during: Range<i64>) -> impl Iterator<Item = Sighting<'static>> {
         let step = |at: i64, steps: &[&'static str], period: i64, gap: i64| {
             let kind = *steps.get((at % period / gap) as usize).filter(|_| at % period % gap == 0)?;
             Some(Sighting { at: Time(at * MS), node: NodeId((at / period % 9) as u16), kind, count: 1 })
         };
         during.flat_map(move |at| {
-            step(at, &MOVE, self.period, 70).into_iter().chain(step(at, &CHECKPOINT, 331, 2))
+            step(at, self.steps, self.period, 70).into_iter().chain(step(at, &CHECKPOINT, 331, 2))
         })
     }
 
@@ -84,42 +99,64 @@ impl Simulation {
         self.episodes.push(episode);
     }
 
-    fn carry_out(&mut self, script: Script) -> Episode {
-        let (began, is_own) = (self.now, script.name == SCRIPT_NAME);
-        let (mut faults, mut waits, mut provoked) = (Vec::new(), Vec::new(), Vec::new());
-        let mut reached = BTreeMap::from([(Anchor::Begin, began)]);
-        let end = began + if is_own { 4800 } else { 900 };
-        for step in &script.steps {
-            let mut injection =
-                Injection::intended(step.fault.map(|_| [NodeId(0)].into()), Covers::default());
-            let time_of = |cue: &Cue| Some(reached.get(&cue.after)? + cue.delay.as_millis() as i64);
-            let mut at = time_of(&step.at);
-            if let Anchor::Event(name) = &step.at.after {
-                let Occurrence::Node { matches, .. } = &script.events[name].on else { unreachable!() };
-                let from = time_of(&script.events[name].from).unwrap_or(end);
-                let event =
-                    self.events(from..end).find(|event| matches.iter().any(|kind| kind == event.kind));
-                let (found, (lasted, what)) =
-                    (event.map(|event| (event.node, event.kind.to_owned())), Default::default());
-                let (ended, occurred) = (Time(0), found.is_some());
+    /// When the `cue` comes, in an episode that lasts for these milliseconds. Faults hold nothing up.
+    fn time_of(&self, cue: &Cue, script: &Script, during: &Range<i64>, waits: &mut Vec<Wait>) -> i64 {
+        let anchor = match &cue.after {
+            Anchor::Begin => during.start,
+            Anchor::Start(name) => {
+                self.time_of(&script.step_named(name).unwrap().1.at, script, during, waits)
+            }
+            Anchor::End(name) => {
+                self.time_of(&script.step_named(name).unwrap().1.until, script, during, waits) + 1
+            }
+            Anchor::Event(name) if let Some(wait) = waits.iter().find(|wait| wait.event == *name) => {
+                wait.ended.0 / MS
+            }
+            Anchor::Event(name) => {
+                let Event { on, from, within, .. } = &script.events[name];
+                let from = self.time_of(from, script, during, waits) + 1;
+                let limit = during.end.min(from + within.as_millis() as i64);
+                let event = self.events(from..limit).find(|event| match on {
+                    Occurrence::Node { matches, .. } => matches[0] == event.kind,
+                    _ => (on, event.kind) == (&Occurrence::PlacementChange, PLACEMENT_CHANGE),
+                });
+                let (ended, (is_for_a_leader, lasted, what)) =
+                    (event.map_or(Time(limit * MS), |it| it.at), Default::default());
+                let (occurred, found) =
+                    (event.is_some(), event.map(|event| (event.node, event.kind.to_owned())));
                 waits.push(Wait {
                     event: name.clone(),
-                    is_for_a_leader: false,
+                    is_for_a_leader,
                     ended,
                     lasted,
                     occurred,
                     what,
                     found,
                 });
-                at = event.map(|event| event.at.0 / MS);
+                ended.0 / MS
             }
-            if let Some(at) = at {
-                let until = at + step.until.delay.as_millis() as i64 + 1;
-                reached.extend(step.name.clone().map(|name| (Anchor::End(name), until)));
-                provoked.extend(inject(&mut injection, at, until));
+        };
+        anchor + cue.delay.as_millis() as i64
+    }
+
+    fn carry_out(&mut self, script: Script) -> Episode {
+        let deadline = script.events.values().find_map(|event| event.deadline.as_ref());
+        let length =
+            deadline.filter(|_| script.name == SCRIPT_NAME).map_or(900, |it| it.delay.as_millis() as i64);
+        let (began, end) = (self.now, self.now + length);
+        let (mut faults, mut waits, mut provoked) = (Vec::new(), Vec::new(), Vec::new());
+        for step in &script.steps {
+            let mut injection =
+                Injection::intended(step.fault.map(|_| [NodeId(0)].into()), Covers::default());
+            let [at, until] =
+                [&step.at, &step.until].map(|cue| self.time_of(cue, &script, &(began..end), &mut waits));
+            let has_occurred = |(event, _)| waits.iter().any(|wait| wait.event == event && wait.occurred);
+            if script.parties(step.fault.groups()).all(has_occurred) {
+                provoked.extend(inject(&mut injection, at, until + 1));
             }
             faults.push(injection);
         }
+        provoked.retain(|event| self.plan.store.tolerates.repairs || !REPAIR.contains(&event.kind));
         self.now = end + 2000;
         let mut events: Vec<_> = self.events(began..self.now).chain(provoked).collect();
         events.sort_by_key(|event| event.at.0);
@@ -144,6 +181,25 @@ impl Simulation {
         self
     }
 
+    fn own_episodes(&self) -> impl Iterator<Item = &Episode> {
+        self.episodes.iter().filter(|episode| episode.name == SCRIPT_NAME)
+    }
+
+    /// The faults at the steps of moves: the move's number, the step's place in it, and the effect.
+    fn hits(&self) -> Vec<(i64, usize, &'static Effect)> {
+        let hit = |episode: &Episode, step: &Step| {
+            let (wait, name) = (episode.wait_for(&step.at.after)?, step.name.as_ref()?.rsplit_once('-')?.0);
+            let place =
+                MOVE.iter().position(|kind| wait.found.as_ref().is_some_and(|(_, found)| found == kind))?;
+            let effect = EFFECTS.iter().find(|effect| Some(effect.name) == name.strip_prefix("at-"))?;
+            Some((wait.ended.0 / MS / self.period, place, effect))
+        };
+        self.episodes
+            .iter()
+            .flat_map(|it| it.script.steps.iter().filter_map(move |step| hit(it, step)))
+            .collect()
+    }
+
     fn steps(&self) -> impl Iterator<Item = &Step> {
         self.episodes.iter().flat_map(|episode| &episode.script.steps)
     }
@@ -157,7 +213,10 @@ fn inject(injection: &mut Injection, at: i64, until: i64) -> Vec<Sighting<'stati
     injection.window = Some(Interval { from: Time(at * MS), until: Time(until * MS) });
     let event = |at, node, kind| Sighting { at: Time(at * MS), node: NodeId(node), kind, count: 1 };
     match &injection.fault {
-        Fault::Wipe(_) => (until + 1..).zip(REBUILD).map(|(at, kind)| event(at, 0, kind)).collect(),
+        Fault::Wipe(_) => {
+            let rebuild = (until + 1..).zip(REBUILD).map(|(at, kind)| event(at, 0, kind));
+            rebuild.chain((until + 150..).zip(REPAIR).map(|(at, kind)| event(at, 4, kind))).collect()
+        }
         Fault::Kill(_) | Fault::PowerLoss(_) => vec![event(at + 5, 4, NOISE)],
         Fault::CrashPoint { at, .. } => {
             let (kind, evidence, (event, preceding, during_start)) =
@@ -190,8 +249,7 @@ fn interleaved_transitions_are_told_apart_each_in_its_order_and_with_its_cause()
 fn within_two_minutes_each_step_of_a_move_meets_each_class_of_effect_and_no_fault_is_spent_on_noise() {
     for seed in 0..5 {
         let run = Simulation::new(seed, 1009, "faults.kinds = 'all'").run_for(120);
-        let classes = [Class::NodeFails, Class::OthersFail, Class::MessageLost, Class::Stall];
-        let of_moves = MOVE.into_iter().flat_map(|step| classes.map(|class| (step, class)));
+        let of_moves = MOVE.into_iter().flat_map(|step| Class::AT_LINES.map(|class| (step, class)));
         for (step, class) in of_moves.chain(CHECKPOINT.map(|step| (step, Class::Crash))) {
             let mut effects = EFFECTS.iter().filter(|effect| effect.class == class);
             assert!(
@@ -234,7 +292,7 @@ fn a_store_that_only_takes_checkpoints_keeps_its_episodes_and_its_rebuild_is_cra
 fn the_scripts_are_valid_whatever_step_is_removed_and_keep_within_the_plan() {
     let limited = "faults.kinds = ['partition', 'power-loss', 'slow-disk', 'wipe']\nfaults.shapes = ['isolate']\n\
                    store.syncs = false\nstore.tolerates.slow_disks = 1";
-    for more in ["faults.kinds = 'all'", limited] {
+    for more in [ALL, ANY_RATE, limited] {
         let run = Simulation::new(1, 1009, more).run_for(40);
         let scripts = run.episodes.iter().map(|episode| episode.script.clone());
         let own = scripts.clone().find(|script| script.name == SCRIPT_NAME).unwrap();
@@ -252,7 +310,10 @@ fn the_scripts_are_valid_whatever_step_is_removed_and_keep_within_the_plan() {
         for step in &script.steps {
             match &step.fault {
                 Fault::Partition(cuts) => assert!(!cuts[0].one_way && cuts[0].to.0 == [Names::REST]),
-                Fault::SlowDisk { nodes, .. } => assert_eq!(nodes.0.len(), 1),
+                Fault::SlowDisk { nodes, .. } => {
+                    let is_one = |(_, party)| matches!(party, plan::Party::Node | plan::Party::Peer);
+                    assert!(nodes.0.len() == 1 && script.parties([nodes]).all(is_one), "{nodes}");
+                }
                 fault => panic!("{fault:?}"),
             }
         }
@@ -268,4 +329,103 @@ fn what_was_learned_survives_being_saved() {
     assert!(
         read_back.behaviour.rate_of(MOVE[0]) > 0.5 && read_back.behaviour.tasks(Cause::Damage).count() > 0
     );
+}
+
+#[test]
+fn a_move_that_has_been_harmed_is_not_abandoned_before_it_is_decided() {
+    for seed in 0..5 {
+        let hits = Simulation::new(seed, 1009, ALL).run_for(120).hits();
+        let hits =
+            Vec::from_iter(hits.into_iter().filter(|(.., effect)| Class::AT_LINES.contains(&effect.class)));
+        let early =
+            hits.iter().filter(|(_, place, effect)| effect.class.is_terminal() && place + 1 < MOVE.len());
+        assert!(early.clone().count() >= 12);
+        for (number, ..) in early {
+            assert_eq!(hits.iter().filter(|(other, ..)| other == number).count(), 1, "{seed}: move {number}");
+        }
+    }
+}
+
+#[test]
+fn runs_that_are_parts_of_one_search_repeat_fewer_of_each_others_hits() {
+    let distinct = |is_divided: bool| {
+        let hits = (0..8).flat_map(|index| {
+            let mut run = Simulation::new(index.into(), 1009, ALL);
+            run.plan.faults.prior.part = is_divided.then_some(Part { index, of: 8 });
+            run.run_for(40).hits()
+        });
+        BTreeSet::from_iter(hits.map(|(_, place, effect)| (place, effect.name))).len()
+    };
+    let (divided, undivided) = (distinct(true), distinct(false));
+    assert!(divided > undivided * 11 / 10, "{divided} and {undivided}");
+}
+
+#[test]
+fn a_store_that_logs_no_move_is_hit_where_the_adapter_shows_one() {
+    let run = Simulation { steps: &[PLACEMENT_CHANGE], ..Simulation::new(1, 1009, ALL) }.run_for(120);
+    let steps = Transition::all_in(&run.episodes).into_iter().flat_map(|transition| transition.steps);
+    let faults =
+        steps.filter(|step| step.event == PLACEMENT_CHANGE).flat_map(|step| step.faults.into_values());
+    let faults: u32 = faults.sum();
+    assert!(faults >= 10, "{faults}");
+}
+
+#[test]
+fn a_disk_is_damaged_once_an_episode_at_most_and_only_if_the_store_repairs_it() {
+    let most_damage = |more| {
+        let run = Simulation::new(1, 1009, more).run_for(600);
+        let damage =
+            |it: &Episode| it.script.steps.iter().filter(|step| step.fault.kind().damages_disk()).count();
+        run.own_episodes().map(damage).max()
+    };
+    assert_eq!((most_damage(ANY_RATE), most_damage(ALL)), (Some(1), Some(0)));
+}
+
+#[test]
+fn a_repair_that_only_a_wipe_provokes_is_provoked_again_while_its_steps_are_waited_for() {
+    let run = Simulation::new(1, 1009, ANY_RATE).run_for(30);
+    let quiet = Trace::new(Interval { from: Time(run.now * MS), until: Time((run.now + 300_000) * MS) }, []);
+    let mut transitions = run.transitions;
+    transitions.observe(&Episode { trace: Some(quiet), ..Episode::default() });
+    let (plan, election) = (&run.plan, Duration::from_millis(400));
+    let setting = Setting { plan, kinds: &plan.faults.kinds, shards: &[], election };
+    let provokes = |seed| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let script = Chains::new(&transitions, &setting).script(Duration::from_secs(7), rng).unwrap();
+        let is_awaited =
+            |it: &Event| matches!(&it.on, Occurrence::Node { matches, .. } if matches[0] == REPAIR[0]);
+        script.events.values().any(is_awaited)
+            && script
+                .steps
+                .iter()
+                .any(|step| matches!(step.fault, Fault::Wipe(_)) && step.at == Cue::default())
+    };
+    assert!((0..20).any(provokes));
+}
+
+#[test]
+fn clocks_run_fast_only_within_the_plans_tolerance_and_for_little_of_a_long_run() {
+    let share_hastened = |more, seconds| {
+        let run = Simulation::new(1, 1009, more).run_for(seconds);
+        let hastes = run.own_episodes().filter_map(|episode| episode.script.step_named("haste"));
+        let is_tolerated =
+            |(_, step): &(_, &Step)| assert!(matches!(step.fault, Fault::ClockRate { percent: 90, .. }));
+        hastes.inspect(is_tolerated).count() as f64 / run.own_episodes().count() as f64
+    };
+    assert_eq!((share_hastened(ANY_RATE, 120), share_hastened(ALL, 120)), (1.0, 0.0));
+    assert!(share_hastened(ANY_RATE, 1000) < 0.5);
+}
+
+#[test]
+fn two_runs_that_are_merged_and_condensed_still_have_the_same_transitions_in_half_the_bytes() {
+    let [mut learned, other] = [1, 2].map(|seed| Simulation::new(seed, 1009, ALL).run_for(30).transitions);
+    let moves = [&learned, &other].map(|run| run.behaviour.kinds[MOVE[0]].total());
+    learned.merge(other);
+    assert_eq!(learned.behaviour.kinds[MOVE[0]].total(), moves[0] + moves[1]);
+    let mut condensed = learned.clone();
+    condensed.condense(MOVE.len() + CHECKPOINT.len() + 1);
+    let sequences = condensed.behaviour.sequences();
+    assert!(sequences.iter().any(|steps| steps.iter().map(|(kind, _)| *kind).eq(MOVE)), "{sequences:?}");
+    let [whole, part] = [&learned, &condensed].map(|it| serde_json::to_string(&it.behaviour).unwrap().len());
+    assert!(2 * part < whole, "{part} of {whole}");
 }
