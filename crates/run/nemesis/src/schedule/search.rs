@@ -77,7 +77,7 @@ impl<'a> Search<'a> {
         let mut rng = ChaCha8Rng::seed_from_u64(turn.seed);
         let kinds: Vec<_> =
             self.plan.faults.kinds.iter().copied().filter(|&kind| self.is_unrestricted(kind)).collect();
-        let (plan, shards, election) = (self.plan, situation.shards, self.knowledge.election_time());
+        let (plan, shards, election) = (self.plan, situation.shards, self.knowledge.plain_election_time());
         let time_left = situation.time_left.saturating_sub(turn.quiet + plan.faults.quiet.least);
         let setting = Setting { plan, kinds: &kinds, shards, election };
         self.transitions.aim(&mut turn.script, &setting, time_left, &mut rng);

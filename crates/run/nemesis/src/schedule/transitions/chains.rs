@@ -29,7 +29,7 @@ const MAX_PASSES: usize = 8;
 /// The faults of a pass that a coordinator survives. Each costs about an election, and makes a timeout likelier.
 const HITS_A_PASS: usize = 3;
 /// By this share of its steps a transition has mostly been decided, so that a successor completes it.
-const DECIDED: f64 = 0.75;
+const DECIDED: f64 = 0.85;
 const BACKDROP_CHANCE: f64 = 0.6;
 const CLOCK_CHANCE: f64 = 0.15;
 const EXPOSURE_CHANCE: f64 = 0.6;
@@ -153,12 +153,7 @@ impl Planner<'_> {
         }
     }
 
-    fn plan(
-        &mut self,
-        target: &Target,
-        classes: &[Class],
-        wanted: impl Fn(usize, Class) -> bool,
-    ) -> Option<Hit> {
+    fn plan(&mut self, target: &Target, classes: &[Class], wanted: impl Fn(Hit) -> bool) -> Option<Hit> {
         let hit = self.needs.neediest(target, classes, wanted, self.steps.rng)?;
         Some(self.needs.plan(target, hit))
     }
@@ -173,7 +168,7 @@ impl Planner<'_> {
     ) -> Option<Cue> {
         let mut hits: Vec<Hit> = Vec::new();
         for _ in 0..count {
-            hits.extend(self.plan(target, classes, |place, _| hits.iter().all(|hit| hit.place != place)));
+            hits.extend(self.plan(target, classes, |new| hits.iter().all(|hit| hit.place != new.place)));
         }
         hits.sort_by_key(|hit| hit.place);
         hits.into_iter().fold(None, |over, hit| {
@@ -192,8 +187,7 @@ impl Planner<'_> {
         // The wait for the opening keeps the pass out of the occurrence that the last one was in.
         let opening = target.steps.iter().position(|step| *step == target.opening)?.min(first.place);
         let (mut place, mut event) = (opening, self.steps.wait_for(target.steps[opening], from));
-        if has_backdrop && let Some(hit) = self.plan(target, &[Class::Backdrop], |place, _| place == opening)
-        {
+        if has_backdrop && let Some(hit) = self.plan(target, &[Class::Backdrop], |it| it.place == opening) {
             self.steps.add(target, hit, &event, Steps::cue(&event));
         }
         let mut over = None;
@@ -218,16 +212,16 @@ impl Planner<'_> {
     /// In the order of their steps. Only the last can be terminal.
     fn plan_coordinated_pass(&mut self, target: &Target, must_survive: bool) -> Vec<Hit> {
         let decided = (DECIDED * target.steps.len() as f64).ceil() as usize;
-        let may_follow = |(place, class): (usize, Class), (later, later_class): (usize, Class)| {
-            place < later && !class.is_terminal() && (!later_class.is_terminal() || later >= decided)
+        let may_follow = |earlier: Hit, later: Hit| {
+            earlier.place < later.place
+                && !earlier.effect.class.is_terminal()
+                && (!later.effect.may_depose() || later.place >= decided)
         };
         let mut hits: Vec<Hit> = Vec::new();
         for _ in 0..HITS_A_PASS.min(target.steps.len().div_ceil(3)) {
-            let fits = |place, class: Class| {
-                let mut others = hits.iter().map(|hit| (hit.place, hit.effect.class));
-                !(must_survive && class.is_terminal())
-                    && others
-                        .all(|other| may_follow(other, (place, class)) || may_follow((place, class), other))
+            let fits = |hit: Hit| {
+                !(must_survive && hit.effect.class.is_terminal())
+                    && hits.iter().all(|&other| may_follow(other, hit) || may_follow(hit, other))
             };
             hits.extend(self.plan(target, &Class::AT_LINES, fits));
         }
@@ -239,7 +233,7 @@ impl Planner<'_> {
         let [start, over] = self.steps.add(target, hit, event, Steps::cue(event));
         if target.form != Form::Task
             && self.steps.rng.random_bool(CLOCK_CHANCE)
-            && let Some(jump) = self.plan(target, &[Class::Clock], |place, _| place == hit.place)
+            && let Some(jump) = self.plan(target, &[Class::Clock], |it| it.place == hit.place)
         {
             // Setting a clock ends the node's freeze, so the fault comes first.
             self.steps.add(target, jump, event, start);

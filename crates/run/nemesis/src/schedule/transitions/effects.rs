@@ -206,6 +206,15 @@ impl Effect {
         self.weights[usize::from(form != Form::Coordinated)] * if is_a_guess { 0.1 } else { 1.0 }
     }
 
+    /// Whether a coordinator may lose its place, if only because its own group's other nodes are among the victims.
+    pub fn may_depose(&self) -> bool {
+        self.class.is_terminal()
+            || matches!(
+                (self.victims, self.kind),
+                (Victims::Others | Victims::NodeAndSome, _) | (Victims::Leaders, Pause)
+            )
+    }
+
     pub fn last_kind(&self) -> Option<FaultKind> {
         match self.ending {
             Ending::Reset => Some(ConnectionReset),

@@ -54,31 +54,34 @@ impl<'a> Needs<'a> {
         target.steps.iter().map(of_step).sum::<f64>() / target.steps.len() as f64
     }
 
-    /// The hit that is furthest behind its weight, of those whose place and class are `wanted`.
+    /// The hit that is furthest behind its weight, of those that are `wanted`.
     pub fn neediest(
         &self,
         target: &Target,
         classes: &[Class],
-        wanted: impl Fn(usize, Class) -> bool,
+        wanted: impl Fn(Hit) -> bool,
         rng: &mut ChaCha8Rng,
     ) -> Option<Hit> {
         let cells =
             (0..target.steps.len()).flat_map(|place| classes.iter().map(move |&class| (place, class)));
+        let is_possible = |hit: Hit| wanted(hit) && self.weight(target, hit) > 0.0;
         let of_cell = |(place, class): (usize, Class)| {
             let hits = || self.hits(place, class);
             let uses = |at: usize| hits().map(|hit| self.uses(target, Hit { place: at, ..hit })).sum::<f64>();
             let uses = uses(place) + NEIGHBOUR * (uses(place.wrapping_sub(1)) + uses(place + 1));
             ((place, class), uses, hits().map(|hit| self.weight(target, hit)).sum())
         };
-        let (place, class) =
-            furthest_behind(cells.filter(|&(place, class)| wanted(place, class)).map(of_cell), rng)?;
+        let (place, class) = furthest_behind(
+            cells.filter(|&(place, class)| self.hits(place, class).any(is_possible)).map(of_cell),
+            rng,
+        )?;
         let of_hit = |hit: Hit| {
             let anywhere: f64 =
                 (0..target.steps.len()).map(|place| self.uses(target, Hit { place, ..hit })).sum();
             let uses = self.uses(target, hit) + self.uses_by_other_parts(target, hit) + ELSEWHERE * anywhere;
             (hit, uses, self.weight(target, hit))
         };
-        furthest_behind(self.hits(place, class).map(of_hit), rng)
+        furthest_behind(self.hits(place, class).filter(|hit| is_possible(*hit)).map(of_hit), rng)
     }
 
     /// Counts a `hit` that is to be in the script.
