@@ -107,6 +107,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Losing the controller](controller.md) | A standby, for which taking over is the same as starting |
 | [What etcd is trusted with](fleet-etcd.md) | Compare-and-write, but neither its leases nor its permissions |
 | [An outage of a store's machine](outages.md) | Keep the node, and never trust a rolled-back disk |
+| [A freeze or an outage that costs a night its pass](incidents.md) | Wait for a silent role that can't be spared, stop the timeouts meanwhile, and make up for the time |
 | [Machines that are alive but faulty](sick-machines.md) | Only a machine's own checks take it out of service |
 | [Teams that attack each other](role-isolation.md) | Tester processes run without root, and the agent derives every path |
 

@@ -15,7 +15,7 @@ use crate::availability::Spans;
 use crate::{Analysis, Facts, Load};
 
 /// How long the tester may take to notice an incident. The load may end, and so may a fault, before it has.
-const DETECTION_ALLOWANCE: Duration = Duration::from_secs(6);
+const DETECTION_ALLOWANCE: Duration = Duration::from_secs(7);
 /// How long after an incident the stream of a driver that was lost in it may be closed.
 const CLOSING_ALLOWANCE: Duration = Duration::from_secs(15);
 

@@ -101,7 +101,11 @@ impl View {
 
     fn log(&mut self, status: Status) {
         let interval = (self.planned / LINES_A_RUN).clamp(LINE_INTERVALS.0, LINE_INTERVALS.1);
-        let due = |(at, last): &(Instant, Status)| at.elapsed() >= interval || last.phase != status.phase;
+        let due = |(at, last): &(Instant, Status)| {
+            at.elapsed() >= interval
+                || last.phase != status.phase
+                || last.waiting_for.is_none() && status.waiting_for.is_some()
+        };
         if self.printed.as_ref().is_none_or(due) {
             let before = &self.printed.take().map(|(_, last)| last).unwrap_or_default();
             say!("{}", Frame { status: &status, before, planned: self.planned }.line());

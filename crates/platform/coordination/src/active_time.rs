@@ -20,7 +20,7 @@ use crate::timeouts::HEARTBEAT_TTL;
 use crate::{Role, RoleName};
 
 /// A silent role that the run can spare is evicted within this time, and so causes no pause.
-const EVICTION_TIME: Duration = Duration::from_secs(1);
+const EVICTION_TIME: Duration = Duration::from_secs(2);
 /// About how long a role has been stopped when others see that it is silent.
 pub const DETECTION_DELAY: Duration = HEARTBEAT_TTL.saturating_add(Duration::from_secs(1));
 

@@ -40,4 +40,4 @@ pub use store::{
     AGENT_SERVICE, Coordinator, Dir, Entries, Entry, Error, Key, LeaseId, Location, Revision, Transaction,
     Watch, backend, resolve,
 };
-pub use test_cluster::TestCluster;
+pub use test_cluster::{FreezableRole, TestCluster};

@@ -4,11 +4,14 @@ use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
 
-use rpc::{Authority, Credentials, Dialer, Identity, Listener, Router};
+use rpc::{Address, Authority, Credentials, Dialer, Identity, Listener, Router};
 use serde::Serialize;
+use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{AGENT_SERVICE, Assignment, Coordinator, Location, Role, RoleContext, RoleKind, RoleName, RunId};
+use crate::{
+    AGENT_SERVICE, Access, Assignment, Coordinator, Location, Role, RoleContext, RoleKind, RoleName, RunId,
+};
 
 pub struct TestCluster {
     pub run: RunId,
@@ -79,5 +82,58 @@ impl TestCluster {
     /// Revokes a role's lease without telling the role, as if the lease had expired.
     pub async fn evict(&self, kind: RoleKind, name: &str) -> anyhow::Result<()> {
         Ok(Role::evict(&self.store, kind, &name.parse::<RoleName>()?).await?)
+    }
+}
+
+/// A role that does nothing but keep its lease, and whose heartbeat a test can stop. It uses no thread or socket, so it
+/// works on a paused clock.
+pub struct FreezableRole {
+    pub context: RoleContext,
+    is_frozen: watch::Sender<bool>,
+    _running: AbortOnDropHandle<()>,
+}
+
+impl FreezableRole {
+    /// All such roles on one whole `store` belong to one run.
+    pub async fn start(store: &Coordinator, kind: RoleKind, number: u64) -> anyhow::Result<Self> {
+        let (owner, socket) = (Identity::Team("rehearsal".parse()?), (Ipv4Addr::LOCALHOST, 0).into());
+        let credentials = Authority::generate()?.issue(&owner)?;
+        let listener = Listener::unbound(Address { socket, owner, service: String::new() });
+        let assignment = Assignment {
+            run: "rehearsal".parse()?,
+            kind,
+            name: kind.role(number),
+            machine: "here".parse()?,
+            host: socket.ip(),
+            store: socket.into(),
+            credentials: credentials.clone(),
+            run_folder: Default::default(),
+            folder: Default::default(),
+            isolation: None,
+            agent_pid: None,
+            settings: Default::default(),
+        };
+        let access = Access { store: store.clone(), dialer: Dialer::new(&credentials)?, credentials };
+        let (context, renewal) = RoleContext::register(assignment, access, listener).await?;
+        let ((is_frozen, mut changes), mut renewal) = (watch::channel(false), Box::pin(renewal));
+        let renew_unless_frozen = async move {
+            loop {
+                changes.wait_for(|is_frozen| !is_frozen).await?;
+                tokio::select! {
+                    () = &mut renewal => return Ok(()),
+                    _ = changes.changed() => {}
+                }
+            }
+        };
+        let held = context.clone().hold(|_| renew_unless_frozen);
+        Ok(Self {
+            context,
+            is_frozen,
+            _running: AbortOnDropHandle::new(tokio::spawn(async { drop(held.await) })),
+        })
+    }
+
+    pub fn set_frozen(&self, is_frozen: bool) {
+        self.is_frozen.send_replace(is_frozen);
     }
 }

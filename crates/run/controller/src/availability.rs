@@ -57,7 +57,7 @@ impl Run {
     /// A reply that a driver or its adapter has lost rules out a pass, as the live view and `--fail-fast` must know.
     async fn note_lost_replies(&self, events: &[LoggedEvent]) {
         let crashes = driver_crashes(&self.store).await.unwrap_or_default();
-        if let Some(why) = events.iter().filter_map(verdict::lost_reply).chain(crashes).next() {
+        if let Some(why) = events.iter().filter_map(verdict::rules_out_pass).chain(crashes).next() {
             self.reports().invalid_reason.get_or_insert(why);
         }
     }

@@ -51,7 +51,7 @@ impl Run {
         let is_incident =
             matches!(role.kind, RoleKind::Driver | RoleKind::Nemesis) && self.phase() == Phase::Loading;
         if self.context.evict_if_silent(role).await? && is_incident {
-            let what = format!("{} stopped answering, and was replaced", role.name);
+            let what = format!("{} stopped answering", role.name);
             self.log_incident(since, Instant::now(), RunEvent::incident(IncidentKind::Stall, what));
         }
         Ok(())

@@ -6,6 +6,7 @@ mod concurrent_reports;
 mod drivers;
 mod event_timing;
 mod excuses;
+mod incidents;
 mod model;
 mod reach;
 mod recoveries;

@@ -35,16 +35,21 @@ pub(crate) fn lost_replies(facts: &Facts) -> Vec<String> {
 
 /// The load lacked whatever calls the model's file failed to draw.
 pub(crate) fn broken_model(facts: &Facts) -> Option<String> {
-    replies(facts).find_map(|(_, _, event)| match event {
-        ReplyEvent::BrokenModel { detail } => {
-            Some(format!("the model could not draw an operation: {detail}"))
-        }
-        _ => None,
-    })
+    facts.log.iter().find_map(failed_draw)
+}
+
+fn failed_draw(logged: &LoggedEvent) -> Option<String> {
+    let RunEvent::Reply(ReplyEvent::BrokenModel { detail }) = &logged.event else { return None };
+    Some(format!("the model could not draw an operation: {detail}"))
+}
+
+/// Why the run can't pass, if this event alone shows that.
+pub fn rules_out_pass(logged: &LoggedEvent) -> Option<String> {
+    lost_reply(logged).or_else(|| failed_draw(logged))
 }
 
 /// Why the run can't pass, if this event is of a reply that was dropped.
-pub fn lost_reply(LoggedEvent { source: driver, event, .. }: &LoggedEvent) -> Option<String> {
+fn lost_reply(LoggedEvent { source: driver, event, .. }: &LoggedEvent) -> Option<String> {
     let RunEvent::Reply(ReplyEvent::Unreadable { detail }) = event else { return None };
     Some(format!(
         "{driver} could not record a reply of the store, which may have been damaged: {detail}; see logs/{driver}.log"

@@ -3,6 +3,7 @@
 mod claims;
 mod contexts;
 mod failover;
+mod heartbeats;
 mod machines;
 mod store;
 

@@ -53,8 +53,8 @@ pub struct HostedRun {
     folder: PathBuf,
     /// Every address at which one of the run's machines is known to have listened.
     addresses: SyncMutex<BTreeSet<SocketAddr>>,
-    /// The run's part of the coordination store.
-    store: Coordinator,
+    /// The run's part of the coordination store, fenced by the agent's membership.
+    store: SyncMutex<Coordinator>,
     /// `None` once the run has been removed. Anything that adds to the machine holds the read lock meanwhile.
     sandbox: Arc<RwLock<Option<Sandbox>>>,
     /// Set when the run's removal begins. Work that holds the read lock then gives up.
@@ -140,7 +140,7 @@ impl HostedRun {
             eviction: OnceCell::new(),
             interrupter: sandbox.interrupter(),
             sandbox: Arc::new(RwLock::new(Some(sandbox))),
-            store: store.of_run(team, run),
+            store: store.of_run(team, run).into(),
             addresses: SyncMutex::new(claim.value.addresses.iter().copied().collect()),
             config,
             claim,
@@ -327,7 +327,7 @@ impl HostedRun {
         keeps_disk: bool,
     ) -> anyhow::Result<()> {
         let node = spec.id;
-        let last_incarnation = self.store.value(&LAST_INCARNATIONS.key(node)).await?;
+        let last_incarnation = self.store().value(&LAST_INCARNATIONS.key(node)).await?;
         self.at_sandbox(move |sandbox| match sandbox.nodes().contains(&node) {
             true => Ok(()),
             false => {
@@ -350,7 +350,7 @@ impl HostedRun {
             ensure!(sandbox.nodes().contains(&node), "{node} is not in this sandbox");
             kept.incarnation()
         });
-        self.store.put(&LAST_INCARNATIONS.key(node), &incarnation.await?).await?;
+        self.store().put(&LAST_INCARNATIONS.key(node), &incarnation.await?).await?;
         self.persisted.lock().insert(node);
         Ok(())
     }
@@ -365,7 +365,7 @@ impl HostedRun {
             return self.persist_incarnation(node).await.map(|()| SurvivingState::Node);
         }
         let Some(kept) = self.disk_of(node) else { return Ok(SurvivingState::Nothing) };
-        let last_incarnation = self.store.value(&LAST_INCARNATIONS.key(node)).await?;
+        let last_incarnation = self.store().value(&LAST_INCARNATIONS.key(node)).await?;
         self.at_sandbox(move |sandbox| {
             ensure!(!sandbox.nodes().contains(&node), "{node} has just been recreated");
             kept.surviving_state(last_incarnation)
@@ -562,11 +562,11 @@ impl HostedRun {
     async fn revoke_lease_on_exit(self: Arc<Self>, role: Arc<RoleProcess>, client: Option<ClientId>) {
         role.ended().await;
         if let Some(how) = role.describe().driver_crash()
-            && let Err(error) = self.store.put(&Role::CRASHES.key(&role.name), &how).await
+            && let Err(error) = self.store().put(&Role::CRASHES.key(&role.name), &how).await
         {
             warn!("{}'s crash is left for the controller to ask about: {error}", role.name);
         }
-        if let Err(error) = Role::evict(&self.store, role.kind, &role.name).await {
+        if let Err(error) = Role::evict(&self.store(), role.kind, &role.name).await {
             warn!("{}'s lease is left to run out: {error}", role.name);
         }
         let Some(client) = client else { return };
@@ -617,11 +617,20 @@ impl HostedRun {
 
     async fn has_registered_role(&self, is_wanted: fn(RoleKind) -> bool) -> anyhow::Result<bool> {
         for role in self.roles().iter().filter(|role| is_wanted(role.kind) && role.is_alive()) {
-            if self.store.get(&Role::key(role.kind, &role.name)).await?.is_some() {
+            if self.store().get(&Role::key(role.kind, &role.name)).await?.is_some() {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Takes the `store` of the agent's new membership.
+    pub fn rejoin(&self, store: &Coordinator) {
+        *self.store.lock() = store.of_run(&self.claim.value.team, &self.claim.value.run);
+    }
+
+    fn store(&self) -> Coordinator {
+        self.store.lock().clone()
     }
 
     fn roles(&self) -> Vec<Arc<RoleProcess>> {

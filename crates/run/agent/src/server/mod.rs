@@ -149,7 +149,7 @@ async fn keep_membership(host: &Host, machine: &Machine) {
         );
         match timeout(ABSENCE_LIMIT, join(&host.config, machine)).await.context("joining timed out").flatten()
         {
-            Ok(membership) => host.rejoin(membership),
+            Ok(membership) => host.rejoin(membership).await,
             Err(error) => return warn!("can't join again: {error:#}"),
         }
     }

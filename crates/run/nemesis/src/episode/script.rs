@@ -81,7 +81,8 @@ impl Executor {
         is_retry: bool,
     ) -> Result<Episode> {
         let reached = watch::Sender::new([(Anchor::Begin, Instant::now())].into());
-        let running = self.running.add(episode, self.finishing.child_token());
+        let cut_short = self.finishing.child_token();
+        let running = self.running.add(episode, cut_short.clone());
         let script = ScriptRun {
             executor: self,
             running: &running,
@@ -108,9 +109,16 @@ impl Executor {
             anyhow::Ok(())
         };
         let running_steps = async {
+            // After a pause of the tester every machine answers, so each step can heal its own fault.
+            let heal_after_a_pause = async {
+                self.machine_monitor.pause().await;
+                cut_short.cancel();
+                std::future::pending().await
+            };
             tokio::select! {
                 biased;
-                () = self.machine_monitor.alarm() => {}
+                () = self.machine_monitor.outage() => {}
+                () = heal_after_a_pause => {}
                 () = script.run() => {}
             }
             over.cancel();

@@ -118,12 +118,20 @@ impl MachineMonitor {
     }
 
     pub async fn alarm(&self) {
-        let (mut view, calm_since) = (self.view.subscribe(), *self.calm_since.lock());
         tokio::select! {
             biased;
-            _ = view.wait_for(|view| view.alarm) => {}
-            () = self.active_time.await_pause_since(calm_since) => {}
+            () = self.outage() => {}
+            () = self.pause() => {}
         }
+    }
+
+    pub async fn outage(&self) {
+        self.view.subscribe().wait_for(|view| view.alarm).await.expect("we are the sender");
+    }
+
+    pub async fn pause(&self) {
+        let calm_since = *self.calm_since.lock();
+        self.active_time.await_pause_since(calm_since).await
     }
 
     /// Does `work`, and returns `None` if an outage began before it ended or is found just afterwards.

@@ -5,7 +5,7 @@ mod stage;
 
 use std::fs;
 
-use coordination::RoleKind;
+use coordination::{Role, RoleKind};
 use history::Outcome;
 use record::{Proof, Record};
 use recorder::{Policy, Stopped, serve};
@@ -124,4 +124,17 @@ async fn a_recorder_can_not_come_back_under_its_old_name() {
 
     let refusal = serve(stage.recorder_context("recorder-0", "m0", None).await).await.unwrap_err();
     assert!(refusal.to_string().contains("has run before"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_of_a_streams_two_recorders_can_be_spared_but_never_both() {
+    let stage = Stage::new(Policy::default(), 2).await;
+    let driver = stage.add_driver(0, 0).await;
+    stage.carry(200).await;
+    let both = stage.test_cluster.store.values(&Role::of_kind(RoleKind::Recorder)).await.unwrap();
+    assert!(!stage.stream_manager.can_spare(&both).await.unwrap());
+    stage.close([driver]).await;
+    assert!(!stage.stream_manager.can_spare(&both).await.unwrap());
+    // The answer is also no while the other recorder is slow.
+    while !stage.stream_manager.can_spare(&both[..1]).await.unwrap() {}
 }

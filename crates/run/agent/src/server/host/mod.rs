@@ -78,8 +78,11 @@ impl Host {
     }
 
     /// Replaces the membership after a lost lease.
-    pub fn rejoin(&self, membership: Membership) {
+    pub async fn rejoin(&self, membership: Membership) {
         *self.membership.lock() = membership;
+        if let Occupancy::Let(hosting) = &*self.occupancy.lock().await {
+            hosting.hosted_run.rejoin(&self.store());
+        }
     }
 
     pub async fn is_still_needed(&self) -> bool {

@@ -32,7 +32,7 @@ impl HostedRun {
         claim: Entry<Claim>,
         nodes: u16,
     ) -> Result<Option<HostedRun>> {
-        if self.store.get(&SEGMENT).await?.is_none_or(|segment| segment.revision == self.epoch) {
+        if self.store().get(&SEGMENT).await?.is_none_or(|segment| segment.revision == self.epoch) {
             return Ok(None);
         }
         ensure!(!self.is_evicted(), "the run has been stopped on this machine");

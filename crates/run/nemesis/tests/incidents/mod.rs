@@ -1,0 +1,104 @@
+//! An episode that an incident of the tester touched earns nothing, and is repeated.
+
+use coordination::{FreezableRole, RoleKind};
+use results::event_log::IncidentKind;
+use results::incidents::Incidents;
+
+use super::*;
+
+const PAUSE: &str = r#"{ at = "0s", until = "5s", fault.pause = "n1" }"#;
+
+/// A run whose nemesis has the returned role's heartbeat.
+async fn run_with_a_heartbeat() -> (Run, FreezableRole) {
+    let run = Run::new(&script("", PAUSE)).await;
+    let role = FreezableRole::start(&run.store, RoleKind::Nemesis, 0).await.unwrap();
+    (Run { store: role.context.store.clone(), ..run }, role)
+}
+
+async fn miss_heartbeats(role: &FreezableRole) {
+    role.set_frozen(true);
+    sleep(Duration::from_secs(10)).await;
+    role.set_frozen(false);
+}
+
+fn assert_repeated(run: &Run, journal: &Judged) {
+    run.assert_valid(journal);
+    let endings = Vec::from_iter(journal.episodes.iter().map(|episode| episode.ending.clone().unwrap()));
+    assert!(matches!(endings[..], [Ending::Interrupted(_), Ending::Recovered(_)]), "{endings:?}");
+    assert_eq!((journal.faults().len(), journal.unplanned().len()), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_during_a_fault() {
+    let (run, role) = run_with_a_heartbeat().await;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    miss_heartbeats(&role).await;
+    assert_repeated(&run, &run.run_to_end(nemesis).await);
+}
+
+/// The store may have needed the whole pause.
+#[tokio::test(start_paused = true)]
+async fn a_pause_after_the_store_was_ready_and_before_it_served() {
+    let (mut run, role) = run_with_a_heartbeat().await;
+    let (in_the_fault, always) = (Time(1_000_000_000), run.report.clone());
+    run.plan.store.ready.heal = Duration::from_secs(8);
+    run.report = DriverReport { outstanding: vec![FLOWING], ..served(in_the_fault, in_the_fault) };
+    let nemesis = run.start_nemesis().await;
+    run.until_journalled(|journal| journal.episodes.iter().any(|episode| episode.ending.is_some())).await;
+    miss_heartbeats(&role).await;
+    run.drivers.report(always);
+    assert_repeated(&run, &run.run_to_end(nemesis).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incident_that_the_controller_reports() {
+    let run = Run::new(&script("", PAUSE)).await;
+    let nemesis = run.start_nemesis().await;
+    sleep(Duration::from_secs(2)).await;
+    run.drivers.report(DriverReport { last_incident: Some(run.model.now().latest), ..run.report.clone() });
+    assert_repeated(&run, &run.run_to_end(nemesis).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_by_which_a_load_is_extended_has_faults_too() {
+    let run = Run::new("kinds = ['pause']").await;
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.done).await;
+    let before = run.journal().await.faults().len();
+    nemesis.nemesis.begin(Begin { end: run.model.now().latest + Duration::from_secs(10), ..run.load });
+    nemesis.until(|progress| !progress.done).await;
+    let journal = run.run_to_end(nemesis).await;
+    run.assert_valid(&journal);
+    assert!(journal.faults().len() > before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_heal_that_has_to_be_repeated_in_every_attempt_makes_the_run_invalid() {
+    let run = Run::new(&script("", PAUSE)).await;
+    let nemesis = run.start_nemesis().await;
+    for attempt in 1..=4 {
+        run.model.until(|facts| facts.victims_of(&Action::Pause).len() == attempt).await;
+        run.model.facts().refuses_once = Some(Action::Resume);
+    }
+    let journal = run.run_to_end(nemesis).await;
+    run.assert_invalid(&journal, "NOT healed");
+    assert_eq!(journal.episodes.len(), 4);
+    let incidents = Incidents::of(&run.log.events());
+    assert_eq!(Vec::from_iter(incidents.iter().map(|it| it.kind)), [IncidentKind::RepeatedHeal; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_during_a_pause_or_a_repeated_heal_is_still_a_failure() {
+    for is_paused in [true, false] {
+        let (run, role) = run_with_a_heartbeat().await;
+        let nemesis = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions_done.is_empty()).await;
+        run.model.facts().refuses_once = (!is_paused).then_some(Action::Resume);
+        role.set_frozen(is_paused);
+        sleep(Duration::from_secs(4)).await;
+        run.model.facts().exit(NodeId(1), ExitStatus::Signal("SIGSEGV".into()));
+        role.set_frozen(false);
+        assert_eq!(failures(&run.run_to_end(nemesis).await).len(), 1);
+    }
+}

@@ -1,0 +1,67 @@
+# Incidents of the tester
+
+## The problem
+
+A night of a correct store ended without a pass after one mishap that had lost nothing:
+
+| Mishap | Result | Cause |
+| --- | --- | --- |
+| All tester machines freeze for 4 s | `incomplete`, with 0 of 286 keys decided | Every role's lease of 3 s expired, and a role without its lease exits |
+| All recorders or both clocks freeze for 5 s | `incomplete` or `invalid` | They were replaced, and took the record or the timeline with them |
+| etcd is away for 35 s | Exit 70 for every run of the fleet | A call to it failed after 30 s |
+| The host kills an adapter program | `invalid` | It may have died of a damaged reply |
+| One skew bound is over the limit, or one heal is unconfirmed | `invalid` | No rule let a run make up for either |
+
+At assumed rates, these and the mishaps that may harm the store cost 2 to 11% of nights.
+
+## Silent roles
+
+One lease both detected a failure and gave the role up. Nobody can tell a dead role from a frozen one, so the question is only what each mistake costs.
+
+| Option | Assessment |
+| --- | --- |
+| A lease of 80 s | A dead driver would stop its share of the load for 80 s, and not 3 |
+| Expire no lease while many are late | The sweeper serves every run, and knows nothing of copies. Two frozen recorders of three are few leases, and may have the only copies |
+| Let a role that lost its lease register again | Others have acted on the loss: a stream was closed without that recorder, or another clock leads. Every reader of a lease would need a second rule |
+| Adopt a replaced recorder's folder | Saves the record, but not the timeline or the controllers. A disk that comes back could be stale |
+| A heartbeat of 3 s and a registration of 80 s. Whoever knows what would be lost decides whether to evict | **Chosen.** Fencing is unchanged, since it rests on the registration, which still never comes back |
+
+A standby evicts its silent leader. The controller evicts any other silent role at once, except a clock that has no live reference beside it, and recorders that the record needs.
+It surveys the other recorders afresh for that: two that froze together fall silent up to 0.6 s apart, and the first must not be given up on the strength of the second.
+A role evicts nobody until its own heartbeat has held for 3 s. Otherwise the first to wake from a common freeze would evict the rest.
+
+The price is that a run whose recorders or controllers are really all dead ends 80 s later.
+
+## Timeouts
+
+About fifteen timeouts of 15 to 90 s could end a role or a run.
+
+| Option | Assessment |
+| --- | --- |
+| Make each longer than the longest outage | A role that is really stuck would take 15 minutes to notice |
+| Count ticks, so that a frozen waiter has not waited | Covers only the waiter's own freeze. A driver that is awake would still give up on frozen recorders |
+| One clock in each role, which stops while its heartbeat has lapsed or a peer is silent | **Chosen.** The timeouts keep their values, and the clock's pauses are the incidents |
+
+The clock is computed when it is read, and has no task of its own. After a freeze, the task that wakes first may be the one whose timeout has run out.
+
+## What an incident earns
+
+The load does not go on through an outage of etcd. The reference clock answers only while its lease certainly holds, which is what keeps two clocks from stamping at once,
+and no fault can be journalled. Load without faults or times would earn nothing, so the drivers pause after 10 s.
+
+A fault that was in force stays so until the tester is back, and the store may use that time to recover slowly. So the nemesis repeats the episode.
+We first dropped its steps, as in the outage of a machine, and the watchdog then reported the killed nodes as unplanned. Now each step heals its own fault. The nemesis also voids an episode that had ended, if the pause came before the whole store had served.
+
+| Question | Decision |
+| --- | --- |
+| Wide skew | Each operation was always checked under its own bound, so the limit only guards coverage. A driver logs the intervals in which its exchanges allow a wider bound. The verdict checks from the record that no wide operation lies outside an incident |
+| A bound that flaps | A driver logs no more than the load's length of it, or 80 s. Without that limit, a 30 s run on a busy host could take half an hour to be invalid |
+| Who killed an adapter | Exit code 137 proves nothing, since a program can choose it. BPF, as for stores, needs root. The program is the first process of a PID namespace, which gets no SIGKILL from inside, so its wait status is proof. The OOM killer is ruled out by the machine's counter, since a huge reply could provoke it |
+| A run with no controller | With only a list of its streams, each would end in a gap, and no key could pass. So the command seals the record, as a controller would. The record is then whole, and the verdict is `invalid`, since the final reads are missing |
+
+[The benchmarks](../docs/results/benchmarks.md#incidents) have the trials.
+
+## Not done
+
+- A run that loses both controllers while no command follows it is not sealed, and stays `incomplete`.
+- A kill of an adapter program's child, as under a shell script that does not `exec`, still makes the run invalid.
