@@ -33,6 +33,8 @@ pub struct Nemesis {
     extension: watch::Sender<Duration>,
     load_end: LoadEnd,
     finished: SetOnce<Evidence>,
+    /// Held while the store recovers from an outage between episodes.
+    recovering: tokio::sync::Mutex<()>,
     executor: Executor,
 }
 
@@ -53,6 +55,7 @@ impl Nemesis {
             extension: watch::Sender::default(),
             load_end: LoadEnd::default(),
             finished: SetOnce::new(),
+            recovering: Default::default(),
         })
     }
 
@@ -62,6 +65,7 @@ impl Nemesis {
         let extension = self.load.get().map(|first| load.end.since(first.end)).unwrap_or_default();
         if extension > *self.extension.borrow() {
             self.extension.send_replace(extension);
+            self.load_end.put_off();
         }
         let planned = self.executor.running.faults_in_force();
         let outages = self
@@ -111,6 +115,8 @@ impl Nemesis {
             (!has_answered).then_some(node)
         };
         let silent = join_all(self.executor.plan.store.provisioned().map(is_silent)).await;
+        // The verdict needs to know that the store was ready again.
+        tokio::time::timeout(within, self.recovering.lock()).await.ok();
         CollectedExits {
             silent: silent.into_iter().flatten().collect(),
             // Read first, so that `last_start` covers every start that is counted.
@@ -347,14 +353,13 @@ impl Nemesis {
             let guarded = tokio::select! {
                 biased;
                 guarded = self.executor.finishing.run_until_cancelled(guard) => guarded,
-                _ = extended.changed() => {
-                    self.load_end.forbid();
-                    return Ok(true);
-                }
+                _ = extended.changed() => None,
             };
+            self.load_end.put_off();
             match guarded {
                 Some(None) => self.await_recovery(past).await?,
-                Some(Some(())) | None => break,
+                Some(Some(())) => break,
+                None => return Ok(!self.executor.finishing.is_cancelled()),
             }
         }
         Ok(false)
@@ -400,6 +405,11 @@ impl Nemesis {
             tokio::select! {
                 biased;
                 () = &mut until => return Ok(()),
+                // Nothing is left to heal, and the run may end before a new recovery window has shown anything.
+                () = self.executor.machine_monitor.pause(), if self.finished.initialized() => {
+                    self.executor.machine_monitor.outlast_pause().await;
+                    continue;
+                }
                 () = self.executor.machine_monitor.alarm(), if self.executor.given_up.get().is_none() => {}
             }
             self.await_recovery(past).await?;
@@ -407,6 +417,7 @@ impl Nemesis {
     }
 
     async fn await_recovery(&self, past: &mut ScheduleState<'_>) -> Result<()> {
+        let _recovering = self.recovering.lock().await;
         let is_interrupted = self.executor.is_last_batch_interrupted();
         past.stuck = !self.executor.recover_with_retries(&[], &mut past.fault_budget).await?.confirmed;
         if is_interrupted && !past.stuck && !self.executor.finishing.is_cancelled() {

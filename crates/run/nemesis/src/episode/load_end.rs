@@ -41,12 +41,13 @@ impl LoadEnd {
         let Executor { traffic, plan, .. } = executor;
         let has_served = || traffic.has_served(plan, last_quarter(executor.since(start)).from);
         match *self.0.lock() {
+            Gate::Open => true,
             Gate::Closed => false,
+            _ if executor.machine_monitor.is_alarmed() => false,
             Gate::UnlessAKeyLingers => {
                 has_served() && traffic.lingering_since(LINGER_TIME, executor.cluster.now().latest).is_none()
             }
             Gate::EvenIfAKeyLingers => has_served(),
-            Gate::Open => true,
         }
     }
 
@@ -55,9 +56,12 @@ impl LoadEnd {
         *self.0.lock() = Gate::Open;
     }
 
-    /// For a schedule that goes on after all.
-    pub fn forbid(&self) {
-        *self.0.lock() = Gate::Closed;
+    /// For a schedule or a recovery that goes on after all. It does not undo [`allow`](Self::allow).
+    pub fn put_off(&self) {
+        let mut gate = self.0.lock();
+        if !matches!(*gate, Gate::Open) {
+            *gate = Gate::Closed;
+        }
     }
 
     /// Returns once the nemesis has stopped waiting for the store, and the load may end at any time.

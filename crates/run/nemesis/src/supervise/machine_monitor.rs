@@ -134,6 +134,12 @@ impl MachineMonitor {
         self.active_time.await_pause_since(calm_since).await
     }
 
+    /// Waits until the tester runs. The pauses so far then raise the alarm no longer.
+    pub async fn outlast_pause(&self) {
+        self.active_time.resumed().await;
+        *self.calm_since.lock() = Instant::now();
+    }
+
     /// Does `work`, and returns `None` if an outage began before it ended or is found just afterwards.
     pub async fn unless_outage<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         let answers = async |node: &NodeId| {
@@ -157,8 +163,7 @@ impl MachineMonitor {
     /// outage is over and the alarm is lowered.
     pub async fn lost_nodes(&self) -> BTreeMap<NodeId, SurvivingState> {
         let all_answer = |view: &View| view.missing.values().all(Option::is_some);
-        self.active_time.resumed().await;
-        *self.calm_since.lock() = Instant::now();
+        self.outlast_pause().await;
         self.view.subscribe().wait_for(all_answer).await.expect("we are the sender");
         let mut lost_nodes = BTreeMap::new();
         self.view.send_modify(|view| {

@@ -52,6 +52,19 @@ async fn a_pause_after_the_store_was_ready_and_before_it_served() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pause_in_the_final_reads_opens_no_window_that_the_run_would_cut_short() {
+    let (run, role) = run_with_a_heartbeat().await;
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.done).await;
+    run.drivers.end_load();
+    assert!(nemesis.finish().await.confirmed);
+    run.model.facts().ready_takes = LONGER_THAN_A_TEST;
+    miss_heartbeats(&role).await;
+    sleep(Duration::from_millis(200)).await;
+    run.assert_valid(&run.journal().await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_incident_that_the_controller_reports() {
     let run = Run::new(&script("", PAUSE)).await;
     let nemesis = run.start_nemesis().await;
