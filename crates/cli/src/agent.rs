@@ -35,9 +35,9 @@ pub struct Arguments {
     #[arg(long, env = "FAULTLINE_NAME")]
     name: Option<MachineName>,
 
-    /// How many cores a hunt may count on here [default: all that the agent may use].
+    /// How many cores a hunt may count on here. With 0 the machine can only coordinate one [default: all that the agent may use].
     #[arg(long, env = "FAULTLINE_CORES", value_name = "N")]
-    cores: Option<std::num::NonZero<usize>>,
+    cores: Option<u16>,
 
     /// The `agent` folder that `faultline fleet certs` made.
     #[arg(long, value_name = "DIR", default_value = "/etc/faultline/agent")]
@@ -159,7 +159,7 @@ impl Arguments {
             archive_store: Some(ArchiveStore::open(&archive)?),
             secrets: [self.credentials, archive.into()].iter().flat_map(|path| path.canonicalize()).collect(),
             folders: Folders::Fleet(data),
-            cores: self.cores,
+            cores: self.cores.map(usize::from),
             keep: self.keep,
             reserve: self.reserve.map(|size| size.as_u64()),
             retention: Retention {

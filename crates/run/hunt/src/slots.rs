@@ -8,7 +8,7 @@ const COMFORTABLE: f64 = 0.7;
 /// The clusters for a machine that has been `busy` for that share of its cores' time with all its `slots` in use.
 pub fn next_slots(slots: usize, busy: f64, cores: usize) -> usize {
     let with_one_more = busy * (slots + 1) as f64 / slots as f64;
-    (slots + usize::from(with_one_more < COMFORTABLE) - usize::from(busy > SATURATED)).clamp(1, cores)
+    (slots + usize::from(with_one_more < COMFORTABLE) - usize::from(busy > SATURATED && slots > 1)).min(cores)
 }
 
 #[cfg(test)]
@@ -23,5 +23,6 @@ mod tests {
         };
         assert_eq!([0.2, 1.0, 3.0, 20.0].map(|each| settled(each, 8)), [8, 5, 2, 1]);
         assert_eq!([0.2, 3.0].map(|each| settled(each, 1)), [1, 1]);
+        assert_eq!(settled(1.0, 0), 0);
     }
 }

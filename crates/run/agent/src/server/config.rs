@@ -18,7 +18,7 @@ pub struct Config {
     pub access: Access,
     pub folders: Folders,
     /// How many cores a hunt may count on, if not all that the agent may use.
-    pub cores: Option<std::num::NonZero<usize>>,
+    pub cores: Option<usize>,
     /// The `faultline` program, whose subcommands are the roles.
     pub program: PathBuf,
     /// The build id of `program`, which users compare with their own.

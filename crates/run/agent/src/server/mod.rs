@@ -116,7 +116,7 @@ fn describe(config: &Config, listener: &Listener) -> anyhow::Result<Machine> {
         agent: listener.address().clone(),
         incarnation: rand::random(),
         build: config.build.clone(),
-        cores: config.cores.map_or_else(std::thread::available_parallelism, Ok)?.get(),
+        cores: config.cores.unwrap_or(std::thread::available_parallelism()?.get()),
         memory_bytes: Meminfo::current().context("can't read /proc/meminfo")?.mem_total,
     })
 }
