@@ -36,8 +36,9 @@ struct LocalHunt<'a> {
 }
 
 pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
-    let Request { arguments, first, folder, settings, metrics, .. } = &mut request;
-    let group = Group::new(None, arguments.jobs, first).await?;
+    let group = Group::new(None, request.arguments.jobs, &request.first).await?;
+    request.require_time_to_confirm(group.jobs())?;
+    let Request { first, folder, settings, metrics, .. } = &mut request;
     let jobs = count(group.jobs() as u64, "run");
     say!(
         "hunting in {} with {jobs} at once, from seed {}, into {}",
@@ -100,7 +101,10 @@ impl LocalHunt<'_> {
     }
 
     fn report(&mut self, mut finished: Option<Finished<Started>>) {
-        let mut states = self.group.states();
+        // No local run is lost, so a failure matters only once its run has ended.
+        let mut states = Vec::from_iter(
+            self.group.running().map(|run| (run.tag.number, RunState::Running { has_failed: false })),
+        );
         if let Some(run) = &finished {
             let no_verdict = |error| {
                 let problem = format!("{} reached no verdict: {error:#}", run.folder.display());

@@ -170,6 +170,25 @@ impl Arguments {
     }
 }
 
+impl Request<'_> {
+    /// Refuses a confirmation whose runs can't all be made in its time, even with so many at once.
+    fn require_time_to_confirm(&self, at_once: usize) -> Result<()> {
+        let Some(Fix { runs, before, .. }) = &self.settings.fix else { return Ok(()) };
+        let at_once = at_once.clamp(1, self.settings.jobs) as u64;
+        let needed = self.first.workload.duration.saturating_mul(runs.div_ceil(at_once) as u32);
+        match needed <= self.settings.time {
+            true => Ok(()),
+            false => Err(usage(format!(
+                "the plan failed in {} of {} runs, so that confidence needs {runs} passes, which take {} with {at_once} \
+                 at once; raise --for, lower --confirm, or shrink the failure for longer",
+                before.failed,
+                before.tries,
+                humantime::format_duration(needed)
+            ))),
+        }
+    }
+}
+
 fn confidence(text: &str) -> Result<f64, &'static str> {
     text.parse()
         .ok()

@@ -9,18 +9,29 @@ use verdict::{RunDir, RunResult};
 
 use super::cpu::CpuSample;
 use crate::corpus::Corpus;
-use crate::run::{Finished, Group};
+use crate::run::{Finished, Group, Running};
 
 /// The tag of a run in a [`Group`].
 pub struct Started {
     pub number: u64,
     cpu: CpuSample,
+    /// The kinds of anomaly that the run's plan lists as known.
+    known: Vec<String>,
 }
 
 impl Started {
     pub fn now(order: &Order) -> (Started, OnFailure) {
         let on_failure = if order.goes_on { OnFailure::Continue } else { OnFailure::ReadBack };
-        (Started { number: order.number, cpu: CpuSample::now() }, on_failure)
+        let model = format!("{}/", order.plan.workload.model);
+        let known = order.plan.known_failures.iter().filter_map(|known| known.signature.strip_prefix(&model));
+        (
+            Started {
+                number: order.number,
+                cpu: CpuSample::now(),
+                known: known.map(str::to_owned).collect(),
+            },
+            on_failure,
+        )
     }
 }
 
@@ -44,12 +55,24 @@ impl HuntClock {
 impl Group<Started> {
     pub fn states(&self) -> Vec<(u64, RunState)> {
         self.running()
-            .map(|run| (run.tag.number, RunState::Running { has_failed: run.has_failed() }))
+            .map(|run| (run.tag.number, RunState::Running { has_failed: run.may_have_new_failure() }))
             .collect()
     }
 
     pub fn cancel(&self, number: u64) {
         self.running().filter(|run| run.tag.number == number).for_each(|run| run.cancel());
+    }
+}
+
+impl Running<Started> {
+    /// A store failure has no signature until the run has ended.
+    fn may_have_new_failure(&self) -> bool {
+        let Started { known, .. } = &self.tag;
+        let has_new_violation = || {
+            let confirmed = RunDir::at(&self.folder).confirmed().confirmed;
+            confirmed.iter().any(|violation| !known.contains(&violation.kind.to_string()))
+        };
+        self.has_failed() && (known.is_empty() || self.status().store_failures > 0 || has_new_violation())
     }
 }
 

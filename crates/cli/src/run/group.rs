@@ -39,7 +39,7 @@ pub struct Group<T> {
 
 pub struct Running<T> {
     pub tag: T,
-    folder: PathBuf,
+    pub folder: PathBuf,
     status: watch::Receiver<Status>,
     cancel: CancellationToken,
     failed_at: Option<Instant>,

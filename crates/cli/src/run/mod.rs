@@ -32,7 +32,7 @@ use crate::folder::new_under_runs;
 use crate::output::Output;
 use crate::summary::announce;
 
-pub use self::group::{Event, Finished, Group};
+pub use self::group::{Event, Finished, Group, Running};
 pub use self::interrupts::Interrupts;
 pub use self::local::{PrivateAgent, run_on};
 pub use self::metrics::{Metrics, add_failures};

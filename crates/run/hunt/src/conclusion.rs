@@ -82,7 +82,7 @@ impl Tally {
         let (runs, episodes, setbacks) = (self.runs(), self.coverage.episodes, self.lost + self.starved);
         let cause = self.last_setback.as_ref().map(|why| format!("; the last was given up because {why}"));
         let cause = cause.unwrap_or_default();
-        let unsaved = self.unsaved_failures.first().map(|seed| {
+        let unsaved = self.unsaved_failure.map(|seed| {
             format!("a run of seed {seed} had failed, and was lost before its evidence was saved; hunt again")
         });
         if runs == 0 {
@@ -112,7 +112,8 @@ impl Tally {
     }
 
     fn gone(&self, settings: &Settings) -> Vec<Gone> {
-        let Some(build) = &settings.against else { return Vec::new() };
+        let has_looked = self.passed() > 0 && self.coverage.episodes >= settings.min_episodes;
+        let Some(build) = settings.against.as_ref().filter(|_| has_looked) else { return Vec::new() };
         let is_gone = |signature: &String| self.findings.iter().all(|it| it.failure.signature != *signature);
         // Runs differ in length, so an episode is the unit of exposure. A plan with no faults has only its runs.
         let (before, now) = (build.episodes.max(build.runs), self.coverage.episodes.max(self.runs()));

@@ -19,7 +19,6 @@ const MAX_FALSE_STARTS: u32 = 3;
 /// A seed whose runs are lost or starved this often may be the cause, so it ends the hunt's chance of a pass.
 const MAX_SETBACKS: u8 = 3;
 const MAX_GIVEN_UP: usize = 1024;
-const MAX_UNSAVED_FAILURES: usize = 1024;
 
 pub struct Hunt {
     pub(crate) settings: Settings,
@@ -34,6 +33,7 @@ pub struct Hunt {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RunState {
     Running {
+        /// Whether the run has shown a failure that may be new.
         has_failed: bool,
     },
     Finished {
@@ -151,7 +151,9 @@ impl Hunt {
     fn take_in(&mut self, machine: &str, number: u64, state: RunState) -> Option<Directive> {
         let has_failed = match &state {
             RunState::Running { has_failed } => *has_failed,
-            RunState::Finished { summary, .. } => !summary.failures.is_empty() || !summary.leads.is_empty(),
+            RunState::Finished { summary, .. } => {
+                summary.failures.iter().any(|it| it.known.is_none()) || !summary.leads.is_empty()
+            }
             _ => false,
         };
         // A run that was given up never counts as a pass, but its failure is as real as any.
@@ -224,7 +226,7 @@ impl Hunt {
         let run = under_way.get_mut(&number)?;
         let is_kept = is_rare || !run.saving.is_empty() || self.settings.keep_all && tally.can_keep_more();
         if !is_saved {
-            run.has_failed |= summary.verdict != Verdict::Pass;
+            run.has_failed |= summary.verdict_of_new_failures != Verdict::Pass;
             if is_kept {
                 run.saving = outcomes;
                 return Some(Directive::Save);
@@ -264,9 +266,6 @@ impl Hunt {
         let tally = &mut self.ledger.tally;
         let is_repeat = summary.failures.iter().all(|failure| tally.runs_with(&failure.signature) > 1);
         tally.repeated_failures += u64::from(is_repeat && !summary.failures.is_empty());
-        if summary.verdict != Verdict::Pass {
-            tally.unsaved_failures.remove(&seed);
-        }
         tally.add_figures(summary);
     }
 
@@ -290,12 +289,7 @@ impl Hunt {
         if given_up.len() > MAX_GIVEN_UP {
             given_up.pop_first();
         }
-        match tally.unsaved_failures.len() {
-            _ if !has_failed => {}
-            ..MAX_UNSAVED_FAILURES => drop(tally.unsaved_failures.insert(attempt.seed)),
-            _ => tally
-                .note_problem(&format!("over {MAX_UNSAVED_FAILURES} runs were lost after they had failed")),
-        }
+        tally.unsaved_failure = tally.unsaved_failure.or(has_failed.then_some(attempt.seed));
         match loss {
             Loss::Preempted => {
                 tally.preempted += 1;

@@ -1,6 +1,6 @@
 //! A hunt's durable state. Every list in it is bounded, so that it fits in one value of etcd however long the hunt.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
@@ -115,8 +115,8 @@ pub struct Tally {
     pub most_machines: usize,
     /// Why the latest run was lost or starved.
     pub(crate) last_setback: Option<String>,
-    /// The seeds of runs that were lost after they had failed, and that have not failed again.
-    pub(crate) unsaved_failures: BTreeSet<u64>,
+    /// The seed of the first run that was given up after it had failed.
+    pub(crate) unsaved_failure: Option<u64>,
     /// Whether a run of the first seed has a verdict. Only that one must inject every kind of fault.
     pub(crate) has_first_run: bool,
     /// How many runs failed, and showed nothing that an earlier one had not.

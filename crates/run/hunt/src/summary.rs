@@ -72,7 +72,9 @@ impl Summary {
             seen,
             has_begun_load: load.start.is_some(),
             load: Duration::try_from_secs_f64(load.seconds).unwrap_or_default(),
-            is_starved: was_saturated && result.only_lacks_coverage,
+            is_starved: was_saturated
+                && result.only_lacks_coverage
+                && run_verdict.verdict() == Verdict::Invalid,
             kinds_left_out: result.kinds_left_out.clone(),
             operations: Counts { issued, ok, failed, unknown, ..Counts::default() },
             coverage: Coverage {

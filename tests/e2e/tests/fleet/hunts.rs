@@ -145,9 +145,13 @@ async fn as_root_a_hunt_tracks_a_finding_from_build_to_build_and_keeps_it_on_two
         (&second["verdict"], &second["findings"][0]["known"]),
         (&json!("violation"), &json!("also in one"))
     );
-    let third = gate("--against=two --min-episodes=1", 5);
+    let third = gate("--against=two", 0);
     assert_eq!(third["gone"][0]["signature"], finding["signature"], "{third:#}");
-    assert!(third["problems"].to_string().contains("--min-episodes is 1"), "{third:#}");
+    let short = gate("--against=two --min-episodes=1", 5);
+    assert!(
+        short["gone"] == json!([]) && short["problems"].to_string().contains("--min-episodes is 1"),
+        "{short:#}"
+    );
 
     let text = |file: &str| fs::read_to_string(fleet.folder.path(file)).unwrap();
     assert_eq!(["one/junit.xml", "two/junit.xml"].map(|file| text(file).matches("<failure").count()), [2, 1]);

@@ -223,7 +223,9 @@ fn a_fix_is_confirmed_by_as_many_runs_as_the_failure_rate_calls_for() {
     assert!(fixed["passed"] == 4 && fixed["confidence"].as_f64() > Some(0.999), "{fixed}");
     assert!(user_dir.text("fixed/summary.md").contains("confirmed with 99.95% confidence"));
     assert_eq!(confirm(&format!("--out unfixed {CORRUPTS}"), 1)["confirmed"], false);
-    assert_eq!(confirm("--out hasty --for 1s", 5)["confirmed"], false);
+    confirm("--out refused --for 3s", 2);
+    // The loads alone would just fit.
+    assert_eq!(confirm("--out hasty --for 4s", 5)["confirmed"], false);
 }
 
 #[test]

@@ -14,6 +14,15 @@ pub(super) fn shortfalls(facts: &Facts, analysis: &Analysis, load: Interval) -> 
     load_stalled(facts, analysis).into_iter().chain(unsent)
 }
 
+/// Those of the [`shortfalls`] that a slow store can't cause.
+pub(super) fn of_the_tester(
+    facts: &Facts,
+    analysis: &Analysis,
+    load: Interval,
+) -> impl Iterator<Item = String> {
+    load_stalled(facts, analysis).into_iter().chain(load_missed(facts, analysis, load))
+}
+
 pub(crate) fn load_cut_short(facts: &Facts) -> Option<String> {
     let planned = facts.plan.workload.duration;
     match facts.load {

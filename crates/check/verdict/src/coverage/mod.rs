@@ -39,7 +39,7 @@ pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Vec<String> {
 }
 
 /// Whether there are `reasons`, and each is the `skew` or a shortfall of the tester's own work. Operations that did not
-/// succeed and a recovery that was not seen may be the store's doing.
+/// succeed, a light load, a recovery that was not seen and an action that was not confirmed may be the store's doing.
 pub(crate) fn are_the_testers(
     reasons: &[crate::Reason],
     facts: &Facts,
@@ -49,11 +49,15 @@ pub(crate) fn are_the_testers(
     use results::journal::Ending;
 
     let has_recovered = |ending: &Option<Ending>| !matches!(ending, None | Some(Ending::Stuck(_)));
-    let is_settled = facts.journal.episodes.iter().all(|episode| has_recovered(&episode.ending));
+    let is_settled = facts.journal.given_up.is_none()
+        && facts.journal.episodes.iter().all(|episode| {
+            let mut actions = episode.faults.iter().filter(|it| it.fault.kind() == plan::FaultKind::Action);
+            has_recovered(&episode.ending) && actions.all(|action| action.is_settled())
+        });
     let Some(load) = load(facts).filter(|_| is_settled && !reasons.is_empty()) else { return false };
     let shortfalls: Vec<String> = listed(counted_journal(facts, analysis).invalid_reasons(&facts.plan))
         .chain(listed(faults::without_requests(facts, analysis)))
-        .chain(load::shortfalls(facts, analysis, load))
+        .chain(load::of_the_tester(facts, analysis, load))
         .chain(skew)
         .collect();
     reasons.iter().all(|reason| shortfalls.contains(&reason.why))

@@ -32,7 +32,9 @@ pub(in crate::hunt) async fn hunt(fleet: &Fleet, mut request: Request<'_>) -> Re
     let prepared = std::thread::scope(|scope| scope.spawn(|| Spec::of(arguments, first, settings)).join());
     let (spec, shipments) = prepared.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
     let access = &fleet.access.by_any_agent().await.map_err(usage)?;
-    check(access, &spec).await?;
+    let members = Member::all(&access.store).await?;
+    check(access, &spec, &members)?;
+    request.require_time_to_confirm(members.iter().map(|member| member.machine.cores).sum())?;
     forget_the_oldest(access).await?;
 
     let interrupts = Interrupts::catch(controller::Mode::Fleet, None)?;
@@ -75,7 +77,7 @@ pub(in crate::hunt) async fn hunt(fleet: &Fleet, mut request: Request<'_>) -> Re
     Ok(ended)
 }
 
-async fn check(access: &Access, spec @ Spec { needs, settings, .. }: &Spec) -> Result<()> {
+fn check(access: &Access, spec @ Spec { needs, settings, .. }: &Spec, members: &[Member]) -> Result<()> {
     let (size, limit) = (ByteSize(size_of(spec) as u64), ByteSize(MAX_VALUE_BYTES as u64));
     if size > limit {
         return Err(usage(format!(
@@ -88,8 +90,7 @@ async fn check(access: &Access, spec @ Spec { needs, settings, .. }: &Spec) -> R
             "your team's certificate expires too soon for this hunt; ask the operator for a new one from `faultline fleet certs`",
         ));
     }
-    let members = Member::all(&access.store).await?;
-    needs.check_possible(MIN_MACHINES, &members).map_err(usage)?;
+    needs.check_possible(MIN_MACHINES, members).map_err(usage)?;
     let in_service =
         members.iter().filter(|it| it.state().is_in_service() && needs.accepts_build(&it.machine));
     let obstacles: Option<Vec<_>> = in_service.map(|member| needs.obstacle(member)).collect();
