@@ -59,6 +59,22 @@ fn every_script_is_listed() {
     assert_eq!(files(FOLDER.as_ref()).map(|folder| files(&folder).count()).sum::<usize>(), SCRIPTS);
 }
 
+#[test]
+fn a_run_only_lacks_coverage_if_nothing_that_is_wrong_with_it_can_be_the_stores_doing() {
+    let only_lacks_coverage = |events: &str| {
+        let result = Run::of(["0..30 load"].into_iter().chain(events.split("; "))).result();
+        assert_eq!(result.run_verdict.verdict(), verdict::Verdict::Invalid, "{events}");
+        result.only_lacks_coverage
+    };
+    let never_paused = "plan faults.kinds = ['pause']";
+    assert!(only_lacks_coverage(never_paused));
+    for more in
+        ["0..30 fail write", "facts problems = ['a crash of unknown cause']", "journal given_up = 'it hung'"]
+    {
+        assert!(!only_lacks_coverage(&format!("{never_paused}; {more}")), "{more}");
+    }
+}
+
 fn check(name: &str) {
     let path = Path::new(FOLDER).join(name);
     let text = fs::read_to_string(&path).unwrap();

@@ -101,12 +101,16 @@ impl Run {
     }
 
     /// Each reason after its verdict, or else "pass".
-    pub fn reasons(&self) -> Vec<String> {
+    pub fn result(&self) -> verdict::RunResult {
         let Load { start, end } = self.facts.load.expect("a load");
         let nodes = Vec::from_iter(self.facts.plan.store.node_ids());
         let ops = load::operations(Interval { from: start, until: end.unwrap() }, &nodes, &self.rules);
         self.assert_the_live_view_agrees(&ops);
-        let run_verdict = conclude(&self.facts, Some(&manifest(&ops)), &self.analyse(&ops)).run_verdict;
+        conclude(&self.facts, Some(&manifest(&ops)), &self.analyse(&ops))
+    }
+
+    pub fn reasons(&self) -> Vec<String> {
+        let run_verdict = self.result().run_verdict;
         let reasons =
             run_verdict.reasons().iter().map(|reason| format!("{}: {}", reason.verdict, reason.why));
         Some(Vec::from_iter(reasons)).filter(|all| !all.is_empty()).unwrap_or(vec!["pass".into()])
