@@ -167,7 +167,7 @@ impl Hunt {
             let is_running = matches!(state, RunState::Running { .. });
             return Some(if is_running { Directive::Cancel } else { Directive::Discard });
         };
-        run.has_failed |= has_failed;
+        (run.has_begun, run.has_failed) = (true, run.has_failed || has_failed);
         let is_wanted = match run.attempt {
             Some(_) => !self.ledger.is_cancelling,
             None => self.wants_trial(number, has_failed),
@@ -283,7 +283,9 @@ impl Hunt {
 
     fn give_up(&mut self, number: u64, loss: &Loss) {
         self.repeat_trial(number);
-        let Some(UnderWay { attempt: Some(attempt), has_failed, .. }) = self.remove(number) else { return };
+        let Some(UnderWay { attempt: Some(attempt), has_begun, has_failed, .. }) = self.remove(number) else {
+            return;
+        };
         let Ledger { tally, given_up, repeats, .. } = &mut self.ledger;
         given_up.insert(number, attempt);
         if given_up.len() > MAX_GIVEN_UP {
@@ -297,7 +299,8 @@ impl Hunt {
             }
             Loss::Lost(why) => {
                 tally.lost += 1;
-                self.set_back(attempt, why);
+                // A run that never began is no sign that its seed destroys machines.
+                if has_begun { self.set_back(attempt, why) } else { repeats.push_back(attempt) }
             }
         }
     }
@@ -313,6 +316,13 @@ impl Hunt {
 
 impl UnderWay {
     pub(crate) fn new(machine: &str, attempt: Option<Attempt>) -> UnderWay {
-        UnderWay { machine: machine.to_owned(), attempt, part: 0, has_failed: false, saving: Vec::new() }
+        UnderWay {
+            machine: machine.to_owned(),
+            attempt,
+            part: 0,
+            has_begun: false,
+            has_failed: false,
+            saving: Vec::new(),
+        }
     }
 }

@@ -53,6 +53,9 @@ pub(crate) struct UnderWay {
     pub attempt: Option<Attempt>,
     /// The index of its part of the search.
     pub part: u32,
+    /// Whether any report has listed the run. If not, its order may have been lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_begun: bool,
     /// Whether the run has shown anything that rules out its pass.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_failed: bool,

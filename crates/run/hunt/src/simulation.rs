@@ -498,3 +498,19 @@ fn a_lead_is_a_finding_only_once_a_replay_at_true_speed_shows_it_and_else_rules_
     }
     assert!(hunt(0, 20, |_, _| Fate::Passes).1.problems[0].contains("every run was at speed"));
 }
+
+#[test]
+fn a_seed_is_given_up_after_three_losses_of_its_run_but_not_of_its_order() {
+    for has_begun in [false, true] {
+        let World { mut hunt, plans, .. } = World::new(0, settings(100), 0, 0.0);
+        for number in 1..=3 {
+            assert_eq!(hunt.assign(Duration::ZERO, "a", 1, &plans)[0].name(), RunName { number, seed: 100 });
+            hunt.receive(
+                "a",
+                Vec::from_iter(has_begun.then_some((number, RunState::Running { has_failed: false }))),
+            );
+            hunt.receive("a", Vec::new());
+        }
+        assert_eq!(hunt.ledger().tally.problems.len(), usize::from(has_begun));
+    }
+}

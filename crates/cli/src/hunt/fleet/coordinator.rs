@@ -90,14 +90,14 @@ impl HuntCoordinator<'_> {
             let (began, mut answers, mut orders) = (Instant::now(), Vec::new(), 0);
             while let Some((report, arrived, reply)) = call.take() {
                 // A hunter that has stopped waiting would never begin the runs in its answer.
-                if arrived.elapsed() < Report::DEADLINE / 2 {
+                if arrived.elapsed() < Report::DEADLINE / 2 && self.machines.accept(&report) {
                     let answer = self.answer(report);
                     orders += answer.orders.len();
                     answers.push((reply, answer));
                 }
                 call = (orders < MAX_ORDERS_IN_BATCH).then(|| calls.try_recv().ok()).flatten();
             }
-            self.machines.review(&mut self.hunt);
+            self.machines.review(&mut self.hunt)?;
             self.hunt.advance(self.hunter.clock.now());
             self.save_corpus().await?;
             let bytes = self.leadership.commit(&mut self.hunt).await?;
@@ -111,7 +111,7 @@ impl HuntCoordinator<'_> {
         self.machines.release().await
     }
 
-    fn answer(&mut self, Report { machine, slots, was_preempted, runs, mut lessons }: Report) -> Answer {
+    fn answer(&mut self, Report { machine, slots, was_preempted, runs, mut lessons, .. }: Report) -> Answer {
         let Hunter { spec, clock, .. } = self.hunter;
         if was_preempted {
             self.hunt.lose(machine.as_str(), &Loss::Preempted);
@@ -123,7 +123,7 @@ impl HuntCoordinator<'_> {
             self.corpus.add(lesson);
             self.unsaved_since.get_or_insert_with(Instant::now);
         }
-        let slots = if self.machines.heard_from(&machine) { slots } else { 0 };
+        let slots = if self.machines.has(&machine) { slots } else { 0 };
         let plans = Plans(|seed| spec.plan(seed), &self.corpus);
         Answer { directives, orders: self.hunt.assign(clock.now(), machine.as_str(), slots, &plans) }
     }

@@ -28,6 +28,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Hunters wait for a random part of this before they bid, so that few of a thousand do.
 const BID_SPREAD: Duration = Duration::from_millis(500);
+/// A hunter that has failed as the coordinator lets the others bid first.
+const PAUSE_AFTER_LEADING: Duration = Duration::from_secs(9);
 /// How long the machine's load is averaged over, before its slots change.
 const SLOTS_INTERVAL: Duration = Duration::from_secs(20);
 /// How long a machine that could not make a run takes no other, so that the run goes to another machine. It doubles
@@ -86,6 +88,7 @@ impl Hunter {
                 && let Err(error) = coordinator::lead_if_vacant(self).await
             {
                 warn!("no longer coordinating: {error:#}");
+                sleep(PAUSE_AFTER_LEADING).await;
             }
         }
     }
@@ -132,6 +135,7 @@ struct Worker<'a> {
     /// The ended runs that are being saved.
     saving: BTreeMap<u64, RunState>,
     saves: FuturesUnordered<LocalBoxFuture<'a, (u64, Result<()>)>>,
+    sequence: (u32, u64),
     has_had_answer: bool,
     slots: usize,
     /// Since when all the slots have been in use.
@@ -152,6 +156,7 @@ impl<'a> Worker<'a> {
             lessons,
             saving,
             saves,
+            sequence: (rand::random(), 0),
             has_had_answer: false,
             slots,
             sampled,
@@ -197,10 +202,12 @@ impl<'a> Worker<'a> {
         }
     }
 
-    fn report(&self) -> Report {
+    fn report(&mut self) -> Report {
+        self.sequence.1 += 1;
         let waiting = self.ended.iter().chain(&self.saving).map(|(number, state)| (*number, state.clone()));
         Report {
             machine: self.hunter.assignment.machine.name.clone(),
+            sequence: self.sequence,
             slots: if Instant::now() < self.back_off.0 { 0 } else { self.slots },
             was_preempted: self.hunter.assignment.was_preempted && !self.has_had_answer,
             runs: self.group.states().into_iter().chain(waiting).collect(),

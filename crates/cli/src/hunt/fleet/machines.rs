@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tracing::warn;
 
+use super::Report;
 use super::hunter::Hunter;
 
 /// Asking for a share reads every machine's health. A machine that a run or another hunt takes does not wait for this.
@@ -19,6 +20,7 @@ const SHARE_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a hunter may be silent before its runs are given up and it is replaced. A preempted machine has left the
 /// share by then, and a dead one the fleet.
 const SILENCE_LIMIT: Duration = Duration::from_secs(20);
+const CUT_OFF_AFTER: Duration = Duration::from_secs(12);
 /// After a longer pause of the coordinator's own, it can't tell who was silent.
 const STALL: Duration = Duration::from_secs(4);
 /// Each machine that has the hunt's files sends them to this many at once.
@@ -42,6 +44,8 @@ struct Borrowed {
     machine: Machine,
     /// When its hunter last reported or was started. `None` until either.
     heard: Option<Instant>,
+    /// The sequence of its latest report to this coordinator.
+    last_report: Option<(u32, u64)>,
     is_starting: bool,
     has_files: bool,
 }
@@ -61,11 +65,21 @@ impl<'a> Machines<'a> {
         Ok(Machines { borrower: Some(borrower), ..machines })
     }
 
-    /// Notes that the machine's hunter is alive, and returns whether the machine is in the share.
-    pub fn heard_from(&mut self, name: &MachineName) -> bool {
-        let note =
-            |borrowed: &mut Borrowed| (borrowed.heard, borrowed.has_files) = (Some(Instant::now()), true);
-        self.share.get_mut(name).map(note).is_some()
+    pub fn has(&self, name: &MachineName) -> bool {
+        self.share.contains_key(name)
+    }
+
+    /// Notes that the report's hunter is alive. Returns false if a later report of its has overtaken this one.
+    pub(super) fn accept(
+        &mut self,
+        &Report { ref machine, sequence: (hunter, number), .. }: &Report,
+    ) -> bool {
+        let Some(it) = self.share.get_mut(machine) else { return true };
+        let is_latest = it.last_report.is_none_or(|(earlier, latest)| hunter != earlier || number > latest);
+        if is_latest {
+            (it.heard, it.last_report, it.has_files) = (Some(Instant::now()), Some((hunter, number)), true);
+        }
+        is_latest
     }
 
     /// Returns when there is something to [`review`](Self::review). Safe to cancel.
@@ -76,7 +90,8 @@ impl<'a> Machines<'a> {
         }
     }
 
-    pub fn review(&mut self, hunt: &mut Hunt) {
+    /// Fails if this coordinator should give way to another.
+    pub fn review(&mut self, hunt: &mut Hunt) -> Result<()> {
         self.done.extend(std::iter::from_fn(|| self.tasks.try_join_next()).flatten());
         for done in std::mem::take(&mut self.done) {
             match done {
@@ -102,6 +117,7 @@ impl<'a> Machines<'a> {
                 .filter_map(|it| it.heard.as_mut())
                 .for_each(|heard| *heard = self.reviewed);
         }
+        anyhow::ensure!(!self.is_cut_off(), "no other hunter has reported for {CUT_OFF_AFTER:?}");
         self.start_hunters(hunt);
         let is_due = self.asked.0.elapsed() > SHARE_INTERVAL || hunt.demand() > self.asked.1;
         if let Some(mut borrower) = self.borrower.take_if(|_| is_due) {
@@ -111,6 +127,14 @@ impl<'a> Machines<'a> {
                 Done::Share(Box::new(borrower), share)
             });
         }
+        Ok(())
+    }
+
+    /// If every other hunter has fallen silent, the cause is likelier here, and replacing them would only lose their runs.
+    fn is_cut_off(&self) -> bool {
+        let own = &self.hunter.assignment.machine.name;
+        let others = self.share.iter().filter(|(name, it)| *name != own && it.last_report.is_some());
+        others.filter_map(|(_, it)| it.heard).max().is_some_and(|heard| heard.elapsed() > CUT_OFF_AFTER)
     }
 
     pub async fn release(mut self) -> Result<()> {
@@ -146,7 +170,13 @@ impl<'a> Machines<'a> {
                 (machine.name.clone(), before.remove(&machine.name).filter(|it| it.machine == machine));
             self.share.insert(
                 name,
-                same.unwrap_or(Borrowed { machine, heard: None, is_starting: false, has_files: false }),
+                same.unwrap_or(Borrowed {
+                    machine,
+                    heard: None,
+                    last_report: None,
+                    is_starting: false,
+                    has_files: false,
+                }),
             );
         }
         hunt.capacity = self.share.values().map(|it| it.machine.clusters()).sum();

@@ -57,6 +57,8 @@ struct Listing {
 #[derive(Serialize, Deserialize)]
 struct Report {
     machine: coordination::MachineName,
+    /// A random id of the hunter, and the number of this report. A network that heals may deliver old ones late.
+    sequence: (u32, u64),
     /// How many runs the machine can have at once.
     slots: usize,
     /// Set in a hunter's first report, if the machine's earlier runs of this hunt were preempted.
