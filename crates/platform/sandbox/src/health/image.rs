@@ -131,6 +131,9 @@ mod tests {
     #[test]
     fn a_small_disk_is_low_only_once_the_store_has_used_some_of_it() {
         let is_low = |(free, total): (u64, u64)| low_space(free << 20, total << 20).is_some();
-        assert_eq!([(31, 32), (47, 60), (65, 256), (150, 1024)].map(is_low), [false, true, false, true]);
+        assert_eq!(
+            [(31, 32), (47, 60), (65, 128), (150, 1024), (409, 1024), (410, 1024)].map(is_low),
+            [false, true, false, true, true, false]
+        );
     }
 }
