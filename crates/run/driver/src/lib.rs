@@ -21,6 +21,7 @@ mod home;
 mod in_flight;
 mod job;
 mod keys;
+mod lag;
 mod lanes;
 mod last_retries;
 mod late_replies;

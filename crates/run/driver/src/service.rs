@@ -134,8 +134,14 @@ async fn serve_as_given(
         timeout(HEARTBEAT_TTL, replies.flush()).await.ok();
         failed
     };
+    let lag = async {
+        follower.fresh().await;
+        let limit = driver.settings.plan.store.objectives.latency;
+        crate::lag::keep_logging(limit, &*driver.worker_context.log, || follower.now().middle()).await
+    };
     tokio::select! {
         failed = work => failed,
+        never = lag => never,
         never = replies.keep_logging(&*driver.worker_context.log, follower) => never,
     }
 }

@@ -92,10 +92,7 @@ impl Traffic {
             counts_during_faults,
             coverage: Coverage {
                 compactions: self.compactions,
-                latencies: self
-                    .latencies
-                    .map(|it| it.during(&questions.coverage.fault_free))
-                    .unwrap_or_default(),
+                latencies: self.latencies.map(|it| it.during(&questions.coverage.timed)).unwrap_or_default(),
                 ..self.outcomes.conclude(&questions.coverage)
             },
             ..self.analysis

@@ -30,6 +30,8 @@ pub struct Questions {
 pub struct CoverageQuestions {
     /// Disjoint intervals in which no fault was in force.
     pub fault_free: Vec<Interval>,
+    /// The parts of those in which no driver lagged, if the plan limits the latency.
+    pub timed: Vec<Interval>,
     /// Each time that a node was dead or frozen.
     pub stops: Vec<(NodeId, Interval)>,
 }

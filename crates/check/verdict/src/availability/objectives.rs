@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use history::{Interval, Time, thousands};
+use results::event_log::{HealthEvent, RunEvent};
 use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
@@ -36,6 +37,16 @@ pub(crate) fn objectives(facts: &Facts, timeline: &Timeline, analysis: &Analysis
     found
 }
 
+/// When operations are held to the limit on latency.
+pub(crate) fn timed_intervals(facts: &Facts, load: Interval) -> Vec<Interval> {
+    if facts.plan.store.objectives.latency.is_none() {
+        return Vec::new();
+    }
+    let lags = facts.log.iter().filter(|logged| logged.event == RunEvent::Health(HealthEvent::DriverLagged));
+    let prompt = lags.map(|logged| logged.during).collect::<Spans>().gaps_after(Duration::ZERO);
+    facts.fault_free(load).into_iter().flat_map(|interval| prompt.within(interval)).collect()
+}
+
 fn latency(
     facts: &Facts,
     excuses: &[Excuse],
@@ -48,8 +59,9 @@ fn latency(
     let objective = format!("store.objectives asks for {percentile}% within {limit:?}");
     let of_all = format!("of {} operations with no fault in force", thousands(total));
     if total < needed {
-        return Some(Err(format!(
-            "{objective}, which a sample {of_all} can't show; it takes {}, so raise faults.quiet or workload.duration",
+        // The run's last segment owes the sample.
+        return facts.harm.is_none().then(|| Err(format!(
+            "{objective}, which a sample {of_all} can't show; it takes {}, so raise faults.quiet or workload.duration. Times at which a driver was short of CPU are left out",
             thousands(needed)
         )));
     }
@@ -62,7 +74,7 @@ fn latency(
         });
     }
     let evidence = format!("{objective}, and {} {of_all} were slower", thousands(over));
-    let fault_free = coverage::questions(facts).fault_free;
+    let fault_free = coverage::questions(facts).timed;
     let (nodes, during) =
         (Nodes::from_iter(facts.plan.store.node_ids()), Spans::from_iter(fault_free.clone()).hull()?);
     let mut troubles = excuses.iter().filter(|excuse| excuse.covers(Effect::Silence, &nodes, during));

@@ -82,10 +82,10 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(timeline.deaths_for_memory())
         .chain(timeline.hosts().hidden_server());
     let mut invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
-    if invalid.is_empty() && record.gaps.is_empty() {
+    if invalid.len() == facts.harm.iter().len() && record.gaps.is_empty() {
         let objectives = availability::objectives(facts, &timeline, analysis);
         failures.extend(objectives.missed);
-        invalid = objectives.inconclusive;
+        invalid.extend(objectives.inconclusive);
     }
     let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
     // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note. A harm
