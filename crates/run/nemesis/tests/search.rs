@@ -106,7 +106,7 @@ fn whatever_is_drawn_obeys_the_rules_for_scripts_that_people_write() {
 
 #[test]
 fn every_region_is_cut_off_whole_and_killed_whole() {
-    let regions = "[network.regions]\nus.nodes = 'n1 n4'\neu.nodes = 'n2 n5'\nap.nodes = 'n3 n6 n7'";
+    let regions = "[network]\nbetween_regions.delay = '20ms'\n[network.regions]\nus.nodes = 'n1 n4'\neu.nodes = 'n2 n5'\nap.nodes = 'n3 n6 n7'";
     let scripts = scripts(&plan(1, 7, &format!("kinds = ['partition', 'kill']\n{regions}")), 40);
     let steps = scripts.iter().flat_map(|script| &script.steps);
     let victims = steps.map(|step| (step.fault.kind(), step.fault.groups()[0].0.join(" ")));
