@@ -10,7 +10,6 @@ use super::call_sites::CallSite;
 use super::page::{self, Clocks};
 use super::shim::{self, FRAME_DEPTH, Frame, TIMEOUT_AT};
 use super::vdso;
-use crate::inside::log;
 use crate::inside::processes::{self, status_field};
 use crate::inside::seccomp::Call;
 use crate::inside::tracee::{self, Tracee};
@@ -120,9 +119,8 @@ pub fn serve(
     };
     call.answer(Err(Errno::EINTR));
     tracee.wait()?;
-    if let Some(Err(error)) = site.map(|site| tracee.interject(|tracee| site.rewrite(tracee, trampoline))) {
-        log::note(format_args!("a frequent wait stays trapped: {error:#}"));
-    }
+    // If this fails, as when another thread has just taken the page, the site stays trapped and is tried again.
+    let _ = site.map(|site| tracee.interject(|tracee| site.rewrite(tracee, trampoline)));
     let registers = request.redirect(&tracee, tracee.registers()?, clocks)?;
     let (rax, orig_rax) = (request.call.nr as u64, u64::MAX);
     Ok(tracee.set_registers(user_regs_struct { rip: trampoline, rax, orig_rax, ..registers })?)
