@@ -9,9 +9,12 @@ use coordination::Pause;
 use history::{Interval, Time};
 use results::event_log::{IncidentKind, LoggedEvent, RunEvent};
 use results::incidents::{Incident, Incidents};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::run::Run;
+
+/// How long after a role answers again its heartbeat may be seen.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The incidents that this controller knows of.
 #[derive(Default)]
@@ -32,6 +35,12 @@ impl Run {
             self.known_incidents.lock().logged_pauses += 1;
         }
         self.known_incidents.lock().incidents.clone()
+    }
+
+    /// Logs an incident that has only just ended, while the record is still open.
+    pub(crate) async fn log_last_incident(&self) {
+        timeout(RESUMPTION_TIMEOUT, self.context.active_time().resumed()).await.ok();
+        self.incidents();
     }
 
     /// How much of the load has lain in incidents.

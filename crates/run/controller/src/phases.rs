@@ -57,6 +57,9 @@ impl Run {
             if let Err(problem) = outcome {
                 self.note_problem(format!("{problem:#}")).await?;
             }
+            if phase == Phase::Reading {
+                self.log_last_incident().await;
+            }
             let next = if self.state().load.is_none() { next.max(Phase::Checking) } else { next };
             self.update_state(|state| state.phase = next).await?;
             info!("{next}");

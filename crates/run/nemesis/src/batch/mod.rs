@@ -308,7 +308,7 @@ impl Executor {
 
     pub(crate) fn conclude_batch(&self, ending: Option<&Ending>, past: &mut ScheduleState<'_>) {
         past.end_batch(ending);
-        self.awaits_service.store(true, std::sync::atomic::Ordering::Relaxed);
+        *self.last_service.lock() = None;
         self.failures.note_budget(&past.fault_budget.damaged, &past.fault_budget.killed);
     }
 }

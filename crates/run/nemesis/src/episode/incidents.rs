@@ -3,8 +3,6 @@
 //! Its faults may have met no load, and a store that was slow to recover may have had the whole incident to do so. So the
 //! episode is void, and the scheduler takes its turn again. What the store did wrong meanwhile still counts.
 
-use std::sync::atomic::Ordering;
-
 use anyhow::Result;
 use history::Interval;
 use results::event_log::{IncidentKind, RunEvent};
@@ -32,7 +30,7 @@ impl Executor {
 
     /// Whether the tester has paused after the last batch, before the whole store was seen to serve.
     pub(crate) fn is_last_batch_interrupted(&self) -> bool {
-        self.machine_monitor.was_paused() && self.awaits_service.load(Ordering::Relaxed)
+        self.machine_monitor.was_paused() && self.last_service.lock().is_none()
     }
 
     /// Voids the episodes that ended with the last recovery of the whole store, and returns the journal.

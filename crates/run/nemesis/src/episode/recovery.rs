@@ -310,7 +310,9 @@ impl Executor {
     /// cluster's health is not logged for the limit that follows it.
     pub(crate) fn note_outage(&self) {
         if self.machine_monitor.is_alarmed() {
-            self.windows.close(ServiceEvent::Interrupted, self.machine_monitor.first_silence());
+            // The alarm is dated seconds back, and the window must keep the service that it has shown.
+            let since = self.machine_monitor.first_silence().into_iter().chain(*self.last_service.lock());
+            self.windows.close(ServiceEvent::Interrupted, since.max_by_key(|time| time.0));
         }
     }
 

@@ -4,7 +4,6 @@
 //! write. So the next fault waits until the drivers have seen each node answer, and have no key on which requests keep
 //! failing. A healthy store shows that within a few round trips. [`crate::wait_pace`] says how long another gets.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use history::{Interval, Time};
@@ -46,7 +45,7 @@ impl Executor {
         let early = later(from, self.windows.ready_at().unwrap_or(from) + self.sample_time());
         let late = from + until.saturating_duration_since(Instant::now()).saturating_sub(REPORT_LAG);
         self.await_service(early).await;
-        self.awaits_service.store(false, Ordering::Relaxed);
+        *self.last_service.lock() = Some(self.cluster.now().latest + RECORD_TICK);
         while Instant::now() < until {
             sleep_until(until.min(Instant::now() + POLL_INTERVAL)).await;
             if let Some(since) =

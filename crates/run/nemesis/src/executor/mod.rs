@@ -6,7 +6,6 @@ mod running;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use adapters::{Retries, Shard};
@@ -63,8 +62,8 @@ pub(crate) struct Executor {
     pub unhealed: Mutex<Vec<Injection>>,
     /// Set once a recovery of this nemesis has undone every fault.
     pub has_undone_faults: SetOnce<()>,
-    /// Whether the whole store has yet to serve after the last batch.
-    pub awaits_service: AtomicBool,
+    /// When the whole store was last seen to serve, if it has been since the last batch.
+    pub last_service: Mutex<Option<Time>>,
     /// Held while a command inside a node may change the shared folder.
     shared_folder: tokio::sync::Mutex<()>,
     pub suspension: Suspension,
@@ -130,7 +129,7 @@ impl Executor {
             in_force: watch::Sender::default(),
             unhealed: Mutex::new(unhealed),
             has_undone_faults: SetOnce::new(),
-            awaits_service: AtomicBool::new(false),
+            last_service: Mutex::default(),
             suspension: Suspension::default(),
             finishing: CancellationToken::new(),
         })

@@ -52,6 +52,19 @@ async fn a_pause_after_the_store_was_ready_and_before_it_served() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_episode_counts_if_the_store_served_before_the_pause_was_noticed() {
+    let (mut run, role) = run_with_a_heartbeat().await;
+    run.load.end = Time(0) + Duration::from_secs(30);
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.actions_done.is_empty()).await;
+    sleep(Duration::from_millis(4500)).await;
+    miss_heartbeats(&role).await;
+    let journal = run.run_to_end(nemesis).await;
+    run.assert_valid(&journal);
+    assert_eq!((journal.episodes.len(), &journal.unserved), (1, &None));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pause_in_the_final_reads_opens_no_window_that_the_run_would_cut_short() {
     let (run, role) = run_with_a_heartbeat().await;
     let nemesis = run.start_nemesis().await;
