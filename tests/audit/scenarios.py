@@ -190,7 +190,7 @@ ALL = [
     ),
     Scenario("outage", "pass", OUTAGES, "duration=75s", on_fleet=True),
     Scenario("queue-outage", "pass", OUTAGES, "duration=75s model=at-least-once-queue", on_fleet=True),
-    Scenario("headless", "incomplete", "behead controller"),
+    Scenario("headless", "invalid", "behead controller"),
     Scenario("disarmed", "invalid", "kill nemesis, disarm agent"),
     Scenario(
         "lost",

@@ -80,7 +80,11 @@ impl Run {
         let Some(now) = self.now() else { return false };
         let place =
             |instant: Instant| Time(now.0.saturating_sub_unsigned(instant.elapsed().as_nanos() as u64));
-        let during = Interval { from: place(from), until: place(until) };
+        let mut during = Interval { from: place(from), until: place(until) };
+        // The load ended because no incident was known, and can't make up for one that is dated back into it.
+        if let Some(end) = self.load_so_far().and_then(|load| load.end).filter(|end| end.0 < during.until.0) {
+            during.from.0 = during.from.0.max(end.0);
+        }
         self.log.append(during, event.clone());
         self.note_incidents(&[LoggedEvent { source: self.context.name.to_string(), during, event }]);
         true

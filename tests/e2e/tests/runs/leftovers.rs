@@ -76,7 +76,8 @@ fn as_root_after_both_controllers_are_killed() {
     controllers.iter().for_each(Process::kill);
     let outcome = run.finish();
     holdings.assert_released();
-    outcome.assert_because(Verdict::Incomplete, &["no manifest"]);
+    outcome.assert_because(Verdict::Invalid, &["the controller and its standby were both lost"]);
+    e2e::assert_whole(&outcome.result);
     let told = &outcome.result;
     assert!(
         told.load.start.is_some() && !told.faults.is_empty(),
