@@ -50,10 +50,12 @@ pub(crate) fn at_speed(mut result: RunResult, tally: &Tally) -> RunResult {
     }
     result.leads = result.failures.iter().map(|failure| Lead::of(failure, &result)).collect();
     let at_speed = format!("the nodes' clocks ran {} times as fast (store.speed)", result.run.speed);
+    let found =
+        Vec::from_iter(result.leads.iter().take(3).map(|lead| lead.failure.signature.as_str())).join(", ");
     let mut reasons = vec![Reason::invalid(match result.leads.len() as u64 {
         0 => format!("{at_speed}, so the run can't pass. It found no lead"),
         leads => format!(
-            "{at_speed}, so the run can't pass or blame the store. It found {}; run its schedule.toml with --speed 1",
+            "{at_speed}, so the run can't pass or blame the store. It found {} ({found}); run its schedule.toml with --speed 1",
             count(leads, "lead")
         ),
     })];

@@ -20,7 +20,8 @@ impl Metrics {
 
     /// Shows the status of the runs under way.
     pub fn show(&self, plan: &str, status: &Status) {
-        let mut total = status.clone();
+        let mut total = Status { violated_keys: 0, store_failures: 0, ..status.clone() };
+        add_failures(&mut total, status);
         add_failures(&mut total, &self.finished.borrow());
         self.endpoint.show(plan, &total);
     }
@@ -37,7 +38,9 @@ impl Metrics {
 }
 
 pub fn add_failures(total: &mut Status, more: &Status) {
-    total.violated_keys += more.violated_keys;
-    total.store_failures += more.store_failures;
+    if !more.is_at_speed {
+        total.violated_keys += more.violated_keys;
+        total.store_failures += more.store_failures;
+    }
     total.cannot_pass = total.cannot_pass.take().or_else(|| more.cannot_pass.clone());
 }

@@ -25,7 +25,6 @@ pub struct View {
     /// Hidden if there is no terminal.
     panel: ProgressBar,
     planned: Duration,
-    is_at_speed: bool,
     recent: VecDeque<Status>,
     /// The last plain line.
     printed: Option<(Instant, Status)>,
@@ -45,7 +44,6 @@ impl View {
         View {
             panel,
             planned: plan.workload.duration,
-            is_at_speed: plan.store.is_at_speed(),
             recent: VecDeque::new(),
             printed: None,
             cannot_pass: None,
@@ -59,9 +57,6 @@ impl View {
     }
 
     pub fn show(&mut self, mut status: Status) {
-        if self.is_at_speed {
-            status.cannot_pass = Some("its clocks run at speed, and whatever it finds is only a lead".into());
-        }
         // These may quote a store, an adapter or a readiness command.
         let quotes =
             status.cannot_pass.iter_mut().chain(&mut status.waiting_for).chain(&mut status.faults_in_force);
@@ -233,6 +228,10 @@ impl Frame<'_> {
     }
 
     fn violations(&self) -> String {
+        if self.status.is_at_speed {
+            let has_none = self.status.violated_keys + self.status.store_failures == 0;
+            return if has_none { "no lead so far" } else { "has a lead" }.to_owned();
+        }
         let violations = match self.status.violated_keys {
             0 => "no violation so far".to_owned(),
             keys => format!("{} violated", count(keys, "key")),

@@ -47,6 +47,9 @@ pub struct Status {
     /// Crashes and missed recoveries so far.
     #[serde(default)]
     pub store_failures: u64,
+    /// If so, those two count only leads.
+    #[serde(default)]
+    pub is_at_speed: bool,
     /// Why the run can no longer pass, even if it finds no violation.
     pub cannot_pass: Option<String>,
     /// The request to one of the run's processes that has been unanswered for longest, if that is over 5 s.

@@ -95,6 +95,7 @@ impl Run {
         let gap = has_gap.then(|| "the record has a gap".to_owned());
         let store_failure =
             reports.store_failures.first.as_ref().or(reports.missed.first()).map(|it| it.evidence.clone());
+        let is_at_speed = self.run_spec.plan.store.is_at_speed();
         let mut status = Status {
             phase: state.phase,
             elapsed: state
@@ -108,7 +109,10 @@ impl Run {
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
             violated_keys: reports.checkers.values().map(|checker| checker.violated_keys).sum(),
             store_failures: reports.store_failures.count + reports.missed.len() as u64,
-            cannot_pass: gap
+            is_at_speed,
+            cannot_pass: is_at_speed
+                .then(|| "its clocks run at speed, and whatever it finds is only a lead".to_owned())
+                .or(gap)
                 .or(store_failure)
                 .or(reports.invalid_reason.clone())
                 .or(state.problems.first().cloned())
