@@ -61,7 +61,7 @@ pub async fn watch(
         done = show_progress(store, plan, view, options) => done.map(|()| Ending::Done),
         ending = interrupted => ending,
         ending = leaderless(store) => ending,
-        Err(error) = show_first_violation(store, &notices) => Err(error),
+        Err(error) = show_first_violation(store, plan, &notices) => Err(error),
         never = super::silence::explain(store, &notices) => match never {},
     };
     // The run may have ended between the interrupt and the store's answer.
@@ -95,6 +95,7 @@ async fn show_progress(
 
 async fn show_first_violation(
     store: &Coordinator,
+    plan: &Plan,
     notices: &Notices,
 ) -> Result<Infallible, coordination::Error> {
     let mut changes = store.watch_dir(&Confirmed::ALL);
@@ -103,7 +104,8 @@ async fn show_first_violation(
             break first;
         }
     };
-    notices.say(&format!("violation: {} on {}. {}", violation.kind, violation.key, violation.explanation));
+    let what = if plan.store.is_at_speed() { "lead" } else { "violation" };
+    notices.say(&format!("{what}: {} on {}. {}", violation.kind, violation.key, violation.explanation));
     std::future::pending().await
 }
 
