@@ -110,6 +110,8 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [A freeze or an outage that costs a night its pass](incidents.md) | Wait for a silent role that can't be spared, stop the timeouts meanwhile, and make up for the time |
 | [Machines that are alive but faulty](sick-machines.md) | Only a machine's own checks take it out of service |
 | [Teams that attack each other](role-isolation.md) | Tester processes run without root, and the agent derives every path |
+| [Hunts on a fleet](dense-hunts.md) | Local runs on borrowed machines, any of which can coordinate |
+| [A hunt as a gate for CI](gate.md) | Fisher's exact test says when a failure is gone |
 
 ## Performance
 
