@@ -8,7 +8,7 @@ import ssl
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -88,7 +88,7 @@ class LocalFleet(Fleet):
 
 
 @contextlib.contextmanager
-def local_fleet(program: Path, folder: Path, machines: int) -> Iterator[LocalFleet]:
+def local_fleet(program: Path, folder: Path, machines: int) -> Generator[LocalFleet, None, None]:
     """Each agent stands for a machine with one core."""
     command = [program, "--json", "fleet", "up", folder / "fleet", f"--machines={machines}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, env={**os.environ, "FAULTLINE_CORES": "1"}) as up:
