@@ -77,10 +77,13 @@ impl Waits {
         })
     }
 
-    /// Whether the key that has waited longest, for over half of its limit, has had too few probes to be judged.
+    /// Whether a key is overdue, by less than a second limit, and none has had enough probes to be judged. The oldest may
+    /// never get any, since a write's probes are reads until one succeeds.
     pub fn lacks_probes(&self, now: Instant) -> bool {
-        let oldest = self.waits.first().filter(|wait| now - wait.since > self.limit / 2);
-        oldest.is_some_and(|wait| wait.stretch.probes < results::event_log::Subject::MIN_PROBES)
+        self.waits
+            .first()
+            .is_some_and(|oldest| (self.limit / 2..self.limit * 2).contains(&(now - oldest.since)))
+            && self.waits.iter().all(|wait| wait.stretch.probes < results::event_log::Subject::MIN_PROBES)
     }
 
     /// Whether a probe may be sent ahead of the fixed rate.

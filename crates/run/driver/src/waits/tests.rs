@@ -359,3 +359,16 @@ fn an_overdue_key_lacks_probes_until_it_has_had_six() {
     script.waits.set_probing(true);
     assert_eq!([900; 6].map(|pause| ask(&mut script, pause)), [true, true, true, true, true, false]);
 }
+
+#[test]
+fn a_write_that_waits_for_its_read_does_not_prolong_the_pause() {
+    let (mut script, of) = (Script::new(), |kind| Subject::of(kind, Key(7), 0));
+    script.waits.refused(of(Kind::Write), Retry::AfterARead, script.at(0));
+    script.idle(5000);
+    script.waits.set_probing(true);
+    for _ in 0..6 {
+        assert!(script.waits.lacks_probes(script.at(5000)));
+        script.waits.answered_with_refusal(of(Kind::Read), Retry::Directly, script.at(5000));
+    }
+    assert!(!script.waits.lacks_probes(script.at(5000)));
+}
