@@ -218,7 +218,17 @@ fn signatures(result: &RunResult, chosen: &[String]) -> Result<Vec<String>> {
         )));
     };
     let alike = failures.iter().filter(is_wanted).filter(|failure| failure.verdict == first.verdict);
-    Ok(alike.map(|failure| failure.signature.clone()).collect())
+    let mut signatures: Vec<String> = alike.map(|failure| failure.signature.clone()).collect();
+    // A run that stopped at its first violation can't tell a lost write from a stale read. The trials can.
+    let may_be_a_loss = result.run_verdict.all_violations().any(|violation| {
+        violation.explanation.ends_with(verdict::LOSS_UNDECIDED)
+            && signatures.contains(&result.signature_of_anomaly(violation.kind))
+    });
+    let loss = result.signature_of_anomaly(history::Anomaly::LostWrite);
+    if may_be_a_loss && failures.iter().all(|failure| failure.signature != loss) {
+        signatures.push(loss);
+    }
+    Ok(signatures)
 }
 
 struct Shrinker<'a> {

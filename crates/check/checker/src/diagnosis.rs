@@ -7,7 +7,7 @@ use history::{Anomaly, Call, Op, Value};
 use crate::values::{offered, seen, written};
 
 /// Ends the explanation of what would be a lost write if the key's history were known to end there.
-pub(crate) const LOSS_UNDECIDED: &str = " Whether the missing value comes back has not been seen.";
+pub const LOSS_UNDECIDED: &str = " Whether the missing value comes back has not been seen.";
 
 pub(crate) struct Diagnosis {
     pub kind: Anomaly,

@@ -97,7 +97,9 @@ fn first_trouble(
             doubt = Some((during.until, why));
         } else if !event.ending.is_failure() {
             return Some(Err(format!("{evidence}{printed}")));
-        } else if !has_passed {
+        } else if !has_passed
+            && (check.reads.is_empty() || event.ending != CheckEnding::Exited(Check::WRONG_VALUE))
+        {
             return Some(Err(format!("a check must pass before any fault, and {evidence}{printed}")));
         } else {
             return Some(Ok(StoreFailure { after_fault: facts.journal.faults_before(from), ..failure }));

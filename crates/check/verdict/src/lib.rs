@@ -33,7 +33,7 @@ pub use analysis::{
     Series, Service, ServiceAnswers, Wait, Writes,
 };
 pub use availability::{Availability, LiveQuestions, abandoned_writes, availability};
-pub use checker::ToleratedAnomalies;
+pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};
 pub use checks::failed_check;
 pub use circumstances::Circumstances;
 pub use coverage::exceeds_allowance;

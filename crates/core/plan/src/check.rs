@@ -33,6 +33,11 @@ pub struct Check {
     pub settle: Duration,
 }
 
+impl Check {
+    /// The exit code of a check whose `reads` were answered wrongly. That is the store's doing, even before any fault.
+    pub const WRONG_VALUE: u8 = 3;
+}
+
 fn default_timeout() -> Duration {
     Duration::from_secs(30)
 }

@@ -258,8 +258,11 @@ impl Operator {
     pub async fn run_check(&self, name: &str) -> Result<(u8, String)> {
         if let Some(check) = self.plan.store.checks.get(name).filter(|check| !check.reads.is_empty()) {
             let nodes = self.topology().serving(&self.plan.store);
-            let outcome = crate::saved_keys::read_back(&*self.adapter, &nodes, &check.reads).await;
-            return Ok(outcome.map_or_else(|error| (1, format!("{error:#}")), |()| (0, String::new())));
+            return Ok(match crate::saved_keys::read_back(&*self.adapter, &nodes, &check.reads).await {
+                Ok(None) => (0, String::new()),
+                Ok(Some(loss)) => (plan::Check::WRONG_VALUE, loss),
+                Err(error) => (1, format!("{error:#}")),
+            });
         }
         let command = self.plan.check_command(name, &self.topology(), sandbox::node_address)?;
         let (status, output, errors) = ending_of(self.launcher.launch(&command)?).await?;

@@ -3,19 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use async_trait::async_trait;
 use futures::future::join_all;
 use history::{NodeId, Revisions};
 
 use crate::{Adapter, Client, Failure, FailureReport, Key, LateResponse, Request, Response, Shard};
 
-/// Checks that each key holds the bytes with its digest. The nodes take turns, and the next is asked if one refuses.
+/// Describes the first key that lacks the bytes with its digest. The nodes take turns, and the next is asked if one refuses.
 pub(crate) async fn read_back(
     adapter: &dyn Adapter,
     nodes: &[NodeId],
     digests: &BTreeMap<String, String>,
-) -> Result<()> {
+) -> Result<Option<String>> {
     let connect = async |node: NodeId| Some((node, adapter.connect(node).await.ok()?));
     let mut clients: Vec<_> =
         join_all(nodes.iter().copied().map(connect)).await.into_iter().flatten().collect();
@@ -23,11 +23,15 @@ pub(crate) async fn read_back(
         let key = Key(record::key_number(name).with_context(|| format!("{name} is no key's name"))?);
         match read(&mut clients, key).await.with_context(|| format!("can't read {name}"))? {
             (_, Response::Value(Some(bytes))) if results::payload_digest(&bytes) == *digest => {}
-            (node, Response::Value(None)) => bail!("{name} was on the saved disks, and is absent at {node}"),
-            (node, _) => bail!("{name} has another value at {node} than it had on the saved disks"),
+            (node, Response::Value(None)) => {
+                return Ok(Some(format!("{name} was on the saved disks, and is absent at {node}")));
+            }
+            (node, _) => {
+                return Ok(Some(format!("{name} has another value at {node} than it had on the saved disks")));
+            }
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 async fn read(clients: &mut Vec<(NodeId, Box<dyn Client>)>, key: Key) -> Result<(NodeId, Response)> {

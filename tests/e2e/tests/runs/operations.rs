@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use e2e::{Outcome, Setup, repository};
+use e2e::{Outcome, Scratch, Setup, repository};
 use verdict::Verdict;
 
 const STORE: &str = "exec faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data/store";
@@ -48,6 +48,35 @@ fn a_fault_whose_losses_a_restore_would_hide_does_not_count() {
     let outcome =
         Setup::exactly(&etcd_backup().replace("name = \"restore\"\n", &scripts)).in_memory().finish();
     outcome.assert_because(Verdict::Invalid, &["every kill came between a backup and its restore"]);
+}
+
+/// The backup begins at 100, and the restore lasts from 200 to 210. Each case is a write, and a read that misses it.
+#[test]
+fn a_restore_excuses_exactly_the_writes_from_its_backup_to_its_end() {
+    let verdict = |setting: &str, (sent, acknowledged): (u32, u32), read: u32| {
+        let history = Scratch::default();
+        let lines = format!(
+            r#"{{"faultline": 1, "model": {{"name": "eventual", "max_staleness": "0s", {setting}}}}}
+{{"worker": 0, "seq": 0, "key": "k", "f": "write", "args": {{"value": 7}}, "start": {sent}, "end": {acknowledged}, "outcome": "ok", "reply": "done"}}
+{{"worker": 1, "seq": 0, "key": "k", "f": "settled-read", "start": {read}, "end": {read}, "outcome": "ok", "reply": {{"value": null}}}}
+{{"issued": {{"0": 1, "1": 1}}}}
+"#
+        );
+        history.write("history.jsonl", &lines);
+        e2e::check(&history.path("history.jsonl")).verdict()
+    };
+    let restore = r#""restores": [{"backup": 100, "from": 200, "until": 210}]"#;
+    for (write, read, expected) in [
+        ((90, 99), 300, Verdict::Violation),
+        ((90, 100), 300, Verdict::Pass),
+        ((150, 160), 199, Verdict::Violation),
+        ((150, 160), 200, Verdict::Pass),
+        ((210, 220), 300, Verdict::Pass),
+        ((211, 220), 300, Verdict::Violation),
+    ] {
+        assert_eq!(verdict(restore, write, read), expected, "a write at {write:?}, and a read at {read}");
+    }
+    assert_eq!(verdict(r#""restores_unknown": true"#, (90, 99), 300), Verdict::Unknown);
 }
 
 fn with_action(run: &str) -> Setup {
