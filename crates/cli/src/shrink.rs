@@ -165,7 +165,8 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
         seconds,
         interrupted,
     };
-    let seen = result.failures.iter().map(|failure| failure.signature.clone()).collect();
+    let seen =
+        result.failures.iter().map(|failure| &failure.signature).chain(&shrunk.signatures).cloned().collect();
     let (began, line) = (Instant::now(), StatusLine::new());
     let (time, scratch) = (request.time, scratch.path());
     Shrinker { search, group, on_failure, shrunk, out: &out, scratch, began, time, example: None, seen, line }

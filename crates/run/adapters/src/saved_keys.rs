@@ -27,7 +27,9 @@ pub(crate) async fn read_back(
                 return Ok(Some(format!("{name} was on the saved disks, and is absent at {node}")));
             }
             (node, _) => {
-                return Ok(Some(format!("{name} has another value at {node} than it had on the saved disks")));
+                return Ok(Some(format!(
+                    "{name} has another value at {node} than it had on the saved disks"
+                )));
             }
         }
     }

@@ -151,7 +151,9 @@ impl Search {
         let mut replays_left = self.origin.schedules.len();
         loop {
             let (schedule, load) = match self.best {
-                Some(best) => (self.reduce(best)?, self.load_after(best)),
+                Some(best) => {
+                    (self.first_guess_again(best).or_else(|| self.reduce(best))?, self.load_after(best))
+                }
                 None => {
                     replays_left = replays_left.checked_sub(1)?;
                     self.next_replay()
@@ -174,6 +176,15 @@ impl Search {
         self.replays += 1;
         let longest = shown_after.saturating_mul(2).clamp(FIRST_LOAD, LONGEST_LOAD);
         (schedules[index].clone(), (FIRST_LOAD * (1 << round.min(8))).min(longest))
+    }
+
+    /// The origin's first schedule, if it is one step, and a longer schedule failed before it had had its runs.
+    fn first_guess_again(&self, best: usize) -> Option<Schedule> {
+        let guess = self.origin.schedules.first().filter(|guess| guess.steps() == 1)?;
+        let is_due = self.candidates[best].schedule.steps() > 1
+            && self.runs_with(guess).count() < CONFIRMATION_RUNS
+            && self.runs_with(guess).all(|run| run.outcome != Outcome::UnderWay);
+        is_due.then(|| guess.clone())
     }
 
     fn reduce(&self, best: usize) -> Option<Schedule> {

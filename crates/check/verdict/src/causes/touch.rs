@@ -47,7 +47,11 @@ impl<'a> InjectedFaults<'a> {
         let injected = steps.enumerate().filter_map(|(number, (episode, step, injection))| {
             let window = injection.window.filter(|_| !injection.not_reached || injection.is_forgone)?;
             let from = injection.begun.unwrap_or(window.from);
-            let span = Interval { from, until: injection.healed_at.unwrap_or(window.until) };
+            let mut span = Interval { from, until: injection.healed_at.unwrap_or(window.until) };
+            if injection.fault.kind() == FaultKind::ClockRate {
+                // The heal slews the clock back, which takes as long again.
+                span.until = span.until + span.until.since(from);
+            }
             Some((InjectedFault { number, episode, step, injection, span }, span.until))
         });
         let mut all: Vec<_> = injected.collect();

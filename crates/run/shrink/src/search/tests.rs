@@ -176,3 +176,15 @@ fn a_drawn_script_keeps_its_limit_on_power_losses_beside_one_of_the_plans_own() 
         assert_eq!(is_limited, [false, true]);
     }
 }
+
+#[test]
+fn a_first_guess_of_one_step_is_tried_again_after_a_longer_schedule_has_failed() {
+    let (mut search, left) = (search(Duration::from_secs(600)), Duration::from_secs(600));
+    let whole = search.origin.schedules[0].clone();
+    search.origin.schedules.insert(0, whole.without(&whole.ids().skip(1).collect()));
+    let [(guess, _), (longer, _)] = [(); 2].map(|()| search.propose(left, 2).unwrap());
+    search.observe(guess, None);
+    search.observe(longer, Some(Duration::from_secs(5)));
+    let [again, other] = [(); 2].map(|()| steps(&search.propose(left, 2).unwrap().1).count());
+    assert!(again == 1 && other > 1);
+}
