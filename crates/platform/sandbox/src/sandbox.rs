@@ -55,11 +55,9 @@ impl Sandbox {
             fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
             spec.host.hidden.push(folder.clone());
         }
-        let shared_folder = SharedFolder::in_sandbox(&spec.folder);
-        shared_folder.create()?;
         let network = Network::create(spec.nodes, spec.overlay)?;
         Ok(Sandbox {
-            shared_folder: Mutex::new(shared_folder),
+            shared_folder: Mutex::new(SharedFolder::in_sandbox(&spec.folder)),
             spec,
             nodes: Mutex::default(),
             killed: Mutex::default(),
@@ -266,7 +264,9 @@ impl Drop for Sandbox {
         let nodes = self.nodes.get_mut().into_iter().flat_map(|nodes| nodes.values());
         nodes.filter_map(|node| node.lock().ok()).for_each(|node| node.request_exit());
         lock(&self.nodes).clear();
-        if let Err(error) = crate::remove_tree(lock(&self.shared_folder).path()) {
+        if let Err(error) = crate::remove_tree(lock(&self.shared_folder).path())
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
             tracing::warn!("cannot remove the shared folder: {error:#}");
         }
     }

@@ -15,7 +15,7 @@ use crate::inside::{hand_over, unpack_plain_entries};
 use crate::{Beneath, SHARED};
 
 /// The entry of [`SharedFolder::path`] that commands see.
-pub(crate) const CURRENT: &str = "current";
+const CURRENT: &str = "current";
 const INCOMING: &str = "incoming";
 const EXPORTED: &str = "exported.tar";
 const IMPORTED: &str = "imported.tar";
@@ -34,14 +34,17 @@ impl SharedFolder {
         &self.path
     }
 
-    pub(crate) fn create(&self) -> Result<()> {
-        fs::create_dir_all(self.path.join(CURRENT))?;
-        hand_over(&self.path.join(CURRENT))
+    /// Returns what commands see. It is made at its first use, so that a sandbox which has no use for it leaves nothing.
+    pub(crate) fn create(&self) -> Result<PathBuf> {
+        let current = self.path.join(CURRENT);
+        fs::create_dir_all(&current)?;
+        hand_over(&current).map(|()| current)
     }
 
     /// The next part of an archive of the folder, which is made at `offset` 0. The part is empty at the archive's end.
     pub fn export(&self, offset: u64) -> Result<Vec<u8>> {
         if offset == 0 {
+            self.create()?;
             self.pack().with_context(|| format!("cannot pack {SHARED}"))?;
         }
         let (mut archive, mut chunk) = (File::open(self.path.join(EXPORTED))?, Vec::new());
@@ -52,6 +55,7 @@ impl SharedFolder {
 
     /// Takes a part that another machine has [exported](Self::export). After the empty one, the archive replaces the folder.
     pub fn import(&self, offset: u64, chunk: &[u8]) -> Result<()> {
+        self.create()?;
         let path = self.path.join(IMPORTED);
         let archive = File::options().read(true).write(true).create(true).truncate(offset == 0).open(path)?;
         ensure!(offset <= archive.metadata()?.len(), "a part of {SHARED} is missing");

@@ -17,11 +17,10 @@ use nix::unistd::{Pid, dup2_stderr, dup2_stdout, setpgid};
 use super::processes::Event;
 use super::root::{self, Root};
 use super::{launch, log};
-use crate::shared_folder::CURRENT;
 use crate::{COMMAND_IS_RUNNING, Evidence, ExitStatus, Program, SHARED, SharedFolder};
 
-/// Where init sees the machine's shared folder.
-const SHARED_SOURCE: &str = "/.faultline/shared";
+/// Where init sees the sandbox's folder, which holds the shared one.
+const SANDBOX_FOLDER: &str = "/.faultline/sandbox";
 /// How many bytes are kept of the end of the command's stdout, and of its stderr.
 const KEPT_BYTES: usize = 2048;
 /// The capacity of a pipe. Init reads no more at once, so a command that never stops printing can't hold it up.
@@ -41,19 +40,19 @@ struct Tail {
 }
 
 /// Lets this node's commands [see the shared folder](reveal_shared_folder) later.
-pub fn add_shared_folder(folder: &SharedFolder, root: &Root) -> Result<()> {
+pub fn add_shared_folder(sandbox_folder: &Path, root: &Root) -> Result<()> {
     std::fs::create_dir(root.path(SHARED)).or_else(|error| match error.kind() {
         // The image has one, which the store goes on seeing.
         io::ErrorKind::AlreadyExists => Ok(()),
         _ => Err(error),
     })?;
-    root::bind(folder.path(), &root.path(SHARED_SOURCE))
+    root::bind(sandbox_folder, &root.path(SANDBOX_FOLDER))
 }
 
 /// Mounts the shared folder for this process and its children alone. Call it in a fork.
 pub fn reveal_shared_folder() -> Result<()> {
     unshare(CloneFlags::CLONE_NEWNS)?;
-    root::bind(&Path::new(SHARED_SOURCE).join(CURRENT), Path::new(SHARED))
+    root::bind(&SharedFolder::in_sandbox(Path::new(SANDBOX_FOLDER)).create()?, Path::new(SHARED))
         .with_context(|| format!("cannot mount {SHARED}"))
 }
 

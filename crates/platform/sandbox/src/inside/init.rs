@@ -41,7 +41,7 @@ use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Report};
 use crate::network::{self, HalfOpen, Outage, Resetter};
-use crate::{Action, Condition, Configuration, Evidence, NodeCommand, Reaction, SharedFolder, State, Status};
+use crate::{Action, Condition, Configuration, Evidence, NodeCommand, Reaction, State, Status};
 
 /// A waiter that is dropped early asks again.
 const MAX_FIRING_WAITERS: usize = 64;
@@ -105,7 +105,7 @@ impl Init {
         let freezer = Arc::new(Freezer::best());
         let exits = Exits::saved_at(&sandbox.exits_file(node.id))?;
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
-        command::add_shared_folder(&SharedFolder::in_sandbox(&sandbox.folder), &root)?;
+        command::add_shared_folder(&sandbox.folder, &root)?;
         let mut disk = NodeDisk::create(&node, &sandbox.folder, &root, daemon, freezer.clone())?;
         let boot = Boot::open(node.persistent.as_deref(), &root)?;
         let mappings = node.persistent.as_deref().zip(disk.fuse());
