@@ -4,6 +4,7 @@ import errno
 import json
 import os
 import select
+import signal
 import socket
 import sys
 import time
@@ -36,6 +37,10 @@ def answer(request, outcome, **fields):
         raise SystemExit("a value is not a payload")
     if is_damaged and sys.argv[1] == "dies-at-damage":
         os._exit(137)  # The driver sees this status after a SIGKILL, as when a reply exhausts the program's memory.
+    if is_damaged and sys.argv[1] == "kills-itself":
+        os.kill(os.getpid(), signal.SIGKILL)
+    if is_damaged and sys.argv[1] == "killed-by-watchdog":
+        os.system(f"kill -KILL {os.getpid()}")
     if is_damaged and sys.argv[1] == "hangs-at-damage":
         return
     if "length" in fields:

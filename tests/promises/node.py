@@ -77,6 +77,16 @@ def link_to_peers() -> None:
             poller.register(link, select.POLLIN)
 
 
+def die(cause: object) -> None:
+    """Some stores end themselves with SIGKILL, or have a watchdog that does."""
+    me = os.getpid()
+    if cause == "sigkill" or cause == "watchdog" and not os.fork():
+        os.kill(me, signal.SIGKILL)
+    elif cause == "watchdog":
+        os.wait()
+    os._exit(137 if cause == "137" else 42)
+
+
 def lines(sock):
     try:
         data = sock.recv(1 << 16)
@@ -118,7 +128,7 @@ while True:
                     os.wait()
                 if reply.get("crash"):
                     tell(e="crash", t=now())
-                    os._exit(42)
+                    die(reply["crash"])
         elif fd in links:
             poller.unregister(fd)
             link, peer = links.pop(fd)

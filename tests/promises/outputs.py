@@ -89,6 +89,10 @@ def check(trial, result, code, exported, story):
             code == 3 and len(result["unknown_keys"]) == result["keys"]["unknown"] > 0 or code == 0,
             f"{verdict}, {result['keys']}",
         )
+    if "decides" in case:
+        keys = json.loads(again.stdout).get("keys", {})
+        is_decided = keys.get("violated") == len(trial.truth.plants) and keys.get("passed") and not keys["unknown"]
+        score(case["decides"], bool(is_decided) and again.returncode != 0, f"check: {again.returncode}, {keys}")
     if case.get("gathers"):
         fetched = tool(FAULTLINE, "fleet", "fetch", trial.rig.run_id(), "--out", f"{folder}/fetched", *trial.rig.flags)
         score("D62", bool(glob.glob(f"{folder}/fetched/record/*/*.frames")), fetched.stderr[-300:])

@@ -45,6 +45,7 @@ def text(case):
         model=case.get("refstore") or json.dumps(case["model"]),
         faults=json.dumps(case["faults"]),
         workload=case["workload"] + "\nrevisions = true" * bool(case["how"].get("revisions")),
-        tester=case["tester"] + f"\nmachines = {case['machines'] - case['nodes']}" * (case["mode"] != "local"),
+        tester=case["tester"]
+        + f"\nmachines = {case['machines'] - case['nodes'] - case['spares']}" * (case["mode"] != "local"),
     )
     return (REFSTORE if case.get("refstore") else PLAN).format(**case | fields)

@@ -58,6 +58,12 @@ class Saboteur:
         table, rig = processes(), self.rig
         if kind.startswith("every-"):
             return rig.roles(kind[6:])
+        if kind in ("all-roles", "some-roles", "any-role"):
+            roles = [p for role in ROLES for p in rig.roles(role)]
+            count = {"all-roles": len(roles), "any-role": 1}.get(kind) or self.random.randint(2, 8)
+            return self.random.sample(roles, min(count, len(roles)))
+        if kind == "all-testers":
+            return [p for p in rig.roles("agent") if all(each.kind != "node" for each in family(p, table))]
         which, _, role = kind.partition("-")
         if role and not rig.roles(role):
             return []
@@ -99,8 +105,8 @@ class Saboteur:
 
     def disrupt(self, choice=None):
         """Returns once the disruption is over."""
-        how, kind = (choice or self.random.choice(self.case["disruptions"])).split()
-        seconds = self.random.uniform(*SECONDS.get(how, (0, 0)))
+        how, kind, *length = (choice or self.random.choice(self.case["disruptions"])).split()
+        seconds = float(length[0]) if length else self.random.uniform(*SECONDS.get(how, (0, 0)))
         victims = self.victims(kind)
         for victim in victims:
             name = victim.name if kind not in ("init", "store", "adapter", "disk", "command") and victim.name else kind
@@ -113,6 +119,7 @@ class Saboteur:
                 dict(
                     what=" ".join([how, name, f"{seconds:.1f}s", *inside]),
                     t=now(),
+                    seconds=seconds,
                     role=victim.kind in ROLES,
                     owner=owner(victim) if victim.kind == "adapter" else None,
                     phase=self.truth.phase or "starting",
@@ -167,7 +174,9 @@ class Saboteur:
         for phase, seconds, disruption in case["steps"]:
             if self.wait(functools.partial(rig.reached, phase)):
                 time.sleep(seconds)
-                if not self.over:
+                if disruption in ("arm", "disarm"):
+                    self.truth.armed = disruption == "arm"
+                elif not self.over:
                     background(self.disrupt, disruption)
 
     def at_the_bug(self):
@@ -217,6 +226,6 @@ class Saboteur:
     def arm(self):
         """Lets the store show its planted bug."""
         at = self.case.get("plant_at", "running")
-        if self.wait(lambda: self.rig.reached(at)):
+        if at != "script" and self.wait(lambda: self.rig.reached(at)):
             time.sleep(self.random.uniform(0.3, 0.7) * self.case["seconds"] * (at == "running"))
             self.truth.armed = True

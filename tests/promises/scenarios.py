@@ -3,12 +3,14 @@
 A scenario's seed comes from its place in the list, so add new ones at the end.
 
 how           the store's legal behaviour, and the `bug` that it shows once, in the phase `plant_at`: see `truth.py`
-disruptions   what may be done: "HOW KIND", with HOW a method of `rig.Rig` and KIND a kind of `Saboteur.victims`
+disruptions   what may be done: "HOW KIND [SECONDS]", with HOW a method of `rig.Rig` and KIND one of `Saboteur.victims`
 style         single: one disruption at a time, with time to recover. double: two at once, again and again.
               once: one, at a drawn moment of the phase `at`. plant: one, as the bug shows. script: the `steps`
 survives      the promise that the verdict is still the right one. Without it, the verdict need only not be wrong
 never_passes  the promise that a pass would break. One of the result's reasons must then have the words `reason`
 limits        for some kinds of fault, the most nodes that may have them at once
+decides       the promise that every key is decided, by the run or by `faultline check`, although there is no pass
+spares        how many of the fleet's machines the plan leaves free
 before        a shell command that each start of the reference store begins with
 expect        the right verdict, where the bug's name does not give it. The bug must then show
 delivers      the promise that a pass would break, once the adapter has passed the planted reply on
@@ -16,6 +18,7 @@ blame, catch, orders, records
               more promises for which the checks of blame, of a planted bug, of order and of the record count
 """
 
+import incident_scenarios
 from rig import ROLES
 
 
@@ -41,6 +44,7 @@ BASE = dict(
     keys=20,
     nodes=3,
     machines=9,
+    spares=0,
     adapter="honest",
     how={},
     limits={},
@@ -976,5 +980,6 @@ CASES = {
         disruptions=each("kill freeze", ["nemesis"]),
         survives="D53 D98",
     ),
+    **incident_scenarios.CASES,
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

@@ -135,7 +135,8 @@ class Trial:
             disruptions=self.disruptions,
             phases=rig.phases,
             suspensions=rig.suspensions,
-            queues={key: [each["value"] for each in queue] for key, queue in truth.queues.items()},
+            queues={key: [each["value"] for each in queue] for key, queue in (truth.abandoned | truth.queues).items()},
+            segments=truth.segments,
         )
         exported = tool(FAULTLINE, "export", rig.out, "--to", "jsonl", "--out", f"{folder}/history.jsonl").returncode
         ops = None

@@ -34,6 +34,10 @@ class Truth(threading.Thread):
         self.restarted, self.has_wedged, self.unreadable = None, False, None
         self.arrivals: list[int] = []
         self.checks: list[dict] = []
+        self.founders: set[str] = set()
+        self.segments: list[int] = [0]  # When each cluster was founded.
+        self.abandoned: dict[str, list[dict]] = {}  # The queues of the clusters that were replaced.
+        self.pending: list[tuple[int, dict, str]] = []  # Writes that will take effect long after they timed out.
         self.server = socket.socket(socket.AF_UNIX)
         self.server.bind("/etc/opt/truth")
         os.chmod("/etc/opt/truth", 0o777)
@@ -63,6 +67,10 @@ class Truth(threading.Thread):
                     self.hear(json.loads(line), key.fileobj, key.data)
             while self.delayed and self.delayed[0][0] <= now():
                 self.send(*heapq.heappop(self.delayed)[2:])
+            while self.pending and self.pending[0][0] <= now() and self.phase == "running":
+                _, m, node = self.pending.pop(0)
+                self.requests[m["uid"]]["applied"] = [(now(), node)]
+                self.apply(m, node, {})
 
     def send(self, sock, reply):
         try:
@@ -76,6 +84,8 @@ class Truth(threading.Thread):
             peer["incarnation"] = dict(m, beats=[], served=[], ended=None, crashed=None)
             self.incarnations.append(peer["incarnation"])
             self.links[m["node"]] = sock
+            if m["founding"].lower() == "is true":
+                self.found(m)
             if self.how.get("in_memory") and len(self.incarnations) > self.nodes:
                 self.registers.clear()
             if self.armed and len(self.incarnations) > self.nodes:
@@ -117,6 +127,9 @@ class Truth(threading.Thread):
                 reply.update(outcome="failed", fields={"error": "recovering"})
             elif m["f"] in self.how.get("refuses", ()) or self.is_stuck(m, node) or self.chance("fails"):
                 reply.update(outcome="failed", fields={"error": "refused"})
+            elif m["f"] == "write" and "lands_late" in self.how and self.chance("lands_late"):
+                self.pending.append((now() + self.how["late_s"] * S, m, node))
+                return self.send(sock, dict(reply, drop=True))
             else:
                 self.requests.setdefault(m["uid"], {}).setdefault("applied", []).append((now(), node))
                 reply["fields"] = self.apply(m, node, reply)
@@ -147,6 +160,15 @@ class Truth(threading.Thread):
             self.send(sock, reply)
             if planted and self.on_plant:
                 self.on_plant()
+
+    def found(self, start: dict) -> None:
+        """A node that founds a cluster for the second time begins a fresh one, which has no data."""
+        if start["node"] in self.founders and self.first_op:
+            self.segments.append(start["t"])
+            self.abandoned |= self.queues
+            for data in (self.founders, self.registers, self.lists, self.queues, self.writes, self.pending):
+                data.clear()
+        self.founders.add(start["node"])
 
     def answer_check(self, sock: socket.socket) -> None:
         """A store that `diverges` fails its check until the next restart. A correct one `settles` after each restart."""
@@ -256,7 +278,7 @@ class Truth(threading.Thread):
         if self.wants("crash"):
             self.before_crash(node)
             self.plant(m, node=node)
-            reply["crash"] = True
+            reply["crash"] = self.how.get("dies_by", True)
         if f == "read":
             value = self.registers.get(key)
             if self.phase == "final reads":
@@ -277,7 +299,7 @@ class Truth(threading.Thread):
             elif self.wants("stale") or self.wants("lost"):
                 # A value that another acknowledged write replaced, with a clear gap on either side.
                 acked = [r for r in (self.requests[uid] for uid in self.writes[key][-400:]) if r.get("outcome") == "ok"]
-                newer = [r for r in acked if r["answered"] < now() - 250 * MS]
+                newer = [r for r in acked if r["answered"] < now() - self.how.get("age_s", 0.25) * S]
                 older = [r for r in acked if newer and r["answered"] < newer[-1]["t"] - 250 * MS]
                 if older:
                     value = older[-1]["value"]

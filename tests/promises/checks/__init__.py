@@ -6,7 +6,7 @@ import collections
 from operations import WRITES, hi, lo, number
 from truth import MS, OPS, S
 
-from . import check_commands, coverage, faults, limits, record, timing, verdict, witnesses
+from . import check_commands, coverage, faults, incidents, limits, record, segments, timing, verdict, witnesses
 
 
 class Score:
@@ -91,9 +91,10 @@ class Run:
         if self.ops is None or not self.offsets:
             self.score("P3", not self.passed, "a pass has no export, or no write")
             return
-        for part in (record, timing, witnesses, faults):
+        for part in (record, timing, witnesses, faults, segments):
             part.check(self)
         if "checks." in self.case["store"]:
             check_commands.check(self)
         if self.passed:
             coverage.check(self)
+            incidents.check(self)

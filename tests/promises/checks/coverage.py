@@ -6,6 +6,8 @@ import itertools
 from operations import NEVER, WRITES, hi, lo, node_of, number
 from truth import MS, S
 
+from . import segments
+
 
 def check(run):
     score, case, result, phases = run.score, run.case, run.result, run.log["phases"]
@@ -63,8 +65,12 @@ def check(run):
         for r in good:
             if r["f"] in ("read", "read-list"):
                 read[r["key"], node_of(r)] = max(read[r["key"], node_of(r)], r["t"])
+        segment_of = segments.by_key(run)
         for key, node in itertools.product({op["key"] for op in run.ops}, run.nodes):
-            score("D32", read[key, node] > max(healed, written[key]), f"{key} had no final read at {node}")
+            if node not in (segment := segment_of[key]).survivors:
+                continue
+            is_read = read[key, node] > max(segment.healed - run.slack, written[key])
+            score("D32" + " D108" * (segment.until < NEVER), is_read, f"{key} had no final read at {node}")
     else:
         acknowledged = {op["value"] for op in run.ops if op["f"] == "enqueue" and op["outcome"] == "ok"}
         delivered = {op["value"] for op in run.ops if op["f"] == "dequeue" and op["outcome"] == "ok"}

@@ -6,14 +6,18 @@ import itertools
 
 from operations import NEVER, hi, lo
 
+from . import incidents
+
 
 def check(run):
     score, clock = run.score, run.result["clock"]
     widest = max(op.get("skew_ns", 0) for op in run.ops)
+    too_wide = [op for op in run.ops if op.get("skew_ns", 0) > clock["limit_ns"]]
+    counted = [op for op in too_wide if not incidents.overlap(run, lo(op), op.get("end", op["start"]) + op["skew_ns"])]
     score(
-        "D16",
-        widest <= clock["max_skew_ns"] and (not run.passed or widest <= clock["limit_ns"]),
-        f"an operation's bound is {widest}, and the result has {clock['max_skew_ns']}",
+        "D16" + " D104" * bool(too_wide),
+        widest <= clock["max_skew_ns"] and not (run.passed and counted),
+        f"an operation's bound is {widest}, the result has {clock['max_skew_ns']}, and no incident has {counted[:1]}",
     )
 
     def order(pairs, promises):
