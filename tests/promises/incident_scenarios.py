@@ -8,6 +8,7 @@ segments   how many clusters the true log must show in a pass
 """
 
 ARM = "arm"  # A step that lets the store show its bug.
+FRESH_CLUSTER = "await-segment"  # A step that waits for the next segment's load.
 NO_KILLS = ["partition"]  # So that any kill from the host is more than the plan tolerates.
 QUEUE = dict(model="at-least-once-queue", keys=4, tester='final_reads_timeout = "5s"', blame="D35")
 # Each list is read about once in a minute, so only its final read shows a lost append.
@@ -15,6 +16,7 @@ COLD_LISTS = dict(
     model="append", keys=3000, workload="mix = { append = 90, read = 10 }\nvary = false\ndistribution = 'uniform'"
 )
 LOCK = dict(refstore='{ name = "lock", ttl = "500ms" }', workers=40)
+TTL = dict(refstore='{ name = "ttl", ttl = "2s", max_lateness = "250ms" }', workers=40)
 
 
 def script(*steps: tuple[float, str], **case: object) -> dict:
@@ -30,12 +32,14 @@ def at_the_bug(bug: str, *disruptions: str, how: dict | None = None, **case: obj
 
 
 def around(name: str, disruption: str, lasts: float, promise: str, **case: object) -> dict:
-    """A correct store, and a stale read 0.5 s before the disruption or the first that is possible `lasts` after it."""
+    """A correct store, and a stale read 1 s before the disruption or the first that is possible `lasts` after it."""
     stale = dict(case, how=dict(bug="stale"), survives="D107", catch="D107", expect="violation")
     return {
         name: script((3, disruption), **case, survives=promise, incidents=True),
         f"{name}-stale-before": script((3, ARM), (1, disruption), **stale),
-        f"{name}-stale-after": script((3, disruption), (lasts, ARM), **stale),
+        f"{name}-stale-after": script(
+            (3, disruption), *[(0, FRESH_CLUSTER)] * ("segments" in case), (lasts, ARM), **stale
+        ),
     }
 
 
@@ -80,12 +84,7 @@ CASES = {
         for name, case in [("", dict(how=dict(revisions=True))), ("-queue", QUEUE), ("-lock", LOCK)]
     },
     "frozen-lock": script((3, "freeze all-roles 8"), **LOCK, survives="D100"),
-    "frozen-ttl": script(
-        (3, "freeze all-roles 8"),
-        refstore='{ name = "ttl", ttl = "2s", max_lateness = "250ms" }',
-        workers=40,
-        survives="D100",
-    ),
+    "frozen-ttl": script((3, "freeze all-roles 8"), **TTL, survives="D100"),
     **{
         f"frozen-at-the-end{name}": dict(
             case,
@@ -113,6 +112,7 @@ CASES = {
     "frozen-with-a-gap": script((3, "freeze all-roles 8"), (2, "destroy every-recorder"), never_passes="P3 D107"),
     # The skew bound is wide for a while.
     **around("wide-skew", "freeze every-clock 8", 8, "D104"),
+    "wide-skew-one-driver": script((3, "cut_from_clocks newest-driver 9"), survives="D104"),
     # The host kills a process. With kills in the plan that is tolerated, and with none the run needs a fresh cluster.
     **around("host-kills-adapter", "kill every-adapter", 0.5, "D102"),
     **{
@@ -153,6 +153,18 @@ CASES = {
             ("append-from-checker", COLD_LISTS, (0.7, "kill checker")),
         ]
     },
+    "segment-hides-stale": script((3, "kill store"), (0, ARM), **HARMFUL, how=dict(bug="stale"), catch="D107"),
+    # The store is late, and is not blamed, since no nemesis watches it. The host's kill comes long after.
+    "segment-hides-late-recovery": script(
+        (0, ARM),
+        (1, "freeze_successors nemesis"),
+        (12, "disarm"),
+        (6, "kill store"),
+        **HARMFUL,
+        seconds=25,
+        how=dict(bug="stops"),
+        store='ready.heal = "3s"\nmin_success = 0.01',
+    ),
     "segment-hides-crash": at_the_bug("crash", "kill init", faults=NO_KILLS, catch="D107"),
     "segment-hides-hang": script(
         (2, ARM), (7, "kill store"), (3, "disarm"), **HARMFUL, how=dict(bug="shard-stops"), store='ready.heal = "4s"'

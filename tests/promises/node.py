@@ -143,7 +143,7 @@ while True:
                 waiting[request["uid"]] = clients[fd]
                 tell(e="serve", t=now(), wall=time.time_ns(), **request)
     if now() >= next_beat:
-        next_beat, beats = now() + 30_000_000, beats + 1
+        next_beat, beats = now() + int(os.environ.get("BEAT_MS", 30)) * 1_000_000, beats + 1
         for peer in peers:
             try:
                 gossip.sendto(json.dumps([name, now()]).encode(), (peer, port))
@@ -176,6 +176,7 @@ while True:
             e="beat",
             t=after,
             wall=wall - after if after - before < 1e6 else None,
+            clocks=[wall, time.monotonic_ns()],
             heard=heard,
             counter=counter,
             cpu=time.process_time_ns(),

@@ -176,6 +176,10 @@ class Saboteur:
                 time.sleep(seconds)
                 if disruption in ("arm", "disarm"):
                     self.truth.armed = disruption == "arm"
+                elif disruption == "await-segment":
+                    self.wait(lambda: len(self.truth.segments) > 1 and (self.truth.registers or self.truth.lists))
+                elif disruption == "cure":
+                    self.truth.how = dict(self.truth.how, takes_ms=0)
                 elif not self.over:
                     background(self.disrupt, disruption)
 

@@ -10,6 +10,7 @@ survives      the promise that the verdict is still the right one. Without it, t
 never_passes  the promise that a pass would break. One of the result's reasons must then have the words `reason`
 limits        for some kinds of fault, the most nodes that may have them at once
 decides       the promise that every key is decided, by the run or by `faultline check`, although there is no pass
+misses        the promise that a pass would break, since the store is slower than its plan allows
 spares        how many of the fleet's machines the plan leaves free
 before        a shell command that each start of the reference store begins with
 expect        the right verdict, where the bug's name does not give it. The bug must then show
@@ -18,6 +19,7 @@ blame, catch, orders, records
               more promises for which the checks of blame, of a planted bug, of order and of the record count
 """
 
+import feature_scenarios
 import incident_scenarios
 from rig import ROLES
 
@@ -981,5 +983,6 @@ CASES = {
         survives="D53 D98",
     ),
     **incident_scenarios.CASES,
+    **feature_scenarios.CASES,
 }
 SCENARIOS = {name: {**BASE, **case, "how": {**BEHAVIOUR, **case.get("how", {})}} for name, case in CASES.items()}

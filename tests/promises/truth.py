@@ -97,7 +97,7 @@ class Truth(threading.Thread):
             m["wall"] = m["wall"] and m["wall"] - (
                 time.time_ns() - now()
             )  # How far the node's clock is from the host's.
-            peer["incarnation"]["beats"].append(m)
+            peer["incarnation"]["beats"].append(dict(m, at=now()))
             if self.how.get("bug") == "restart-crash" and len(self.incarnations) > self.nodes and not self.plants:
                 self.plant({"uid": None}, node=peer["incarnation"]["node"])
                 self.send(sock, {"uid": None, "crash": True})
@@ -164,8 +164,12 @@ class Truth(threading.Thread):
     def found(self, start: dict) -> None:
         """A node that founds a cluster for the second time begins a fresh one, which has no data."""
         if start["node"] in self.founders and self.first_op:
+            prefix = f"s{len(self.segments)}/"  # As results and exports name an earlier segment's keys.
+            for each in [*self.requests.values(), *self.plants]:
+                if each.get("key") and "/" not in each["key"]:
+                    each["key"] = prefix + each["key"]
             self.segments.append(start["t"])
-            self.abandoned |= self.queues
+            self.abandoned |= {prefix + key: queue for key, queue in self.queues.items()}
             for data in (self.founders, self.registers, self.lists, self.queues, self.writes, self.pending):
                 data.clear()
         self.founders.add(start["node"])

@@ -6,7 +6,19 @@ import collections
 from operations import WRITES, hi, lo, number
 from truth import MS, OPS, S
 
-from . import check_commands, coverage, faults, incidents, limits, record, segments, timing, verdict, witnesses
+from . import (
+    check_commands,
+    coverage,
+    faults,
+    incidents,
+    limits,
+    record,
+    segments,
+    settings,
+    timing,
+    verdict,
+    witnesses,
+)
 
 
 class Score:
@@ -86,6 +98,7 @@ class Run:
     def check(self):
         verdict.check(self)
         limits.check(self)
+        settings.check(self)
         if self.case.get("refstore") or self.case.get("only_verdict"):
             return
         if self.ops is None or not self.offsets:

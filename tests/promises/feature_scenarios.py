@@ -1,0 +1,64 @@
+"""Scenarios of faster clocks, regions, large stores and limits on latency. `scenarios.py` has the fields.
+
+speed   the plan's `store.speed`
+delay   the milliseconds by which the plan delays each packet between n1 and the other nodes
+"""
+
+from incident_scenarios import ARM, FRESH_CLUSTER, HARMFUL, LOCK, QUEUE, TOO_LATE, TTL, at_the_bug, script
+
+AT_SPEED = dict(speed=4, flags=["--speed", "4"], only_verdict=True, never_passes="D113", blame="D113")
+REGIONS = dict(
+    delay=40,
+    scripts='[network]\nregions.us.nodes = "n1"\nregions.eu.nodes = "n2 n3"\nbetween_regions = { delay = "40ms" }',
+)
+# Above 32 nodes the probes sample pairs.
+LARGE = dict(nodes=34, rate=200, workers=70, store='env.BEAT_MS = "120"')
+LATENCY = dict(store='objectives = { latency = "50ms", percentile = 95 }', scripts='quiet = "1s"')
+QUICK = dict(drops=0, slow=0)
+RECOVERY = dict(TOO_LATE, seconds=8, store='objectives.recovery = "2s"\nmin_success = 0.01')
+
+CASES = {
+    "speed": script((3, "kill nemesis"), **AT_SPEED, faults=["kill", "pause", "power-loss"]),
+    "speed-fleet": script((3, "restart host 2"), **AT_SPEED, mode="up"),
+    "speed-stale": at_the_bug("stale", **AT_SPEED),
+    "speed-stale-segment": script((3, ARM), (1, "kill store"), **AT_SPEED, **HARMFUL, how=dict(bug="stale")),
+    "speed-too-late": at_the_bug("outage-stops", how=dict(outage=dict(of="all", seconds=6)), **TOO_LATE, **AT_SPEED),
+    **{f"speed-{name}": script(**case | AT_SPEED) for name, case in dict(queue=QUEUE, lock=LOCK, ttl=TTL).items()},
+    "regions": script(
+        (3, "kill nemesis"),
+        (5, "freeze all-roles 5"),
+        **REGIONS,
+        seconds=16,
+        faults=["partition", "kill", "power-loss", "delay", "link-hold"],
+        survives="D114",
+    ),
+    "regions-fleet": script((3, "restart host 2"), **REGIONS, mode="up", survives="D114"),
+    "regions-new-node": script((3, "kill init"), **REGIONS, faults=["kill", "power-loss"], survives="D114"),
+    "regions-segment": script((3, "kill store"), **REGIONS, **HARMFUL, survives="D114"),
+    "regions-undone": script((3, "undo_partitions command"), **REGIONS, faults=["kill"], never_passes="D114"),
+    "large": script((5, "kill nemesis"), **LARGE, faults=["partition", "client-cut", "kill"], survives="D115"),
+    "large-undone": script((0, "undo_partitions command"), **LARGE, faults=["partition"], never_passes="P7 D115"),
+    "large-undone-at-times": script((0, "undo_some_partitions command"), **LARGE, faults=["partition"]),
+    "large-crash": at_the_bug("crash", **LARGE, survives="D31"),
+    "latency": script(**LATENCY, how=QUICK, survives="D123"),
+    "latency-missed": script(**LATENCY, how=dict(QUICK, takes_ms=60), misses="D123"),
+    # The store is slow only on its first cluster, which has most of the load.
+    "latency-missed-segment": script(
+        (26, "kill store"),
+        (0, FRESH_CLUSTER),
+        (0, "cure"),
+        **LATENCY,
+        **HARMFUL,
+        seconds=30,
+        how=dict(QUICK, takes_ms=60),
+        misses="D123",
+    ),
+    **{
+        f"latency-{kind}s-stutter": script((0, f"stutter every-{kind} 12"), **LATENCY, how=QUICK, blame="D123")
+        for kind in ("driver", "adapter")
+    },
+    "recovery-missed": script(**RECOVERY, how=dict(outage=dict(of="all", seconds=2.6)), misses="D123"),
+    "recovery-frozen": script(
+        *[(3.1, "freeze every-driver 2")] * 3, **RECOVERY, how=dict(outage=dict(of="all", seconds=1)), blame="D123"
+    ),
+}
