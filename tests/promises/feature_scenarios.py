@@ -1,7 +1,8 @@
-"""Scenarios of faster clocks, regions, large stores and limits on latency. `scenarios.py` has the fields.
+"""Scenarios of faster clocks, regions, large stores, latency and hunts. `scenarios.py` has the fields.
 
 speed   the plan's `store.speed`
 delay   the milliseconds by which the plan delays each packet between n1 and the other nodes
+hunt    the function of `hunts.py` that takes the place of the run
 """
 
 from incident_scenarios import ARM, FRESH_CLUSTER, HARMFUL, LOCK, QUEUE, TOO_LATE, TTL, at_the_bug, script
@@ -61,4 +62,8 @@ CASES = {
     "recovery-frozen": script(
         *[(3.1, "freeze every-driver 2")] * 3, **RECOVERY, how=dict(outage=dict(of="all", seconds=1)), blame="D123"
     ),
+    **{
+        "hunt-" + name.replace("_", "-"): dict(mode="up", machines=5, hunt=name)
+        for name in ("survives", "keeps_its_finding", "loses_a_failed_run", "loses_every_run", "gives_way")
+    },
 }

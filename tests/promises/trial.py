@@ -13,6 +13,7 @@ import time
 import traceback
 
 import forge
+import hunts
 import outputs
 import plans
 from checks import Run, Score
@@ -58,7 +59,10 @@ class Trial:
         sh("mount -t tmpfs audit /etc/opt")
         truth = self.truth = Truth(case["how"], self.seed, case["nodes"])
         truth.start()
+        os.environ |= {"FAULTLINE_CORES": "1"} if "hunt" in case else {}  # So a machine carries one cluster.
         rig = self.rig = Rig(case["mode"], folder, case["machines"])
+        if "hunt" in case:
+            return getattr(hunts, case["hunt"])(self)
         if case.get("own_disk"):
             rig.use_own_disk()
         saboteur = Saboteur(case, rig, truth, self.random)
