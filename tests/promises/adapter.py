@@ -14,6 +14,9 @@ def now():
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
 
 
+# Process 1 of a namespace ignores a SIGKILL from inside it, so these adapters run as under a shell.
+if sys.argv[1] in ("kills-itself", "killed-by-watchdog") and os.fork():
+    os._exit(128 + os.WTERMSIG(os.wait()[1]))
 truth = socket.socket(socket.AF_UNIX)
 truth.connect("/etc/opt/truth")
 
