@@ -103,7 +103,9 @@ while True:
                     answer(request, "ok", leader=request["nodes"][0])
                 elif request["f"] in ("action", "probe"):
                     begin(request, [next(node for node in request["nodes"] if node != request["node"])])
-                elif request["f"] == "close":
+                elif request["f"] == "hello":
+                    answer(request, "ok", models=["eventual"])
+                elif request["f"] in ("close", "disconnect"):
                     answer(request, "ok")
                 else:
                     begin(request, ["198.18.0.1:7000" if sys.argv[1] == "asks-n1" else request["node"]])

@@ -1,4 +1,4 @@
-"""Scenarios of faster clocks, regions, large stores, latency and hunts. `scenarios.py` has the fields.
+"""Scenarios of faster clocks, regions, large stores, latency, restores and hunts. `scenarios.py` has the fields.
 
 speed   the plan's `store.speed`
 delay   the milliseconds by which the plan delays each packet between n1 and the other nodes
@@ -17,7 +17,29 @@ LARGE = dict(nodes=34, rate=200, workers=70, store='env.BEAT_MS = "120"')
 LATENCY = dict(store='objectives = { latency = "50ms", percentile = 95 }', scripts='quiet = "1s"')
 QUICK = dict(drops=0, slow=0)
 RECOVERY = dict(TOO_LATE, seconds=8, store='objectives.recovery = "2s"\nmin_success = 0.01')
+EVENTUAL = dict(model_table='{ name = "eventual", max_staleness = "0s", converges_within = "500ms" }', keys=2000)
+COMMAND = '["/usr/bin/python3", "-SE", "/files/check_command.py", "{}"]'
+BACKUPS = f"""actions.backup = {{ inside = true, run = {COMMAND.format("backup")} }}
+actions.restore.run = {COMMAND.format("restore")}"""
+STEPS = dict(
+    backup='action = { name = "backup", nodes = "n1" }',
+    restore='action = { name = "restore", nodes = "all" }',
+    kill='kill = "n2"',
+)
 
+
+def in_turn(names: str, **case: object) -> dict:
+    """A plan with only these faults, 3 s apart, and keys of which the load reads few again."""
+    scripts = "".join(
+        f'[[faults.scripts]]\nname = "{name}"\nstart = "{3 * place}s"\n'
+        f'steps = [{{ at = "0s", until = "500ms", fault.{STEPS[name]} }}]\n'
+        for place, name in enumerate(names.split(), 1)
+    )
+    cold = "vary = false\ndistribution = 'uniform'"
+    return script(**EVENTUAL, store=BACKUPS, faults=[], scripts=scripts, workload=cold) | case
+
+
+RESTORES = dict(EVENTUAL, store=BACKUPS, faults=["action", "kill"], seconds=25, survives="D120")
 CASES = {
     "speed": script((3, "kill nemesis"), **AT_SPEED, faults=["kill", "pause", "power-loss"]),
     "speed-fleet": script((3, "restart host 2"), **AT_SPEED, mode="up"),
@@ -61,6 +83,27 @@ CASES = {
     "recovery-missed": script(**RECOVERY, how=dict(outage=dict(of="all", seconds=2.6)), misses="D123"),
     "recovery-frozen": script(
         *[(3.1, "freeze every-driver 2")] * 3, **RECOVERY, how=dict(outage=dict(of="all", seconds=1)), blame="D123"
+    ),
+    "restore": in_turn("backup restore kill", survives="D120"),
+    "restore-nemesis": dict(RESTORES, disruptions=["kill nemesis", "kill nemesis", "freeze all-roles 5"]),
+    "restore-fleet": script((6, "restart host 2"), **RESTORES, mode="up"),
+    "restore-segment": script((6, "kill store"), **RESTORES | dict(faults=["action"])),
+    "restore-partial": in_turn("backup restore", how=dict(flaw="partial-backup"), loses="D120"),
+    "restore-then-loss": in_turn("backup restore kill", how=dict(flaw="loses-at-kills"), loses="D120"),
+    "restore-hides-loss": in_turn("backup kill restore", how=dict(flaw="loses-at-kills"), loses="D120"),
+    "repair-hides-crash": at_the_bug(
+        "crash", store='repair = ["true"]\ntolerates = { damaged_disks = 1, repairs = true }', catch="D121"
+    ),
+    # One group can't be read from a restart until the next, for twice the limit, and the load seldom asks for it.
+    "group-hangs": script(
+        **EVENTUAL,
+        faults=["kill"],
+        seconds=25,
+        scripts='scheduler = "rounds"\nquiet = "9s"',
+        store='ready.heal = "4s"',
+        workload="vary = false\ndistribution = 'uniform'",
+        how=dict(flaw="hangs"),
+        misses="D88",
     ),
     **{
         "hunt-" + name.replace("_", "-"): dict(mode="up", machines=5, hunt=name)

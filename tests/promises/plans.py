@@ -42,7 +42,7 @@ adapter = {{ kind = "refstore" }}
 
 def text(case):
     fields = dict(
-        model=case.get("refstore") or json.dumps(case["model"]),
+        model=case.get("refstore") or case.get("model_table") or json.dumps(case["model"]),
         faults=json.dumps(case["faults"]),
         workload=case["workload"] + "\nrevisions = true" * bool(case["how"].get("revisions")),
         tester=case["tester"]

@@ -10,6 +10,7 @@ survives      the promise that the verdict is still the right one. Without it, t
 never_passes  the promise that a pass would break. One of the result's reasons must then have the words `reason`
 limits        for some kinds of fault, the most nodes that may have them at once
 decides       the promise that every key is decided, by the run or by `faultline check`, although there is no pass
+loses         the promise that a pass would break, since the store has a `flaw` of `backups.py`
 misses        the promise that a pass would break, since the store is slower than its plan allows
 spares        how many of the fleet's machines the plan leaves free
 before        a shell command that each start of the reference store begins with

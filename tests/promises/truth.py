@@ -10,6 +10,8 @@ import socket
 import threading
 import time
 
+from backups import Backups
+
 
 def now():
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
@@ -34,6 +36,7 @@ class Truth(threading.Thread):
         self.restarted, self.has_wedged, self.unreadable = None, False, None
         self.arrivals: list[int] = []
         self.checks: list[dict] = []
+        self.backups = Backups(how.get("flaw"), self.random)
         self.founders: set[str] = set()
         self.segments: list[int] = [0]  # When each cluster was founded.
         self.abandoned: dict[str, list[dict]] = {}  # The queues of the clusters that were replaced.
@@ -84,7 +87,9 @@ class Truth(threading.Thread):
             peer["incarnation"] = dict(m, beats=[], served=[], ended=None, crashed=None)
             self.incarnations.append(peer["incarnation"])
             self.links[m["node"]] = sock
-            if m["founding"].lower() == "is true":
+            if m["founding"].lower() == "is false":
+                self.backups.restart(now())
+            elif now() > self.backups.restored + 2 * S:
                 self.found(m)
             if self.how.get("in_memory") and len(self.incarnations) > self.nodes:
                 self.registers.clear()
@@ -103,6 +108,12 @@ class Truth(threading.Thread):
                 self.send(sock, {"uid": None, "crash": True})
         elif event == "check":
             self.answer_check(sock)
+        elif event in ("backup", "restore"):
+            if event == "backup":
+                self.backups.back_up(now())
+            elif all(each["ended"] for each in self.incarnations):  # The first node restores the one copy.
+                self.backups.restore(now())
+            self.send(sock, {"code": 0})
         elif event == "hangup":
             peer["incarnation"].setdefault("hangups", []).append(m)
         elif event == "crash":
@@ -119,6 +130,9 @@ class Truth(threading.Thread):
             reply = {"uid": m["uid"], "outcome": "ok", "fields": {}}
             if m["f"] == "prepare" and not self.is_read_only(m, peer["incarnation"]):
                 self.model, self.redelivery = m["model"], m.get("redelivery_ms", 0) * MS
+            elif m["f"].startswith("eventual-"):
+                self.first_op, fields = self.first_op or now(), self.backups.serve(m, now())
+                return self.send(sock, dict(reply, fields=fields, drop=not fields))
             elif m["f"] in ("action", "probe"):
                 return self.change_members(m, sock, reply)
             elif self.is_read_only(m, peer["incarnation"]):
@@ -172,6 +186,7 @@ class Truth(threading.Thread):
             self.abandoned |= {prefix + key: queue for key, queue in self.queues.items()}
             for data in (self.founders, self.registers, self.lists, self.queues, self.writes, self.pending):
                 data.clear()
+            self.backups.values.clear()
         self.founders.add(start["node"])
 
     def answer_check(self, sock: socket.socket) -> None:

@@ -99,7 +99,7 @@ class Run:
         verdict.check(self)
         limits.check(self)
         settings.check(self)
-        if self.case.get("refstore") or self.case.get("only_verdict"):
+        if self.case.get("refstore") or "model_table" in self.case or self.case.get("only_verdict"):
             return
         if self.ops is None or not self.offsets:
             self.score("P3", not self.passed, "a pass has no export, or no write")

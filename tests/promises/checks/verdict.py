@@ -29,6 +29,8 @@ def check(run):
     score("P3", not run.gaps or verdict == "incomplete", f"gaps, and {verdict}")
     if case["before"]:  # The reference store was made to hang, which no true log shows.
         score("P12", not keys["violated"], f"a store that lost nothing has a violation: {why}")
+    elif "loses" in case:
+        score(case["loses"], not run.passed and not result["store_failures"], f"a store that lost writes got {verdict}")
     elif "misses" in case:
         score(case["misses"], not run.passed and not keys["violated"], f"a store that was too slow got {verdict}")
     elif not plants:
