@@ -16,7 +16,7 @@ FLAG = "/etc/opt/buggy"
 # A node has the bug if the flag exists as it starts.
 HUNT_PLAN = PLAN.replace(', "--bug={{ bug }}"', "").replace(
     "command = [", f'command = ["sh", "-c", \'exec "$@" $(test -e {FLAG} && echo --bug=corrupt-value)\', "sh", '
-)
+) + "[tester]\nmachines = 2\n"
 
 
 def wait(condition: Callable[[], Any], seconds: float = 90) -> Any:
@@ -78,7 +78,7 @@ def survives(trial: Any) -> None:
     trial.score("D116 P12", code == 0, hunt.story)
     trial.score("D118", result["lost"] + result["preempted"] >= 2, f"a lost run is not counted: {hunt.story}")
     listed = tool(FAULTLINE, "--json", "fleet", "runs", *trial.rig.flags).stdout
-    archived = set(re.findall(rf'"({hunt.id}[\w-]+)"', listed))
+    archived = set(re.findall(rf'"(\w*{hunt.id[-10:]}-\d+)"', listed))
     episodes = 0
     for run in archived:
         tool(FAULTLINE, "fleet", "fetch", run, "--out", out := f"{trial.folder}/{run}", *trial.rig.flags)

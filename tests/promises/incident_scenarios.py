@@ -109,7 +109,7 @@ CASES = {
     "frozen-too-late": at_the_bug(
         "outage-stops", "freeze all-roles 8", how=dict(outage=dict(of="all", seconds=6)), **TOO_LATE, catch="D106"
     ),
-    "frozen-with-a-gap": script((3, "freeze all-roles 8"), (2, "destroy every-recorder"), never_passes="P3 D107"),
+    "frozen-with-a-gap": script((3, "freeze all-roles 8"), (2, "destroy frozen-recorders"), never_passes="P3 D107"),
     # The skew bound is wide for a while.
     **around("wide-skew", "freeze every-clock 8", 8, "D104"),
     "wide-skew-one-driver": script((3, "cut_from_clocks newest-driver 9"), survives="D104"),

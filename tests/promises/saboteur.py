@@ -62,8 +62,10 @@ class Saboteur:
             roles = [p for role in ROLES for p in rig.roles(role)]
             count = {"all-roles": len(roles), "any-role": 1}.get(kind) or self.random.randint(2, 8)
             return self.random.sample(roles, min(count, len(roles)))
+        if kind == "frozen-recorders":
+            return [p for p in table.values() if p.kind == "recorder"]
         if kind == "all-testers":
-            return [p for p in rig.roles("agent") if all(each.kind != "node" for each in family(p, table))]
+            return [p for p in rig.roles("agent") if any(each.kind in ROLES for each in family(p, table))]
         which, _, role = kind.partition("-")
         if role and not rig.roles(role):
             return []

@@ -66,6 +66,7 @@ def check(run):
 
 def confirmed_faults_took_effect(run, nodes):
     score, result, margin = run.score, run.result, run.slack - 20 * MS
+    delay = run.case.get("delay", 0) * MS  # A packet that was sent so long before a heal may arrive after it.
     for fault in (f for f in result["faults"] if f["confirmed"] and f["window"]):
         (a, b), kind, text = span(run, fault), fault["kind"], fault["description"]
         a, b = a + margin, b - margin
@@ -101,7 +102,7 @@ def confirmed_faults_took_effect(run, nodes):
                 left, sign, right = re.fullmatch(r"(.*) ([|>]) (.*)", cut).groups()
                 for x, y in itertools.product(left.split(), right.split()):
                     for pair in [(x, y), (y, x)][: 1 + (sign == "|")]:
-                        score("P7 D45", not between(nodes.heard[pair], a, b), f"{pair} crossed {text}")
+                        score("P7 D45", not between(nodes.heard[pair], a, b - delay), f"{pair} crossed {text}")
         elif kind == "link-hold" and "connection" not in text:
             datagrams_were_held(run, nodes, text, a, b)
         elif kind == "half-open":
@@ -238,7 +239,7 @@ def faults_ended_before_the_final_reads(run, nodes):
         delays = [at - sent for beat in late for _, sent, at in beat["heard"] if sent > since]
         score(
             "D49",
-            len(delays) < 20 or min(delays) < 10 * MS,
+            len(delays) < 20 or min(delays) < (10 + run.case.get("delay", 0)) * MS,
             f"{incarnation['node']} had slow links during the final reads",
         )
     last = min(phases.get("checking", NEVER), run.requests and max(r["t"] for r in run.requests))
