@@ -14,9 +14,12 @@ from rig import FAULTLINE, VERIFY, Process, background, family, processes, send,
 
 FLAG = "/etc/opt/buggy"
 # A node has the bug if the flag exists as it starts.
-HUNT_PLAN = PLAN.replace(', "--bug={{ bug }}"', "").replace(
-    "command = [", f'command = ["sh", "-c", \'exec "$@" $(test -e {FLAG} && echo --bug=corrupt-value)\', "sh", '
-) + "[tester]\nmachines = 2\n"
+HUNT_PLAN = (
+    PLAN.replace(', "--bug={{ bug }}"', "").replace(
+        "command = [", f'command = ["sh", "-c", \'exec "$@" $(test -e {FLAG} && echo --bug=corrupt-value)\', "sh", '
+    )
+    + "[tester]\nmachines = 2\n"
+)
 
 
 def wait(condition: Callable[[], Any], seconds: float = 90) -> Any:

@@ -109,10 +109,15 @@ def check(run):
     score("D10", all(count == len(ops) for count in counts), f"{counts} for {len(ops)} operations")
     score("D10", result["keys"]["total"] == len({op["key"] for op in ops}), "the count of keys")
     acknowledged = sum(op["f"] in WRITES and op.get("swapped", True) for op in oks)
+    # The result counts a write as its client saw it, which is as unknown if the reply came after the timeout.
+    late = sum(
+        op["f"] in WRITES and op["outcome"] == "ok" and hi(op) - lo(op) > 0.9 * timeout_of(run, r)
+        for r, op in run.pairs
+    )
     if run.passed:
         score(
             "D37",
-            result["writes"]["acknowledged"] == acknowledged
+            acknowledged - late <= result["writes"]["acknowledged"] <= acknowledged
             and result["clock"]["blind_window_ns"] >= result["clock"]["max_skew_ns"],
             f"the result counts {result['writes']['acknowledged']} acknowledged writes, and the record has {acknowledged}",
         )
@@ -124,18 +129,19 @@ def check(run):
         score("D6", count <= (lost + 2) * held // 2, f"{count} unknown for {lost} lost drivers")
 
 
-def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict], bool]) -> None:
-    """An answer must be an outcome if it came in time, or was to a read and came during the load.
+def timeout_of(run: Any, request: dict) -> int:
+    """A store that is out has its load paused, and a request then has only a sixteenth of the limit of 4 s."""
+    return (250 if "outage" in run.case["how"] else request["timeout_ms"]) * MS
 
-    A store that is out has its load paused, and a request then has only a sixteenth of the limit of 4 s.
-    """
+
+def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict], bool]) -> None:
+    """An answer must be an outcome if it came in time, or was to a read and came during the load."""
 
     def is_owed(r: dict) -> bool:
         is_draining = r["t"] > load_end or max(each for each in run.log["suspensions"] if each[0] < r["t"])[1]
         if r["f"] == "enqueue" and is_draining:  # It may be one of the drain's fillers, which are never `ok`.
             return False
-        timeout = 250 if "outage" in run.case["how"] else r["timeout_ms"]
-        is_in_time = r["answered"] < r["t"] + timeout * MS * 0.9 - run.slack
+        is_in_time = r["answered"] < r["t"] + timeout_of(run, r) * 0.9 - run.slack
         return is_in_time or r["f"] in ("read", "read-list") and r["answered"] < load_end - S
 
     load_end, outcomes = run.log["phases"].get("healing", 0), collections.defaultdict(list)
