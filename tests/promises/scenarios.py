@@ -802,6 +802,7 @@ CASES = {
             only_verdict=True,
             blame="D74",
             loses_etcd=mode == "up",
+            tester='max_extension = "30s"' * (mode == "up"),  # Or the command would wait 15 minutes for etcd.
             steps=[("running", 3, first), ("running", 0.03, second), *more],
         )
         for name, mode, first, second, *more in [

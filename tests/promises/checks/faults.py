@@ -66,7 +66,6 @@ def check(run):
 
 def confirmed_faults_took_effect(run, nodes):
     score, result, margin = run.score, run.result, run.slack - 20 * MS
-    delay = run.case.get("delay", 0) * MS  # A packet that was sent so long before a heal may arrive after it.
     for fault in (f for f in result["faults"] if f["confirmed"] and f["window"]):
         (a, b), kind, text = span(run, fault), fault["kind"], fault["description"]
         a, b = a + margin, b - margin
@@ -102,7 +101,7 @@ def confirmed_faults_took_effect(run, nodes):
                 left, sign, right = re.fullmatch(r"(.*) ([|>]) (.*)", cut).groups()
                 for x, y in itertools.product(left.split(), right.split()):
                     for pair in [(x, y), (y, x)][: 1 + (sign == "|")]:
-                        score("P7 D45", not between(nodes.heard[pair], a, b - delay), f"{pair} crossed {text}")
+                        score("P7 D45", not crossed(run, nodes, pair, a, b), f"{pair} crossed {text}")
         elif kind == "link-hold" and "connection" not in text:
             datagrams_were_held(run, nodes, text, a, b)
         elif kind == "half-open":
@@ -128,6 +127,14 @@ def confirmed_faults_took_effect(run, nodes):
                 for op in run.ops
             )
             score("D28", any(was_open), f"no request during {text}")
+
+
+def crossed(run: Any, nodes: Nodes, pair: tuple[str, str], a: int, b: int) -> bool:
+    """Whether a datagram of that time was heard. On a link with a delay, one may rightly arrive after the heal."""
+    if "delay" not in run.case:
+        return bool(between(nodes.heard[pair], a, b))
+    heard = (each for beat in nodes.beats(pair[1]) for each in beat["heard"])
+    return any(peer == pair[0] and a < sent < arrived < b for peer, sent, arrived in heard)
 
 
 def datagrams_were_held(run: Any, nodes: Nodes, text: str, a: int, b: int) -> None:
