@@ -202,6 +202,7 @@ CASES = {
         )
         for name, bug, case in [("forgets", "stale", {}), ("lists", "lost", COLD_LISTS), ("queue", "lost", QUEUE)]
     },
+    "checkpoints-after-driver-loss": script((3, "kill driver"), (35, "kill checker"), seconds=50, survives="D53 D111"),
     # No controller is left.
     "headless-stale": script((3, ARM), (2, "kill every-controller"), how=dict(bug="stale"), decides="D110"),
 }

@@ -44,6 +44,13 @@ def check(trial, result, code, exported, story):
         "the report has the store's HTML",
     )
 
+    panics = [
+        path
+        for path in glob.glob(f"{out}/**/logs/*-*.log", recursive=True)
+        if b"panicked at" in open(path, "rb").read()
+    ]
+    score("D53", not panics, f"a role panicked after [{story}]: see {panics}")
+
     def digest():
         return [
             (path, hashlib.sha1(open(path, "rb").read()).digest())
