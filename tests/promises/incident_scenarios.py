@@ -55,6 +55,11 @@ TOO_LATE = dict(
     workload="min_rate = 0",
     tester='final_reads_timeout = "4s"',
 )
+NIGHT = [
+    *(f"kill {kind}" for kind in ("any-role", "driver", "checker", "adapter", "store", "init")),
+    *(f"freeze {kind}" for kind in ("all-roles 5", "some-roles 3", "some-roles 9")),
+]
+FLEET_NIGHT = ["restart host", "restart tester", "suspend every-etcd 15", "suspend all-testers 12"]
 
 CASES = {
     # The fleet's etcd is away.
@@ -203,6 +208,18 @@ CASES = {
         for name, bug, case in [("forgets", "stale", {}), ("lists", "lost", COLD_LISTS), ("queue", "lost", QUEUE)]
     },
     "checkpoints-after-driver-loss": script((3, "kill driver"), (35, "kill checker"), seconds=50, survives="D53 D111"),
+    # One incident after another, for long enough that they meet checkpoints and each other's remains.
+    **{
+        f"night{name}": dict(seconds=120, disruptions=NIGHT, survives="D100 D102") | case
+        for name, case in {
+            "": dict(how=dict(revisions=True)),
+            "-queue": QUEUE,
+            "-lists": dict(model="append", faults=["partition", "pause"]),
+            "-fleet": dict(FLEET, spares=1, disruptions=NIGHT + FLEET_NIGHT),
+            "-sharded": dict(refstore='"register"', nodes=9, rate=400, workers=60, keys=200, faults="all"),
+            "-transaction": dict(refstore='"transaction"', workers=40, faults="all"),
+        }.items()
+    },
     # No controller is left.
     "headless-stale": script((3, ARM), (2, "kill every-controller"), how=dict(bug="stale"), decides="D110"),
 }
