@@ -48,7 +48,8 @@ pub use result::{
 };
 pub use results::health::HostProblem;
 pub use rules::{
-    clock_faults_outlasted_at, conclude, hidden_until, questions, rules_out_pass, unrecorded_values,
+    clock_faults_outlasted_at, conclude, hidden_until, questions, rules_out_pass, unexplained_hangs,
+    unrecorded_values,
 };
 pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
 pub use signatures::Failure;

@@ -84,6 +84,9 @@ pub struct DriverProgress {
     pub errors: Vec<ErrorCount>,
     /// Completes "waiting for …".
     pub waiting: Option<String>,
+    /// Whether the load has met a skew bound over the plan's limit that is no incident. Only the live view reads it.
+    #[serde(default)]
+    pub is_skew_over_limit: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use anyhow::Result;
 use coordination::RoleKind;
 use coordination::timeouts::LONG_CALL_TIMEOUT;
 use futures::future::try_join_all;
-use results::event_log::{HealthEvent, LoggedEvent, RunEvent};
+use results::event_log::{HealthEvent, LoggedEvent, ReplyEvent, RunEvent};
 use results::{Phase, StoreFailure};
 use tokio::time::sleep;
 use tracing::debug;
@@ -42,6 +42,7 @@ impl Run {
             let events = self.log.read(known).await.unwrap_or_default();
             known += events.len();
             self.note_incidents(&events);
+            self.note_hangs(&events).await;
             self.note_lost_replies(&events).await;
             times_left = if events.iter().any(is_watched) { TIMES_JUDGED } else { times_left };
             if times_left > 0 {
@@ -59,6 +60,15 @@ impl Run {
         let crashes = driver_crashes(&self.store).await.unwrap_or_default();
         if let Some(why) = events.iter().filter_map(verdict::rules_out_pass).chain(crashes).next() {
             self.reports().invalid_reason.get_or_insert(why);
+        }
+    }
+
+    /// An adapter that hung with no fault to explain it may be stuck at a damaged reply.
+    async fn note_hangs(&self, events: &[LoggedEvent]) {
+        if events.iter().any(|logged| matches!(logged.event, RunEvent::Reply(ReplyEvent::Unanswered { .. })))
+            && let Ok(facts) = self.facts().await
+        {
+            self.reports().unexplained_hang = verdict::unexplained_hangs(&facts).into_iter().next();
         }
     }
 }

@@ -314,6 +314,7 @@ pub(crate) struct Reports {
     /// When the last health check that each machine answered was sent.
     pub health_checked: BTreeMap<MachineName, Time>,
     pub invalid_reason: Option<String>,
+    pub unexplained_hang: Option<String>,
     pub gap_since: Option<Stopwatch>,
     pub is_draining_early: bool,
 }

@@ -93,6 +93,8 @@ impl Run {
         // Once the record is being gathered, what the recorders lose may no longer matter.
         let has_gap = reports.gap_age() >= GAP_CERTAINTY && state.phase < Phase::Checking;
         let gap = has_gap.then(|| "the record has a gap".to_owned());
+        let is_skewed = reports.drivers.values().any(|driver| driver.is_skew_over_limit);
+        let skew = is_skewed.then(|| "the skew bound stays over tester.skew_limit".to_owned());
         let store_failure =
             reports.store_failures.first.as_ref().or(reports.missed.first()).map(|it| it.evidence.clone());
         let is_at_speed = self.run_spec.plan.store.is_at_speed();
@@ -116,6 +118,8 @@ impl Run {
                 .or(store_failure)
                 .or(reports.invalid_reason.clone())
                 .or(state.problems.first().cloned())
+                .or(reports.unexplained_hang.clone())
+                .or(skew)
                 .or(verdict::too_many_incidents(&self.run_spec.plan, uncounted))
                 .map(shorten),
             waiting_for: self

@@ -161,7 +161,7 @@ impl<'a> Supervisor<'a> {
         if needs_own_machine {
             let taken = self.placement.machines_of_peers(slot);
             ranked.retain(|candidate| !taken.contains(&candidate.machine));
-        } else if !slot.is_redundant() || ranked.len() == 1 {
+        } else if ranked.len() == 1 {
             return ranked.first().map(|best| best.machine.clone());
         }
         for Candidate { machine, suspicion, .. } in &ranked {

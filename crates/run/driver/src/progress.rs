@@ -60,6 +60,12 @@ impl Scoreboard {
             scores.errors.iter().map(|(text, &count)| ErrorCount { text: text.clone(), count }).collect();
         errors.sort_by_key(|error| Reverse(error.count));
         errors.truncate(ERRORS_SHOWN);
-        Progress { counts: scores.counts, waits, errors, waiting: scores.waiting.clone() }
+        Progress {
+            counts: scores.counts,
+            waits,
+            errors,
+            waiting: scores.waiting.clone(),
+            ..Default::default()
+        }
     }
 }

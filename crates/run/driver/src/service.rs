@@ -177,6 +177,7 @@ struct Driver {
     polled: Notify,
     begun: AtomicBool,
     has_hung_up: AtomicBool,
+    is_skew_over_limit: AtomicBool,
     suspension: Suspension,
     stopping: CancellationToken,
     closing: CancellationToken,
@@ -275,6 +276,7 @@ impl Driver {
             polled,
             begun,
             has_hung_up: AtomicBool::new(false),
+            is_skew_over_limit: AtomicBool::new(false),
             suspension: Suspension::new(&stopping),
             stopping,
             closing,
@@ -288,10 +290,13 @@ impl Driver {
         let mut exchanges = self.worker_context.follower.exchanges();
         let plan = &self.settings.plan;
         let mut wide_skew = WideSkew::new(plan.tester.skew_limit, plan.workload.duration);
-        let mut write = |exchange| {
+        let mut write = |exchange: clock::Exchange| {
             self.writer.exchange(exchange);
             if let Some(during) = wide_skew.push(exchange) {
                 self.log.append(during, RunEvent::incident(IncidentKind::WideSkew, WideSkew::WHAT));
+            }
+            if self.begun.load(Ordering::Relaxed) && wide_skew.gives_up(exchange.stamp) {
+                self.is_skew_over_limit.store(true, Ordering::Relaxed);
             }
         };
         loop {
@@ -581,7 +586,8 @@ impl Driver {
     }
 
     fn progress(&self) -> Progress {
-        self.scoreboard.progress(self.writer.waits())
+        let is_skew_over_limit = self.is_skew_over_limit.load(Ordering::Relaxed);
+        Progress { is_skew_over_limit, ..self.scoreboard.progress(self.writer.waits()) }
     }
 
     async fn stop_load(&self) -> MutexGuard<'_, Option<Box<dyn Workload>>> {

@@ -33,6 +33,16 @@ impl WideSkew {
         }
     }
 
+    /// Gives up on a bound that has been wide from the start until `now`. Returns whether some wide time will never be
+    /// reported.
+    pub fn gives_up(&mut self, now: Time) -> bool {
+        let Some(since) = self.unreported_since else { return false };
+        if self.last_narrow.is_none() && now.since(since) > CLOCK_FRESHNESS {
+            self.allowance = Duration::ZERO;
+        }
+        self.allowance.is_zero()
+    }
+
     /// Takes the next exchange, and returns the interval to log, if there is one.
     pub fn push(&mut self, next: Exchange) -> Option<Interval> {
         let [first, second] = self.last_two.unwrap_or([next; 2]);
@@ -109,6 +119,7 @@ mod tests {
         for round_trip in [MS, 400 * MS] {
             let mut watch = WideSkew::new(LIMIT, Duration::MAX);
             assert!((0..100).all(|turn| watch.push(exchange(turn * 500 * MS, round_trip, 0)).is_none()));
+            assert_eq!(watch.gives_up(Time(50_000 * MS)), round_trip > MS);
         }
     }
 }

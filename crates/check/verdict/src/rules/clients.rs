@@ -57,7 +57,7 @@ fn lost_reply(LoggedEvent { source: driver, event, .. }: &LoggedEvent) -> Option
 }
 
 /// A client that never returns from a call may be stuck at a damaged reply.
-pub(crate) fn unexplained_hangs(facts: &Facts) -> Vec<String> {
+pub fn unexplained_hangs(facts: &Facts) -> Vec<String> {
     let mut reasons = BTreeMap::new();
     for (driver, wait, event) in replies(facts) {
         if let ReplyEvent::Unanswered { detail } = event

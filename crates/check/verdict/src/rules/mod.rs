@@ -16,7 +16,7 @@ use history::{Anomaly, Moment, OpSetDigest, Skew, count, thousands};
 use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
 
-pub use self::clients::{rules_out_pass, unrecorded_values};
+pub use self::clients::{rules_out_pass, unexplained_hangs, unrecorded_values};
 pub use self::hidden_messages::{clock_faults_outlasted_at, hidden_until};
 use crate::checks::Checks;
 use crate::rules::attribution::Attribution;
