@@ -36,3 +36,22 @@ Each init's CPU fell from 0.29 to 0.08 cores, in single runs on a busy machine.
 
 Runs at true speed are not rewritten, although `clock-rate` pays for the same traps. Init does not see a wait that the shim converts, so it can't move that
 wait when the rate changes, and a Go thread that is preempted inside the five replaced bytes would crash. Either could blame a correct store. At speed it could only give a lead.
+
+## Whether it finds bugs sooner
+
+`bench/speed`, with 16 tries at once on 32 cores and 42 s for each. A miss counts as 42 s in the mean. The search changed between the two measurements, so compare only within a row.
+
+| Caught, and mean seconds | Speed 1 | 4 | 8 |
+| --- | --- | --- | --- |
+| Reference store, every wait trapped, 17 tries | 14, 16.6 | 6, 30.7 | 4, 35.6 |
+| Reference store, sites rewritten, 47 tries | 39, 15.7 | 45, 13.2 | 43, 12.4 |
+| Set q, every wait trapped, 22 tries | 10, 32.3 | 10, 30.0 | 11, 29.5 |
+| Set q, sites rewritten, 15 tries | 7, 27.7 | 7, 27.7 | 8, 29.2 |
+
+With the rewrite, the tester uses no more CPU at speed than without it. Twelve runs of three correct stores, at speeds from 2 to 16, had no lead.
+
+We had guessed that speed 4 would give about three times the episodes. etcd gave that. The two seeded stores gave 1.5 times, probably because their timeouts are short already, and an episode
+also waits for a checkpoint, a restart or enough operations.
+
+**A hunt gets no runs at speed by default.** The reference store's leads came 2.5 s sooner, which is about what a replay takes to start and fail, and set q gained nothing. Such runs also add nothing to a pass, and a lead
+that no replay shows makes a hunt invalid. Not measured: how often a replay reproduces a lead (`bench/speed --hunt`), and the time to a real store's known bug, where the gain should be largest.

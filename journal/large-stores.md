@@ -21,3 +21,13 @@ Up to 32 nodes every pair is still probed.
 - Each template was given a list of all nodes, whether or not it used that. The list is now built on use.
 - The watchdog polled every node every 250 ms. Now 64 take their turn, beside those that a fault or a crash has just touched.
 - Nodes found clients by ARP, and all of a host's namespaces share 1,024 learned entries. Static entries are outside that limit.
+- Each query about a node took its own connection, and only 64 were kept open. At 100 nodes, TLS handshakes were 40% of all CPU. A limit on the queries at once
+  took that size from 91 to 174 faults a minute, on a busy machine. We had not expected this cost, and a profile found it.
+
+## Result
+
+At 250 nodes the partition now lasts 123 ms, and 134 fit in a minute where 1.4 did. At 500 its median is 267 ms, but the longest was 562 ms, which misses the goal of 0.5 s.
+[The benchmarks](../docs/results/benchmarks.md#large-stores) have every size.
+
+What is left grows with the nodes and no longer with their square: a partition from the rest names every node, and each episode ends by confirming that all of them run.
+Only partitions were timed, on one machine, with plain directories as disks. The memory that the refusal assumes for a FUSE daemon is an estimate.

@@ -138,8 +138,8 @@ pub struct Store {
     #[serde(default = "default_sync_latency")]
     pub sync_latency: Between,
     /// How many times as fast the nodes' clocks run, up to 16. Above 1 a run never passes, and what it finds is a lead.
-    // Above 1, a store that spends its recoveries waiting meets more faults a minute. Off because some timers and all work
-    // keep their true speed, so the run proves nothing. Turn it on in a hunt. See journal/faster-clocks.md.
+    // At 4, runs had 1.4 to 3 times the episodes, and leads for 45 of 47 seeded bugs against 39 catches. Off because such a run
+    // proves nothing, and set q gained nothing. Turn it on to hunt in a store with long timeouts. See journal/faster-clocks.md.
     #[serde(default = "true_speed", skip_serializing_if = "is_true_speed")]
     pub speed: u8,
     /// When the wall clocks of nodes at speed were true. A run sets it, and no file has it.

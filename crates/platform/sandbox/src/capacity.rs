@@ -12,7 +12,7 @@ const SPARE_PORTS: u64 = 3;
 const DESCRIPTORS_A_NODE: u64 = 7;
 const SPARE_DESCRIPTORS: u64 = 128;
 /// A node's init and its namespaces, with no store.
-const BYTES_A_NODE: u64 = 6 << 20;
+const BYTES_A_NODE: u64 = 4 << 20;
 const BYTES_A_FUSE_DAEMON: u64 = 4 << 20;
 /// Each node has a static ARP entry for every other. Those take memory, and do not count against `gc_thresh3`.
 const BYTES_A_NEIGHBOUR: u64 = 1024;
