@@ -20,6 +20,9 @@ const MAX_LOOK_BACK: usize = 128;
 const MAX_LINKS: usize = 24;
 /// Two kinds are of one transition if they occur together this often, out of the times that either occurs.
 const RELIABLE: f64 = 0.55;
+/// Faults at a step hold up the next. So less will do for two kinds of one node that are about as frequent as each other.
+const RELIABLE_ON_ONE_NODE: f64 = 0.36;
+const AS_FREQUENT: f64 = 0.7;
 
 /// By kind, the kinds that it has followed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,6 +38,14 @@ struct Link {
 }
 
 impl Link {
+    /// Its two kinds have occurred so many times in all.
+    fn is_reliable(&self, [one, other]: [u64; 2]) -> bool {
+        let (fewer, more) = (one.min(other) as f64, one.max(other).max(1) as f64);
+        f64::from(self.count) >= RELIABLE * more
+            || fewer >= AS_FREQUENT * more
+                && f64::from(self.on_one_node) >= (RELIABLE_ON_ONE_NODE * more).max(3.0)
+    }
+
     fn add(&mut self, other: Link) {
         self.count = self.count.saturating_add(other.count);
         self.on_one_node = self.on_one_node.saturating_add(other.on_one_node);
@@ -123,7 +134,7 @@ impl Links {
         for (&later, &total) in totals {
             for (earlier, link) in self.0.get(later).into_iter().flatten() {
                 if let Some((&earlier, &others)) = totals.get_key_value(earlier.as_str())
-                    && f64::from(link.count) >= RELIABLE * total.max(others).max(1) as f64
+                    && link.is_reliable([total, others])
                 {
                     let gap = Duration::from_millis(link.total_gap_ms) / link.count;
                     reliable.insert((gap.min(SAME_NODE_WINDOW), later, earlier));

@@ -122,7 +122,7 @@ impl Planner<'_> {
     /// An episode of this `length` is likely to see so many `occurrences`.
     fn add_chain(&mut self, target: &Target, occurrences: f64, length: Duration) {
         let passes = match target.form {
-            Form::Task => 2,
+            Form::Task => 2 - usize::from(self.steps.setting.can_move_data()),
             _ if target.is_minor => {
                 ((occurrences * MINOR_SHARE).round() as usize).clamp(1, target.steps.len())
             }

@@ -137,7 +137,7 @@ pub(super) static EFFECTS: &[Effect] = {
         effect("late-requests", NodeIsReplaced, [2.0, 2.0], LinkHold, Outbound, LONG),
         effect("outlasting-requests", NodeIsReplaced, [3.0, 1.0], LinkHold, Outbound, LONG).then(NextOccurrence),
 
-        effect("slow-disk", NodeStalls, [4.0, 1.5], SlowDisk, Node, SEVERAL_STEPS),
+        effect("slow-disk", NodeStalls, [5.5, 1.5], SlowDisk, Node, SEVERAL_STEPS),
         effect("slow-disks", NodeStalls, [0.7, 0.1], SlowDisk, All, LONG),
         effect("late-replies", NodeStalls, [1.0, 1.0], LinkHold, Inbound, [0.7, 1.8]),
         effect("short-pause", NodeStalls, [0.7, 0.3], Pause, Node, BRIEF),
@@ -169,8 +169,8 @@ pub(super) static EFFECTS: &[Effect] = {
         effect("slow-peer", OthersStall, [0.0, 1.5], SlowDisk, Peer, LONG),
 
         // A node has mostly sent its request by the time that it is held at a line, and a quick reply beats a cut.
-        effect("unread-reply", MessageLost, [7.0, 1.5], Pause, Node, ROUND_TRIP).then(Reset),
-        effect("lost-reply", MessageLost, [2.5, 0.7], Partition, Inbound, ROUND_TRIP).then(Reset),
+        effect("unread-reply", MessageLost, [11.0, 1.5], Pause, Node, ROUND_TRIP).then(Reset),
+        effect("lost-reply", MessageLost, [1.0, 0.7], Partition, Inbound, ROUND_TRIP).then(Reset),
         effect("resets", MessageLost, [2.5, 1.5], ConnectionReset, All, INSTANT),
         effect("half-open", MessageLost, [0.3, 0.3], HalfOpen, Node, BRIEF),
 

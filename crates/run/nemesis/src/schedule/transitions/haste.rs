@@ -3,6 +3,8 @@
 //! The store's own timers limit how many faults a run can land: the rest between two moves, an election, a request's timeout.
 //! With every node's clock 90% fast, a store made 1.7 times as many moves. That is an ordinary `clock-rate` fault, within what
 //! the plan tolerates, and is healed before any recovery is judged.
+//!
+//! But a quicker move meets fewer of the load's writes, and its steps are harder to hit. So only half of a run is hastened.
 
 use std::time::Duration;
 
@@ -45,6 +47,7 @@ impl Haste {
         // At a lesser rate the slew would take back all that was gained.
         let is_hastened = percent > STEEPEST_SLEW_PERCENT
             && setting.allows(FaultKind::ClockRate, store.nodes)
+            && self.gained < run * percent.into() / 200
             && self.gained < MAX_LEAD + run * GENTLE_SLEW_PERCENT.into() / 200;
         if !is_hastened {
             return draw(setting, length);

@@ -124,6 +124,7 @@ impl<'a> Needs<'a> {
         let of_step = match target.form {
             Form::Coordinated if place + 1 == target.steps.len() => LAST_STEP,
             Form::Coordinated => (FIRST_STEP + 2.0 * progress * (1.0 - FIRST_STEP)).min(1.0),
+            Form::Local if place == 0 && target.is_announced => FIRST_STEP / 2.0,
             Form::Local | Form::Task => 1.0,
         };
         effect.weight(target.form, knows_its_peer) * of_step

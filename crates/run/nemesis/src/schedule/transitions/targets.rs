@@ -44,6 +44,8 @@ pub(super) struct Target<'a> {
     is_unprovoked: bool,
     /// Whether it is a lone step, or what a coordinator does when a more frequent transition has failed.
     pub is_minor: bool,
+    /// Whether its first step is only a coordinator's announcement, just before that begins a transition of its own.
+    pub is_announced: bool,
     pub provocation: Option<FaultKind>,
 }
 
@@ -74,7 +76,12 @@ impl<'a> Target<'a> {
         let mut coordinated =
             Vec::from_iter(targets.iter_mut().filter(|target| target.form == Form::Coordinated));
         coordinated.sort_by(|one, other| other.rate_under_faults.total_cmp(&one.rate_under_faults));
+        let main = coordinated.first().map(|target| target.opening);
         coordinated.into_iter().skip(1).for_each(|target| target.is_minor = !target.is_unprovoked);
+        for target in &mut targets {
+            target.is_announced =
+                main.is_some_and(|opening| behaviour.share_a_node(target.steps[0], opening));
+        }
         let logs_its_moves =
             targets.iter().any(|it| it.is_unprovoked && it.coordination() > STEPS_OF_A_SILENT_MOVE);
         targets
@@ -100,6 +107,7 @@ impl<'a> Target<'a> {
             rate_under_faults: behaviour.rate_under_faults_of(opening),
             is_unprovoked: steps.iter().any(|kind| seen(kind).in_calm > 0),
             is_minor: steps.len() == 1,
+            is_announced: false,
             provocation: behaviour.provocation_of(opening),
             steps,
         })

@@ -412,8 +412,9 @@ fn clocks_run_fast_only_within_the_plans_tolerance_and_for_little_of_a_long_run(
             |(_, step): &(_, &Step)| assert!(matches!(step.fault, Fault::ClockRate { percent: 90, .. }));
         hastes.inspect(is_tolerated).count() as f64 / run.own_episodes().count() as f64
     };
-    assert_eq!((share_hastened(ANY_RATE, 120), share_hastened(ALL, 120)), (1.0, 0.0));
-    assert!(share_hastened(ANY_RATE, 1000) < 0.5);
+    let [short, long] = [120, 1000].map(|seconds| share_hastened(ANY_RATE, seconds));
+    assert!(long < 0.5 && 0.5 < short, "{short} and {long}");
+    assert_eq!(share_hastened(ALL, 120), 0.0);
 }
 
 #[test]
