@@ -55,6 +55,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Few useful sequences in a minute](enumeration.md) | Quorum rotations whose choices are enumerated, and in which the harmed node leads next |
 | [What runs pass on](corpus.md) | Counts of combinations, events and shrunk failures, folded into one file |
 | [Bugs between two steps of a move](transitions.md) | Learn the store's transitions from its events, and freeze a node at a step until the fault is in force |
+| [Spending a store's moves](passes.md) | One pass of faults for each move, on all leaders at once, with nothing that hides an earlier hit |
 | [Published bugs that plans with no script missed](published-bugs.md) | Match each by the faults around its witness, and keep to the shares in short runs |
 | [Reducing a failure that shows only sometimes](shrinking.md) | Probabilistic delta debugging |
 | [Every planned fault must occur](fault-schedule.md) | Shuffled rounds, and one script type for drawn, written and replayed faults |

@@ -24,7 +24,16 @@ under named targets for `power-loss`, which do not bind a plan's own scripts.
 
 The transitions of a small Raft store, with 78 kinds of event, took 154 kB, and the combinations 12 kB. A plan is one value in etcd, so the transitions are left out of it once the whole is over 256 KiB.
 
+## Deltas, parts and coverage
+
+A fleet's machines are not where the corpus is, so a run now yields a delta, learned from its own journal alone, and deltas are added. Over 256 KiB the weak links and then the rarest kinds are dropped, and no longer all transitions.
+
+Each night has a new build, which would reset the report of coverage every night. So the faults that met each step are counted apart from the tries that steer the search, and outlast a build.
+
+Runs that begin together can't see each other's tries. We first meant to start run i of n at its own place in one hashed order. For a choice among few values that is no better than a seed, since the gaps between hashes are random.
+Instead each pair of a step and an effect belongs to one of up to 8 parts, and the others count it as tried. In the simulated store, eight such runs of 40 s make over 10% more distinct hits. Only the faults in transitions are divided.
+
 ## What is not known
 
-We did not measure whether a corpus finds bugs sooner. A test shows only that eight runs of three episodes make more distinct choices with it than without. Results do not yet show coverage over all of a corpus's runs.
-Runs that begin at the same time begin from the same counts, and differ only by their seeds. `faultline shrink` by itself adds nothing to a corpus.
+We did not measure whether a corpus finds bugs sooner. A test shows only that eight runs of three episodes make more distinct choices with it than without.
+`faultline shrink` by itself adds nothing to a corpus.

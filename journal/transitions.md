@@ -9,7 +9,7 @@ Scripts could already wait for an event in a node, and time any fault by it. But
 
 ## The design
 
-[The manual](../docs/design/transitions.md) says what it does. The choices:
+[Passes](passes.md) later replaced the independent waits. The choices:
 
 | Question | Chosen | Instead of | Why |
 | --- | --- | --- | --- |
@@ -62,6 +62,4 @@ Whether aimed crash points catch more than ones at a random step was not measure
 ## Left out
 
 - A connection that opens or closes is not an event. That needs a packet filter or a walk of the host's socket table in every node.
-- Scripts can wait for a change of leader or of placement, but the search does not, since the adapter shows one only afterwards.
-- No episode exists only to provoke a rare transition again. The enumeration's absences and damage do that, and so do this module's own faults.
 - A line is seen after it is written. Holding the write itself would make a fault at a line as exact as one at a file operation.
