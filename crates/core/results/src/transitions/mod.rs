@@ -136,7 +136,7 @@ impl Behaviour {
         kinds.sort_by_key(|(_, seen)| std::cmp::Reverse(seen.total()));
         self.kinds.extend(kinds.into_iter().take(most));
         self.links.condense(|kind| self.kinds.get(kind).map(Occurrences::total));
-        self.tasks.retain_kinds(|kind| self.kinds.contains_key(kind));
+        self.tasks.condense(|kind| self.kinds.contains_key(kind));
     }
 
     /// How many times a second the store, left alone under load, has this kind of event on any of its nodes.

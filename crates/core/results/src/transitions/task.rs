@@ -97,10 +97,11 @@ impl Tasks {
         other.latest.into_iter().for_each(|(cause, tasks)| self.add(cause, tasks));
     }
 
-    /// Drops each task that has an operation of any other kind.
-    pub fn retain_kinds(&mut self, is_kept: impl Fn(&str) -> bool) {
+    /// Drops each task that has an operation of any other kind, and the older half of the rest.
+    pub fn condense(&mut self, is_kept: impl Fn(&str) -> bool) {
         for tasks in self.latest.values_mut() {
             tasks.retain(|task| task.operations.iter().all(|(kind, _)| is_kept(kind)));
+            tasks.drain(..tasks.len().saturating_sub(TASKS_KEPT / 2));
         }
     }
 
