@@ -51,6 +51,7 @@ Hand-overs in 120 s, as means, two runs at once on four cores of a saturated mac
 | Independent waits | 4 | 33 | 24 | 22 | 10 |
 | Passes | 2 | 36 | 14 | 22 | 18 |
 | With fast clocks throughout, exposures, and more weight on the coordinator | 4 | 46 | 21 | 30 | 24 |
+| With fast clocks for half of the run | 2 | 46 | 17 | 25 | 22 |
 
 Set `h`, on an otherwise idle 32-core machine with 17 or 18 runs at once, alternately, with fresh seeds in each of three repeats. **None of this is a blind result, and no difference in it is beyond noise.**
 
@@ -64,6 +65,8 @@ In the repeat that caught 2 of 16, the machine's host gave it under half of its 
 
 Fast clocks cost about a fifth more CPU and gained nothing in all. With them h03 and h07 were caught a little more often, and h01, h02 and h08 later or less often. So only half of a run is now hastened. That is a guess from few tries,
 and neither it nor the last changes of weights were measured on that machine.
+
+In one run of the nightly plan with `kinds = "all"`, at 1,500 op/s for 100 s on four shared cores, 72 of 95 armed crash points fired (76%). The goal is 80%.
 
 ## Wrong guesses
 
