@@ -76,7 +76,7 @@ impl Run {
         for _ in 1..MAX_PASSES {
             let (since, was_given_up) = (self.stamp().await?, self.state().reads_given_up.is_some());
             let Err(problem) = self.read_back().await else { return Ok(()) };
-            if was_given_up || self.state().harm.is_some() || !self.await_outage(since).await {
+            if was_given_up || !self.await_outage(since).await {
                 return Err(problem);
             }
             self.adopt_harm().await?;
@@ -87,10 +87,9 @@ impl Run {
 
     async fn await_outage(&self, since: Time) -> bool {
         let limit = nemesis::finish_timeout(&self.run_spec.plan) + ROLE_FAILOVER_TIMEOUT;
-        self.roles
-            .ask(Slot::NEMESIS, &nemesis::AwaitOutage { since }, limit)
-            .await
-            .is_ok_and(|(_, had_one)| had_one)
+        let request =
+            nemesis::AwaitOutage { since, lost: self.state().harm.map(|harm| harm.lost).unwrap_or_default() };
+        self.roles.ask(Slot::NEMESIS, &request, limit).await.is_ok_and(|(_, had_one)| had_one)
     }
 
     async fn read_back(&self) -> Result<()> {

@@ -9,13 +9,14 @@ use history::Time;
 use parking_lot::Mutex;
 use plan::Plan;
 use results::event_log::{EventLog, Hazard, ServiceEvent};
-use results::journal::{Ending, Episode, Journal};
+use results::journal::{Ending, Episode, Journal, Nodes};
 use sandbox::Evidence;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::Instant;
 
 use crate::batch::run_batch;
 use crate::cluster::Cluster;
+use crate::deadlines::outage_timeout;
 use crate::episode::load_end::LoadEnd;
 use crate::executor::Executor;
 use crate::fault_budget::FaultBudget;
@@ -126,10 +127,11 @@ impl Nemesis {
     }
 
     /// Answers [`AwaitOutage`](crate::AwaitOutage).
-    pub async fn await_outage(&self, since: Time) -> bool {
-        let Executor { machine_monitor, given_up, .. } = &self.executor;
+    pub async fn await_outage(&self, since: Time, lost: Nodes) -> bool {
+        let Executor { machine_monitor, given_up, plan, .. } = &self.executor;
         machine_monitor.unless_outage(async {}).await;
-        if !machine_monitor.has_missed_a_node_since(since) {
+        let missed = &machine_monitor.missed_since(since) - &lost;
+        if missed.is_empty() {
             return false;
         }
         // One that took over during the final reads has not been told to finish.
@@ -139,7 +141,8 @@ impl Nemesis {
             _ = given_up.wait() => {}
             () = machine_monitor.end_of_alarm() => {}
         }
-        true
+        let awaited = &missed - &self.executor.lost_nodes();
+        tokio::time::timeout(outage_timeout(plan), machine_monitor.return_of(&awaited)).await.is_ok()
     }
 
     /// Answers [`ExamineCluster`](crate::ExamineCluster).

@@ -125,9 +125,11 @@ pub struct CollectedExits {
 
 /// Whether a node or its machine has been missing at any time `since` then. If so, the answer waits until the node is back,
 /// or has been given up.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitOutage {
     pub since: Time,
+    /// The nodes that the final reads leave out already.
+    pub lost: Nodes,
 }
 
 /// Asks every node for its exits once.

@@ -45,8 +45,8 @@ struct View {
     alarm: bool,
     /// When the node that raised the alarm was last known to exist.
     first_silence: Option<Time>,
-    /// When a node was last found to be missing.
-    last_miss: Option<Time>,
+    /// When each node was last found to be missing.
+    last_misses: BTreeMap<NodeId, Time>,
 }
 
 impl MachineMonitor {
@@ -109,8 +109,15 @@ impl MachineMonitor {
         self.first_pause().map(place).into_iter().chain(outage).min_by_key(|time| time.0)
     }
 
-    pub fn has_missed_a_node_since(&self, time: Time) -> bool {
-        self.is_alarmed() || self.view.borrow().last_miss.is_some_and(|missed| missed.0 >= time.0)
+    pub fn missed_since(&self, time: Time) -> Nodes {
+        let view = self.view.borrow();
+        let recent = view.last_misses.iter().filter(|(_, missed)| missed.0 >= time.0).map(|(node, _)| node);
+        recent.chain(view.missing.keys()).copied().collect()
+    }
+
+    pub async fn return_of(&self, nodes: &Nodes) {
+        let are_back = |view: &View| view.missing.keys().all(|node| !nodes.contains(node));
+        self.view.subscribe().wait_for(are_back).await.expect("we are the sender");
     }
 
     pub async fn end_of_alarm(&self) {
@@ -238,7 +245,7 @@ impl MachineMonitor {
     fn miss(&self, node: NodeId, surviving_state: Option<SurvivingState>) {
         self.view.send_modify(|view| {
             view.missing.insert(node, surviving_state);
-            view.last_miss = Some(self.cluster.now().latest);
+            view.last_misses.insert(node, self.cluster.now().latest);
             if !std::mem::replace(&mut view.alarm, true) {
                 view.first_silence = Some(self.last_seen.lock()[&node]);
             }
