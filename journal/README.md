@@ -109,6 +109,8 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [What etcd is trusted with](fleet-etcd.md) | Compare-and-write, but neither its leases nor its permissions |
 | [An outage of a store's machine](outages.md) | Keep the node, and never trust a rolled-back disk |
 | [A freeze or an outage that costs a night its pass](incidents.md) | Wait for a silent role that can't be spared, stop the timeouts meanwhile, and make up for the time |
+| [An incident that may have harmed the store](segments.md) | End the segment, and give the next its own cluster, record and result |
+| [Recovery that grew with the night](checkpoints.md) | A checkpoint serves only until the record has been read again; pack the journal |
 | [Machines that are alive but faulty](sick-machines.md) | Only a machine's own checks take it out of service |
 | [Teams that attack each other](role-isolation.md) | Tester processes run without root, and the agent derives every path |
 | [Hunts on a fleet](dense-hunts.md) | Local runs on borrowed machines, any of which can coordinate |

@@ -533,9 +533,13 @@ impl Driver {
         let what = format!("consumers to close and timed-out requests to arrive (gives up after {within:?})");
         self.scoreboard.set_waiting(Some(what));
         self.worker_context.adapter.close_consumers().await;
-        let left = resumed
-            .run_until_cancelled(stragglers::wait_until_sent(&self.settings.target.nodes, within))
-            .await;
+        // No request to a node that is lost for good will ever arrive.
+        self.note_lost_nodes().await?;
+        let nodes = (0..).map(NodeId).zip(self.settings.target.nodes.iter().copied());
+        let survivors = Vec::from_iter(
+            nodes.filter(|(node, _)| !self.lost_nodes.lock().contains(node)).map(|(_, address)| address),
+        );
+        let left = resumed.run_until_cancelled(stragglers::wait_until_sent(&survivors, within)).await;
         self.scoreboard.set_waiting(None);
         left.context("the load has resumed")?
     }
