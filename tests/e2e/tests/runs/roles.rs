@@ -334,6 +334,8 @@ fn a_run_whose_controllers_stall_before_the_load_is_not_incomplete() {
 #[test]
 fn a_checker_goes_on_from_a_checkpoint_and_still_certifies_the_whole_record() {
     let run = Setup::new("workload.duration = '18s'").under_load();
+    // The checkpoint then includes a stream that has ended.
+    run.process("driver-0").kill();
     run.wait_for("a checkpoint", || {
         std::fs::read_dir(run.folder().join("work/checkpoints")).ok()?.next().map(drop)
     });

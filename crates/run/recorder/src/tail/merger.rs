@@ -210,10 +210,8 @@ impl Merger {
 
         let lane = &mut self.lanes[index];
         lane.horizon = tail.assembler.horizon();
-        match &step.summary {
-            Some(summary) => (lane.watermark, lane.ended) = (summary.watermark(), true),
-            None => (lane.watermark, lane.waiting) = (tail.assembler.watermark(), Some(tail)),
-        }
+        lane.watermark = step.summary.as_ref().map_or_else(|| tail.assembler.watermark(), Summary::watermark);
+        (lane.ended, lane.waiting) = (step.summary.is_some(), Some(tail));
         (step.ops, step.summary)
     }
 
