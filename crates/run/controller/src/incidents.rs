@@ -16,14 +16,6 @@ use crate::run::Run;
 /// How long after a role answers again its heartbeat may be seen.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The incidents that this controller knows of.
-#[derive(Default)]
-pub(crate) struct KnownIncidents {
-    events: Vec<LoggedEvent>,
-    incidents: Incidents,
-    logged_pauses: usize,
-}
-
 impl Run {
     /// The incidents so far, apart from one that has not ended.
     pub(crate) fn incidents(&self) -> Incidents {

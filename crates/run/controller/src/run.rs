@@ -19,7 +19,6 @@ use verdict::segments::EarlierSegment;
 use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
 use crate::RunSpec;
-use crate::incidents::KnownIncidents;
 use crate::machines::Machines;
 use crate::placement::RoleInstance;
 use crate::roles::Roles;
@@ -161,6 +160,14 @@ pub(crate) struct Run {
     updating: tokio::sync::Mutex<()>,
     reports: Mutex<Reports>,
     pub known_incidents: Mutex<KnownIncidents>,
+}
+
+/// The incidents that this controller knows of.
+#[derive(Default)]
+pub(crate) struct KnownIncidents {
+    pub events: Vec<results::event_log::LoggedEvent>,
+    pub incidents: results::incidents::Incidents,
+    pub logged_pauses: usize,
 }
 
 impl Run {
