@@ -158,6 +158,8 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
     let strobe = json!({ "Strobe": { "millis": 1, "period": second } });
     let trigger = json!({ "any_of": ["*"], "except": [], "nth": 1, "when": "Before", "reaction": "Report" });
     let put = json!({ "Put": { "key": key, "json": "1", "lease": 1 } });
+    let needs = json!({ "build": null, "abilities": ["nodes"], "disk_bytes": 1 });
+    let files = json!({ "file": hash });
     let mut bodies = vec![
         json!(null),
         json!(1),
@@ -165,7 +167,11 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
         json!("logs"),
         json!(["m1"]),
         json!(["nodes"]),
-        json!([1, { "build": null, "abilities": ["nodes"], "disk_bytes": 1 }]),
+        json!([1, needs]),
+        json!({ "needs": needs, "clusters": 2, "coordinator": "m1", "returned": ["m2"] }),
+        json!({ "files": files, "sources": ["m1"], "credentials": blue.credentials, "elapsed": second, "replaces": true }),
+        json!({ "number": 1, "deletes_run": true }),
+        json!([0, [1]]),
         json!(["blue", "a-run"]),
         json!(["red", reds]),
         json!(["red", reds, "Contents"]),
