@@ -43,6 +43,11 @@ impl Network {
         Ok(())
     }
 
+    /// Sends the rules in force again if the plan has standing links, which a machine loses when it restarts.
+    pub async fn restore_links(&self, cluster: &dyn Cluster) -> Result<()> {
+        if self.standing.is_empty() { Ok(()) } else { self.change(cluster, |_| ()).await }
+    }
+
     /// Replaces one step's rules. An empty list heals the step.
     pub async fn set(&self, cluster: &dyn Cluster, step: usize, new: Vec<Rule>) -> Result<()> {
         self.change(cluster, |rules| drop(rules.insert(step, new))).await

@@ -330,6 +330,7 @@ impl Executor {
         let _claim = self.watchdog.claim(&nodes).await;
         let recreate = async {
             self.forget_backup().await?;
+            self.network.restore_links(&*self.cluster).await?;
             self.cluster.recreate(node, surviving_state != SurvivingState::Nothing).await?;
             self.failures.note_start(&nodes).await;
             match self.desired.should_run(node) {
