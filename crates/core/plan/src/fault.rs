@@ -50,10 +50,21 @@ pub enum Fault<Nodes> {
     },
     /// A kill, after which the disk is emptied.
     Wipe(Nodes),
-    /// A kill, after which bits are flipped in the node's files.
-    BitFlip { nodes: Nodes, bits: u32 },
-    /// A kill, after which one of the node's files loses its end.
-    Truncate { nodes: Nodes, bytes: u64 },
+    /// A kill, after which bits are flipped in one of the node's files: one that matches a pattern of `files`, as in
+    /// `wal/*.log`, if any does.
+    BitFlip {
+        nodes: Nodes,
+        bits: u32,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        files: Vec<String>,
+    },
+    /// A kill, after which one of the node's files loses its end. `files` is as for `bit-flip`.
+    Truncate {
+        nodes: Nodes,
+        bytes: u64,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        files: Vec<String>,
+    },
     /// Each node crashes at its `nth` event that matches a pattern of `at` and none of `except`, and is started again by
     /// the heal. An event is a file operation, as in `fsync wal/*.log`, or a line of the log, as in `log: *leader*`.
     CrashPoint {
@@ -295,8 +306,12 @@ impl<Nodes> Fault<Nodes> {
                 Fault::LostWrite { nodes: rename(nodes), misdirected }
             }
             Fault::Wipe(ref nodes) => Fault::Wipe(rename(nodes)),
-            Fault::BitFlip { ref nodes, bits } => Fault::BitFlip { nodes: rename(nodes), bits },
-            Fault::Truncate { ref nodes, bytes } => Fault::Truncate { nodes: rename(nodes), bytes },
+            Fault::BitFlip { ref nodes, bits, ref files } => {
+                Fault::BitFlip { nodes: rename(nodes), bits, files: files.clone() }
+            }
+            Fault::Truncate { ref nodes, bytes, ref files } => {
+                Fault::Truncate { nodes: rename(nodes), bytes, files: files.clone() }
+            }
             Fault::CrashPoint { ref nodes, ref at, ref except, nth, when, effect } => Fault::CrashPoint {
                 nodes: rename(nodes),
                 at: at.clone(),

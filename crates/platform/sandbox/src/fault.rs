@@ -43,11 +43,17 @@ pub enum Action {
     /// Flips a bit in each of this many bytes of a stopped node's files, drawn from the seed. The plan sets the limit.
     FlipBits {
         bits: u32,
+        /// Patterns for the files to prefer.
+        #[serde(default)]
+        files: Vec<String>,
         seed: u64,
     },
     /// Cuts up to this many bytes off the end of one of a stopped node's files, drawn from the seed.
     Truncate {
         bytes: u64,
+        /// Patterns for the files to prefer.
+        #[serde(default)]
+        files: Vec<String>,
         seed: u64,
     },
     /// Undoes one of the last writes that a stopped node's store synced to its FUSE disk, drawn from the seed. A misdirected

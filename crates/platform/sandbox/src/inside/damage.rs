@@ -16,6 +16,7 @@ use nix::unistd::{Whence, lseek};
 use rand::seq::{IndexedRandom, index};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use results::events::{mask, matches};
 
 use super::root::DISK;
 use crate::filesystem::LostWrite;
@@ -27,6 +28,17 @@ const MAX_PLACES_NAMED: usize = 4;
 const END_BYTES: u64 = 256;
 /// For each byte that is flipped, this many are drawn, and those that are not zero are preferred.
 const CANDIDATES: u64 = 8;
+
+/// Those of the `files` that hold data and whose masked paths end in one of the `patterns`, or else all.
+pub fn preferring(files: Vec<PathBuf>, patterns: &[String]) -> Vec<PathBuf> {
+    let is_wanted = |path: &&PathBuf| {
+        let masked = mask(&path.to_string_lossy());
+        patterns.iter().any(|pattern| matches(&format!("*/{}", pattern.trim_start_matches('/')), &masked))
+            && used_length(path).is_ok_and(|used| used > 0)
+    };
+    let wanted: Vec<PathBuf> = files.iter().filter(is_wanted).cloned().collect();
+    if wanted.is_empty() { files } else { wanted }
+}
 
 pub fn flip_bits(files: &[PathBuf], bits: u32, seed: u64) -> Result<Evidence> {
     ensure!(bits > 0, "at least one bit must be flipped");
@@ -165,6 +177,15 @@ mod tests {
     use std::fs;
 
     use super::*;
+
+    #[test]
+    fn a_pattern_picks_its_files_unless_none_of_them_holds_data() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = Vec::from(["log-17", "catalog-17", "snapshot-3"].map(|name| folder.path().join(name)));
+        files.iter().zip(["x", "x", ""]).for_each(|(file, data)| fs::write(file, data).unwrap());
+        assert_eq!(preferring(files.clone(), &["log-#".into()]), files[..1]);
+        assert_eq!(preferring(files.clone(), &["snapshot-*".into()]), files);
+    }
 
     /// A log that is mostly holes and is followed by space allocated ahead, beside a vote of 16 bytes.
     #[test]

@@ -357,12 +357,12 @@ impl Init {
                 }
                 Ok(wiped)
             }
-            Action::FlipBits { bits, seed } => {
-                self.while_dead(|disk| damage::flip_bits(&disk.written()?, bits, seed))
-            }
-            Action::Truncate { bytes, seed } => {
-                self.while_dead(|disk| damage::truncate(&disk.written()?, bytes, seed))
-            }
+            Action::FlipBits { bits, files, seed } => self.while_dead(|disk| {
+                damage::flip_bits(&damage::preferring(disk.written()?, &files), bits, seed)
+            }),
+            Action::Truncate { bytes, files, seed } => self.while_dead(|disk| {
+                damage::truncate(&damage::preferring(disk.written()?, &files), bytes, seed)
+            }),
             Action::LoseWrite { is_misdirected, seed } => self.while_dead(|disk| {
                 let fuse = disk.fuse().context("only a FUSE disk can lose a write")?;
                 damage::lose_write(fuse.daemon.ask(Command::DrawLostWrite { is_misdirected, seed })?)

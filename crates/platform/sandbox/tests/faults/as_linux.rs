@@ -347,7 +347,7 @@ fn as_root_damage_skips_the_holes_of_a_sparse_file() {
         let shell = Shell::on(disk);
         shell.run("echo head > map; truncate -s 1M map; echo tail >> map; truncate -s 8T map");
         shell.0.act(&[N1], Action::Kill);
-        let flipped = shell.0.attempt(Action::FlipBits { bits: 1, seed: 1 });
+        let flipped = shell.0.attempt(Action::FlipBits { bits: 1, files: Vec::new(), seed: 1 });
         assert!(flipped.detail.contains("in the 1048581 bytes of /data/map"), "{flipped:?}");
     }
 }

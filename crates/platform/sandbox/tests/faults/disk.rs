@@ -82,7 +82,7 @@ fn damage_and_wipes_reach_every_writable_directory_and_flip_as_many_bits_as_aske
     let rig = Rig::running(1, script("head -c 5000 /dev/zero | tr '\\0' x > /var/db; echo; sleep 1000"));
     rig.await_lines(N1, 1);
     rig.act(&[N1], Action::Kill);
-    rig.act(&[N1], Action::FlipBits { bits: 4096, seed: 7 });
+    rig.act(&[N1], Action::FlipBits { bits: 4096, files: Vec::new(), seed: 7 });
     let damaged = fs::read(rig.inside(N1, "/var/db")).unwrap();
     assert_eq!(damaged.iter().map(|byte| (byte ^ b'x').count_ones()).sum::<u32>(), 4096);
     rig.act(&[N1], Action::Wipe);
@@ -111,8 +111,8 @@ fn as_root_a_file_whose_path_is_too_long_for_the_kernel_is_saved_and_meets_every
 
         rig.act(&[N1], Action::Flush);
         rig.act(&[N1], if disk == Disk::Directory { Action::Kill } else { Action::PowerLoss { seed: 0 } });
-        rig.act(&[N1], Action::FlipBits { bits: 1, seed: 0 });
-        rig.act(&[N1], Action::Truncate { bytes: 1, seed: 0 });
+        rig.act(&[N1], Action::FlipBits { bits: 1, files: Vec::new(), seed: 0 });
+        rig.act(&[N1], Action::Truncate { bytes: 1, files: Vec::new(), seed: 0 });
         rig.act(&[N1], Action::Wipe);
     }
 }
@@ -209,17 +209,20 @@ fn damage_lands_in_what_was_written_and_follows_no_link() {
     let log = |node| fs::read(rig.inside(node, "/data/log")).unwrap();
     let before = log(N1);
 
-    rig.act(&both, Action::FlipBits { bits: 3, seed: 7 });
+    rig.act(&both, Action::FlipBits { bits: 3, files: Vec::new(), seed: 7 });
     let flipped = |from: usize, to: usize| -> u32 {
         before[from..to].iter().zip(&log(N1)[from..to]).map(|(old, new)| (old ^ new).count_ones()).sum()
     };
     assert_eq!((flipped(0, 1000), flipped(1000, 1 << 20)), (3, 0));
-    rig.act(&both, Action::Truncate { bytes: 10, seed: 7 });
+    rig.act(&both, Action::Truncate { bytes: 10, files: Vec::new(), seed: 7 });
     assert!((990..1000).contains(&log(N1).len()));
     assert_eq!(log(N1), log(N2), "a seed does the same damage again");
 
     rig.act(&[N1], Action::Wipe);
-    assert_refuted(rig.attempt(Action::FlipBits { bits: 1, seed: 7 }), "nothing to damage");
+    assert_refuted(
+        rig.attempt(Action::FlipBits { bits: 1, files: Vec::new(), seed: 7 }),
+        "nothing to damage",
+    );
 }
 
 #[test]

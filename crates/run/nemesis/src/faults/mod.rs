@@ -74,8 +74,8 @@ pub(crate) fn mechanism(fault: &Fault<Nodes>, all: &Nodes, seed: u64) -> Box<dyn
         Fault::PacketLoss { nodes, percent } => Box::new(network::packet_loss(&nodes, all, percent)),
         Fault::Delay { nodes, by } => Box::new(network::delay(&nodes, all, by)),
         Fault::Wipe(nodes) => Box::new(stop::wipe(nodes)),
-        Fault::BitFlip { nodes, bits } => Box::new(stop::bit_flip(nodes, bits, seed)),
-        Fault::Truncate { nodes, bytes } => Box::new(stop::truncate(nodes, bytes, seed)),
+        Fault::BitFlip { nodes, bits, files } => Box::new(stop::bit_flip(nodes, bits, files, seed)),
+        Fault::Truncate { nodes, bytes, files } => Box::new(stop::truncate(nodes, bytes, files, seed)),
         Fault::CrashPoint { nodes, at, except, nth, when, effect } => Box::new(crash_point::CrashPoint::new(
             nodes,
             crash_point::trigger(at, except, nth, when, effect, seed),

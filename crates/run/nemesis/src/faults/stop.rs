@@ -42,20 +42,28 @@ pub(super) fn wipe(nodes: Nodes) -> Stop {
 
 /// `bit-flip`: a node is killed, and bits are flipped in one of its files.
 pub(super) const BIT_FLIP: Kind = Kind {
-    draw: |drawing| Fault::BitFlip { bits: 1 << drawing.rng.random_range(0..6), nodes: drawing.victims },
+    draw: |drawing| Fault::BitFlip {
+        bits: 1 << drawing.rng.random_range(0..6),
+        files: Vec::new(),
+        nodes: drawing.victims,
+    },
 };
 
-pub(super) fn bit_flip(nodes: Nodes, bits: u32, seed: u64) -> Stop {
-    Stop { nodes, kills: true, then: Some(Action::FlipBits { bits, seed }) }
+pub(super) fn bit_flip(nodes: Nodes, bits: u32, files: Vec<String>, seed: u64) -> Stop {
+    Stop { nodes, kills: true, then: Some(Action::FlipBits { bits, files, seed }) }
 }
 
 /// `truncate`: a node is killed, and one of its files loses its end.
 pub(super) const TRUNCATE: Kind = Kind {
-    draw: |drawing| Fault::Truncate { bytes: 1 << drawing.rng.random_range(2..16), nodes: drawing.victims },
+    draw: |drawing| Fault::Truncate {
+        bytes: 1 << drawing.rng.random_range(2..16),
+        files: Vec::new(),
+        nodes: drawing.victims,
+    },
 };
 
-pub(super) fn truncate(nodes: Nodes, bytes: u64, seed: u64) -> Stop {
-    Stop { nodes, kills: true, then: Some(Action::Truncate { bytes, seed }) }
+pub(super) fn truncate(nodes: Nodes, bytes: u64, files: Vec<String>, seed: u64) -> Stop {
+    Stop { nodes, kills: true, then: Some(Action::Truncate { bytes, files, seed }) }
 }
 
 /// `lost-write`: a node is killed, and one of its last synced writes is undone or moved.
