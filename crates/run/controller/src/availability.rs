@@ -9,7 +9,7 @@ use coordination::timeouts::LONG_CALL_TIMEOUT;
 use futures::future::try_join_all;
 use results::event_log::{HealthEvent, LoggedEvent, ReplyEvent, RunEvent};
 use results::{Phase, StoreFailure};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::debug;
 use verdict::{LiveQuestions, ServiceAnswers};
 
@@ -59,7 +59,7 @@ impl Run {
     async fn note_lost_replies(&self, events: &[LoggedEvent]) {
         let crashes = driver_crashes(&self.store).await.unwrap_or_default();
         if let Some(why) = events.iter().filter_map(verdict::rules_out_pass).chain(crashes).next() {
-            self.reports().invalid_reason.get_or_insert(why);
+            self.reports().lost_reply.get_or_insert((why, Instant::now()));
         }
     }
 

@@ -137,7 +137,7 @@ impl Run {
             let has_seen_enough = match (self.run_spec.on_failure, failed_for) {
                 (OnFailure::Continue, _) => false,
                 (OnFailure::Stop, Some(failed_for)) => failed_for > FAIL_FAST_GRACE,
-                (OnFailure::Stop, None) => self.reports().invalid_reason.is_some(),
+                (OnFailure::Stop, None) => self.is_invalid_for_good(),
                 (OnFailure::ReadBack, _) => failed_for.is_some(),
             };
             if nemesis.has_given_up || has_seen_enough {
@@ -164,6 +164,15 @@ impl Run {
             );
             self.await_next_round().await;
         }
+    }
+
+    /// Whether the run is invalid, and more load is unlikely to show more. A fault that has garbled one reply may next damage a
+    /// value that can be read, and so gets the time that a crash does.
+    fn is_invalid_for_good(&self) -> bool {
+        let has_faults = !self.run_spec.plan.faults.planned_kinds().is_empty();
+        let (reports, grace) = (self.reports(), if has_faults { FAIL_FAST_GRACE } else { Duration::ZERO });
+        reports.invalid_reason.is_some()
+            || reports.lost_reply.as_ref().is_some_and(|(_, at)| at.elapsed() >= grace)
     }
 
     /// Whether the tester has left so much unsent that the run would be invalid, and may still extend the load for that.

@@ -322,6 +322,8 @@ pub(crate) struct Reports {
     pub health_checked: BTreeMap<MachineName, Time>,
     pub invalid_reason: Option<String>,
     pub unexplained_hang: Option<String>,
+    /// Why the first reply that was lost rules out a pass, and when that became known.
+    pub lost_reply: Option<(String, tokio::time::Instant)>,
     pub gap_since: Option<Stopwatch>,
     pub is_draining_early: bool,
 }

@@ -117,6 +117,7 @@ impl Run {
                 .or(gap)
                 .or(store_failure)
                 .or(reports.invalid_reason.clone())
+                .or(reports.lost_reply.clone().map(|(why, _)| why))
                 .or(state.problems.first().cloned())
                 .or(reports.unexplained_hang.clone())
                 .or(skew)
