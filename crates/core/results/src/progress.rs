@@ -87,6 +87,9 @@ pub struct DriverProgress {
     /// Whether the load has met a skew bound over the plan's limit that is no incident. Only the live view reads it.
     #[serde(default)]
     pub is_skew_over_limit: bool,
+    /// Whether an at-least-once queue has just passed over a message, as this store seldom does.
+    #[serde(default)]
+    pub suspects_a_loss: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 //! Only a drain can show that a message is lost, and a drain proves nothing while a fault is in force or another consumer
 //! is open. So the controller holds the nemesis, suspends the load, and makes the [same drain](crate::drain) as at the
 //! end, of those queues alone. A correct store soon delivers the message. The load then resumes, and is extended by the
-//! time that it lost. Holding the faults also keeps a damaged replica in the place where it showed the damage.
+//! time that it lost. Holding the faults also keeps a damaged replica in the place where it showed the damage. So they are
+//! held as soon as a driver suspects a loss, which is about a second before a checker does.
 //!
 //! The hold and the suspension are repeated, or else lifted, in every round, so a new controller needs no state for them.
 
@@ -25,7 +26,7 @@ use crate::drain::{DRIVER, Scope};
 use crate::placement::{RoleInstance, Slot};
 use crate::run::Run;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(150);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 /// The drain is put off if a clock jump may hide a message for longer than this from now.
@@ -56,21 +57,25 @@ impl Run {
     async fn drain_early(&self) -> Result<Infallible> {
         let mut failures = 0;
         while self.run_spec.plan.workload.model.properties().redelivers {
+            let may_drain = failures < MAX_FAILURES && self.state().drained_at.is_empty();
+            let hold = nemesis::Hold { is_held: may_drain && self.is_a_loss_suspected().await };
             tokio::join!(
                 self.roles.poll(RoleKind::Driver, &driver::Suspend { is_suspended: false }, POLL_TIMEOUT),
-                self.roles.poll(RoleKind::Nemesis, &nemesis::Hold { is_held: false }, POLL_TIMEOUT),
+                self.roles.poll(RoleKind::Nemesis, &hold, POLL_TIMEOUT),
                 sleep(POLL_INTERVAL)
             );
             self.reports().is_draining_early = false;
-            if failures < MAX_FAILURES
-                && self.state().drained_at.is_empty()
-                && let Err(error) = self.drain_overdue_queues().await
-            {
+            if may_drain && let Err(error) = self.drain_overdue_queues().await {
                 failures += 1;
                 self.note_event(format!("a drain during the load was given up: {error:#}")).await?;
             }
         }
         std::future::pending().await
+    }
+
+    async fn is_a_loss_suspected(&self) -> bool {
+        let drivers = self.roles.poll(RoleKind::Driver, &driver::Poll, POLL_INTERVAL).await;
+        drivers.iter().any(|(_, progress)| progress.suspects_a_loss)
     }
 
     async fn drain_overdue_queues(&self) -> Result<()> {
@@ -137,7 +142,7 @@ impl Run {
     async fn find_losses(&self) -> Result<BTreeMap<u64, Time>> {
         self.hang_up(true).await?;
         let at = self.stamp().await?;
-        let Some(scope) = self.overdue(Some(at)).await? else { return Ok(BTreeMap::new()) };
+        let Some(mut scope) = self.overdue(Some(at)).await? else { return Ok(BTreeMap::new()) };
         let keys = scope.only.clone().unwrap_or_default();
         let clock_wait = scope.hidden_until.map(|until| until.since(at)).unwrap_or_default();
         info!(?clock_wait, "the load is suspended, to drain {} with an overdue message", queues(keys.len()));
@@ -155,8 +160,10 @@ impl Run {
             bail!(why);
         }
         let is_unchanged = self.sought(&scope, self.stamp().await?).await? == missing;
-        let missing =
-            self.search(&scope, if is_unchanged { began.elapsed() } else { Duration::ZERO }).await?;
+        // Only the time since the true clock caught up counts.
+        let searched_for = began.elapsed().saturating_sub(clock_wait);
+        scope.hidden_until.take_if(|_| !searched_for.is_zero());
+        let missing = self.search(&scope, if is_unchanged { searched_for } else { Duration::ZERO }).await?;
         Ok(missing.into_keys().map(|key| (key, at)).collect())
     }
 

@@ -261,7 +261,9 @@ impl Generator {
             _ => None,
         };
         let key = key.unwrap_or_else(|| self.key_for(intent, load_shape, elapsed));
-        self.read_of(key, intent)
+        let read = self.read_of(key, intent);
+        // Such a key is read anyway before its next write.
+        Draw { is_spare: read.is_spare || self.is_write_once(key) && !self.rng.random_bool(UNSPARED), ..read }
     }
 
     fn read_of(&mut self, key: Key, intent: Intent) -> Draw {

@@ -133,6 +133,7 @@ impl Load {
             let waited = if self.worker_context.is_saturated() { 0.0 } else { waited };
             if self.is_refused { 1.0 } else { waited }
         });
+        self.rereads.left_out(self.pace.take_dropped());
     }
 
     fn note_changes(&mut self, lanes: &mut Lanes, now: Instant) {
@@ -147,6 +148,10 @@ impl Load {
                 Change::Recovered(replica) => {
                     self.rereads.recovered(replica, lanes.shard_count(), now);
                     self.worker_context.waits.lock().recovered(now);
+                    if replica.leads {
+                        let is_led = |key| lanes.shard_of(key) == replica.shard;
+                        self.audit.sample_at(replica.node, is_led, now);
+                    }
                 }
             }
         }
@@ -154,11 +159,16 @@ impl Load {
 
     fn reread(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         let read = self.generator.read()?;
+        let mut refused = None;
         let send = |Reread { key, node, shard }| {
             shard.is_none_or(|shard| shard == lanes.shard_of(key)).then_some(())?;
-            Some((key, lanes.healthy_at(node, key, read, now)?))
+            let permit = lanes.healthy_at(node, key, read, now);
+            refused = refused.or(shard.filter(|_| permit.is_none()).map(|shard| (node, shard)));
+            Some((key, permit?))
         };
-        let (key, permit) = self.rereads.next(self.generator.written(), now, send)?;
+        let sent = self.rereads.next(self.generator.written(), now, send);
+        refused.into_iter().for_each(|(node, shard)| self.rereads.refused(node, shard));
+        let (key, permit) = sent?;
         self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
         Some(self.job(key, read, permit))
     }
@@ -362,6 +372,7 @@ impl Source for Load {
             self.advance_pace(now);
         }
         self.paused = self.worker_context.pause.since();
+        self.scoreboard.set_suspects_a_loss(self.audit.suspects_a_loss(now));
         self.worker_context.served.lock().expect(lanes);
     }
 

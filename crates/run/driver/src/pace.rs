@@ -24,6 +24,8 @@ pub struct Pace {
     advanced: Instant,
     offered: u64,
     due: u64,
+    /// Since they were last [taken](Self::take_dropped).
+    dropped: u64,
     period: Period,
     scoreboard: Scoreboard,
 }
@@ -66,6 +68,7 @@ impl Pace {
             advanced: now,
             offered: 0,
             due: 0,
+            dropped: 0,
             period,
             scoreboard,
         }
@@ -95,6 +98,7 @@ impl Pace {
             if is_over { self.end_period() } else { 0 }
         };
         (self.offered, self.due) = (self.offered + new, self.due + new - dropped);
+        self.dropped += dropped;
         if new + missed > 0 {
             self.scoreboard.add(Counts { offered: new, missed, ..Counts::default() });
         }
@@ -112,6 +116,10 @@ impl Pace {
 
     fn end_period(&mut self) -> u64 {
         std::mem::take(&mut self.period).missed(self.workers)
+    }
+
+    pub fn take_dropped(&mut self) -> u64 {
+        std::mem::take(&mut self.dropped)
     }
 
     pub fn is_due(&self) -> bool {

@@ -23,6 +23,7 @@ struct Scores {
     counts: Counts,
     errors: HashMap<String, u64>,
     waiting: Option<String>,
+    suspects_a_loss: bool,
 }
 
 impl Scoreboard {
@@ -36,6 +37,10 @@ impl Scoreboard {
 
     pub fn set_waiting(&self, what: Option<String>) {
         self.0.lock().waiting = what;
+    }
+
+    pub fn set_suspects_a_loss(&self, suspects: bool) {
+        self.0.lock().suspects_a_loss = suspects;
     }
 
     pub fn settled(&self, answer: &Answer, error_text: Option<String>) {
@@ -65,6 +70,7 @@ impl Scoreboard {
             waits,
             errors,
             waiting: scores.waiting.clone(),
+            suspects_a_loss: scores.suspects_a_loss,
             ..Default::default()
         }
     }

@@ -6,11 +6,13 @@
 //! see each fault sooner.
 //!
 //! - When a lane stops answering, the writes that were acknowledged around then become *at risk*.
-//! - When one answers again, or its node becomes a leader, the node is asked for those. Then it gets a *sweep*: a
-//!   sample of the keys that earlier faults put at risk, and of keys of all ages. A leader's sweep comes first and is
-//!   longer, since in many stores a follower only passes reads on.
+//! - When one answers again, its node is asked for those. Then it gets a *sweep*: a sample of the keys that earlier
+//!   faults put at risk, and of keys of all ages.
+//! - A new leader's sweep comes first and is longer, since in many stores a follower only passes reads on. It also has
+//!   every key that was written in the last seconds, since a restart or a snapshot may have skipped just one of those.
 //!
-//! These reads are sent ahead of the plan's rate, and ordinary reads are skipped afterwards to compensate.
+//! These reads are sent ahead of the plan's rate. They take the place of the operations that an unavailable store could
+//! not be sent, or else of later ordinary reads.
 
 #[cfg(test)]
 mod tests;
@@ -22,7 +24,7 @@ use adapters::Key;
 use history::NodeId;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use crate::lanes::Replica;
@@ -39,8 +41,12 @@ const MAX_AT_RISK: usize = 1024;
 const MAX_DRAWS_A_READ: usize = 16;
 /// A node's lanes recover together, and one set of reads serves for all that do so within this time.
 const TOGETHER: Duration = Duration::from_millis(30);
-/// The reads may be this far ahead of the driver's rate, within these numbers.
+const ONE_ELECTION: Duration = Duration::from_millis(250);
+/// The reads may be this far ahead of the driver's rate, within these numbers. Those of leaders may be half as far again.
 const MAX_LEAD: (Duration, usize, usize) = (Duration::from_millis(500), 128, 2048);
+
+/// How far back a leader's sweep has every write.
+const RECENT: Duration = Duration::from_secs(3);
 
 /// A read that is due.
 #[derive(Clone, Copy)]
@@ -49,6 +55,15 @@ pub struct Reread {
     pub node: NodeId,
     /// If set, the read is wanted only if the key is of this shard.
     pub shard: Option<usize>,
+}
+
+struct Sweep {
+    replica: Replica,
+    /// How many keys are still to be drawn.
+    left: usize,
+    /// The keys at risk that a leader has yet to be asked for, and then those of the recent writes. The next is last.
+    at_risk: Vec<Key>,
+    recent: Option<Vec<Key>>,
 }
 
 pub struct Rereads {
@@ -61,9 +76,11 @@ pub struct Rereads {
     at_risk_until: Option<Instant>,
     unacknowledged_wanted: usize,
     urgent: VecDeque<Reread>,
-    /// The pending sweeps of leaders, and of other replicas, each with the number of keys still to be drawn.
-    sweeps: [VecDeque<(Replica, usize)>; 2],
+    /// The pending sweeps of leaders, and of other replicas.
+    sweeps: [VecDeque<Sweep>; 2],
     recovered: FxHashMap<NodeId, Instant>,
+    /// By shard, the last leader whose sweep was not refused, and when it was last reported.
+    elected: FxHashMap<usize, (NodeId, Instant)>,
     /// How many keys have been put at risk in all, and had been when each replica was last asked for them as a leader.
     put_at_risk: usize,
     asked_as_leader: FxHashMap<(NodeId, usize), usize>,
@@ -86,6 +103,7 @@ impl Rereads {
             urgent: VecDeque::new(),
             sweeps: Default::default(),
             recovered: FxHashMap::default(),
+            elected: FxHashMap::default(),
             put_at_risk: 0,
             asked_as_leader: FxHashMap::default(),
             lead: 0,
@@ -120,21 +138,26 @@ impl Rereads {
     /// Records that a replica of one of `shards` shards answers again, or has become a leader.
     pub fn recovered(&mut self, replica: Replica, shards: usize, now: Instant) {
         let Replica { node, shard, leads } = replica;
-        for sweeps in &mut self.sweeps {
-            sweeps.retain(|(other, _)| (other.node, other.shard) != (node, shard));
+        // A survey and each of two lanes report one election.
+        let earlier = leads.then(|| self.elected.insert(shard, (node, now))).flatten();
+        if earlier.is_some_and(|(leader, at)| leader == node && now - at < ONE_ELECTION) {
+            return;
         }
-        let draws = if leads { self.max_lead * shards.min(MAX_DRAWS_A_READ) } else { self.max_lead / 2 };
-        self.sweeps[usize::from(!leads)].push_front((replica, draws));
+        for sweeps in &mut self.sweeps {
+            let is_outdated =
+                |other: Replica| other.shard == shard && (other.node == node || other.leads && leads);
+            sweeps.retain(|sweep| !is_outdated(sweep.replica));
+        }
+        let mut sweep = Sweep { replica, left: self.max_lead / 2, at_risk: Vec::new(), recent: None };
         if leads {
             // As a follower it may only have passed those reads on.
             let asked = self.asked_as_leader.insert((node, shard), self.put_at_risk).unwrap_or(0);
             let unasked = self.at_risk.iter().rev().take(self.put_at_risk - asked);
             let step = unasked.len().div_ceil(self.max_lead / 3).max(1);
-            for &key in unasked.step_by(step).rev() {
-                self.urgent.push_front(Reread { key, node, shard: Some(shard) });
-            }
-            self.urgent.truncate(MAX_AT_RISK);
+            sweep.at_risk.extend(unasked.step_by(step).rev());
+            sweep.left = self.max_lead * shards.min(MAX_DRAWS_A_READ);
         }
+        self.sweeps[usize::from(!leads)].push_front(sweep);
         if self.recovered.get(&node).is_some_and(|&at| now - at < TOGETHER) {
             return;
         }
@@ -155,8 +178,11 @@ impl Rereads {
         now: Instant,
         mut send: impl FnMut(Reread) -> Option<T>,
     ) -> Option<T> {
-        while self.lead < self.max_lead && self.in_flight.len() < self.max_in_flight {
-            let read = self.urgent.pop_front().or_else(|| self.next_of_a_sweep(written))?;
+        while self.lead < self.max_lead * 3 / 2 && self.in_flight.len() < self.max_in_flight {
+            // Half of the lead is kept for the keys that the next fault puts at risk.
+            let read = (self.next_of_a_sweep(0, written))
+                .or_else(|| self.urgent.pop_front_if(|_| self.lead < self.max_lead))
+                .or_else(|| (self.lead < self.max_lead / 2).then(|| self.next_of_a_sweep(1, written))?)?;
             if let Some(sent) = send(read) {
                 self.lead += 1;
                 self.in_flight.push((read.key, now));
@@ -164,6 +190,16 @@ impl Rereads {
             }
         }
         None
+    }
+
+    /// Records that a read of `shard` was refused, so that the next report of its leader begins a new sweep.
+    pub fn refused(&mut self, node: NodeId, shard: usize) {
+        self.elected.retain(|other, (leader, _)| (*other, *leader) != (shard, node));
+    }
+
+    /// Records that so many of the load's operations were never sent.
+    pub fn left_out(&mut self, operations: u64) {
+        self.lead = self.lead.saturating_sub(operations as usize);
     }
 
     /// Records the end of a read of `key` that began at `issued`.
@@ -178,17 +214,24 @@ impl Rereads {
         self.lead.checked_sub(1).inspect(|&lead| self.lead = lead).is_some()
     }
 
-    /// An eighth of the lead is kept for the keys that the next fault puts at risk, and half for those and for leaders.
-    fn next_of_a_sweep(&mut self, written: &Written) -> Option<Reread> {
-        let limits = [self.max_lead * 7 / 8, self.max_lead / 2];
-        let has_a_turn =
-            |(sweeps, limit): &(&mut VecDeque<_>, usize)| !sweeps.is_empty() && self.lead < *limit;
-        let (sweeps, _) = self.sweeps.iter_mut().zip(limits).find(has_a_turn)?;
-        let (replica, left) = sweeps.pop_front()?;
-        sweeps.extend((left > 1).then_some((replica, left - 1)));
-        let at_risk = self.rng.random_ratio(1, 4).then(|| by_age(&self.at_risk, &mut self.rng)).flatten();
-        let key = at_risk.or_else(|| written.sample(&mut self.rng))?;
-        Some(Reread { key, node: replica.node, shard: Some(replica.shard) })
+    /// The sweeps of this `rank` take turns.
+    fn next_of_a_sweep(&mut self, rank: usize, written: &Written) -> Option<Reread> {
+        let mut sweep = self.sweeps[rank].pop_front()?;
+        let Replica { node, shard, leads } = sweep.replica;
+        let recent = sweep.recent.get_or_insert_with(|| match leads {
+            true => Vec::from_iter(recent_keys(written).filter(|key| !sweep.at_risk.contains(key)))
+                .into_iter()
+                .rev()
+                .collect(),
+            false => Vec::new(),
+        });
+        let key = (sweep.at_risk.pop())
+            .or_else(|| recent.pop_if(|_| self.rng.random_ratio(3, 4)))
+            .or_else(|| self.rng.random_ratio(1, 4).then(|| by_age(&self.at_risk, &mut self.rng))?)
+            .or_else(|| written.sample(&mut self.rng))?;
+        sweep.left -= 1;
+        self.sweeps[rank].extend((sweep.left > 0).then_some(sweep));
+        Some(Reread { key, node, shard: Some(shard) })
     }
 
     fn put_at_risk(&mut self, key: Key) {
@@ -196,4 +239,11 @@ impl Rereads {
         self.unasked += 1;
         self.put_at_risk += 1;
     }
+}
+
+/// The keys of the last seconds in which there were writes, each once, the newest first.
+fn recent_keys(written: &Written) -> impl Iterator<Item = Key> {
+    let (newest, mut seen) = (written.newest_first().next().map(|(_, at)| at), FxHashSet::default());
+    let recent = written.newest_first().take_while(move |&(_, at)| Some(at + RECENT) > newest);
+    recent.map(|(key, _)| key).filter(move |&key| seen.insert(key))
 }

@@ -17,7 +17,7 @@ pub struct QueuePool {
     first: u64,
     /// Keys are assigned to drivers round-robin, so this many lie between one queue and the next.
     stride: u64,
-    size: u64,
+    pub size: u64,
     duration: Duration,
     /// How many queues have been used. A replacement driver works that out when it first needs one.
     used: Option<u64>,

@@ -63,13 +63,17 @@ impl Store {
     }
 }
 
-/// Offers the first driver's audit queues an operation each tick, for the plan's duration.
-fn simulate(plan: &Plan) -> Store {
+fn driver(plan: &Plan) -> (Lanes, AuditQueues) {
     let (rng, target) = (|| SmallRng::seed_from_u64(1), Target::of(plan, sandbox::node_address));
     let adapter =
         adapters::open(&plan::Adapter::Refstore { multiplex: false }, target.clone(), None).unwrap();
-    let mut lanes = Lanes::new(adapter, target.whole(None), &plan.workload, WORKERS as u32, rng());
-    let mut audit = AuditQueues::new(QueuePool::new(plan, 0), WORKERS, rng());
+    let lanes = Lanes::new(adapter, target.whole(None), &plan.workload, WORKERS as u32, rng());
+    (lanes, AuditQueues::new(QueuePool::new(plan, 0), WORKERS, rng()))
+}
+
+/// Offers the first driver's audit queues an operation each tick, for the plan's duration.
+fn simulate(plan: &Plan) -> Store {
+    let ((mut lanes, mut audit), target) = (driver(plan), Target::of(plan, sandbox::node_address));
     let (mut store, mut in_flight, began) = (Store::default(), Vec::new(), Instant::now());
     for elapsed in (0..).map(|tick| TICK * tick).take_while(|&elapsed| elapsed < plan.workload.duration) {
         let (now, is_hung) = (began + elapsed, elapsed.subsec_millis() >= 500);
@@ -132,4 +136,28 @@ fn no_queue_is_given_to_two_drivers_even_if_one_replaces_the_other() {
     taken.extend(all(&mut replacement, 1000));
     taken.sort_by_key(|key| key.0);
     assert_eq!(taken, (3..1003).map(Key).collect::<Vec<_>>());
+}
+
+#[test]
+fn each_new_leader_is_sent_one_dequeue_of_every_waiting_queue() {
+    let (plan, now) = (plan(r#"{ kind = "refstore" }"#, 600), Instant::now());
+    let ((mut lanes, mut audit), mut store) = (driver(&plan), Store::default());
+    let mut step = |audit: &mut AuditQueues| {
+        let job = audit.next(&mut lanes, now, Duration::ZERO)?;
+        lanes.release(job.permit, true, now);
+        audit.settle(&job, OpId { worker: 0, seq: 0 }, &store.answer(&job, false, 0), now);
+        Some((job.key, job.intent, job.permit.lane.node))
+    };
+    (0..5000).for_each(|_| _ = step(&mut audit));
+    assert_eq!(audit.standing, MAX_STANDING);
+
+    let waiting = Vec::from_iter(audit.waiting.iter().rev().take(MAX_SAMPLED).map(|&(_, key)| Key(key)));
+    for leader in [NodeId(1), NodeId(2)] {
+        audit.sample_at(leader, |_| true, now);
+        for &key in &waiting {
+            assert_eq!(step(&mut audit), Some((key, Intent::Dequeue, leader)));
+        }
+        audit.sample_at(leader, |_| true, now);
+        assert!(audit.to_sample.is_empty());
+    }
 }

@@ -73,7 +73,7 @@ fn a_new_leader_is_swept_although_the_followers_have_had_all_that_they_may() {
     assert_eq!(driver.reads().len(), 250);
     driver.rereads.recovered(Replica { leads: true, ..follower(4) }, 1, driver.start);
     let nodes: Vec<NodeId> = driver.reads().into_iter().map(|(_, node)| node).collect();
-    assert_eq!(nodes, [NodeId(4); 187]);
+    assert_eq!(nodes, [NodeId(4); 500]);
 }
 
 #[test]
@@ -93,4 +93,18 @@ fn a_sweep_has_the_deleted_keys_however_few_they_are() {
     [2, 4, 6].into_iter().for_each(|key| driver.written.note_delete(Key(key)));
     driver.rereads.recovered(follower(2), 1, driver.start);
     assert!(driver.reads().iter().filter(|(key, _)| [2, 4, 6].contains(key)).count() > 25);
+}
+
+#[test]
+fn a_new_leader_is_asked_for_each_of_the_latest_writes_and_only_once_for_one_election() {
+    let (mut driver, leader) = (Driver::new(), Replica { leads: true, ..follower(2) });
+    driver.rereads.recovered(leader, 1, driver.start);
+    let keys: BTreeSet<u64> = driver.reads().into_iter().map(|(key, _)| key).collect();
+    assert!((700..1000).all(|key| keys.contains(&key)) && keys.first() < Some(&100));
+
+    driver.rereads.left_out(500);
+    driver.rereads.recovered(leader, 1, driver.start + MS * 100);
+    assert_eq!(driver.reads(), []);
+    driver.rereads.recovered(Replica { node: NodeId(1), ..leader }, 1, driver.start + MS * 200);
+    assert_eq!(driver.reads().len(), 500);
 }
