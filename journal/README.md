@@ -53,6 +53,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | --- | --- |
 | [Bugs that need a sequence of faults](search.md) | General patterns that are timed by the store; feedback was tried and removed |
 | [Few useful sequences in a minute](enumeration.md) | Quorum rotations whose choices are enumerated, and in which the harmed node leads next |
+| [Scenarios that a minute never completed](exposures.md) | Count each class of trigger and exposure in runs of correct stores, and add what is missing |
 | [What runs pass on](corpus.md) | Counts of combinations, events and shrunk failures, folded into one file |
 | [Bugs between two steps of a move](transitions.md) | Learn the store's transitions from its events, and freeze a node at a step until the fault is in force |
 | [Spending a store's moves](passes.md) | One pass of faults for each move, on all leaders at once, with nothing that hides an earlier hit |

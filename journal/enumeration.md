@@ -1,5 +1,7 @@
 # Enumerating short sequences
 
+[A later entry](exposures.md) changed these families and their choices.
+
 ## The problem
 
 One run of 60 s caught 46% of unseen bugs in three-node stores, and the goal is 90%. [The search](search.md) drew each episode from one of fourteen patterns, each with many independent draws.

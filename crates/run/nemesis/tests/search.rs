@@ -283,7 +283,14 @@ fn waits_that_have_become_too_short_for_any_election_grow_again() {
             .waits
             .iter_mut()
             .for_each(|wait| wait.occurred = lasted <= turn.script.events[&wait.event].within);
-        missed.extend(episode.waits.iter().filter(|wait| !wait.occurred).map(|_| number));
+        // A wait for a file operation is not meant to outlast an election.
+        missed.extend(
+            episode
+                .waits
+                .iter()
+                .filter(|wait| !wait.occurred && !wait.event.starts_with("file-"))
+                .map(|_| number),
+        );
         scheduler.observe(&episode);
     }
     assert!(missed.last().is_some_and(|&last| last < 20), "{missed:?}");
@@ -309,11 +316,14 @@ fn the_first_30_episodes_of_any_seed_make_each_of_the_main_choices_and_seeds_dif
         "Absence=Plain(Partition)",
         "Absence=RepliesLost",
         "Absence=RestartedAlone",
-        "Absence=Damaged(BitFlip)",
+        "CheckpointDamage=(BitFlip",
+        "LogDamage",
+        "Family=DamagedCarrier",
+        "Prelude=LongLag",
         "State=Behind",
         "State=Deposed",
         "State=DeposedAndFarBehind",
-        "Interlude=None",
+        "Family=InterruptedElection",
         "Rebuild=Crashed",
         "Victims=Leader",
         "Victims=Every",
@@ -335,7 +345,7 @@ fn the_first_30_episodes_of_any_seed_make_each_of_the_main_choices_and_seeds_dif
 /// The carrier has writes that the other follower lacks only if that stays out until the leader has gone.
 #[test]
 fn a_rotation_lets_its_lagging_follower_back_only_once_the_next_leaver_is_out() {
-    let scripts = scripts(&plan(1, 3, "kinds = ['pause']"), 40);
+    let scripts = scripts(&plan(1, 3, "kinds = ['pause']"), 70);
     let rotations: Vec<_> = scripts.iter().filter(|script| script.name == "quorum rotation").collect();
     assert!(rotations.len() > 30);
     for script in rotations {

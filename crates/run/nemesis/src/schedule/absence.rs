@@ -1,6 +1,6 @@
 //! The ways to keep nodes out of the quorum, and the state that each leaves them in.
 //!
-//! A node that is out would otherwise be idle, so this is also when it is restarted or has its disk damaged, at no cost in time.
+//! A node that is out would otherwise be idle, so this is also when it is restarted, at no cost in time.
 
 use std::time::Duration;
 
@@ -9,10 +9,10 @@ use plan::{Cue, Cut, Fault, FaultKind, HoldScope, Shape};
 use results::journal::Nodes;
 
 use super::choices::Axis;
-use super::crashes::{damage_kinds, hardest_stop, stall};
+use super::crashes::{hardest_stop, stall};
 use super::disk_failures::{DiskFailure, TIME_TO_EXIT};
 use super::draft::{Draft, Injected, LEADER};
-use super::interruptions::{Activity, crash_in, sweep_start};
+use super::interruptions::{Activity, crash_in};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Absence {
@@ -36,8 +36,6 @@ pub(super) enum Absence {
     StalledDisk,
     /// Cut off once a disk error or a full disk has been met.
     FailedDisk(DiskFailure),
-    /// Down, with a disk that is damaged in this way.
-    Damaged(FaultKind),
 }
 
 /// How long an absence may take to come into force.
@@ -62,6 +60,10 @@ pub(super) struct Absent {
 }
 
 impl Absence {
+    pub fn plain(draft: &mut Draft, nodes: &Nodes) -> Option<Absence> {
+        draft.pick(&[(Partition, 3.0), (Kill, 1.0), (Pause, 1.0)], nodes).map(Absence::Plain)
+    }
+
     /// For followers that only have to fall behind.
     pub fn choose_lag(draft: &mut Draft, nodes: &Nodes) -> Option<Absence> {
         let plain = |kind, weight| (Absence::Plain(kind), draft.weight(kind, nodes, weight));
@@ -78,8 +80,8 @@ impl Absence {
         draft.choose(Axis::Lag, values.into_iter().chain(failed_disks))
     }
 
-    /// A damaged node needs all its peers for its repair, so damage is only for nodes that will `return_to_all`.
-    pub fn choose(draft: &mut Draft, nodes: &Nodes, return_to_all: bool, notice: Notice) -> Option<Absence> {
+    /// Unless the nodes `may_stay` leaders, they are certainly deposed.
+    pub fn choose(draft: &mut Draft, nodes: &Nodes, may_stay: bool, notice: Notice) -> Option<Absence> {
         let weight = |kind, weight| draft.weight(kind, nodes, weight);
         let cut_and = |kind, share| if draft.allows(Partition, nodes) { weight(kind, share) } else { 0.0 };
         let mut values = vec![
@@ -89,7 +91,7 @@ impl Absence {
             (Absence::Plain(PowerLoss), weight(PowerLoss, 0.3)),
             (Absence::Unheard, shaped(draft, Shape::OneWay, nodes, 0.8)),
             (Absence::ResumedAlone, cut_and(Pause, 1.0)),
-            (Absence::RestartedAlone, hardest_stop(draft, nodes).map_or(0.0, |kind| cut_and(kind, 2.5))),
+            (Absence::RestartedAlone, hardest_stop(draft, nodes).map_or(0.0, |kind| cut_and(kind, 1.8))),
         ];
         if notice != Notice::None {
             values.extend([
@@ -101,14 +103,16 @@ impl Absence {
             values.push((Absence::CrashedInARequest, weight(CrashPoint, 1.0)));
             values.extend(failed_disks(draft, nodes, 1.2));
         }
-        // A leader that is deaf or stalled may keep its place, which would spoil any later switch.
-        if return_to_all {
+        if may_stay {
             values.push((Absence::Deaf, shaped(draft, Shape::OneWay, nodes, 0.4)));
-            values.push((Absence::StalledDisk, weight(SlowDisk, 0.6)));
-            let share = |kind| if kind == FaultKind::BitFlip { 3.8 } else { 1.0 };
-            values.extend(damage_kinds().map(|kind| (Absence::Damaged(kind), weight(kind, share(kind)))));
+            values.push((Absence::StalledDisk, weight(SlowDisk, 1.2)));
         }
         draft.choose(Axis::Absence, values)
+    }
+
+    /// Whether a leader's followers may go on hearing from it.
+    pub fn may_keep_the_lead(self) -> bool {
+        matches!(self, Absence::Deaf | Absence::StalledDisk)
     }
 
     /// Whether the process that led may still answer clients, after its successor has taken writes.
@@ -121,6 +125,7 @@ impl Absence {
                 | Deaf
                 | RepliesLost
                 | RepliesHeld
+                | CutFromLeader
                 | ResumedAlone
                 | StalledDisk
         )
@@ -139,7 +144,7 @@ impl Absence {
                 one_way: true,
                 of: HoldScope::Link,
             }),
-            Absence::FailedDisk(failure) => Some(failure.on(nodes, draft.chance(0.6).then_some(1))),
+            Absence::FailedDisk(failure) => Some(failure.draw(draft, nodes)),
             _ => None,
         };
         let first = first.map(|fault| draft.inject(fault, at));
@@ -150,7 +155,7 @@ impl Absence {
             Absence::Deaf => Some(cut(&peers, nodes, true)),
             Absence::CutFromLeader => Some(cut(nodes, &[LEADER].into(), false)),
             Absence::StalledDisk => Some(stall(draft, nodes)),
-            Absence::Plain(kind) | Absence::Damaged(kind) => Some(draft.fault(kind, nodes)),
+            Absence::Plain(kind) => Some(draft.fault(kind, nodes)),
             _ => Some(cut(nodes, &peers, false)),
         };
         let step = match fault {
@@ -175,9 +180,6 @@ impl Absent {
     pub fn meanwhile(&self, draft: &mut Draft, served: &Cue) {
         match &self.inner {
             Some(pause) if self.absence == Absence::ResumedAlone => draft.heal(pause, served),
-            Some(stop) if self.absence == Absence::RestartedAlone => {
-                sweep_start(draft, &self.nodes, stop, served)
-            }
             // A lagging follower is back too soon for this.
             Some(failure) if matches!(self.absence, Absence::FailedDisk(_)) => {
                 draft.heal(failure, &failure.start.plus(TIME_TO_EXIT));
@@ -198,10 +200,8 @@ impl Absent {
 }
 
 fn failed_disks(draft: &Draft, nodes: &Nodes, weight: f64) -> [(Absence, f64); 3] {
-    DiskFailure::ALL.map(|failure| {
-        let interest = draft.knowledge.reactions.interest(&failure.on(nodes, None)).min(2.0);
-        let weight = draft.weight(Partition, nodes, weight * interest);
-        (Absence::FailedDisk(failure), draft.weight(failure.kind(), nodes, weight))
+    DiskFailure::weighted(draft, nodes).map(|(failure, interest)| {
+        (Absence::FailedDisk(failure), draft.weight(Partition, nodes, weight * interest.min(2.0)))
     })
 }
 

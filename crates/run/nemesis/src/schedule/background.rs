@@ -6,7 +6,7 @@ use rand::Rng;
 use results::journal::Nodes;
 
 use super::choices::Axis;
-use super::draft::{Draft, Injected, LEADER};
+use super::draft::{Draft, Injected};
 use super::knowledge::whole_milliseconds;
 
 /// Whose clock is wrong as the leader changes.
@@ -15,8 +15,6 @@ pub(super) enum Clock {
     True,
     /// The old leader's lease outlasts its followers' promise.
     LeaverBehind,
-    /// Only its monotonic clock. That runs fast after the heal, which shortens the next election.
-    LeaverSlow,
     /// The old leader expires things early, and its timestamps are later than its successor's.
     LeaverAhead,
     CarrierBehind,
@@ -34,20 +32,18 @@ pub(super) struct Failover<'a> {
     pub end: &'a Cue,
 }
 
-/// A lease matters only if the `leavers` are to `keep_running`. Unless the switch `may_wait`, nothing comes before it.
+/// A lease matters only if the `leavers` are to `keep_running`.
 pub(super) fn choose_clock(
     draft: &mut Draft,
     leavers: &Nodes,
     carriers: &Nodes,
     keep_running: bool,
-    may_wait: bool,
 ) -> Clock {
     let may_lag = keep_running && [ClockJump, ClockRate].iter().any(|kind| draft.allows(*kind, leavers));
     let values = [
-        (Clock::True, 3.0),
-        (Clock::LeaverSlow, draft.weight(ClockRate, leavers, 2.5)),
+        (Clock::True, 4.0),
         (Clock::LeaverBehind, 2.5 * f64::from(may_lag)),
-        (Clock::LeaverAhead, draft.weight(ClockJump, leavers, f64::from(may_wait))),
+        (Clock::LeaverAhead, draft.weight(ClockJump, leavers, 1.0)),
         (Clock::CarrierBehind, draft.weight(ClockJump, carriers, 1.0)),
         (Clock::CarrierAhead, draft.weight(ClockJump, carriers, 1.5)),
         (Clock::CarrierStrobed, draft.weight(ClockStrobe, carriers, 0.6)),
@@ -56,6 +52,10 @@ pub(super) fn choose_clock(
 }
 
 impl Clock {
+    pub fn stretches_a_lease(self) -> bool {
+        self == Clock::LeaverBehind
+    }
+
     /// Adds any jump that must come before the failover. Returns that, and when the failover may begin.
     pub fn prepare(
         self,
@@ -65,7 +65,7 @@ impl Clock {
         at: &Cue,
     ) -> (Option<Injected>, Cue) {
         let step = match self {
-            Clock::True | Clock::LeaverBehind | Clock::LeaverSlow => return (None, at.clone()),
+            Clock::True | Clock::LeaverBehind => return (None, at.clone()),
             Clock::LeaverAhead => set_clock(draft, ClockJump, leavers, 1, at),
             Clock::CarrierBehind => set_clock(draft, ClockJump, carriers, -1, at),
             Clock::CarrierAhead => set_clock(draft, ClockJump, carriers, 1, at),
@@ -78,14 +78,12 @@ impl Clock {
     pub fn apply(self, draft: &mut Draft, prepared: Option<Injected>, failover: &Failover) {
         let Failover { leavers, carriers, cut, elected, end } = *failover;
         prepared.inspect(|step| draft.heal(step, end));
-        let mut settings = match self {
-            // A jump stretches only the lease that is running, so it comes after the cut.
-            Clock::LeaverBehind => vec![(ClockJump, leavers, -1, end), (ClockRate, leavers, -1, end)],
-            Clock::LeaverSlow => vec![(ClockRate, leavers, -1, end)],
-            _ => return,
-        };
-        // The heal slews a fast clock back by slowing it for as long, which at a high rate all but stops the new leader.
-        if draft.plan.store.tolerates.clock_rate_percent() < 50 {
+        if !self.stretches_a_lease() {
+            return;
+        }
+        // A jump stretches only the lease that is running, so it comes after the cut.
+        let mut settings = vec![(ClockJump, leavers, -1, end), (ClockRate, leavers, -1, end)];
+        if draft.plan.store.tolerates.clock_rate_percent() < sandbox::STEEPEST_SLEW_PERCENT {
             settings.push((ClockRate, carriers, 1, elected));
         }
         for (kind, nodes, sign, until) in settings {
@@ -94,6 +92,23 @@ impl Clock {
                 draft.heal(&step, until);
             }
         }
+    }
+}
+
+/// Has the timeouts of `nodes` expire late, if the plan allows.
+pub(super) fn slow_clock(draft: &mut Draft, nodes: &Nodes, at: &Cue, until: &Cue) {
+    if draft.allows(ClockRate, nodes) {
+        let step = set_clock(draft, ClockRate, nodes, -1, at);
+        draft.heal(&step, until);
+    }
+}
+
+/// May have every clock jump back and forth, so that whatever expires by it does so between a request and its retry.
+pub(super) fn maybe_strobe(draft: &mut Draft, at: &Cue, until: &Cue) {
+    let all = draft.all();
+    if draft.allows(ClockStrobe, &all) && draft.chance(0.5) {
+        let step = set_clock(draft, ClockStrobe, &all, 1, at);
+        draft.heal(&step, until);
     }
 }
 
@@ -128,11 +143,11 @@ pub(super) fn lay_over(draft: &mut Draft, quorum: &Nodes, at: &Cue, until: &Cue)
     let everywhere = |kind, weight| (Background::Everywhere(kind), draft.weight(kind, quorum, weight));
     let on_one = |kind, weight| (Background::OnOne(kind), draft.weight(kind, &one, weight));
     let values = [
-        (Background::None, 6.0),
+        (Background::None, 9.0),
         everywhere(Delay, 1.5),
         everywhere(PacketLoss, 0.2),
         on_one(SlowDisk, 1.5),
-        on_one(ConnectionReset, 1.0),
+        on_one(ConnectionReset, 0.5),
         on_one(FaultKind::CpuStarvation, 0.3),
         (Background::ClientsReset, draft.weight(ConnectionReset, quorum, 1.0)),
     ];
@@ -142,15 +157,36 @@ pub(super) fn lay_over(draft: &mut Draft, quorum: &Nodes, at: &Cue, until: &Cue)
         Some(Background::OnOne(kind)) => mild(draft, kind, &one),
         Some(Background::ClientsReset) => clients_reset(draft, quorum),
     };
-    hold_between(draft, fault, at, until);
+    draft.hold_between(fault, at, until);
 }
 
-/// May reset connections, so that a checkpoint holds requests that are half done. Other faults would delay it.
-pub(super) fn reset_connections(draft: &mut Draft, quorum: &Nodes, at: &Cue, until: &Cue) {
-    if draft.allows(ConnectionReset, quorum) && draft.chance(0.5) {
-        let fault = clients_reset(draft, quorum);
-        hold_between(draft, fault, at, until);
+/// Lets the `quorum` serve `from` then until one of the `sources` has made a checkpoint, and returns when that is. Connections
+/// may be reset meanwhile, so that the checkpoint holds requests that are half done. Other faults would delay it.
+pub(super) fn serve_past_a_checkpoint(draft: &mut Draft, quorum: &Nodes, sources: &Nodes, from: &Cue) -> Cue {
+    let limit = draft.checkpoint_limit();
+    // A store keeps some of its log from before a checkpoint.
+    let kept = if draft.chance(0.9) {
+        draft.between(limit / 12, limit / 8)
+    } else {
+        draft.between(limit / 3, limit / 2)
+    };
+    let behind = from.plus(kept);
+    let end = draft.checkpoint(sources, &behind, limit).plus(draft.few_writes() / 2);
+    if !draft.allows(ConnectionReset, quorum) {
+        return end;
     }
+    if draft.chance(if draft.plan.workload.model.properties().redelivers { 0.8 } else { 0.15 }) {
+        let fault = clients_reset(draft, quorum);
+        draft.hold_between(fault, from, &end);
+    } else if draft.chance(0.7)
+        && let Some(begun) = draft.checkpoint_begun(sources, &behind, &end)
+    {
+        draft.inject(
+            Fault::ConnectionReset { nodes: sources.clone(), of: Connections::Peers, every: limit },
+            &begun,
+        );
+    }
+    end
 }
 
 /// Slows the links of `nodes`, so that a transfer takes several round trips, and resets it after a few of them.
@@ -158,47 +194,18 @@ pub(super) fn cut_transfers(draft: &mut Draft, nodes: &Nodes, at: &Cue, caught_u
     let by = draft.few_writes() / 4;
     let until = draft.sooner(caught_up, at, whole_milliseconds(draft.knowledge.plain_election_time()));
     if draft.allows(Delay, nodes) && draft.plan.faults.tuned_size(Delay).is_none() {
-        hold_between(draft, Fault::Delay { nodes: nodes.clone(), by }, at, &until);
+        draft.hold_between(Fault::Delay { nodes: nodes.clone(), by }, at, &until);
     }
     let every = by * draft.rng.random_range(6..=16);
-    hold_between(
-        draft,
+    draft.hold_between(
         Fault::ConnectionReset { nodes: nodes.clone(), of: Connections::Peers, every },
         at,
         &until,
     );
 }
 
-/// Resets a busy cluster's connections as often as they can come back, so that many resets meet a request in flight.
-pub(super) fn reset_often(draft: &mut Draft, at: &Cue, until: &Cue) {
-    let nodes = [LEADER].into();
-    if draft.allows(ConnectionReset, &nodes) && draft.plan.store.nodes > 1 {
-        let fault = Fault::ConnectionReset { nodes, of: Connections::Peers, every: draft.few_writes() * 2 };
-        hold_between(draft, fault, at, until);
-    }
-}
-
 fn clients_reset(draft: &mut Draft, nodes: &Nodes) -> Fault<Nodes> {
     Fault::ConnectionReset { nodes: nodes.clone(), of: Connections::Clients, every: draft.few_writes() * 2 }
-}
-
-fn hold_between(draft: &mut Draft, fault: Fault<Nodes>, at: &Cue, until: &Cue) {
-    let step = draft.inject(fault, at);
-    draft.heal(&step, until);
-    draft.set_deadline(&step, until);
-}
-
-/// Delays every packet by enough for the nemesis to cut a new leader off between two of its messages. Returns when to do
-/// that: before its first write arrives, or a few round trips into the catch-up of its followers.
-pub(super) fn slow_replication(draft: &mut Draft, at: &Cue, elected: &Cue) -> Cue {
-    let (all, by) = (draft.all(), whole_milliseconds(draft.few_writes() / 2));
-    let messages = if draft.chance(0.5) { 0 } else { draft.rng.random_range(1..=6) };
-    let end = elected.plus(by * messages);
-    if draft.allows(Delay, &all) && draft.plan.faults.tuned_size(Delay).is_none() {
-        let step = draft.inject(Fault::Delay { nodes: all, by }, at);
-        draft.heal(&step, &end.plus(by * 3));
-    }
-    end
 }
 
 /// A fault of `kind` that still lets elections succeed, unless the plan gives its size.

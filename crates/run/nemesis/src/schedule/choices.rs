@@ -37,9 +37,20 @@ pub(super) enum Axis {
     LagLength,
     /// How a node that leaves the quorum is kept out.
     Absence,
-    /// How long the last quorum serves, and how long an earlier one.
-    Service,
-    Interlude,
+    /// What the first carrier goes through, and which of its links' faults and its disk's that has.
+    Prelude,
+    LinkFault,
+    DiskFailure,
+    /// How the last absent nodes return.
+    Rejoin,
+    /// How many elections in a row are interrupted, and at which of the voter's writes.
+    Elections,
+    Vote,
+    /// Whether nodes that have just recovered are stopped again.
+    SecondRestart,
+    /// Which file is damaged, and how.
+    LogDamage,
+    CheckpointDamage,
     /// What a node that returns has to catch up from. This follows from the choices before.
     State,
     /// What happens to a node as it catches up: after a short absence, while a quorum waits for it, or after a long one.
@@ -51,6 +62,8 @@ pub(super) enum Axis {
     Crash,
     /// What happens to a node as it starts.
     Start,
+    /// The same where there is time for several faults.
+    Starts,
     /// What happens to a follower's checkpoints while it serves.
     Task,
     Clock,
@@ -63,17 +76,24 @@ pub(super) enum Axis {
 }
 
 impl Axis {
-    const ALL: [Axis; 20] = {
+    const ALL: &[Axis] = {
         use Axis::*;
-        [
+        &[
             Family,
             Switches,
             Leaver,
             Lag,
             LagLength,
             Absence,
-            Service,
-            Interlude,
+            Prelude,
+            LinkFault,
+            DiskFailure,
+            Rejoin,
+            Elections,
+            Vote,
+            SecondRestart,
+            LogDamage,
+            CheckpointDamage,
             State,
             CatchUp,
             UrgentCatchUp,
@@ -81,6 +101,7 @@ impl Axis {
             Victims,
             Crash,
             Start,
+            Starts,
             Task,
             Clock,
             Background,
@@ -93,16 +114,15 @@ impl Axis {
     fn interacts_with(self) -> &'static [Axis] {
         use Axis::*;
         match self {
-            Family | Switches | Lag | State | File | OwesExposure => &[],
-            LagLength => &[Lag],
+            Family | Switches | State | File | OwesExposure => &[],
+            Prelude | LinkFault | DiskFailure | Elections | Vote | LogDamage | CheckpointDamage | Task => &[],
+            Lag => &[LagLength],
+            LagLength | Victims | SecondRestart | Starts => &[Family],
             Leaver | CatchUp | UrgentCatchUp | Rebuild => &[State],
-            Victims => &[Family],
             Crash => &[State, Victims, LagLength],
             Start => &[Crash],
             Absence => &[Leaver, Crash],
-            Service | Interlude => &[Absence, Leaver],
-            Task => &[Service],
-            Clock => &[Absence, Service],
+            Rejoin | Clock => &[Absence],
             Background => &[State, Absence],
         }
     }
@@ -129,7 +149,7 @@ impl Tally {
     /// Counts the choice with this [`label`]. One that this version does not know is ignored.
     pub fn count(&mut self, shard: usize, label: &str) {
         let Some((name, _)) = label.split_once('=') else { return };
-        let Some(axis) = Axis::ALL.into_iter().find(|axis| format!("{axis:?}") == name) else { return };
+        let Some(axis) = Axis::ALL.iter().copied().find(|axis| format!("{axis:?}") == name) else { return };
         for (combination, _) in self.combinations(shard, axis, label.to_owned()) {
             let uses = self.uses.entry(combination).or_default();
             *uses = uses.saturating_add(1);

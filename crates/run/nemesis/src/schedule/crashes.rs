@@ -9,6 +9,7 @@ use plan::{Cue, Fault, FaultKind};
 use results::journal::Nodes;
 
 use super::choices::Axis;
+use super::damage::{self, Files};
 use super::disk_failures::DiskFailure;
 use super::draft::{Draft, Injected};
 use super::interruptions::{Activity, crash_in};
@@ -19,8 +20,9 @@ const STALL: Duration = Duration::from_secs(3600);
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Crash {
     None,
-    /// A kill, a power loss or damage to the disk, with nothing before it.
+    /// A kill or a power loss, with nothing before it.
     Plain(FaultKind),
+    Damaged,
     /// A crash point in the saving of a write.
     InARequest,
     AfterStalledSync,
@@ -37,8 +39,8 @@ pub(super) struct Prepared {
 }
 
 impl Crash {
-    /// `none` is the weight of no crash at all, where the others add up to about 10. Those that damage the disk are
-    /// chosen only `with_damage`.
+    /// `none` is the weight of no crash at all, where the others add up to about 10. The disk is damaged only
+    /// `with_damage`.
     pub fn choose(draft: &mut Draft, victims: &Nodes, none: f64, with_damage: bool) -> Option<Crash> {
         let stop = hardest_stop(draft, victims);
         let before_a_stop =
@@ -51,15 +53,10 @@ impl Crash {
             (Crash::InARequest, draft.weight(FaultKind::CrashPoint, victims, 1.5)),
             (Crash::AfterStalledSync, before_a_stop(FaultKind::SlowDisk, 2.6)),
         ];
-        values.extend(DiskFailure::ALL.map(|failure| {
-            let interest = draft.knowledge.reactions.interest(&failure.on(victims, None));
-            (Crash::AfterDiskFailure(failure), before_a_stop(failure.kind(), interest))
+        values.extend(DiskFailure::weighted(draft, victims).map(|(failure, interest)| {
+            (Crash::AfterDiskFailure(failure), before_a_stop(failure.kind(), 1.4 * interest))
         }));
-        values.extend(
-            damage_kinds()
-                .filter(|_| with_damage)
-                .map(|kind| plain(kind, if kind == FaultKind::Wipe { 1.0 } else { 0.7 })),
-        );
+        values.push((Crash::Damaged, 1.5 * f64::from(with_damage && damage::is_allowed(draft, victims))));
         let crash = draft.choose(Axis::Crash, values)?;
         if let Crash::Plain(kind) = crash {
             draft.count_damage(kind, victims);
@@ -67,16 +64,11 @@ impl Crash {
         Some(crash)
     }
 
-    pub fn damages_disk(self) -> bool {
-        matches!(self, Crash::Plain(kind) if kind.damages_disk())
-    }
-
     pub fn prepare(self, draft: &mut Draft, victims: &Nodes, at: &Cue) -> Prepared {
         let fault = match self {
-            Crash::None | Crash::Plain(_) | Crash::InARequest => None,
+            Crash::None | Crash::Plain(_) | Crash::Damaged | Crash::InARequest => None,
             Crash::AfterStalledSync => Some(stall(draft, victims)),
-            // One failure lets a store that retries go on as if nothing were lost.
-            Crash::AfterDiskFailure(failure) => Some(failure.on(victims, draft.chance(0.75).then_some(1))),
+            Crash::AfterDiskFailure(failure) => Some(failure.draw(draft, victims)),
         };
         // A write that failed or was cut short does its harm when more are appended after it.
         let is_brief =
@@ -101,6 +93,7 @@ impl Prepared {
         let kind = match self.crash {
             Crash::None => return None,
             Crash::InARequest => return Some(crash_in(draft, Activity::Request, &self.victims, at)),
+            Crash::Damaged => return damage::inflict(draft, &self.victims, Files::Logs, at),
             Crash::Plain(kind) => kind,
             _ => hardest_stop(draft, &self.victims)?,
         };
@@ -108,10 +101,6 @@ impl Prepared {
         self.disk_fault.inspect(|step| draft.heal(step, &stop.start));
         Some(stop)
     }
-}
-
-pub(super) fn damage_kinds() -> impl Iterator<Item = FaultKind> {
-    FaultKind::ALL.iter().copied().filter(|kind| kind.damages_disk())
 }
 
 /// A power loss if the plan allows one, or else a kill.

@@ -10,14 +10,18 @@ use std::time::Duration;
 use plan::{DiskOperation, Fault, FaultKind};
 use results::journal::{Episode, Injection, Nodes};
 
+use super::draft::Draft;
 use crate::supervise::watchdog::HAD_STOPPED;
 
 /// By how much a failure's weight is multiplied once a store has mostly outlived it, or has mostly stopped at it.
 /// One that is slow to exit sometimes seems to outlive it.
 const OUTLIVED: f64 = 5.0;
-const STOPPED: f64 = 0.2;
+const STOPPED: f64 = 0.35;
 /// A store may answer its clients before it exits, so a shorter failure can't show that it was outlived.
 pub(super) const TIME_TO_EXIT: Duration = Duration::from_millis(300);
+
+/// How a pattern begins that only narrows a [`DiskFailure`] to one file.
+const ANY_OPERATION: &str = "* ";
 
 /// A failure of whichever request comes next.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,14 +32,31 @@ pub(super) enum DiskFailure {
 }
 
 impl DiskFailure {
-    pub const ALL: [DiskFailure; 3] = [DiskFailure::Sync, DiskFailure::Write, DiskFailure::Full];
-
     pub fn kind(self) -> FaultKind {
         if self == DiskFailure::Full { FaultKind::DiskFull } else { FaultKind::DiskError }
     }
 
+    /// Each failure with how much it is worth trying on `nodes`, which is 0 if the plan rules it out.
+    pub fn weighted(draft: &Draft, nodes: &Nodes) -> [(DiskFailure, f64); 3] {
+        [DiskFailure::Sync, DiskFailure::Write, DiskFailure::Full].map(|failure| {
+            let interest = draft.knowledge.reactions.interest(&failure.on(nodes, None));
+            (failure, draft.weight(failure.kind(), nodes, interest))
+        })
+    }
+
+    /// Mostly one request fails, which lets a store that retries go on as if nothing were lost. Mostly it is one for the log.
+    pub fn draw(self, draft: &mut Draft, nodes: &Nodes) -> Fault<Nodes> {
+        let mut fault = self.on(nodes, draft.chance(0.75).then_some(1));
+        if let Fault::DiskError { at, .. } = &mut fault
+            && draft.chance(0.6)
+        {
+            at.extend(draft.knowledge.logs().iter().map(|file| format!("{ANY_OPERATION}{file}")));
+        }
+        fault
+    }
+
     /// An error fails `count` requests, or else all.
-    pub fn on(self, nodes: &Nodes, count: Option<u32>) -> Fault<Nodes> {
+    fn on(self, nodes: &Nodes, count: Option<u32>) -> Fault<Nodes> {
         let error = |operation| Fault::DiskError { nodes: nodes.clone(), operation, count, at: Vec::new() };
         match self {
             DiskFailure::Sync => error(DiskOperation::Sync),
@@ -48,7 +69,8 @@ impl DiskFailure {
 /// The operation that fails, with its patterns. `None` for a full disk.
 type Failed = Option<(DiskOperation, Vec<String>)>;
 
-/// For each failure that a store has met, how many more times it was still running at the heal than not.
+/// For each failure that a store has met, twice the times that it was still running at the heal, less the other times. It may
+/// mishandle a failure in only one role, or only one file.
 #[derive(Default)]
 pub(super) struct Reactions(BTreeMap<Failed, i32>);
 
@@ -61,7 +83,7 @@ impl Reactions {
                 failure.window.is_some_and(|window| window.until.since(window.from) >= TIME_TO_EXIT)
                     && !episode.faults.iter().any(|other| stops_during(other, failure));
             if had_stopped || had_time {
-                *self.0.entry(failed(&failure.fault)).or_default() += if had_stopped { -1 } else { 1 };
+                *self.0.entry(failed(&failure.fault)).or_default() += if had_stopped { -1 } else { 2 };
             }
         }
     }
@@ -74,17 +96,15 @@ impl Reactions {
     /// The same for read errors as a whole.
     pub fn interest_in_reads(&self) -> f64 {
         let mut outlived = self.0.iter().filter(|(_, lead)| **lead > 0);
-        if outlived.any(|(failed, _)| matches!(failed, Some((DiskOperation::Read, _)))) {
-            OUTLIVED
-        } else {
-            1.0
-        }
+        if outlived.any(|(failed, _)| matches!(failed, Some((DiskOperation::Read, _)))) { 2.0 } else { 1.0 }
     }
 }
 
 fn failed(failure: &Fault<Nodes>) -> Failed {
     match failure {
-        Fault::DiskError { operation, at, .. } => Some((*operation, at.clone())),
+        Fault::DiskError { operation, at, .. } => {
+            Some((*operation, at.iter().filter(|it| !it.starts_with(ANY_OPERATION)).cloned().collect()))
+        }
         _ => None,
     }
 }

@@ -1,7 +1,7 @@
 //! A script that is being drawn.
 //!
 //! Its faults fall on slots, which become roles. Slot 0 is the leader of one shard, and the others are that shard's
-//! followers. Slot 1 is the one that the last episode kept out.
+//! followers.
 
 use std::fmt::Debug;
 use std::time::Duration;
@@ -15,9 +15,12 @@ use results::journal::Nodes;
 
 use super::choices::{Axis, Tally, label};
 use super::knowledge::{ELECTION, Knowledge, whole_milliseconds};
+use super::rare_steps::await_rare_steps;
 use crate::faults;
 
 pub(super) const LEADER: NodeId = NodeId(0);
+/// The follower that the last episode kept out.
+pub(super) const VICTIM: NodeId = NodeId(1);
 /// How much likelier a kind is to be picked while the run has yet to confirm it.
 const UNCONFIRMED_BOOST: f64 = 4.0;
 /// How long a few requests would take at one a second.
@@ -37,6 +40,8 @@ pub(super) struct Draft<'a> {
     replicas: u16,
     /// Whether the adapter says who leads, so that a step can wait for an election.
     pub names_leader: bool,
+    /// How much too fast every clock may run throughout the episode.
+    pub haste_percent: Option<u8>,
     damaged: Nodes,
     script: Script,
 }
@@ -70,9 +75,16 @@ impl<'a> Draft<'a> {
             shard,
             replicas,
             names_leader,
+            haste_percent: None,
             damaged: Nodes::new(),
             script,
         }
+    }
+
+    /// Adds the steps that last for the whole episode. Call it last.
+    pub fn end_at(&mut self, end: &Cue) {
+        await_rare_steps(self, end);
+        self.hasten_until(end);
     }
 
     /// `None` if no step was drawn.
@@ -167,8 +179,8 @@ impl<'a> Draft<'a> {
 
     /// Enough for clients to find a new leader, and to read what it holds.
     pub fn moment(&mut self) -> Duration {
-        let least = Duration::from_millis(150).max(self.knowledge.plain_election_time() / 4);
-        self.between(least, least * 2)
+        let least = Duration::from_millis(180).max(self.knowledge.plain_election_time() / 4);
+        self.between(least, least * 3 / 2)
     }
 
     /// Enough for every timeout, and for a node that is left out to fall far behind.
@@ -290,6 +302,23 @@ impl<'a> Draft<'a> {
         step
     }
 
+    /// Keeps `fault` in force between two cues, unless the second comes first.
+    pub fn hold_between(&mut self, fault: Fault<Nodes>, at: &Cue, until: &Cue) {
+        let step = self.inject(fault, at);
+        self.heal(&step, until);
+        self.set_deadline(&step, until);
+    }
+
+    /// For each step of `kind` on `node`, when it is injected and when it has been healed.
+    pub fn spans_of(&self, kind: FaultKind, node: NodeId) -> Vec<(Cue, Cue)> {
+        let is_such = |step: &&Step| {
+            step.fault.kind() == kind
+                && step.fault.groups().iter().any(|names| names.0.contains(&name_of(node)))
+        };
+        let span = |step: &Step| Some((step.at.clone(), Anchor::End(step.name.clone()?).into()));
+        self.script.steps.iter().filter(is_such).filter_map(span).collect()
+    }
+
     /// Draws a fault of `kind` on `victims`, and [holds](Self::hold) it.
     pub fn apply(&mut self, kind: FaultKind, victims: &Nodes, at: &Cue, length: Duration) -> Injected {
         let fault = self.fault(kind, victims);
@@ -329,6 +358,34 @@ impl<'a> Draft<'a> {
         )
     }
 
+    /// When one of `nodes` begins a checkpoint, or else at the `deadline`.
+    pub fn checkpoint_begun(&mut self, nodes: &Nodes, from: &Cue, deadline: &Cue) -> Option<Cue> {
+        let matches = Some(self.knowledge.task_events(&["create "])).filter(|kinds| !kinds.is_empty())?;
+        let on = Occurrence::Node { nodes: self.names(nodes), matches, nth: 1, hold: false };
+        let (within, deadline) = (self.checkpoint_limit(), Some(deadline.clone()));
+        Some(self.add_event("task", Event { on, from: from.clone(), within, deadline }))
+    }
+
+    /// When one of `nodes` has written to a file, or else after `limit`.
+    pub fn file_written(&mut self, nodes: &Nodes, from: &Cue, limit: Duration) -> Cue {
+        if self.knowledge.written_files().next().is_none() {
+            return from.plus(limit);
+        }
+        let (nodes, matches) = (self.names(nodes), vec!["write *".to_owned()]);
+        self.event("file", Occurrence::Node { nodes, matches, nth: 1, hold: false }, from, limit)
+    }
+
+    /// When `nodes` have elected a leader, and when that has acknowledged a write. A correct store `may_be_stuck` instead.
+    pub fn takeover(&mut self, nodes: &Nodes, from: &Cue, may_be_stuck: bool) -> (Cue, Cue) {
+        let elected = match (self.names_leader, may_be_stuck) {
+            (false, _) => self.quorum_served(from),
+            (true, true) => self.leader_if_any(nodes, from),
+            (true, false) => self.leader_among(nodes, from),
+        };
+        let served = if self.names_leader { self.write_served(&elected) } else { elected.clone() };
+        (elected, served)
+    }
+
     /// When one of `nodes` leads.
     pub fn leader_among(&mut self, nodes: &Nodes, from: &Cue) -> Cue {
         self.event(
@@ -340,9 +397,9 @@ impl<'a> Draft<'a> {
     }
 
     /// The same where a correct store may rightly elect none of them, so the wait is shorter.
-    pub fn leader_if_any(&mut self, nodes: &Nodes, from: &Cue) -> Cue {
+    fn leader_if_any(&mut self, nodes: &Nodes, from: &Cue) -> Cue {
         let limit =
-            whole_milliseconds(self.knowledge.plain_election_time() * 3 / 2).min(self.plan.store.ready.heal);
+            whole_milliseconds(self.knowledge.plain_election_time() * 7 / 4).min(self.plan.store.ready.heal);
         self.event("any-election", Occurrence::LeaderAmong(self.names(nodes)), from, limit)
     }
 
@@ -363,6 +420,11 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// When the store has acknowledged a write, although faults may prevent that for up to `limit`.
+    pub fn write_within(&mut self, from: &Cue, limit: Duration) -> Cue {
+        self.event("write", Occurrence::Write, from, limit)
+    }
+
     /// When every node serves again. No step may be keeping one out.
     pub fn ready(&mut self, from: &Cue) -> Cue {
         let limit = self.knowledge.election_limit(self.plan) + self.knowledge.start_time() * 2;
@@ -378,8 +440,12 @@ impl<'a> Draft<'a> {
     }
 
     fn event(&mut self, name: &str, on: Occurrence, from: &Cue, within: Duration) -> Cue {
+        self.add_event(name, Event { on, from: from.clone(), within, deadline: None })
+    }
+
+    fn add_event(&mut self, name: &str, event: Event) -> Cue {
         let name = format!("{name}-{}", self.script.events.len() + 1);
-        self.script.events.insert(name.clone(), Event { on, from: from.clone(), within, deadline: None });
+        self.script.events.insert(name.clone(), event);
         Anchor::Event(name).into()
     }
 }

@@ -9,11 +9,13 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use results::journal::Nodes;
 
 use super::absence::Absence;
-use super::background::{mild, reset_often};
+use super::background::mild;
 use super::choices::Axis;
-use super::crashes::Crash;
+use super::crashes::{Crash, hardest_stop};
 use super::draft::{Draft, LEADER};
-use super::interruptions::{Activity, crash_repeatedly, disturb_start, sweep_checkpoint, sweep_start};
+use super::failovers::{self, conclude, followers_with_a_quorum};
+use super::interruptions::{Activity, crash_repeatedly, disturb_start, sweep_start, tear_a_write};
+use super::rejoin::Rejoin;
 use super::rotation::quorum_rotation;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -21,9 +23,15 @@ pub(super) enum Family {
     /// Only a run's first episode, which measures how long an election takes.
     Failover,
     QuorumRotation,
+    /// A rotation that has the last episode's victim lead. It comes whenever that is owed, and so has no share.
+    Exposure,
+    DamagedCarrier,
+    InterruptedElection,
+    InterruptedCatchUp,
+    InterruptedCheckpoint,
+    LostQuorum,
     EachReplicaAlone,
     Restart,
-    InterruptedCheckpoint,
     DegradedService,
     DisturbedMaintenance,
     RandomOverlap,
@@ -31,23 +39,31 @@ pub(super) enum Family {
 
 impl Family {
     /// Each family's share of the episodes, relative to the others that the plan and the store allow.
-    pub const WEIGHTS: [(Family, f64); 7] = [
-        (Family::QuorumRotation, 20.0),
+    pub const WEIGHTS: [(Family, f64); 11] = [
+        (Family::QuorumRotation, 5.0),
+        (Family::DamagedCarrier, 3.2),
+        (Family::InterruptedElection, 2.0),
+        (Family::InterruptedCatchUp, 1.5),
+        (Family::InterruptedCheckpoint, 2.0),
+        (Family::LostQuorum, 0.9),
         (Family::EachReplicaAlone, 6.0),
-        (Family::Restart, 7.0),
-        (Family::InterruptedCheckpoint, 3.0),
-        (Family::DegradedService, 2.0),
+        (Family::Restart, 5.5),
+        (Family::DegradedService, 1.7),
         (Family::DisturbedMaintenance, 6.0),
-        (Family::RandomOverlap, 0.5),
+        (Family::RandomOverlap, 0.4),
     ];
 
     pub fn name(self) -> &'static str {
         match self {
             Family::Failover => "failover",
-            Family::QuorumRotation => "quorum rotation",
+            Family::QuorumRotation | Family::Exposure => "quorum rotation",
+            Family::DamagedCarrier => "damaged carrier",
+            Family::InterruptedElection => "interrupted election",
+            Family::InterruptedCatchUp => "interrupted catch-up",
+            Family::InterruptedCheckpoint => "interrupted checkpoint",
+            Family::LostQuorum => "lost quorum",
             Family::EachReplicaAlone => "each replica alone",
             Family::Restart => "restart",
-            Family::InterruptedCheckpoint => "interrupted checkpoint",
             Family::DegradedService => "degraded service",
             Family::DisturbedMaintenance => "disturbed maintenance",
             Family::RandomOverlap => "random overlap",
@@ -58,10 +74,14 @@ impl Family {
     pub fn draw(self, draft: &mut Draft) -> Option<()> {
         match draft.note(Axis::Family, self) {
             Family::Failover => failover(draft),
-            Family::QuorumRotation => quorum_rotation(draft),
+            Family::QuorumRotation | Family::Exposure => quorum_rotation(draft),
+            Family::DamagedCarrier => failovers::damaged_carrier(draft),
+            Family::InterruptedElection => failovers::interrupted_election(draft),
+            Family::InterruptedCatchUp => failovers::interrupted_catch_up(draft),
+            Family::InterruptedCheckpoint => failovers::interrupted_checkpoint(draft),
+            Family::LostQuorum => failovers::lost_quorum(draft),
             Family::EachReplicaAlone => each_replica_alone(draft),
             Family::Restart => restart(draft),
-            Family::InterruptedCheckpoint => interrupted_checkpoint(draft),
             Family::DegradedService => degraded_service(draft),
             Family::DisturbedMaintenance if draft.chance(0.6) => interrupted_actions(draft),
             Family::DisturbedMaintenance => disturbed_action(draft),
@@ -70,15 +90,11 @@ impl Family {
     }
 }
 
-/// The plainest ways to keep nodes out.
-fn plain_absence(draft: &mut Draft, nodes: &Nodes) -> Option<Absence> {
-    let kinds = [FaultKind::Partition, FaultKind::Kill, FaultKind::Pause].map(|kind| (kind, 1.0));
-    draft.pick(&kinds, nodes).map(Absence::Plain)
-}
-
+/// Every run begins with this, so its kinds are equally likely.
 fn failover(draft: &mut Draft) -> Option<()> {
     let (leader, followers) = ([LEADER].into(), Some(draft.followers()).filter(|nodes| !nodes.is_empty())?);
-    let absent = plain_absence(draft, &leader)?.begin(draft, &leader, &Cue::default());
+    let kinds = [FaultKind::Partition, FaultKind::Kill, FaultKind::Pause].map(|kind| (kind, 1.0));
+    let absent = Absence::Plain(draft.pick(&kinds, &leader)?).begin(draft, &leader, &Cue::default());
     let end = draft.leader_among(&followers, &absent.start).plus(draft.moment());
     absent.end(draft, &end);
     Some(())
@@ -89,28 +105,35 @@ fn failover(draft: &mut Draft) -> Option<()> {
 fn each_replica_alone(draft: &mut Draft) -> Option<()> {
     let (hold, leader) = (draft.plan.faults.hold, [LEADER].into());
     let follower = Some(draft.followers()).filter(|followers| followers.len() == 1)?;
-    let lagging = plain_absence(draft, &follower)?.begin(draft, &follower, &Cue::default());
+    let lagging = Absence::plain(draft, &follower)?.begin(draft, &follower, &Cue::default());
     let switch = lagging.start.plus(draft.between(hold.least, hold.most));
-    let deposed = plain_absence(draft, &leader)?.begin(draft, &leader, &switch);
+    let deposed = Absence::plain(draft, &leader)?.begin(draft, &leader, &switch);
     lagging.end(draft, &deposed.start);
     let end = deposed.start.plus(draft.between(hold.least, hold.most));
     deposed.end(draft, &end);
     Some(())
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Restarted {
+    /// The leader is back before it can be replaced, and may have less than it has sent.
     Leader,
     Every,
+    /// The followers start without their leader, which may have saved more than they did.
+    EveryWithTheLeaderLate,
 }
 
-/// Crashes nodes and keeps none out: all the replicas, so that no healthy copy can cover for the others, or the leader,
-/// which is back before it can be replaced, and may have less than it has sent.
+/// Crashes the leader, or so many replicas that no healthy copy can cover for them.
 fn restart(draft: &mut Draft) -> Option<()> {
-    let victims = match draft.choose(Axis::Victims, [(Restarted::Leader, 1.2), (Restarted::Every, 1.0)])? {
-        Restarted::Leader => [LEADER].into(),
-        Restarted::Every => draft.all(),
-    };
+    let leader = Nodes::from([LEADER]);
+    let may_be_late = followers_with_a_quorum(draft).is_some() && draft.allows(FaultKind::Partition, &leader);
+    let values = [
+        (Restarted::Leader, 2.2),
+        (Restarted::Every, 2.4),
+        (Restarted::EveryWithTheLeaderLate, 2.0 * f64::from(may_be_late)),
+    ];
+    let restarted = draft.choose(Axis::Victims, values)?;
+    let victims = if restarted == Restarted::Leader { leader.clone() } else { draft.all() };
     let is_owed = |kind: &FaultKind| {
         let nodes = draft.plan.store.nodes;
         victims.len() == usize::from(nodes)
@@ -124,20 +147,29 @@ fn restart(draft: &mut Draft) -> Option<()> {
     let prepared = crash.prepare(draft, &victims, &Cue::default());
     let due = prepared.due.clone();
     let stop = prepared.strike(draft, &due)?;
-    if !crash.damages_disk() {
-        let served = draft.quorum_served(&stop.end);
-        let disturb = if victims == draft.all() && draft.chance(0.75) { sweep_start } else { disturb_start };
-        disturb(draft, &victims, &stop, &served);
+    let is_whole = victims == draft.all() && crash != Crash::Damaged;
+    let started = if is_whole { sweep_start(draft, &victims, &stop) } else { stop.end.clone() };
+    if restarted == Restarted::EveryWithTheLeaderLate {
+        let absent = Absence::Plain(FaultKind::Partition).begin(draft, &leader, &stop.start);
+        conclude(draft, &absent, &started, crash == Crash::Damaged, Rejoin::Plain);
+        return Some(());
     }
-    Some(())
-}
 
-/// Interrupts a checkpoint on every follower, so whichever leads next shows the harm. The wait for one begins with resets.
-fn interrupted_checkpoint(draft: &mut Draft) -> Option<()> {
-    let victims = Some(draft.followers()).filter(|nodes| !nodes.is_empty()).unwrap_or(draft.all());
-    sweep_checkpoint(draft, &victims, &Cue::default())?;
-    let until = Cue::default().plus(draft.moment() * 3);
-    reset_often(draft, &Cue::default(), &until);
+    // What a recovery has left wrong on the disk shows at the next.
+    let again = hardest_stop(draft, &victims).filter(|_| is_whole);
+    let again =
+        again.filter(|_| draft.choose(Axis::SecondRestart, [(false, 1.0), (true, 1.2)]) == Some(true));
+    let mut served = draft.quorum_served(&started);
+    if let Some(kind) = again {
+        let stop = match draft.allows(FaultKind::CrashPoint, &victims) && draft.chance(0.5) {
+            true => tear_a_write(draft, &victims, &served),
+            false => draft.apply(kind, &victims, &served, Duration::ZERO),
+        };
+        served = draft.quorum_served(&stop.end);
+    } else if !is_whole && crash != Crash::Damaged {
+        disturb_start(draft, &victims, &stop, &served);
+    }
+    draft.end_at(&served);
     Some(())
 }
 
@@ -154,7 +186,8 @@ fn degraded_service(draft: &mut Draft) -> Option<()> {
         let victims = draft.any_target();
         let Some(kind) = draft.pick(&kinds, &victims) else { continue };
         kinds.retain(|(other, _)| *other != kind && !other.conflicts_with(kind));
-        let fault = if draft.chance(0.5) { mild(draft, kind, &victims) } else { draft.fault(kind, &victims) };
+        let fault =
+            if draft.chance(0.75) { mild(draft, kind, &victims) } else { draft.fault(kind, &victims) };
         let at = Cue::default().plus(draft.instant());
         let step = draft.inject(fault, &at);
         draft.heal(&step, &end);
@@ -178,7 +211,7 @@ fn disturbed_action(draft: &mut Draft) -> Option<()> {
         let others = draft.any_target();
         let at =
             if draft.chance(0.3) { Cue::default() } else { action.start.plus(draft.any_time([2, 2, 0])) };
-        if let Some(absence) = plain_absence(draft, &others) {
+        if let Some(absence) = Absence::plain(draft, &others) {
             let absent = absence.begin(draft, &others, &at);
             let end = absent.start.plus(draft.any_time([0, 3, 2]));
             absent.end(draft, &end);
@@ -198,7 +231,7 @@ fn interrupted_actions(draft: &mut Draft) -> Option<()> {
         match draft.pick(&kinds, &victim)? {
             FaultKind::CrashPoint => {
                 let deadline = action.end.plus(draft.instant());
-                crash_repeatedly(draft, Activity::Action, &victim, &now, &deadline);
+                crash_repeatedly(draft, Activity::Action, &victim, &now, Some(&deadline));
             }
             kind => {
                 let at = now.plus(draft.any_time([1, 1, 0]));

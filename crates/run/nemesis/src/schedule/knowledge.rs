@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::{FaultKind, Plan, Role, Script};
+use plan::{Fault, FaultKind, Plan, Role, Script};
 use results::journal::{Ending, Episode};
+use sandbox::STEEPEST_SLEW_PERCENT;
 
 use super::choices::Tally;
 use super::disk_failures::Reactions;
+use super::families::Family;
 use super::learned::Learned;
+use super::rare_steps::RareSteps;
 
 /// The name of a wait for a leader that a correct store should elect.
 pub(super) const ELECTION: &str = "election";
@@ -28,12 +31,14 @@ pub(super) struct Knowledge {
     first_election: Option<Duration>,
     longest_election: Option<Duration>,
     has_awaited_election: bool,
+    has_hastened: bool,
     /// From a restart that was the last step of its episode until the store was ready.
     restarts: Vec<Duration>,
     /// For each kind that has been confirmed, the most nodes that one fault of it fell on.
     confirmed: BTreeMap<FaultKind, usize>,
     pub choices: Tally,
     pub reactions: Reactions,
+    pub rare_steps: RareSteps,
     /// By shard, the role of the node that its last episode harmed most.
     last_victims: BTreeMap<usize, Role>,
     /// By shard.
@@ -79,11 +84,15 @@ impl Knowledge {
             self.choices.count_all(&episode.script);
         }
         self.reactions.observe(episode);
+        self.rare_steps.observe(episode);
         let shard = episode.script.shard.unwrap_or_default();
         *self.episodes.entry(shard).or_default() += u32::from(episode.stands());
         let victim = if episode.faults.iter().any(|injection| injection.fault.kind().damages_disk()) {
             Role::Damaged
-        } else if episode.leader_changes.iter().any(|change| change.shard == shard) {
+        } else if episode.leader_changes.iter().any(|change| change.shard == shard)
+            // No survey may have seen the winner of such an election.
+            && episode.name != Family::InterruptedElection.name()
+        {
             Role::PreviousLeader
         } else {
             Role::Lagging
@@ -95,6 +104,7 @@ impl Knowledge {
         }
         for step in &episode.script.steps {
             *self.steps.entry(step.fault.kind()).or_default() += 1;
+            self.has_hastened |= matches!(step.fault, Fault::ClockRate { percent, .. } if percent > STEEPEST_SLEW_PERCENT.into());
         }
     }
 
@@ -140,6 +150,33 @@ impl Knowledge {
         self.events.iter().filter_map(|kind| kind.strip_prefix("write "))
     }
 
+    /// The files that a node has between two tasks, by the names that they end up with. A runtime keeps files in /tmp and the
+    /// like, and a store that has a data directory seldom recovers from them.
+    pub fn kept_files(&self) -> BTreeSet<&str> {
+        let renames = self.events.iter().filter_map(|kind| kind.strip_prefix("rename ")?.split_once(' '));
+        let renames: BTreeMap<&str, &str> = renames.filter(|(from, _)| !self.is_routine_file(from)).collect();
+        let mut files: BTreeSet<&str> =
+            self.written_files().map(|file| renames.get(file).copied().unwrap_or(file)).collect();
+        if files.iter().any(|file| !file.starts_with('/')) {
+            files.retain(|file| !file.starts_with('/'));
+        }
+        files
+    }
+
+    pub fn is_routine_file(&self, file: &str) -> bool {
+        self.routine_events.iter().any(|kind| kind.strip_prefix("write ") == Some(file))
+    }
+
+    /// The files to which the store probably appends each request.
+    pub fn logs(&self) -> Vec<&str> {
+        let mut files =
+            Vec::from_iter(self.kept_files().into_iter().filter(|file| self.is_routine_file(file)));
+        if files.iter().any(|file| file.contains('#')) {
+            files.retain(|file| file.contains('#'));
+        }
+        files
+    }
+
     pub fn has_confirmed(&self, kind: FaultKind) -> bool {
         self.confirmed.contains_key(&kind)
     }
@@ -169,8 +206,20 @@ impl Knowledge {
         self.first_election.unwrap_or(median).clamp(median * 2 / 3, median)
     }
 
+    /// The same on true clocks, which the first election had. [Fast ones](super::fast_clocks) may nearly halve the median.
+    pub fn unhastened_election_time(&self) -> Duration {
+        let median = self.election_time();
+        self.first_election
+            .filter(|_| self.has_hastened)
+            .map_or(self.plain_election_time(), |first| first.clamp(median, median * 2))
+    }
+
     pub fn likely_length(&self, script: &Script) -> Duration {
-        let elections = script.events.values().filter(|event| event.on.nodes().is_some()).count();
+        let elections = script
+            .events
+            .values()
+            .filter(|event| event.on.nodes().is_some() && event.deadline.is_none())
+            .count();
         script.length() + self.election_time() * elections as u32
     }
 
@@ -191,7 +240,7 @@ impl Knowledge {
     pub fn election_limit(&self, plan: &Plan) -> Duration {
         let limit = match self.needs_calibration() {
             true => CALIBRATION_LIMIT.min(plan.workload.duration / 4),
-            false => self.election_time() * 2 + Duration::from_millis(150),
+            false => self.election_time() * 2 + Duration::from_millis(300),
         };
         whole_milliseconds(limit.min(plan.store.ready.heal))
     }

@@ -9,7 +9,8 @@
 //! | The *returner* | Must catch up before any write succeeds | Truncation, snapshots, votes for a stale node |
 //!
 //! The returner is the next switch's carrier. Harm to one replica shows only when that replica serves, and so each node
-//! leads straight after it has caught up. The last leaver returns to a whole cluster, and is the next episode's first carrier.
+//! leads straight after it has caught up. The first carrier is harmed by a [prelude](super::preludes), or else by the last
+//! episode's [ending](super::rejoin).
 
 use history::NodeId;
 use plan::{Cue, FaultKind};
@@ -19,8 +20,10 @@ use super::absence::{Absence, Absent, Notice};
 use super::background::{self, Failover};
 use super::choices::Axis;
 use super::crashes::{Crash, hardest_stop};
-use super::draft::{Draft, LEADER};
-use super::interruptions::{Activity, disturb_catch_up, disturb_start, disturb_tasks};
+use super::draft::{Draft, LEADER, VICTIM};
+use super::interruptions::{disturb_catch_up, disturb_start, disturb_tasks};
+use super::preludes::Prelude;
+use super::rejoin::{Rejoin, State};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Leaver {
@@ -35,155 +38,102 @@ enum Victims {
     All,
 }
 
-/// How long a quorum serves.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-enum Service {
-    /// No write is waited for. A new leader has then replicated little or nothing.
+/// For how long the first quorum's followers are left out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum LagLength {
+    /// No write is waited for. A store that needs every replica has then sent some writes to only some, and has yet to give up
+    /// on the rest.
     None,
     FewWrites,
-    /// Long enough for clients to read what the leader holds.
-    Moment,
-    /// Long enough for a checkpoint, after which those who are out need a snapshot.
+    /// Until a checkpoint, after which they need a snapshot.
     Long,
-    Longest,
 }
 
-/// What a node that returns has to catch up from.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum State {
-    Behind,
-    FarBehind,
-    /// It led, and so has writes that it must give up.
-    Deposed,
-    DeposedAndFarBehind,
-    Damaged,
-}
-
-struct Quorum {
+pub(super) struct Quorum {
     /// Its likely leader first, and the node that joined it last at the end.
-    members: Vec<NodeId>,
-    absent: Absent,
-    leaver: Leaver,
-    service: Service,
-    /// When its service is over.
-    end: Cue,
-    /// Whether the store may rightly be waiting for the absent nodes.
-    may_be_stuck: bool,
+    pub members: Vec<NodeId>,
+    pub absent: Absent,
+    /// What the absent nodes will have to catch up from.
+    pub state: State,
+    /// When the quorum has done its part, and may be replaced.
+    pub end: Cue,
 }
 
 impl Quorum {
-    fn ends_at_election(&self) -> bool {
-        self.service == Service::None && self.leaver == Leaver::Leader
+    /// The members that make way for the absent nodes, and those that stay. The first `spared` members stay.
+    pub fn leavers_and_carriers(&self, spared: usize) -> (Nodes, Nodes) {
+        let leavers: Nodes =
+            self.members.iter().copied().skip(spared).take(self.absent.nodes.len()).collect();
+        let carriers = &self.members.iter().copied().collect() - &leavers;
+        (leavers, carriers)
     }
 }
 
 pub(super) fn quorum_rotation(draft: &mut Draft) -> Option<()> {
-    let mut quorum = first_quorum(draft)?;
-    let switches = match quorum.service {
+    let prelude = if draft.owes_exposure() { Prelude::None } else { Prelude::choose(draft)? };
+    let now = prelude.draw(draft)?;
+    let (length, switches) = match prelude {
         // The second switch is what has the lagging nodes lead.
-        Service::Long => 2,
-        _ if draft.owes_exposure() => 1,
-        _ => draft.choose(Axis::Switches, [(1, 4.0), (2, 4.0), (3, 0.8)])?,
-    };
-    for left in (0..switches).rev() {
-        // Nobody knows who leads after an election that was cut short, so no further switch can be planned.
-        let is_last = left == 0 || quorum.ends_at_election();
-        quorum = switch(draft, quorum, is_last)?;
-        if is_last {
-            break;
+        Prelude::LongLag => (draft.note(Axis::LagLength, LagLength::Long), 2),
+        _ => {
+            let lengths = [(LagLength::None, 1.5), (LagLength::FewWrites, 7.0)];
+            let length = draft.choose(Axis::LagLength, lengths)?;
+            (length, draft.choose(Axis::Switches, [(1, 6.0), (2, 2.0), (3, 0.3)])?)
         }
-    }
-    let activity = note_state(draft, &quorum);
-    let back = quorum.absent.end(draft, &quorum.end);
-    if !quorum.may_be_stuck {
-        let ready = draft.ready(&back);
-        disturb_catch_up(draft, activity, &quorum.absent.nodes, [&quorum.end, &ready], false);
+    };
+    let mut quorum = first_quorum(draft, length, &now)?;
+    for left in (0..switches).rev() {
+        quorum = switch(draft, quorum, left == 0)?;
     }
     Some(())
 }
 
-/// Leaves followers out, which takes no election. Slot 1, which the last episode harmed, stays in to be the carrier.
-fn first_quorum(draft: &mut Draft) -> Option<Quorum> {
+/// Leaves followers out, which takes no election. The [`VICTIM`] stays in to be the carrier.
+pub(super) fn first_quorum(draft: &mut Draft, length: LagLength, at: &Cue) -> Option<Quorum> {
     let majority = draft.majority() as u16;
     let members: Vec<NodeId> = [LEADER].into_iter().chain((1..majority).rev().map(NodeId)).collect();
-    let lagging = &draft.all() - &members.iter().copied().collect();
-    let absent = Absence::choose_lag(draft, &lagging)?.begin(draft, &lagging, &Cue::default());
-    let long = f64::from(draft.knowledge.can_time_a_long_lag());
-    let is_free = f64::from(!draft.owes_exposure());
-    let values =
-        [(Service::None, 3.0 * is_free), (Service::FewWrites, 7.0), (Service::Long, 0.8 * is_free * long)];
-    let service = draft.choose(Axis::LagLength, values)?;
-    let served = match service {
-        // A store that needs every replica has then sent these writes to only some, and has yet to give up on the rest.
-        Service::None => absent.start.plus(draft.few_writes()),
-        _ => draft.write_served(&absent.start),
+    let serving = members.iter().copied().collect();
+    let lagging = &draft.all() - &serving;
+    let absent = Absence::choose_lag(draft, &lagging)?.begin(draft, &lagging, at);
+    let (state, end) = match length {
+        LagLength::None => (State::Behind, absent.start.plus(draft.few_writes())),
+        LagLength::FewWrites => {
+            (State::Behind, draft.write_served(&absent.start).plus(draft.few_writes() / 2))
+        }
+        LagLength::Long => {
+            let (served, source) = (draft.write_served(&absent.start), [VICTIM].into());
+            let end = background::serve_past_a_checkpoint(draft, &serving, &source, &served);
+            disturb_tasks(draft, &source, &served, &end);
+            (State::FarBehind, end)
+        }
     };
-    let end = service.end(draft, &[NodeId(1)].into(), &served);
-    Some(Quorum { members, absent, leaver: Leaver::Follower, service, end, may_be_stuck: false })
+    Some(Quorum { members, absent, state, end })
 }
 
-/// Replaces the `old` quorum with its absent nodes and as few of its members as can be.
+/// Replaces the `old` quorum with its absent nodes and as few of its members as can be. After the last switch, every node
+/// is let back.
 fn switch(draft: &mut Draft, old: Quorum, is_last: bool) -> Option<Quorum> {
-    // The switch after an election must come before the new leader has replicated anything.
-    let is_urgent = old.ends_at_election();
-    let leavers =
-        [(Leaver::Leader, 9.0), (Leaver::Follower, f64::from(!is_urgent && !draft.owes_exposure()))];
-    let leaver = draft.choose(Axis::Leaver, leavers)?;
-    let (returners, skipped) = (old.absent.nodes.clone(), usize::from(leaver == Leaver::Follower));
-    let leavers: Nodes = old.members.iter().copied().skip(skipped).take(returners.len()).collect();
-    let carriers = &old.members.iter().copied().collect() - &leavers;
+    let leaver = draft.choose(
+        Axis::Leaver,
+        [(Leaver::Leader, 6.0), (Leaver::Follower, f64::from(!draft.owes_exposure()))],
+    )?;
+    let (leavers, carriers) = old.leavers_and_carriers(usize::from(leaver == Leaver::Follower));
+    let returners = old.absent.nodes.clone();
     let nodes = &carriers | &returners;
 
-    let (crash, victims) = choose_crash(draft, &carriers, leaver, is_urgent, is_last)?;
+    let (crash, victims) = choose_crash(draft, &carriers, leaver)?;
+    let notice = match crash {
+        Crash::InARequest => Notice::None,
+        Crash::None | Crash::Plain(_) => Notice::Any,
+        _ => Notice::Brief,
+    };
     let absence = match victims == carriers {
-        // If the store rightly waits for it, a leader that was only paused needs no election afterwards.
-        true if crash.damages_disk() && draft.allows(FaultKind::Pause, &leavers) => {
-            Absence::Plain(FaultKind::Pause)
-        }
-        true => Absence::choose(
-            draft,
-            &leavers,
-            is_last,
-            match crash {
-                _ if is_urgent => Notice::None,
-                Crash::InARequest => Notice::None,
-                Crash::None | Crash::Plain(_) => Notice::Any,
-                _ => Notice::Brief,
-            },
-        )?,
+        true => Absence::choose(draft, &leavers, is_last && !draft.owes_exposure(), notice)?,
         // A node that is being restarted can't be kept out by stopping it.
         false => draft.note(Axis::Absence, Absence::Plain(FaultKind::Partition)),
     };
-    let may_be_stuck = crash.damages_disk() || matches!(absence, Absence::Deaf | Absence::StalledDisk);
-    let unless_exposing = |weight| if draft.owes_exposure() { 0.0 } else { weight };
-    let service = match is_last {
-        true if may_be_stuck => draft.note(Axis::Service, Service::Moment),
-        // A repair may depose the leader, and replaces what a long lag would set up.
-        true if matches!(absence, Absence::Damaged(_)) => match draft.owes_exposure() {
-            true => Service::Moment,
-            false => Service::FewWrites,
-        },
-        // The leader goes on serving after the last switch, so its clients seldom need extra time.
-        true => {
-            let long = f64::from(draft.knowledge.can_time_a_long_lag());
-            let values = [
-                (Service::None, unless_exposing(2.0)),
-                (Service::FewWrites, unless_exposing(1.0)),
-                (Service::Moment, 4.0),
-                (Service::Long, 3.2 * long),
-                (Service::Longest, 0.5 * long),
-            ];
-            draft.choose(Axis::Service, values)?
-        }
-        false => {
-            let elects = f64::from(leaver == Leaver::Leader && draft.names_leader);
-            draft
-                .choose(Axis::Interlude, [(Service::None, unless_exposing(elects)), (Service::Moment, 1.2)])?
-        }
-    };
 
-    let may_be_stale = absence.keeps_running() && service != Service::None;
-    let clock = background::choose_clock(draft, &leavers, &carriers, may_be_stale, !is_urgent);
+    let clock = background::choose_clock(draft, &leavers, &carriers, absence.keeps_running());
     let (skew, now) = clock.prepare(draft, &leavers, &carriers, &old.end);
     let prepared = crash.prepare(draft, &victims, &now);
     let due = prepared.due.clone();
@@ -202,64 +152,44 @@ fn switch(draft: &mut Draft, old: Quorum, is_last: bool) -> Option<Quorum> {
         whole = stop.end.clone();
     }
 
-    // A node that led a moment ago may still be named, so only a write shows that its quorum works.
-    let awaits_leader = leaver == Leaver::Leader && !is_urgent && draft.names_leader;
-    let elected = match (awaits_leader, may_be_stuck) {
-        (false, _) => draft.quorum_served(&whole),
-        (true, true) => draft.leader_if_any(&nodes, &whole),
-        (true, false) => draft.leader_among(&nodes, &whole),
+    let (elected, mut served) = match leaver {
+        Leaver::Leader => draft.takeover(&nodes, &whole, absence.may_keep_the_lead()),
+        // The leader is still named, so only a write shows that its quorum works.
+        Leaver::Follower => {
+            let served = draft.quorum_served(&whole);
+            (served.clone(), served)
+        }
     };
-    let mut served = if awaits_leader && service != Service::None {
-        draft.write_served(&elected)
-    } else {
-        elected.clone()
-    };
-    if let Some(stop) = stop.filter(|_| !may_be_stuck && !is_urgent) {
-        disturb_start(draft, &carriers, &stop, &elected);
-    }
-    let activity = note_state(draft, &old);
-    if service != Service::None
-        && !may_be_stuck
-        && let Some(restart) = disturb_catch_up(draft, activity, &returners, [&whole, &served], true)
-    {
+    stop.inspect(|stop| disturb_start(draft, &carriers, stop, &elected));
+    let activity = old.state.note(draft);
+    if let Some(restart) = disturb_catch_up(draft, activity, &returners, [&absent.start, &served], true) {
         served = draft.write_served(&restart.end);
     }
     absent.meanwhile(draft, &served);
-    let end = match service {
-        Service::None if !is_last => background::slow_replication(draft, &whole, &elected),
-        _ => service.end(draft, &carriers, &served),
-    };
 
-    let failover =
-        Failover { leavers: &leavers, carriers: &carriers, cut: &absent.start, elected: &elected, end: &end };
+    let has_led = leaver == Leaver::Leader;
+    let rejoin = is_last.then(|| Rejoin::choose(draft, &absent));
+    // A leader goes on serving after the last switch, so only its predecessor's clients need more time.
+    let is_brief = is_last && !(absence.keeps_running() && (clock.stretches_a_lease() || draft.chance(0.4)));
+    let read = served.plus(if is_brief { draft.few_writes() / 2 } else { draft.moment() });
+    let failover = Failover {
+        leavers: &leavers,
+        carriers: &carriers,
+        cut: &absent.start,
+        elected: &elected,
+        end: &read,
+    };
     clock.apply(draft, skew, &failover);
-    match service {
-        Service::None => {}
-        Service::FewWrites | Service::Moment => background::lay_over(draft, &nodes, &whole, &end),
-        Service::Long | Service::Longest => {
-            disturb_tasks(draft, &returners, &served, &end);
-            background::reset_connections(draft, &nodes, &served, &end);
-        }
-    }
-    // After an election that led to nothing, the node that returns has the longer log.
-    let order = if is_urgent { [&returners, &carriers] } else { [&carriers, &returners] };
-    let members = order.into_iter().flatten().copied().collect();
-    Some(Quorum { members, absent, leaver, service, end, may_be_stuck })
+    background::lay_over(draft, &nodes, &whole, &read);
+    rejoin.inspect(|rejoin| rejoin.draw(draft, &absent, has_led, &carriers, &read));
+
+    let members = carriers.iter().chain(&returners).copied().collect();
+    Some(Quorum { members, absent, state: if has_led { State::Deposed } else { State::Behind }, end: read })
 }
 
-/// How the `carriers` are crashed, and which nodes with them.
-fn choose_crash(
-    draft: &mut Draft,
-    carriers: &Nodes,
-    leaver: Leaver,
-    is_urgent: bool,
-    is_last: bool,
-) -> Option<(Crash, Nodes)> {
-    if is_urgent {
-        // The carriers have just voted, and must remember that.
-        let stop = hardest_stop(draft, carriers).filter(|_| draft.chance(0.75));
-        return Some((stop.map_or(Crash::None, Crash::Plain), carriers.clone()));
-    }
+/// How the `carriers` are crashed, and which nodes with them. A crash shows what is wrong on a disk, and hides what is wrong
+/// only in memory.
+fn choose_crash(draft: &mut Draft, carriers: &Nodes, leaver: Leaver) -> Option<(Crash, Nodes)> {
     let all = draft.all();
     let may_crash_all = hardest_stop(draft, &all).is_some() && draft.allows(FaultKind::Partition, carriers);
     let victims = match leaver {
@@ -274,37 +204,5 @@ fn choose_crash(
         Victims::LeadingCarrier => (carriers.clone(), 0.01),
         Victims::All => (all, 0.0),
     };
-    Some((
-        Crash::choose(draft, &nodes, none, is_last && leaver == Leaver::Leader && !draft.owes_exposure())?,
-        nodes,
-    ))
-}
-
-/// Notes the state of the nodes that were absent from `quorum`, and returns how they are likely to catch up.
-fn note_state(draft: &mut Draft, quorum: &Quorum) -> Activity {
-    let state = match (quorum.leaver, quorum.service >= Service::Long) {
-        _ if matches!(quorum.absent.absence, Absence::Damaged(_)) => State::Damaged,
-        (Leaver::Follower, false) => State::Behind,
-        (Leaver::Follower, true) => State::FarBehind,
-        (Leaver::Leader, false) => State::Deposed,
-        (Leaver::Leader, true) => State::DeposedAndFarBehind,
-    };
-    let is_rebuilt = !matches!(draft.note(Axis::State, state), State::Behind | State::Deposed);
-    if draft.note(Axis::OwesExposure, is_rebuilt) { Activity::Rebuild } else { Activity::CatchUp }
-}
-
-impl Service {
-    /// When service that began at `served` ends. The absent nodes will catch up from one of the `sources`.
-    fn end(self, draft: &mut Draft, sources: &Nodes, served: &Cue) -> Cue {
-        let limit = draft.checkpoint_limit();
-        // A store keeps some of its log from before a checkpoint.
-        let lead = match self {
-            Service::None => return served.clone(),
-            Service::FewWrites => return served.plus(draft.few_writes() / 2),
-            Service::Moment => return served.plus(draft.moment()),
-            Service::Long => draft.between(limit / 12, limit / 6),
-            Service::Longest => draft.between(limit / 3, limit * 2 / 3),
-        };
-        draft.checkpoint(sources, &served.plus(lead), limit).plus(draft.few_writes() / 2)
-    }
+    Some((Crash::choose(draft, &nodes, none, false)?, nodes))
 }

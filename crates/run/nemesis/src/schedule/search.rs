@@ -77,7 +77,8 @@ impl<'a> Search<'a> {
         let mut rng = ChaCha8Rng::seed_from_u64(turn.seed);
         let kinds: Vec<_> =
             self.plan.faults.kinds.iter().copied().filter(|&kind| self.is_unrestricted(kind)).collect();
-        let (plan, shards, election) = (self.plan, situation.shards, self.knowledge.plain_election_time());
+        let (plan, shards, election) =
+            (self.plan, situation.shards, self.knowledge.unhastened_election_time());
         let time_left = situation.time_left.saturating_sub(turn.quiet + plan.faults.quiet.least);
         let setting = Setting { plan, kinds: &kinds, shards, election };
         self.transitions.aim(&mut turn.script, &setting, time_left, &mut rng);
@@ -167,6 +168,7 @@ impl<'a> Search<'a> {
             let (kinds, rng) = (kinds.clone(), ChaCha8Rng::from_rng(rng));
             let mut draft =
                 Draft::new(self.plan, &self.knowledge, tally.clone(), kinds, (shard, members), rng);
+            draft.haste_percent = self.transitions.haste_percent(self.plan);
             family.draw(&mut draft)?;
             draft.finish(family.name()).filter(&fits)
         };
@@ -175,7 +177,7 @@ impl<'a> Search<'a> {
             families.push((Family::Failover, f64::INFINITY));
         }
         if tally.owes_exposure(shard) {
-            families.push((Family::QuorumRotation, f64::INFINITY));
+            families.push((Family::Exposure, f64::INFINITY));
         }
         loop {
             let family = tally.neediest(shard, Axis::Family, families.clone(), rng)?;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plan::{Anchor, DiskOperation, EventSide, Fault, Names, Script};
+use plan::{Anchor, CrashEffect, DiskOperation, EventSide, Fault, FaultKind, Names, Script};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -16,12 +16,12 @@ use results::journal::Episode;
 use results::transitions::{Cause, Task};
 
 use super::Transitions;
+use crate::schedule::rare_steps::changes_a_name;
 
 /// A step is aimed at if this share of the earlier tasks had it.
 const LIKELY: f64 = 0.6;
 /// A crash point waits only for unlikely steps while at least this share of them all have fired.
 const FIRING_GOAL: f64 = 0.85;
-const NEARLY_ALWAYS: f64 = 0.8;
 /// The other replicas often serve, which ends a crash point's wait, before its node has started.
 const START_GRACE: Duration = Duration::from_millis(300);
 
@@ -64,6 +64,7 @@ impl Transitions {
             };
             let Some((cause, _)) = cause_of(&episode.script, index) else { continue };
             for kind in kinds {
+                let nth = nth.saturating_sub(self.made_by_a_start(&episode.script, index, kind)).max(1);
                 self.tries.add(kind, &Point { kind, nth, side }.effect(cause, &step.fault), 1.0);
             }
         }
@@ -73,24 +74,20 @@ impl Transitions {
     /// unlikely is waited for beside a likely one, since a miss would hold up the rest of the chain.
     pub(super) fn narrow_placeholders(&self, script: &mut Script, rng: &mut ChaCha8Rng) {
         let (mut tries, (armed, fired)) = (self.tries.clone(), self.crash_points);
-        let of_a_start = points_in(&self.tasks_like(Cause::Restart, false, true));
         for chain in chains(script) {
             let Some((cause, is_long)) = cause_of(script, chain[0]) else { continue };
-            let tasks = self.tasks_like(cause, is_long, follows_a_stop(script, chain[0]));
+            let tasks = self.tasks_like(cause, is_long);
             let fault = script.steps[chain[0]].fault.clone();
             let (mut ranked, mut rare) = (Vec::new(), Vec::new());
-            for (point, (likelihood, place)) in
+            for (point, Place { likelihood, latest, follows_a_name }) in
                 points_in(&tasks).into_iter().filter(|(point, _)| can_fail_at(&fault, point))
             {
                 let uses = tries.of(point.kind, &point.effect(cause, &fault));
-                // A node that catches up has started by the time that it is armed.
-                if cause == Cause::Absence
-                    && of_a_start.get(&point).is_some_and(|(share, _)| *share >= NEARLY_ALWAYS)
-                {
-                    continue;
-                }
                 if likelihood >= LIKELY {
-                    ranked.push((uses + rng.random_range(0.0..1.0), place, point));
+                    // A recovery goes by the files' names, and each set of those is complete just before it changes.
+                    let is_telling = changes_a_name(point.kind) && point.side == EventSide::Before;
+                    let uses = if is_telling { 0.4 * uses } else { uses + 0.9 };
+                    ranked.push((uses + rng.random_range(0.0..1.0), latest, (point, follows_a_name)));
                 } else if uses == 0.0 && point.is_first() {
                     rare.push(point.kind.to_owned());
                 }
@@ -104,9 +101,12 @@ impl Transitions {
             let mut points = ranked.into_iter().map(|(.., point)| point);
             for index in chain {
                 match points.next() {
-                    Some(point) => {
+                    Some((point, follows_a_name)) => {
                         tries.add(point.kind, &point.effect(cause, &fault), 1.0);
-                        narrow(&mut script.steps[index].fault, point, &mut rare);
+                        let nth = point.nth.saturating_add(self.made_by_a_start(script, index, point.kind));
+                        // A power loss would often undo the change of name.
+                        let only_kills = follows_a_name && rng.random_bool(0.7);
+                        narrow(&mut script.steps[index].fault, Point { nth, ..point }, only_kills, &mut rare);
                         let deadline =
                             script.steps[index].deadline.as_mut().filter(|_| cause == Cause::Restart);
                         deadline.into_iter().for_each(|deadline| *deadline = deadline.plus(START_GRACE));
@@ -118,16 +118,55 @@ impl Transitions {
         }
     }
 
-    /// A long absence may need a snapshot where a short one does not, so each is judged by its own half of the tasks.
-    fn tasks_like(&self, cause: Cause, is_long: bool, follows_a_start: bool) -> Vec<&Task> {
+    /// The earlier tasks from which to expect the next. A long absence may need a snapshot where a short one does not, and a
+    /// node saves a snapshot that it is sent much as it saves its own.
+    fn tasks_like(&self, cause: Cause, is_long: bool) -> Vec<&Task> {
         let mut tasks: Vec<&Task> = self.behaviour.tasks(cause).collect();
         if cause == Cause::Absence {
             let longest = tasks.iter().map(|task| task.absence).max().unwrap_or(Duration::ZERO);
-            tasks.retain(|task| {
-                (task.absence >= longest / 2, task.follows_a_start) == (is_long, follows_a_start)
-            });
+            let is_alike =
+                |task: &Task| if is_long { !task.operations.is_empty() } else { task.absence < longest / 2 };
+            tasks.retain(|task| is_alike(task) && !task.follows_a_start);
+            if is_long && tasks.is_empty() {
+                tasks.extend(self.behaviour.tasks(Cause::Load));
+            }
         }
         tasks
+    }
+
+    /// How many operations of this `kind` the step of this index must let pass, since its node makes them as it starts and before
+    /// it resumes its task. A start that replaces a file has many of a checkpoint's operations, and some are whole checkpoints.
+    fn made_by_a_start(&self, script: &Script, index: usize, kind: &str) -> u32 {
+        let is_resumed = |cause| match cause {
+            Cause::Absence => true,
+            Cause::Load => {
+                let mut points = points_in(&self.tasks_like(Cause::Load, false)).into_iter();
+                points.any(|(point, place)| {
+                    place.likelihood >= LIKELY
+                        && changes_a_name(point.kind)
+                        && self.count_in_a_start(point.kind) == 0
+                })
+            }
+            _ => false,
+        };
+        let is_crash = script.steps[index].fault.kind() == FaultKind::CrashPoint;
+        match cause_of(script, index) {
+            Some((cause, _)) if is_crash && follows_a_stop(script, index) && is_resumed(cause) => {
+                self.count_in_a_start(kind)
+            }
+            _ => 0,
+        }
+    }
+
+    /// The median.
+    fn count_in_a_start(&self, kind: &str) -> u32 {
+        let count = |task: &Task| {
+            let own = task.operations.iter().filter(|(other, _)| other == kind);
+            own.fold(0, |sum: u32, (_, repeats)| sum.saturating_add(*repeats))
+        };
+        let mut counts = Vec::from_iter(self.behaviour.tasks(Cause::Restart).map(count));
+        counts.sort();
+        counts.get(counts.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
     /// Lets a crash point fire at a routine operation too, since the node is unlikely to make any other.
@@ -139,12 +178,26 @@ impl Transitions {
     }
 }
 
-/// Each with the share of `tasks` that had it, and its latest place in one.
-fn points_in<'a>(tasks: &[&'a Task]) -> BTreeMap<Point<'a>, (f64, usize)> {
-    let mut points = BTreeMap::<Point, (f64, usize)>::new();
-    for (place, point) in tasks.iter().flat_map(|task| points_of(task).into_iter().enumerate()) {
-        let (likelihood, latest) = points.entry(point).or_default();
-        (*likelihood, *latest) = (*likelihood + 1.0 / tasks.len() as f64, place.max(*latest));
+/// Where a [`Point`] has come in some tasks.
+#[derive(Default)]
+struct Place {
+    /// The share of the tasks that had it.
+    likelihood: f64,
+    latest: usize,
+    /// Whether a file had just been renamed, removed or emptied.
+    follows_a_name: bool,
+}
+
+fn points_in<'a>(tasks: &[&'a Task]) -> BTreeMap<Point<'a>, Place> {
+    let mut points = BTreeMap::<Point, Place>::new();
+    for task in tasks {
+        let mut follows_a_name = false;
+        for (index, point) in points_of(task).into_iter().enumerate() {
+            let place = points.entry(point).or_default();
+            place.likelihood += 1.0 / tasks.len() as f64;
+            place.latest = place.latest.max(index);
+            place.follows_a_name |= std::mem::replace(&mut follows_a_name, changes_a_name(point.kind));
+        }
     }
     // A runtime keeps files in /tmp and the like, and a store that has a data directory seldom recovers from them.
     let is_data = |point: &Point| !point.kind.contains(" /");
@@ -153,13 +206,12 @@ fn points_in<'a>(tasks: &[&'a Task]) -> BTreeMap<Point<'a>, (f64, usize)> {
     points
 }
 
-/// Whether the step of this index begins as a fault that had stopped its nodes is healed.
+/// Whether the step of this index begins while a fault has stopped its nodes, or as that is healed.
 fn follows_a_stop(script: &Script, index: usize) -> bool {
     let step = &script.steps[index];
     script.steps.iter().any(|stop| {
-        let is_healed_then =
-            stop.until == step.at || stop.name.clone().map(Anchor::End).as_ref() == Some(&step.at.after);
-        is_healed_then && stop.fault.kind().kills() && stop.fault.groups() == step.fault.groups()
+        let is_its_cue = matches!(&step.at.after, Anchor::Start(name) | Anchor::End(name) if Some(name) == stop.name.as_ref());
+        (is_its_cue || stop.until == step.at) && stop.fault.kind().kills() && stop.fault.groups() == step.fault.groups()
     })
 }
 
@@ -187,10 +239,11 @@ fn can_fail_at(fault: &Fault<Names>, point: &Point) -> bool {
 }
 
 /// Takes one of the `rare` kinds too. The same one in each crash point of a chain could fire them all.
-fn narrow(fault: &mut Fault<Names>, point: Point, rare: &mut Vec<String>) {
+fn narrow(fault: &mut Fault<Names>, point: Point, only_kills: bool, rare: &mut Vec<String>) {
     let only = vec![point.kind.to_owned()];
     match fault {
-        Fault::CrashPoint { at, except, nth, when, .. } => {
+        Fault::CrashPoint { at, except, nth, when, effect, .. } => {
+            *effect = if only_kills { CrashEffect::Kill } else { *effect };
             (*at, *except, *nth, *when) = (only, Vec::new(), point.nth, point.side);
             at.extend(rare.pop_if(|_| point.is_first()));
         }

@@ -6,9 +6,11 @@
 //!
 //! But a quicker move meets fewer of the load's writes, and its steps are harder to hit. So only half of a run is hastened.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use plan::{Fault, FaultKind, Names, Script, Step};
+use history::NodeId;
+use plan::{Fault, FaultKind, Names, Script, Step, Store};
 use results::journal::Episode;
 use sandbox::{GENTLE_SLEW_PERCENT, STEEPEST_SLEW_PERCENT};
 
@@ -20,18 +22,29 @@ const MAX_LEAD: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Haste {
-    /// What the clocks have gained in this run, before any slew.
-    gained: Duration,
+    /// What each node's clock has gained in this run, before any slew.
+    gained: BTreeMap<NodeId, Duration>,
 }
 
 impl Haste {
     pub fn observe(&mut self, episode: &Episode) {
-        let injection = episode.script.step_named(STEP_NAME).and_then(|(index, _)| episode.faults.get(index));
-        if let Some(injection) = injection
-            && let (Fault::ClockRate { percent, .. }, Some(window)) = (&injection.fault, injection.window)
-        {
-            self.gained += window.until.since(window.from) * percent.unsigned_abs() / 100;
+        for injection in &episode.faults {
+            if let (Fault::ClockRate { nodes, percent }, Some(window)) = (&injection.fault, injection.window)
+                && *percent > STEEPEST_SLEW_PERCENT.into()
+            {
+                let gain = window.until.since(window.from) * percent.unsigned_abs() / 100;
+                nodes.iter().for_each(|node| *self.gained.entry(*node).or_default() += gain);
+            }
         }
+    }
+
+    /// How fast clocks are to run in the next episode of a `run` that has lasted so long.
+    pub fn percent(&self, store: &Store, run: Duration) -> Option<u8> {
+        let percent = store.groups().iter().map(|group| group.tolerates.clock_rate_percent()).min()?;
+        let limit = MAX_LEAD + run * GENTLE_SLEW_PERCENT.into() / 200;
+        // At a lesser rate the slew would take back all that was gained.
+        (percent > STEEPEST_SLEW_PERCENT && self.gained.values().all(|gained| *gained < limit))
+            .then_some(percent)
     }
 
     /// The script of this `length` that `draw` makes, for a store that is as quick as it can be made. The `run` has lasted so long.
@@ -43,15 +56,11 @@ impl Haste {
         draw: impl FnOnce(&Setting, Duration) -> Option<Script>,
     ) -> Option<Script> {
         let (store, length) = (&setting.plan.store, Duration::from_millis(length.as_millis() as u64));
-        let percent = store.groups().iter().map(|group| group.tolerates.clock_rate_percent()).min()?;
-        // At a lesser rate the slew would take back all that was gained.
-        let is_hastened = percent > STEEPEST_SLEW_PERCENT
-            && setting.allows(FaultKind::ClockRate, store.nodes)
-            && self.gained < run * percent.into() / 200
-            && self.gained < MAX_LEAD + run * GENTLE_SLEW_PERCENT.into() / 200;
-        if !is_hastened {
+        let is_allowed = setting.allows(FaultKind::ClockRate, store.nodes);
+        let is_due = |&percent: &u8| self.gained.values().all(|gained| *gained < run * percent.into() / 200);
+        let Some(percent) = self.percent(store, run).filter(|it| is_allowed && is_due(it)) else {
             return draw(setting, length);
-        }
+        };
         // Disks and the network are no quicker.
         let election = setting.election.div_f64(1.0 + 0.008 * f64::from(percent));
         let mut script = draw(&Setting { election, ..*setting }, length)?;

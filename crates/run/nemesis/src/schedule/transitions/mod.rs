@@ -122,6 +122,10 @@ impl Transitions {
         self.behaviour.kinds.contains_key(kind)
     }
 
+    pub fn haste_percent(&self, plan: &Plan) -> Option<u8> {
+        self.haste.percent(&plan.store, self.run.map_or(Duration::ZERO, |run| run.until.since(run.from)))
+    }
+
     /// Aims `script` at the store's transitions. If those that the store begins by itself are behind their share of the time, it
     /// is replaced by an episode of faults in them.
     pub(super) fn aim(

@@ -278,12 +278,14 @@ fn a_rare_move_is_waited_for_during_other_episodes() {
 #[test]
 fn a_store_that_only_takes_checkpoints_keeps_its_episodes_and_its_rebuild_is_crashed_at_every_step() {
     let run = Simulation::new(1, i64::MAX, "faults.kinds = 'all'");
-    let run = Simulation { now: 1000, ..run }.run_for(12);
-    assert!(run.episodes.len() == 4 && run.episodes.iter().all(|episode| episode.script.steps.len() == 3));
+    let run = Simulation { now: 1000, ..run }.run_for(30);
+    assert!(run.episodes.len() == 10 && run.episodes.iter().all(|episode| episode.script.steps.len() == 3));
     let aimed = run.steps().filter_map(|step| match &step.fault {
         Fault::CrashPoint { at, nth, when, .. } if at[0] != "*" => Some((at[0].as_str(), *nth, *when)),
         _ => None,
     });
+    let aimed = Vec::from_iter(aimed);
+    assert!(aimed[..2].iter().all(|(kind, ..)| ["unlink old", "rename new cur"].contains(kind)), "{aimed:?}");
     let before = REBUILD.into_iter().zip([1, 1, 1, 1, 2]).map(|(kind, nth)| (kind, nth, EventSide::Before));
     assert_eq!(BTreeSet::from_iter(aimed), before.chain([("fsyncdir .", 2, EventSide::After)]).collect());
 }
