@@ -24,6 +24,9 @@ The price is that a checker which is lost in the last minutes still delays the v
 
 The statistics over time are not in a checkpoint. They are 35 MB at the end of a night, and only the live view's judgement of recoveries asks for them.
 
+The audit found that the first version panicked at every checkpoint once a driver had been replaced, because the tail dropped a stream that had ended. The
+checkpoint's end-to-end test now kills a driver first.
+
 ## The journal
 
 | Option | Assessment |

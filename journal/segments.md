@@ -59,3 +59,8 @@ A night of ten minutes with the same number of incidents costs 36 times less, an
 - The next segment's search begins again, with the same seed.
 - The last segment's report has charts only of its own time.
 - An earlier segment's folder is on one machine until the standby has copied it.
+
+## A fault that outlasted its segment
+
+In the simulation's storm, a machine refused a heal while another rebooted. The nemesis gave up on the cluster without asking again, so the survivors' final reads
+ran under a delay. It now heals the survivors once more before those reads. No probe confirms that heal.

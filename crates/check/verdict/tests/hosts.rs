@@ -187,9 +187,13 @@ fn a_signal_that_the_host_may_have_sent_is_no_store_failure() {
 }
 
 #[test]
-fn an_exit_after_a_sigterm_from_the_host_or_with_an_unknown_status_is_neither_a_pass_nor_a_store_failure() {
+fn a_doubtful_exit_after_a_hosts_sigterm_or_an_unknown_status_is_neither_a_pass_nor_a_store_failure() {
     for (exit, why) in [
-        (Exit { outside_signal: OutsideSignal::Seen, ..exit("0") }, "may have sent the signal"),
+        (
+            Exit { outside_signal: OutsideSignal::Seen, was_memory_tight: true, ..exit("0") },
+            "may have sent the signal",
+        ),
+        (Exit { outside_signal: OutsideSignal::Seen, ..exit("2") }, "may have sent the signal"),
         (Exit::new(0, ExitStatus::Unknown), "could not be traced"),
     ] {
         let result = exit_of_n1(healthy(), exit.clone());

@@ -223,6 +223,8 @@ impl Nemesis {
             let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
             if recovered.confirmed {
                 self.executor.run_checks().await;
+            } else {
+                self.executor.heal_survivors().await;
             }
             self.executor.windows.flush().await;
             self.finished.set(recovered).ok();

@@ -8,21 +8,6 @@ use crate::rack::Rack;
 use crate::run::{Run, Subject};
 
 #[tokio::test]
-async fn as_root_a_store_nodes_machine_that_is_lost_is_an_unplanned_fault() {
-    let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, "10s").await;
-    run.lose(run.node_machine().await, Loss::Wipe).await;
-    let result = run.result().await;
-    assert_eq!(result.run_verdict.verdict(), Verdict::Invalid, "{:#?}", result.run_verdict.reasons());
-    let mut of_n1 = result.unplanned.iter().filter(|incident| incident.nodes == ["n1"]);
-    assert!(
-        of_n1.any(|incident| incident.what.contains("the node's machine was lost")),
-        "{:#?}",
-        result.unplanned
-    );
-    assert_eq!(result.record.issued, result.record.recorded);
-}
-
-#[tokio::test]
 async fn as_root_wiping_every_recorder_at_once_is_incomplete() {
     lose_every(RoleKind::Recorder, "20s", Verdict::Incomplete).await;
 }

@@ -18,6 +18,21 @@ const WITH_POWER_LOSS: &str = "--var=faults=partition,kill,pause,power-loss";
 const LONG_FAULTS: [&str; 2] = ["--var=scheduler=rounds", "--var=hold=5s"];
 
 #[tokio::test]
+async fn as_root_a_store_nodes_machine_that_is_lost_is_an_unplanned_fault_that_ends_a_segment() {
+    let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, "10s").await;
+    run.lose(run.node_machine().await, Loss::Wipe).await;
+    let result = run.assert_expected_verdict().await;
+    assert_eq!(Vec::from_iter(result.segments.iter().map(|segment| segment.harm.lost.len())), [1]);
+    let mut of_n1 = result.unplanned.iter().filter(|incident| incident.nodes == ["n1"]);
+    assert!(
+        of_n1.any(|incident| incident.what.contains("the node's machine was lost")),
+        "{:#?}",
+        result.unplanned
+    );
+    assert_eq!(result.record.issued, result.record.recorded);
+}
+
+#[tokio::test]
 async fn as_root_a_node_outlives_a_cut_in_which_its_agent_gives_its_lease_up() {
     let mut run = start(&[]).await;
     let machine = strike(&mut run, Cut).await;

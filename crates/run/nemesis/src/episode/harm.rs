@@ -52,6 +52,14 @@ impl Executor {
         Ok(())
     }
 
+    /// A machine that failed to heal when the outage began would otherwise keep its fault through the final reads.
+    pub(crate) async fn heal_survivors(&self) {
+        if !self.lost_nodes().is_empty() {
+            let faults = self.unhealed.lock().clone();
+            Box::pin(self.heal_partly(&faults)).await;
+        }
+    }
+
     pub(crate) fn lost_nodes(&self) -> Nodes {
         self.harm.get().map(|harm| harm.lost.clone()).unwrap_or_default()
     }

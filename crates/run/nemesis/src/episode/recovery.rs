@@ -262,7 +262,15 @@ impl Executor {
             },
         };
         self.give_up(why.clone()).await?;
+        if self.harm.initialized() && !faults.is_empty() {
+            *self.unhealed.lock() = faults.to_vec();
+        }
         Ok(Evidence::unconfirmed(why))
+    }
+
+    pub(crate) async fn heal_partly(&self, faults: &[Injection]) {
+        let partial_heal = async { tokio::join!(self.undo(faults), self.network.clear(&*self.cluster)) };
+        timeout(PARTIAL_HEAL_TIMEOUT, partial_heal).await.ok();
     }
 
     /// Returns once the store is ready, or with the reason that its lost nodes must not be recreated.
@@ -273,8 +281,7 @@ impl Executor {
         last_error: &mut String,
     ) -> Result<Result<Evidence, String>> {
         self.note_outage();
-        let partial_heal = async { tokio::join!(self.undo(faults), self.network.clear(&*self.cluster)) };
-        timeout(PARTIAL_HEAL_TIMEOUT, partial_heal).await.ok();
+        self.heal_partly(faults).await;
         loop {
             let lost_nodes = self.machine_monitor.lost_nodes().await;
             if lost_nodes.is_empty() {
