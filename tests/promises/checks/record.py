@@ -131,7 +131,7 @@ def check(run):
 
 def timeout_of(run: Any, request: dict) -> int:
     """A store that is out has its load paused, and a request then has only a sixteenth of the limit of 4 s."""
-    return (250 if "outage" in run.case["how"] else request["timeout_ms"]) * MS
+    return (250 if "outage" in run.case["how"] else request.get("timeout_ms", 1000)) * MS
 
 
 def no_reply_is_dropped(run: Any, oks: list[dict], inside: Callable[[dict, dict], bool]) -> None:
