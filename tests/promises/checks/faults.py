@@ -196,7 +196,7 @@ def restarts_are_listed(run, nodes):
     for node in nodes.signs:
         for old, new in zip(nodes.of(node), nodes.of(node)[1:]):
             score("D51", not old["beats"] or old["beats"][-1]["t"] < new["t"], f"two copies of {node} ran at once")
-            if any(old["t"] < founded - S <= new["t"] for founded in run.log["segments"]) and not new["synced"]:
+            if any(old["t"] < founded - 100 * MS <= new["t"] for founded in run.log["segments"]) and not new["synced"]:
                 continue  # The node of a fresh cluster, which `segments.py` checks.
             score(
                 "D57" if hosts_were_disrupted(run) else "D51",

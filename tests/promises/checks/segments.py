@@ -5,7 +5,7 @@ import collections
 from typing import Any, NamedTuple
 
 from operations import NEVER
-from truth import MS, S
+from truth import MS
 
 
 class Segment(NamedTuple):
@@ -42,7 +42,7 @@ def check(run: Any) -> None:
         run.score(
             "D51 D57 D103", has_cause and bool(run.result.get("incidents")), "a cluster was founded for no incident"
         )
-        old = [each for each in incarnations if each["t"] < founded - S]
+        old = [each for each in incarnations if each["t"] < founded - 100 * MS]
         alive = [each["node"] for each in old if (each["ended"] or NEVER) > founded + 100 * MS]
         run.score("D51 D57 D103", not alive, f"{alive} of the old cluster ran beside the fresh one")
     founders = [each for each in incarnations if each["founding"].lower() == "is true"]
