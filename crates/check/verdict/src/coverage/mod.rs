@@ -33,6 +33,7 @@ pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Vec<String> {
     let Some(load) = load(facts) else { return reasons };
     reasons.extend(crate::incidents::not_made_up(facts, load));
     reasons.extend(listed(faults::without_requests(facts, analysis)));
+    reasons.extend(faults::only_under_wide_skew(facts));
     reasons.extend(faults::answers_from_stopped_nodes(facts, analysis));
     reasons.extend(load::shortfalls(facts, analysis, load));
     reasons.extend(operations::shortfalls(facts, analysis));
@@ -59,6 +60,7 @@ pub(crate) fn are_the_testers(
     let shortfalls: Vec<String> = listed(counted_journal(facts, analysis).invalid_reasons(&facts.plan))
         .chain(listed(faults::without_requests(facts, analysis)))
         .chain(load::of_the_tester(facts, analysis, load))
+        .chain(faults::only_under_wide_skew(facts))
         .chain(skew)
         .collect();
     reasons.iter().all(|reason| shortfalls.contains(&reason.why))
