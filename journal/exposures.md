@@ -72,5 +72,6 @@ We read set `q`'s bugs. Of `r` and `p` we saw only each try's time. The changes 
 
 - Several classes are completed under three times a minute, and some runs lack one.
 - An at-least-once loss still takes about 34 s to prove, so it must show in the first 25 s. We found no cheaper proof that blames no correct store. Only the time after a clock jump has been outlasted is now counted.
+- The steps before a name changes are repeated first, so the other steps come later. The test of a rebuild of six steps allowed 4 episodes to reach them all, and now allows 10.
 - The load does not write more while a node lags. We estimate that this would save 3 s a minute.
 - The published bugs of real stores were not run again.

@@ -24,16 +24,19 @@ const MAX_LEAD: Duration = Duration::from_secs(120);
 pub(super) struct Haste {
     /// What each node's clock has gained in this run, before any slew.
     gained: BTreeMap<NodeId, Duration>,
+    /// The part of that in the scripts which are made here.
+    gained_in_transitions: Duration,
 }
 
 impl Haste {
     pub fn observe(&mut self, episode: &Episode) {
-        for injection in &episode.faults {
+        for (step, injection) in episode.script.steps.iter().zip(&episode.faults) {
             if let (Fault::ClockRate { nodes, percent }, Some(window)) = (&injection.fault, injection.window)
                 && *percent > STEEPEST_SLEW_PERCENT.into()
             {
                 let gain = window.until.since(window.from) * percent.unsigned_abs() / 100;
                 nodes.iter().for_each(|node| *self.gained.entry(*node).or_default() += gain);
+                self.gained_in_transitions += gain * u32::from(step.name.as_deref() == Some(STEP_NAME));
             }
         }
     }
@@ -56,9 +59,11 @@ impl Haste {
         draw: impl FnOnce(&Setting, Duration) -> Option<Script>,
     ) -> Option<Script> {
         let (store, length) = (&setting.plan.store, Duration::from_millis(length.as_millis() as u64));
-        let is_allowed = setting.allows(FaultKind::ClockRate, store.nodes);
-        let is_due = |&percent: &u8| self.gained.values().all(|gained| *gained < run * percent.into() / 200);
-        let Some(percent) = self.percent(store, run).filter(|it| is_allowed && is_due(it)) else {
+        let is_due = |percent: &u8| {
+            setting.allows(FaultKind::ClockRate, store.nodes)
+                && self.gained_in_transitions < run * u32::from(*percent) / 200
+        };
+        let Some(percent) = self.percent(store, run).filter(is_due) else {
             return draw(setting, length);
         };
         // Disks and the network are no quicker.
