@@ -22,7 +22,7 @@ use verdict::Event;
 use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::provision::set_up_machine;
 use crate::run::{COUNTS, STATE, State};
-use crate::{RunSpec, STATUS, segments};
+use crate::{RunSpec, STATUS};
 
 /// Where the nemesis and the recorders keep their keys.
 const SEGMENT_DIRS: [Dir<()>; 2] = [Dir::new("faults"), Dir::new("record")];
@@ -33,6 +33,9 @@ const MAX_SET_UPS: usize = 30;
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A machine, and the nodes that it is to host.
+/// How many segments have ended. It is written as the keys of the last of them are deleted.
+pub(crate) const ENDED: coordination::Key<usize> = coordination::Key::new("segments-ended");
+
 type Assignment = (Machine, Vec<NodeId>);
 
 /// Takes the run to the start of its next segment, if one has just ended. `store` is the leader's fenced handle.
@@ -247,7 +250,7 @@ impl<'a> Replacement<'a> {
         .put(&Layout::KEY, layout)
         .put(&Placement::KEY, placement)
         .put(&STATE, &state)
-        .put(&segments::ENDED, &run_spec.past.segments.len());
+        .put(&ENDED, &run_spec.past.segments.len());
         run_spec.add_to(writes, self.store).await?.commit().await?;
         info!("segment {} has a fresh cluster", run_spec.past.segments.len() + 1);
         Ok(())

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use coordination::{Coordinator, Key, RoleContext};
+use coordination::{Coordinator, RoleContext};
 use recorder::RecordedLog;
 use results::Status;
 use tokio::sync::watch;
@@ -16,13 +16,11 @@ use verdict::segments::{EarlierSegment, MAX_SEGMENTS, SegmentReport, time_lost};
 use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult};
 
 use crate::phases::WAS_CANCELLED;
-use crate::replacement::Replacement;
+use crate::replacement::{ENDED, Replacement};
 use crate::run::{Run, shorten};
 use crate::world::blocking;
 use crate::{OnFailure, RunSpec, fallback, segment_files};
 
-/// How many segments have ended. It is written as the keys of the last of them are deleted.
-pub(crate) const ENDED: Key<usize> = Key::new("segments-ended");
 /// Of a segment's reasons, so many of the most severe are kept in the coordination store.
 const REASONS_KEPT: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);

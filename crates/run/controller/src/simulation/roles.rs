@@ -153,7 +153,9 @@ impl Process {
     /// This process as a controller's world. The first controller to lead a segment begins its record.
     fn in_present_segment(&self) -> Process {
         let (record, mut log) = (&mut *self.record.lock(), self.fleet.log.lock());
-        if read(&self.fleet.store, &segments::ENDED).is_some_and(|ended| ended > record.earlier.len()) {
+        if read(&self.fleet.store, &crate::replacement::ENDED)
+            .is_some_and(|ended| ended > record.earlier.len())
+        {
             let (flaw, mut earlier) = (record.flaw, std::mem::take(&mut record.earlier));
             earlier.push(std::mem::take(record));
             (*record, *log) = (Record { flaw, earlier, ..Record::default() }, MemoryLog::default());
@@ -169,7 +171,7 @@ impl Process {
             |agent, path, to: PathBuf| async move { crate::World::download(self, &agent, &path, &to).await };
         let mut copied = None;
         loop {
-            let ended = read(&self.fleet.store, &segments::ENDED);
+            let ended = read(&self.fleet.store, &crate::replacement::ENDED);
             if std::mem::replace(&mut copied, ended) != ended {
                 segment_files::keep_copy_by(context, download).await;
             }
