@@ -62,10 +62,7 @@ impl View {
             status.cannot_pass.iter_mut().chain(&mut status.waiting_for).chain(&mut status.faults_in_force);
         quotes.for_each(|text| *text = one_line(text));
         self.announce(&status.incidents);
-        if let Some(why) = status.cannot_pass.as_ref().filter(|why| self.cannot_pass.as_ref() != Some(why)) {
-            self.notices().say(&format!("this run {CANNOT_PASS}: {why}"));
-            self.cannot_pass = Some(why.clone());
-        }
+        self.say_why_no_pass(&status);
         if status.headline != self.headline {
             self.notices().say(&match &status.headline {
                 Some(headline) => {
@@ -76,6 +73,15 @@ impl View {
             self.headline.clone_from(&status.headline);
         }
         if self.panel.is_hidden() { self.log(status) } else { self.draw(status) }
+    }
+
+    /// Gives one notice for each reason.
+    pub fn say_why_no_pass(&mut self, status: &Status) {
+        let why = status.cannot_pass.as_deref().map(one_line);
+        if let Some(why) = why.filter(|why| self.cannot_pass.as_ref() != Some(why)) {
+            self.notices().say(&format!("this run {CANNOT_PASS}: {why}"));
+            self.cannot_pass = Some(why);
+        }
     }
 
     /// Gives one notice for each incident, although its interval may grow.

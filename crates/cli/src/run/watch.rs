@@ -84,6 +84,10 @@ async fn show_progress(
             metrics.show(&plan.name, &status);
         }
         if status.phase == Phase::Done {
+            // A run that fails fast may end before any other status has said why.
+            if options.progress.is_none() {
+                view.say_why_no_pass(&status);
+            }
             return Ok(());
         }
         match &options.progress {
