@@ -255,7 +255,13 @@ impl<'a> Draft<'a> {
                 to: self.peers_of(victims),
                 one_way: false,
             }]),
-            _ => super::draw::fault(self.plan, kind, victims.clone(), Shape::Isolate, &mut self.rng),
+            _ => match super::draw::fault(self.plan, kind, victims.clone(), Shape::Isolate, &mut self.rng) {
+                // A script can name only the shard's replicas.
+                Fault::LinkHold { from, to, one_way, of } => {
+                    Fault::LinkHold { from: &from & &self.all(), to: &to & &self.all(), one_way, of }
+                }
+                fault => fault,
+            },
         }
     }
 
