@@ -16,6 +16,8 @@ use crate::episode::node_event::names_a_node;
 
 /// What a try counts for at the next step.
 const NEIGHBOUR: f64 = 0.3;
+/// How much more a class weighs at a step that has never met it, so that its first try comes before others' repeats.
+const UNTRIED: f64 = 3.0;
 /// What an effect's try counts for at the transition's other steps.
 const ELSEWHERE: f64 = 0.3;
 /// The weight of a coordinator's first step, when nothing has happened yet. It rises to 1 by the middle of the transition.
@@ -68,8 +70,9 @@ impl<'a> Needs<'a> {
         let of_cell = |(place, class): (usize, Class)| {
             let hits = || self.hits(place, class);
             let uses = |at: usize| hits().map(|hit| self.uses(target, Hit { place: at, ..hit })).sum::<f64>();
+            let urgency = if uses(place) == 0.0 { UNTRIED } else { 1.0 };
             let uses = uses(place) + NEIGHBOUR * (uses(place.wrapping_sub(1)) + uses(place + 1));
-            ((place, class), uses, hits().map(|hit| self.weight(target, hit)).sum())
+            ((place, class), uses, urgency * hits().map(|hit| self.weight(target, hit)).sum::<f64>())
         };
         let (place, class) = furthest_behind(
             cells.filter(|&(place, class)| self.hits(place, class).any(is_possible)).map(of_cell),
