@@ -35,7 +35,7 @@ use verdict::{Analysis, Attempts, CheckConfig, Questions, RunDir, Violation};
 use super::failures::Flaw;
 use super::fleet::{CREDENTIALS, Fleet, NODES, address};
 use super::network::{Endpoint, Link, broken, read};
-use crate::{segment_files, segments};
+use crate::segment_files;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
