@@ -15,6 +15,7 @@ mod fault_budget;
 mod faults;
 mod journal;
 mod nemesis;
+mod peer_names;
 mod requests;
 mod schedule;
 mod schedule_state;
@@ -44,7 +45,6 @@ mod episode {
 
 /// What the nemesis learns of the store and the load.
 mod observe {
-    pub mod events;
     pub mod leaders;
     pub mod traffic;
 }

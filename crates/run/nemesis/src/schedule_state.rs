@@ -14,8 +14,8 @@ use results::journal::{Covers, Ending, Episode, Injection};
 use crate::deadlines::{MAX_RETRIES, min_fault_free};
 use crate::episode::action_trials::FirstActions;
 use crate::episode::binding::{Binding, PastRoles};
+use crate::executor::events::EventTally;
 use crate::fault_budget::FaultBudget;
-use crate::observe::events::EventTally;
 use crate::schedule::early_jumps::shorten_early_jumps;
 use crate::schedule::{Scheduler, Situation, Turn, scheduler};
 

@@ -7,20 +7,19 @@ use adapters::Shard;
 use futures::future::select_all;
 use history::NodeId;
 use plan::{Occurrence, Party};
-use results::events::{LEADER_CHANGE, LOG_LINES, PLACEMENT_CHANGE, is_file_operation};
+use results::events::{LEADER_CHANGE, PLACEMENT_CHANGE};
 use results::journal::Nodes;
 use sandbox::{Action, Reaction, Trigger, When};
 use tokio::time::sleep;
 
 use crate::executor::Executor;
 use crate::observe::leaders::{moved_replica, new_leader};
+use crate::peer_names::named_in;
 
 const FIRING_WAIT: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(3);
 /// Each survey asks every node.
 const SURVEY_PAUSE: Duration = Duration::from_millis(10);
-const WORDS_FOR_A_NODE: [&str; 10] =
-    ["node", "peer", "member", "server", "broker", "store", "leader", "follower", "learner", "to"];
 
 /// An event that has occurred.
 #[derive(Clone)]
@@ -126,27 +125,6 @@ impl<'a> Armed<'a> {
     }
 }
 
-/// The nodes that `text` names, in its order: by host name, by address, or by a number after a word such as "node".
-fn named_in<'a>(text: &'a str, all: &'a Nodes) -> impl Iterator<Item = NodeId> + 'a {
-    let words =
-        text.split(|it: char| !it.is_ascii_alphanumeric() && it != '.').map(|word| word.trim_matches('.'));
-    let words = words.filter(|word| !word.is_empty() && *word != "id");
-    [""].into_iter().chain(words.clone()).zip(words).filter_map(|(before, word)| {
-        let is_numbered = WORDS_FOR_A_NODE.iter().any(|known| before.eq_ignore_ascii_case(known));
-        all.iter().copied().find(|&node| {
-            NodeId::named(word) == Some(node)
-                || word.parse() == Ok(sandbox::node_address(node))
-                || is_numbered && word.parse() == Ok(node.0 + 1)
-        })
-    })
-}
-
-/// Whether the events of this `kind` name their peer. A masked address can't be told from any other number.
-pub(crate) fn names_a_node(kind: &str) -> bool {
-    !kind.starts_with(LOG_LINES) && !is_file_operation(kind)
-        || named_in(&kind.replace('#', "1"), &[NodeId(0)].into()).next().is_some()
-}
-
 /// Surveys the shards until one has a change of this kind.
 pub(super) async fn shard_change(executor: &Executor, on: &Occurrence) -> Found {
     executor.leaders.survey().await.ok();
@@ -178,6 +156,7 @@ fn change(on: &Occurrence, old: &Shard, new: &Shard) -> Option<Found> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::peer_names::names_a_node;
 
     fn shard(nodes: [u16; 3], leader: u16) -> Shard {
         Shard { nodes: nodes.map(NodeId).into(), leader: Some(NodeId(leader)) }

@@ -1,5 +1,6 @@
 //! The state that a nemesis's steps and recoveries share: the cluster, the running episodes, and what watches the nodes.
 
+pub(crate) mod events;
 pub(crate) mod node_commands;
 mod operations;
 mod running;

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use super::effects::{Class, EFFECTS, Effect};
 use super::targets::{Form, Target};
 use super::{Setting, Tries};
-use crate::episode::node_event::names_a_node;
+use crate::peer_names::names_a_node;
 
 /// What a try counts for at the next step.
 const NEIGHBOUR: f64 = 0.3;

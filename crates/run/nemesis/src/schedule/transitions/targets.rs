@@ -8,7 +8,7 @@ use results::transitions::{Behaviour, Cause};
 
 use super::effects::EFFECTS;
 use super::{Setting, Tries};
-use crate::episode::node_event::names_a_node;
+use crate::peer_names::names_a_node;
 
 /// A transition that occurs at least this often is worth an episode's wait.
 const WORTH_WAITING: Duration = Duration::from_secs(5);
