@@ -61,6 +61,14 @@ fn a_lock_that_accepts_an_old_token_is_caught() {
     assert_exports_check_the_same(&outcome);
 }
 
+/// As when each of a run's elections extends every lease.
+#[test]
+fn a_lease_that_outlasts_the_load_is_taken_over_in_the_final_reads() {
+    let plan =
+        "workload = { model = { name = 'lock', ttl = '4s' }, duration = '3s', workers = 60, keys = 15 }";
+    Setup::new(plan).finish().assert_pass();
+}
+
 /// No lease expires within the run, so nothing shows that one ever would.
 #[test]
 fn locks_that_never_expire_do_not_pass() {

@@ -35,7 +35,7 @@ impl GroupRules for Settings {
     fn count(&self, ops: &[Op], counts: &mut Counts) {
         let leases = Leases::of(ops.iter().map(|op| (op, true))).by_token;
         let granted: Vec<&Lease> = leases.values().filter(|lease| !lease.grants.is_empty()).collect();
-        let expired = granted.iter().rev().skip(1).filter(|lease| lease.first_release == Moment::NEVER);
+        let expired = granted.windows(2).filter(|pair| pair[0].first_release > pair[1].grants[0].latest());
         counts.add("takeovers", expired.count() as u64);
     }
 

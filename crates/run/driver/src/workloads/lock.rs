@@ -10,8 +10,12 @@
 //! A lease may outlast its `ttl` by any amount, so `busy` says that a shard serves, unless no acquire can hold the lock.
 //! Such a lock waits to be granted, as a key waits whose write has failed. The load meets few of those
 //! in a short recovery window, so one must also be granted in its final read.
+//!
+//! A pass needs a *takeover*: a grant after a lease has expired. Where each election extends every lease, a load with dense
+//! faults may see none. The final reads then wait for one.
 
 use std::collections::VecDeque;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
@@ -58,6 +62,11 @@ pub(super) struct Locks {
     retired: Mutex<VecDeque<Key>>,
     /// By worker, the acquires in flight, and when each was issued.
     acquiring: Mutex<FxHashMap<i64, (Key, Instant)>>,
+    /// The tokens that their holders let expire. `None` once this driver has seen a takeover.
+    abandoned: Mutex<Option<FxHashMap<Key, Token>>>,
+    /// How long the final reads may wait for a takeover, and when the first of them began to.
+    takeover_timeout: Duration,
+    awaits_takeover_since: OnceLock<Instant>,
 }
 
 /// Who may hold a lock, apart from the acquires in flight. No other driver acquires it, even in a final read.
@@ -89,6 +98,9 @@ impl Locks {
             holders: Mutex::default(),
             retired: Mutex::default(),
             acquiring: Mutex::default(),
+            abandoned: Mutex::new(Some(FxHashMap::default())),
+            takeover_timeout: (settings.ttl * MAX_TTLS).min(driver.plan.tester.final_reads_timeout / 2),
+            awaits_takeover_since: OnceLock::new(),
             short_lived: ActiveGroups::new(1, SHORT_LIVED_ATTEMPTS),
             locks: ActiveGroups::new(count as usize, settings.grants_per_lock.into()),
         }
@@ -102,6 +114,9 @@ impl Locks {
         let answer = session.call(To::Any, lock, call).await;
         self.acquiring.lock().remove(&session.worker());
         let answer = answer?;
+        if let Answer::Ok(Reply::Granted { token }) = &answer {
+            self.abandoned.lock().take_if(|tokens| tokens.get(&lock).is_some_and(|expired| expired < token));
+        }
         let after = self.holders.lock().get_mut(&lock).map(|holder| {
             *holder = holder.after(call, &answer);
             *holder
@@ -138,7 +153,10 @@ impl Locks {
         }
         session.call(To::Any, key, Call::Write { token }).await?;
         let (kind, renews): (f64, bool) = session.rng().random();
-        if may_wait && kind < ABANDONS {
+        // Chance alone may leave a run with few grants without an expired lease.
+        let is_owed = previous.is_some() && self.abandoned.lock().as_ref().is_some_and(FxHashMap::is_empty);
+        if may_wait && (kind < ABANDONS || is_owed) {
+            self.abandoned.lock().as_mut().and_then(|tokens| tokens.insert(key, token));
             if renews {
                 session.sleep(self.ttl / 2).await?;
                 session.call(To::Any, key, Call::Renew { token }).await?;
@@ -171,6 +189,23 @@ impl Locks {
         session.note_outcome(lock, "grant", true);
         self.call(session, lock, Call::Release { token }).await?;
         Ok(true)
+    }
+
+    /// Writes nothing under the lock either.
+    async fn await_takeover(&self, session: &mut LockSession, lock: Key) -> Result<()> {
+        while self.abandoned.lock().as_ref().is_some_and(|tokens| tokens.contains_key(&lock))
+            && self.ttl < self.takeover_timeout
+            && self.awaits_takeover_since.get_or_init(Instant::now).elapsed() < self.takeover_timeout
+        {
+            match self.call(session, lock, Call::Acquire).await? {
+                Answer::Ok(Reply::Granted { token }) => {
+                    return self.call(session, lock, Call::Release { token }).await.map(drop);
+                }
+                Answer::Ok(_) => session.sleep(self.ttl / CALLS_PER_TTL).await?,
+                Answer::Failed | Answer::Unknown => break,
+            }
+        }
+        Ok(())
     }
 
     fn retire(&self, lock: Key) {
@@ -249,8 +284,11 @@ impl SessionWorkload for Locks {
                 return Ok(false);
             }
         }
-        if session.is_healed() && !self.is_granted_if_free(session, lock).await? {
-            return Ok(false);
+        if session.is_healed() {
+            self.await_takeover(session, lock).await?;
+            if !self.is_granted_if_free(session, lock).await? {
+                return Ok(false);
+            }
         }
         let is_read = session.call_final(To::Any, lock, Call::Read).await?.ok().is_some();
         if is_read && !session.is_healed() {
