@@ -15,12 +15,15 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 
 use anyhow::{Context, ensure};
+use controller::Mode;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio_util::sync::CancellationToken;
 
 use self::table::Table;
 use self::trial::{Runner, Subject, Trial};
 use crate::exit;
 use crate::output::{Output, say};
+use crate::run::Interrupts;
 
 const REFSTORE: &str = "faultline-refstore";
 
@@ -61,10 +64,27 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let jobs = arguments.jobs.map_or(cores.div_ceil(coordination::CORES_PER_RUN), NonZero::get);
 
     let wanted = subjects.iter().flat_map(|subject| seeds.clone().map(move |seed| (subject, seed)));
-    let trials = stream::iter(wanted).map(|(subject, seed)| runner.run(subject, seed));
-    let trials = trials.buffer_unordered(jobs).inspect_ok(|trial| say!("{trial}"));
+    let interrupted = CancellationToken::new();
+    let trials = stream::iter(wanted.take_while(|_| !interrupted.is_cancelled()))
+        .map(|(subject, seed)| runner.run(subject, seed, &interrupted))
+        .buffer_unordered(jobs)
+        .try_filter_map(futures::future::ok)
+        .inspect_ok(|trial| say!("{trial}"));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let trials: Vec<Trial> = runtime.block_on(trials.try_collect())?;
+    let trials: Vec<Trial> = runtime.block_on(async {
+        let (mut interrupts, interrupted) = (Interrupts::catch(Mode::Local, None)?, interrupted.clone());
+        tokio::spawn(async move {
+            interrupts.next().await;
+            interrupted.cancel();
+        });
+        trials.try_collect().await
+    })?;
+    if interrupted.is_cancelled() {
+        const MESSAGE: &str = "the selftest was interrupted, and its runs have ended";
+        say!("{MESSAGE}");
+        output.print(&exit::as_json(MESSAGE, 1), String::new)?;
+        return Ok(ExitCode::FAILURE);
+    }
 
     let table = Table::of(&subjects, &trials);
     output.print(&table, || table.to_string())?;

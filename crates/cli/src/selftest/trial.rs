@@ -2,15 +2,24 @@
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 use std::{fmt, fs};
 
 use anyhow::Context;
 use history::{GroupModel, Model};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use plan::FaultKind;
 use serde::{Deserialize, Deserializer, Serialize};
-use tokio::process::Command;
+use tokio::io::AsyncReadExt;
+use tokio::process::{Child, Command};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::exit;
+
+/// How long an interrupted run has to end, before it is signalled again.
+const SIGNAL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The subject's plan. Plans are built in, so that the command works wherever it is installed.
 fn stock_plan(subject: &Subject) -> (&'static str, &'static str) {
@@ -107,7 +116,13 @@ impl Runner {
         Ok(Runner { faultline, folder: folder.keep() })
     }
 
-    pub async fn run(&self, subject: &Subject, seed: u64) -> anyhow::Result<Trial> {
+    /// Returns `None` if it is `interrupted`, once the run has ended.
+    pub async fn run(
+        &self,
+        subject: &Subject,
+        seed: u64,
+        interrupted: &CancellationToken,
+    ) -> anyhow::Result<Option<Trial>> {
         let (plan, text) = (plan_name(subject), stock_plan(subject).1);
         let folder = self.folder.join(format!("{plan}-{}-{seed}", subject.bug));
         let plan = folder.join(plan).with_extension("toml");
@@ -120,13 +135,20 @@ impl Runner {
         run.args(variables(subject).iter().map(|(name, value)| format!("--var={name}={value}")));
         run.arg("--out").arg(folder.join("run")).kill_on_drop(true);
         run.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(fs::File::create(folder.join("stderr.log"))?);
-        let ended = run.spawn().context("can't start a run")?.wait_with_output().await?;
+        let (mut run, mut printed) = (run.spawn().context("can't start a run")?, Vec::new());
+        let mut stdout = run.stdout.take().expect("it is piped");
+        let ended = async { tokio::try_join!(run.wait(), stdout.read_to_end(&mut printed)) };
+        let Some((status, _)) = interrupted.run_until_cancelled(ended).await.transpose()? else {
+            end(&mut run).await?;
+            fs::remove_dir_all(&folder).ok();
+            return Ok(None);
+        };
 
-        let printed: Printed = serde_json::from_slice(&ended.stdout).unwrap_or_else(|_| Printed {
-            error: Some(format!("the run printed no result, and ended with {}", ended.status)),
+        let printed: Printed = serde_json::from_slice(&printed).unwrap_or_else(|_| Printed {
+            error: Some(format!("the run printed no result, and ended with {}", status)),
             ..Printed::default()
         });
-        if ended.status.code() == Some(verdict::EXIT_USAGE.into()) {
+        if status.code() == Some(verdict::EXIT_USAGE.into()) {
             // This machine can't carry out the plan, so every other trial would be refused too.
             let (why, advice) =
                 (printed.error.unwrap_or_default(), "`faultline doctor` says what this machine lacks");
@@ -145,8 +167,17 @@ impl Runner {
             fs::remove_dir_all(&trial.folder)
                 .with_context(|| format!("can't remove {}", trial.folder.display()))?;
         }
-        Ok(trial)
+        Ok(Some(trial))
     }
+}
+
+/// The first signal cancels a run, and the second abandons it.
+async fn end(run: &mut Child) -> anyhow::Result<()> {
+    while let Some(pid) = run.id() {
+        kill(Pid::from_raw(pid.cast_signed()), Signal::SIGTERM)?;
+        timeout(SIGNAL_INTERVAL, run.wait()).await.ok().transpose()?;
+    }
+    Ok(())
 }
 
 impl Drop for Runner {

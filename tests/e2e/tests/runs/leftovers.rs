@@ -60,6 +60,31 @@ fn as_root_after_the_command_is_killed() {
 }
 
 #[test]
+fn as_root_after_a_selftest_is_terminated() {
+    fn descendants(process: &Process) -> Vec<Process> {
+        let children = process.children();
+        children.iter().flat_map(descendants).collect::<Vec<_>>().into_iter().chain(children).collect()
+    }
+    let scratch = e2e::Scratch::default();
+    let mut command = e2e::faultline();
+    command.args(["selftest", "--bug=none", "--jobs=1", "--out"]).arg(scratch.root());
+    let mut command = command.spawn().unwrap();
+    let selftest = e2e::wait_for("the selftest", || Process::find(command.id().cast_signed()));
+    let run = e2e::wait_for("a run with a driver", || {
+        let has_driver = |run: &Process| {
+            descendants(run).iter().any(|it| it.command.get(1).is_some_and(|it| it == "driver"))
+        };
+        selftest.children().into_iter().find(has_driver)
+    });
+    let roles = descendants(&run);
+    selftest.signal(Signal::SIGTERM);
+    let status = command.wait().unwrap();
+    assert!(!run.is_alive());
+    assert_eq!(status.code(), Some(1));
+    roles.iter().for_each(Process::await_end);
+}
+
+#[test]
 fn as_root_after_the_agent_is_killed() {
     let (run, holdings) = with_faults_in_force();
     run.agent().kill();
