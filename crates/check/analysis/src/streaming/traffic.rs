@@ -85,6 +85,8 @@ impl Traffic {
         let had_request =
             questions.intervals.iter().map(|&interval| self.outstanding.during(interval)).collect();
         let (counts, counts_during_faults) = self.counters.conclude(&questions.faults);
+        let latencies =
+            |intervals| self.latencies.as_ref().map(|it| it.during(intervals)).unwrap_or_default();
         Analysis {
             had_request,
             service: self.service.answer(&questions.waits),
@@ -92,7 +94,8 @@ impl Traffic {
             counts_during_faults,
             coverage: Coverage {
                 compactions: self.compactions,
-                latencies: self.latencies.map(|it| it.during(&questions.coverage.timed)).unwrap_or_default(),
+                latencies: latencies(&questions.coverage.timed),
+                all_latencies: latencies(&questions.coverage.fault_free),
                 ..self.outcomes.conclude(&questions.coverage)
             },
             ..self.analysis

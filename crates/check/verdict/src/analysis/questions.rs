@@ -50,9 +50,12 @@ pub struct Coverage {
     pub values_shown: u64,
     pub without_revision: u64,
     pub compactions: Compactions,
-    /// Of the fault-free intervals, if the plan limits the latency.
+    /// Of the [timed](CoverageQuestions::timed) intervals, if the plan limits the latency.
     #[serde(default)]
     pub latencies: Latencies,
+    /// Of all the fault-free intervals, those in which a driver lagged included.
+    #[serde(default)]
+    pub all_latencies: Latencies,
 }
 
 /// Operations by whether they succeeded within `store.objectives.latency`. Those that failed are left out.
@@ -61,6 +64,12 @@ pub struct Latencies {
     pub within: u64,
     pub over: u64,
     pub unknown: u64,
+}
+
+impl Latencies {
+    pub fn total(self) -> u64 {
+        self.within + self.over + self.unknown
+    }
 }
 
 impl std::ops::AddAssign for Latencies {
@@ -85,6 +94,7 @@ impl Coverage {
         }
         self.answered_stops.extend(other.answered_stops);
         self.latencies += other.latencies;
+        self.all_latencies += other.all_latencies;
         self.swaps += other.swaps;
         self.refusals += other.refusals;
         self.values_shown += other.values_shown;

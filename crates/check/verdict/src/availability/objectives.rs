@@ -14,7 +14,7 @@ use super::MIN_PROBES;
 use super::spans::{Spans, earlier, later, length};
 use super::windows::{Owes, Window, Windows};
 use crate::attribution::{Effect, Excuse, Timeline};
-use crate::{Analysis, Availability, Facts, Latencies, Service, Wait, coverage};
+use crate::{Analysis, Availability, Coverage, Facts, Latencies, Service, Wait, coverage};
 
 /// A percentile is judged on so many operations that this many may exceed it.
 const MIN_TAIL: f64 = 10.0;
@@ -25,8 +25,7 @@ type Shortfall = Option<Result<StoreFailure, String>>;
 pub(crate) fn objectives(facts: &Facts, timeline: &Timeline, analysis: &Analysis) -> Availability {
     let (limits, excuses, mut found) =
         (facts.plan.store.objectives, timeline.excuses(), Availability::default());
-    let of_latency =
-        limits.latency.and_then(|limit| latency(facts, &excuses, limit, analysis.coverage.latencies));
+    let of_latency = limits.latency.and_then(|limit| latency(facts, &excuses, limit, &analysis.coverage));
     let of_recovery = limits.recovery.and_then(|limit| recoveries(facts, &excuses, limit, analysis));
     for shortfall in of_latency.into_iter().chain(of_recovery) {
         match shortfall {
@@ -47,33 +46,44 @@ pub(crate) fn timed_intervals(facts: &Facts, load: Interval) -> Vec<Interval> {
     facts.fault_free(load).into_iter().flat_map(|interval| prompt.within(interval)).collect()
 }
 
-fn latency(
-    facts: &Facts,
-    excuses: &[Excuse],
-    limit: Duration,
-    Latencies { within, over, unknown }: Latencies,
-) -> Shortfall {
-    let (percentile, total) = (facts.plan.store.objectives.percentile, within + over + unknown);
+/// A driver's lag only adds to a latency. So all the operations can show that the limit was met, and only those that no lag
+/// touched can show that it was missed.
+fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverage) -> Shortfall {
+    let (all, timed) = (counted.all_latencies, counted.latencies);
+    let percentile = facts.plan.store.objectives.percentile;
     let allowed = (100.0 - percentile) / 100.0;
-    let (needed, excess) = ((MIN_TAIL / allowed).round() as u64, over as f64 / total as f64 - allowed);
+    let needed = (MIN_TAIL / allowed).round() as u64;
+    // The run's last segment owes a whole sample. An earlier one may have as many slow operations as that sample could.
+    let shows_it_met = |it: Latencies, is_enough: bool| {
+        is_enough && (it.over + it.unknown) as f64 <= allowed * it.total().max(needed) as f64
+    };
+    let has_timed_sample = timed.total() >= needed;
+    if shows_it_met(all, all.total() >= needed || facts.harm.is_some())
+        || shows_it_met(timed, has_timed_sample)
+    {
+        return None;
+    }
+
+    // Too few timed operations still show a miss, if it would be one even had all the others been quick.
+    let sample = if has_timed_sample { timed } else { all };
+    let excess = timed.over as f64 / sample.total().max(needed) as f64 - allowed;
     let objective = format!("store.objectives asks for {percentile}% within {limit:?}");
-    let of_all = format!("of {} operations with no fault in force", thousands(total));
-    if total < needed {
-        // The run's last segment owes the sample.
-        return facts.harm.is_none().then(|| Err(format!(
-            "{objective}, which a sample {of_all} can't show; it takes {}, so raise faults.quiet or workload.duration. Times at which a driver was short of CPU are left out",
+    let of_all = format!("of {} operations with no fault in force", thousands(sample.total()));
+    if excess <= 0.0 && sample.total() < needed && facts.harm.is_none() {
+        return Some(Err(format!(
+            "{objective}, which a sample {of_all} can't show; it takes {}, so raise faults.quiet or workload.duration",
             thousands(needed)
         )));
     }
     if excess <= 0.0 {
-        return ((over + unknown) as f64 > allowed * total as f64).then(|| {
-            Err(format!(
-                "{objective}, and {} {of_all} were slower or got no answer. If they met the end of a fault, raise faults.quiet",
-                thousands(over + unknown)
-            ))
-        });
+        let advice = match sample == timed {
+            true => "If they met the end of a fault, raise faults.quiet",
+            false => "The drivers were short of CPU time, which may be why, so give the tester more",
+        };
+        let slow = thousands(sample.over + sample.unknown);
+        return Some(Err(format!("{objective}, and {slow} {of_all} were slower or got no answer. {advice}")));
     }
-    let evidence = format!("{objective}, and {} {of_all} were slower", thousands(over));
+    let evidence = format!("{objective}, and {} {of_all} were slower", thousands(timed.over));
     let fault_free = coverage::questions(facts).timed;
     let (nodes, during) =
         (Nodes::from_iter(facts.plan.store.node_ids()), Spans::from_iter(fault_free.clone()).hull()?);
