@@ -1,9 +1,9 @@
-//! What a run's restores may have lost.
+//! What a run's restores may have lost, and whether its reads show what they kept.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Restore, Restores, Time, count, eventual};
+use history::{Counts, Restore, Restores, Time, count, eventual};
 use plan::FaultKind;
 
 use crate::Facts;
@@ -24,7 +24,7 @@ pub(crate) fn with_times(settings: eventual::Settings, facts: &Facts) -> eventua
 
 /// A restore also hides what other faults lost since its backup, unless a read came first. So each kind of fault, and
 /// enough of the load, must lie outside those intervals.
-pub(crate) fn invalid_reasons(facts: &Facts) -> Vec<String> {
+pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<String> {
     let restores = &facts.journal.restores.finished;
     let is_excused = |at: Time| restores.iter().any(|it| (it.backup.0..=it.until.0).contains(&at.0));
     let mut is_hidden = BTreeMap::new();
@@ -41,16 +41,51 @@ pub(crate) fn invalid_reasons(facts: &Facts) -> Vec<String> {
         let excused = excused(restores);
         format!("restores excuse the loss of {excused:.1?} of the {load:.1?} of writes; restore sooner after a backup")
     });
-    of_kinds.chain(of_load).collect()
+    of_kinds.chain(of_load).chain(none_checked(facts, counts)).collect()
+}
+
+/// A segment that was ended early need not have a checked restore, since the last one owes every fault of the plan.
+fn none_checked(facts: &Facts, counts: &Counts) -> Option<String> {
+    let restores = Some(&facts.journal.restores).filter(|log| !log.is_empty() && facts.harm.is_none())?;
+    if restores.unfinished.is_some() {
+        return Some("a restore was left unfinished".into());
+    }
+    (checked(&restores.finished, counts) == 0).then(|| match summed(counts).get(Restore::KEYS_OVERWRITTEN) {
+        0 => "no restore was checked, since no key of its backup was read afterwards; let the load run before the backup and after the restore".into(),
+        keys => format!(
+            "no restore was checked, since no read showed what was restored in {}; lengthen the load, or restore with no other fault in force",
+            count(keys, "key")
+        ),
+    })
+}
+
+/// How many `restores` were followed by a read of every key that the backup had to hold, before any write replaced it.
+fn checked(restores: &[Restore], counts: &Counts) -> usize {
+    let keys = |counter, index| counts.get(&Restore::counter(counter, index));
+    let is_checked =
+        |&index: &usize| keys(Restore::KEYS_READ, index) > 0 && keys(Restore::KEYS_OVERWRITTEN, index) == 0;
+    (0..restores.len()).filter(is_checked).count()
+}
+
+/// `counts` with those of all restores added up. A night has thousands of restores.
+pub(crate) fn summed(counts: &Counts) -> Counts {
+    let mut sums = Counts::default();
+    for (name, number) in counts.iter() {
+        let of_restores =
+            [Restore::KEYS_READ, Restore::KEYS_OVERWRITTEN].into_iter().find(|it| name.starts_with(it));
+        sums.add(of_restores.unwrap_or(name).to_owned(), number);
+    }
+    sums
 }
 
 /// What a pass does not show.
-pub(crate) fn note(facts: &Facts) -> Option<String> {
+pub(crate) fn note(facts: &Facts, counts: &Counts) -> Option<String> {
     let restores = &facts.journal.restores.finished;
     (!restores.is_empty()).then(|| {
         format!(
-            "The run had {}. The writes of the {:.1?} between backups and restores were allowed to be lost.",
+            "The run had {}, and after {} every key of the backup was read. The writes of the {:.1?} between backups and restores were allowed to be lost.",
             count(restores.len() as u64, "restore"),
+            checked(restores, counts),
             excused(restores)
         )
     })

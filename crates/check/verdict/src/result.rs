@@ -186,6 +186,11 @@ pub struct ProcessCost {
 }
 
 impl RunResult {
+    /// The [`faults`](Self::faults), less those that were skipped.
+    pub fn attempted_faults(&self) -> impl Iterator<Item = &FaultReport> {
+        self.faults.iter().filter(|fault| !fault.skipped)
+    }
+
     /// The header that is needed to parse the operations in the witnesses.
     pub fn header(&self) -> Header {
         Header::of_run(self.run.model, self.clock.hosts.len() as u32)
@@ -240,7 +245,7 @@ impl RunResult {
             load,
             writes: analysis.writes,
             deliveries: model.properties().redelivers.then_some(analysis.tolerated_anomalies),
-            counts: analysis.counts.clone(),
+            counts: crate::restores::summed(&analysis.counts),
             counts_during_faults: analysis.counts_during_faults.clone(),
             cost: CostReport::of(facts),
             segments: Vec::new(),

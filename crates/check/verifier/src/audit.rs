@@ -67,7 +67,7 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
     source::restore_times(dir, source.header.model, &mut witnesses)?;
     witnesses.into_iter().try_for_each(|(key, witness)| items.add(key, &Item::Shown(witness)))?;
     let checks_minimality = evidence::claims_minimal_witnesses(dir) && !source.has_doubtful_clocks;
-    let keys = Keys { source: &source, limit, checks_minimality };
+    let keys = Keys { source: &source, limit, checks_minimality, restores: Default::default() };
     for bucket in items.into_buckets() {
         keys.confirm(bucket, |key, is_legal| match is_legal {
             Ok(true) => audit.passed += 1,
@@ -79,6 +79,10 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
         })?;
     }
     audit.compare(claims, &source);
+    let is_passed_run = claims.verdict == "pass" && dir.join(Record::FOLDER).is_dir();
+    if is_passed_run && !keys.restores.borrow().suffice_for(source.header.model) {
+        audit.object("result.json says pass, but no restore had all of its backup's keys read".into());
+    }
     audit.model = Some(source.header.model);
     let used = CheckSettings { model: source.header.model, drained: source.drained };
     claims::disagreement(dir, claims, used)?.into_iter().for_each(|how| audit.object(how));

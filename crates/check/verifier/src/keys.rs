@@ -3,6 +3,7 @@
 //! Most are held whole. A long key's witnesses are each confirmed against an [`Excerpt`], its order is replayed while
 //! its operations are read, and a long at-least-once queue is confirmed in parts.
 
+use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::io;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use verifier::{Excerpt, Rejection, Replay, as_write, confirm_order, confirm_witn
 
 use crate::audit::{MEMORY, Objection};
 use crate::long_order::{LongOrder, Watermarks};
+use crate::restores::CheckedRestores;
 use crate::source::Source;
 
 /// A key with more operations than this is long.
@@ -37,6 +39,8 @@ pub struct Keys<'a> {
     /// The time for one search.
     pub limit: Duration,
     pub checks_minimality: bool,
+    /// What the legal keys so far show.
+    pub restores: RefCell<CheckedRestores>,
 }
 
 impl Keys<'_> {
@@ -87,6 +91,7 @@ impl Keys<'_> {
         }
         let order = order(items)?.map(index).collect::<Result<Vec<_>, _>>()?;
         confirm_order(self.history(key, &ops, &ops), &order)?;
+        self.restores.borrow_mut().add_key(self.source.header.model, &ops);
         Ok(true)
     }
 

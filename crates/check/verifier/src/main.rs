@@ -9,6 +9,7 @@ mod keys;
 mod long_order;
 mod obstacles;
 mod orders;
+mod restores;
 mod segments;
 mod source;
 

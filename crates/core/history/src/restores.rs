@@ -23,6 +23,18 @@ pub struct Restore {
     pub until: Time,
 }
 
+impl Restore {
+    /// The counters of keys that a backup had to hold: those of which a read showed what the restore left, and those that
+    /// were written again before one did.
+    pub const KEYS_READ: &str = "restored_keys_read";
+    pub const KEYS_OVERWRITTEN: &str = "restored_keys_overwritten";
+
+    /// The name of such a `counter` for the restore with this `index`.
+    pub fn counter(counter: &str, index: usize) -> String {
+        format!("{counter}/{}", index + 1)
+    }
+}
+
 /// Restores, in the order of their starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, JsonSchema)]
 pub struct Restores(&'static [Restore]);

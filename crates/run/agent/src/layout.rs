@@ -14,6 +14,8 @@ pub const TOPOLOGY: Key<Topology> = Key::new("topology");
 
 /// The nodes that get no final reads, since they did not survive the incident that ended the segment.
 pub const LOST_NODES: Key<BTreeSet<NodeId>> = Key::new("lost-nodes");
+/// The nemesis writes each restore here before it touches a node, and the drivers then stop writing to the keys in use.
+pub const RESTORES: Key<results::journal::RestoreLog> = Key::new("faults/restores");
 /// The number of the run's segment, from its second on. Once this is written, an agent that is asked to admit the run gives
 /// it a new sandbox.
 pub const SEGMENT: Key<usize> = Key::new("segment");

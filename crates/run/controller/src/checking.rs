@@ -398,7 +398,9 @@ impl Run {
 }
 
 /// The checkers began without the times of the clock jumps. A log that passes without them also passes with them.
+/// They lacked the times of the restores too, without which they can't tell whether any restore was checked.
 fn is_final(analysis: &Analysis, facts: &Facts) -> bool {
     let keys = analysis.tally.keys();
-    keys.passed == keys.total || facts.checked_model() == facts.plan.checked_model()
+    keys.passed == keys.total && facts.journal.restores.is_empty()
+        || facts.checked_model() == facts.plan.checked_model()
 }

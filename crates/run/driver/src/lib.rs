@@ -37,6 +37,7 @@ mod readiness;
 mod replies;
 mod requests;
 mod rereads;
+mod restores;
 mod saturation;
 mod served;
 mod service;

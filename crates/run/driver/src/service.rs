@@ -32,6 +32,7 @@ use crate::pause::Pause;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::replies::Replies;
+use crate::restores::Restores;
 use crate::served::Served;
 use crate::suspension::Suspension;
 use crate::unacknowledged::Unacknowledged;
@@ -129,6 +130,7 @@ async fn serve_as_given(
             never = driver.wait_log.run(&driver.worker_context) => never,
             never = driver.keep_renewing_clients() => never,
             never = check_readiness => never,
+            never = driver.restores.follow(&driver.settings.plan, &context.store) => never,
             Some(error) = errors.recv() => Err(error),
         };
         timeout(HEARTBEAT_TTL, replies.flush()).await.ok();
@@ -162,6 +164,7 @@ struct Driver {
     writer: Writer,
     scoreboard: Scoreboard,
     compactions: Arc<parking_lot::Mutex<Compactions>>,
+    restores: Restores,
     /// Locked by the phase in progress, and `None` once the stream is closing.
     workload: Mutex<Option<Box<dyn Workload>>>,
     /// The stamp of the last exchange that was written to the stream.
@@ -245,7 +248,7 @@ impl Driver {
             rng,
         );
         let lost_nodes = lanes.lost.clone();
-        let scoreboard = Scoreboard::default();
+        let (scoreboard, restores) = (Scoreboard::default(), Restores::default());
         let resources = Resources {
             settings: settings.clone(),
             worker_context: worker_context.clone(),
@@ -253,6 +256,7 @@ impl Driver {
             handles,
             lanes,
             scoreboard: scoreboard.clone(),
+            restores: restores.clone(),
         };
         let compactions = Arc::default();
         let (exchanged, recorded, polled, begun, stopping, closing, closed) = Default::default();
@@ -267,6 +271,7 @@ impl Driver {
             writer,
             scoreboard,
             compactions,
+            restores,
             workload,
             exchanged,
             recorded,

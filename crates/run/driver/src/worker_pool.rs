@@ -71,7 +71,7 @@ pub struct WorkerPool {
 
 impl WorkerPool {
     pub fn new(
-        Resources { settings, worker_context, writer, handles, lanes, scoreboard }: Resources,
+        Resources { settings, worker_context, writer, handles, lanes, scoreboard, .. }: Resources,
     ) -> WorkerPool {
         let (plan, first) = (&settings.plan, handles[0].next_id().worker);
         let (workers, max_ahead) = (handles.len(), Settings::max_ahead(plan) as usize);

@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::lanes::Lanes;
 use crate::progress::Scoreboard;
+use crate::restores::Restores;
 use crate::waits::Retry;
 use crate::worker::WorkerContext;
 use crate::{Drain, Drained, Search, Searched, Settings};
@@ -57,4 +58,5 @@ pub struct Resources {
     pub handles: Vec<WorkerHandle>,
     pub lanes: Lanes,
     pub scoreboard: Scoreboard,
+    pub restores: Restores,
 }

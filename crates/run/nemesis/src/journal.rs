@@ -38,7 +38,7 @@ pub async fn read_journal(store: &Coordinator) -> anyhow::Result<Journal> {
         episodes.extend(page);
         if last {
             let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
-            let restores = store.value(&crate::executor::node_commands::RESTORES).await?.unwrap_or_default();
+            let restores = store.value(&agent::RESTORES).await?.unwrap_or_default();
             return Ok(Journal { episodes, incidents, given_up, restores });
         }
     }

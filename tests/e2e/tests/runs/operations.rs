@@ -23,6 +23,7 @@ fn a_restore_may_lose_the_writes_since_its_backup_began() {
     let outcome = Setup::exactly(&etcd_backup()).in_memory().finish();
     outcome.assert_pass();
     assert!(log(&outcome, "n1").contains("started the command `etcdctl snapshot restore"));
+    assert!(outcome.result.counts.get(history::Restore::KEYS_READ) > 0);
 
     // The verifier allows for no restore that the journal lacks.
     let path = outcome.folder().join("facts.json");

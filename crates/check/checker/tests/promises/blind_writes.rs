@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use history::eventual::{self, Call, Reply};
-use history::{Moment, Op, Outcome, Value, ttl};
+use history::{Counts, KeyHistory, Moment, Op, Outcome, Restore, Restores, Time, Value, ttl};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::{Store, compare};
+use crate::{Store, compare, judge, ok, op};
 
 #[derive(Clone, Copy)]
 struct Span<'a> {
@@ -43,8 +43,26 @@ fn nanos(length: Duration) -> i128 {
     length.as_nanos() as i128
 }
 
+fn apply(held: &mut Option<Value>, call: &Call) -> Reply {
+    let Call::Write { value } = call else { return Reply::Value(held.clone()) };
+    *held = Some(value.clone());
+    Reply::Done
+}
+
+/// Whether a restore before the `read` may have dropped the `write`.
+fn is_excused(settings: &eventual::Settings, write: &Span, read: &Span, reads: &[Span]) -> bool {
+    let (all, lag) = (settings.restores.as_slice(), settings.max_staleness.map_or(0, nanos));
+    all.iter().enumerate().any(|(index, restore)| {
+        let [backup, from, until] = [restore.backup, restore.from, restore.until].map(|at| at.exact().0);
+        let is_seen = reads.iter().any(|other| other.value == write.value && other.lo > until);
+        let may_return = all[index + 1..].iter().any(|later| later.backup.exact().0 <= until);
+        read.hi >= from && write.lo <= until && write.hi + lag >= backup && (!is_seen || may_return)
+    })
+}
+
 impl Store for eventual::Settings {
-    type State = Option<Value>;
+    /// What the key held after each operation and restore, and when.
+    type State = Vec<(i64, Option<Value>)>;
 
     /// A correct store has settled once its writes have stopped.
     fn draw(&self, rng: &mut ChaCha8Rng, unique: i64) -> Call {
@@ -55,10 +73,19 @@ impl Store for eventual::Settings {
         }
     }
 
-    fn apply(&self, held: &mut Option<Value>, call: &Call, _: i64) -> Reply {
-        let Call::Write { value } = call else { return Reply::Value(held.clone()) };
-        *held = Some(value.clone());
-        Reply::Done
+    fn apply(&self, states: &mut Self::State, call: &Call, now: i64) -> Reply {
+        let at =
+            |states: &Self::State, time| states.iter().rfind(|it| it.0 <= time).and_then(|it| it.1.clone());
+        for Restore { backup, from, .. } in self.restores.as_slice() {
+            if from.0 <= now && states.last().is_none_or(|last| last.0 < from.0) {
+                // A backup takes a while, so it may hold a write that it need not.
+                states.push((from.0, at(states, backup.0 + crate::TICK)));
+            }
+        }
+        let mut held = at(states, now);
+        let reply = apply(&mut held, call);
+        states.push((now, held));
+        reply
     }
 
     fn corrupt(reply: &mut Reply, rng: &mut ChaCha8Rng) {
@@ -78,7 +105,8 @@ impl Store for eventual::Settings {
             let staleness = if read.is_settled { Some(0) } else { self.max_staleness.map(nanos) };
             let is_missed =
                 |it: &&Span| source.hi < it.lo && staleness.is_some_and(|bound| it.hi + bound < read.lo);
-            let missed = || writes.iter().filter(is_missed);
+            let missed =
+                || writes.iter().filter(is_missed).filter(|write| !is_excused(self, write, read, &reads));
             let is_too_much =
                 |first: &Span, last: &Span| self.max_loss.is_none_or(|it| last.lo - first.hi > nanos(it));
             let differs =
@@ -106,7 +134,7 @@ impl Store for ttl::Settings {
         if let Call::Write { .. } = call {
             *since = now;
         }
-        ttl::Reply(eventual::Settings::default().apply(held, call, now))
+        ttl::Reply(apply(held, call))
     }
 
     fn corrupt(reply: &mut ttl::Reply, rng: &mut ChaCha8Rng) {
@@ -146,6 +174,64 @@ fn convergence_staleness_and_loss_agree_with_brute_force() {
         let [max_staleness, max_loss] = bounds.map(|bound| bound.map(Duration::from_nanos));
         compare(eventual::Settings { max_staleness, max_loss, writes_per_key: 5, ..Default::default() });
     }
+}
+
+fn restored(times: &[[i64; 3]]) -> eventual::Settings {
+    let restores = times.iter().map(|times| times.map(Time)).map(|[backup, from, until]| Restore {
+        backup,
+        from,
+        until,
+    });
+    eventual::Settings {
+        max_staleness: Some(Duration::ZERO),
+        restores: Restores::new(restores.collect()).unwrap(),
+        ..Default::default()
+    }
+}
+
+fn write(value: i64, at: i64) -> Op {
+    op(at, Call::Write { value: value.into() }, at, ok(at + 1, Reply::Done))
+}
+
+fn read(value: i64, at: i64) -> Op {
+    op(at, Call::Read, at, ok(at + 1, Reply::Value(Some(value.into()))))
+}
+
+#[test]
+fn restores_agree_with_brute_force() {
+    compare(restored(&[[5, 24, 26]]));
+    compare(eventual::Settings {
+        max_staleness: Some(Duration::from_nanos(10)),
+        ..restored(&[[15, 24, 31]])
+    });
+    compare(eventual::Settings { max_loss: Some(Duration::ZERO), ..restored(&[[5, 24, 26]]) });
+    compare(restored(&[[-5, 14, 16], [25, 44, 46]]));
+    compare(restored(&[[-5, 24, 26], [5, 44, 46]]));
+}
+
+#[test]
+fn a_write_that_a_restore_may_drop_can_neither_return_nor_vanish_later() {
+    for (first, second, witness) in [(1, 1, None), (2, 2, None), (1, 2, Some(4)), (2, 1, Some(4))] {
+        let ops = [write(1, 50), write(2, 150), read(first, 300), read(second, 400)];
+        assert_eq!(judge(restored(&[[100, 200, 210]]), &ops).map(|(_, ops)| ops.len()), witness);
+    }
+}
+
+#[test]
+fn a_restored_key_counts_as_read_only_if_a_read_shows_what_the_restore_left() {
+    let counted = |later: &[Op]| {
+        let (ops, mut counts) = ([&[write(1, 50)], later].concat(), Counts::default());
+        let model = restored(&[[100, 200, 210], [500, 600, 610]]).into();
+        checker::count(KeyHistory { model, drained: true, ops: &ops }, &mut counts);
+        Vec::from_iter(counts.iter().filter_map(|(name, _)| name.strip_prefix("restored_keys_"))).join(" ")
+    };
+    assert_eq!(counted(&[read(1, 300), write(2, 310), read(2, 700)]), "read/1");
+    assert_eq!(counted(&[read(1, 700)]), "read/1");
+    assert_eq!(counted(&[read(1, 205), write(2, 300), read(2, 700)]), "overwritten/1");
+    assert_eq!(counted(&[read(1, 300), write(2, 650), read(2, 700)]), "overwritten/2 read/1");
+    let slow = Op { outcome: ok(220, Reply::Done), ..write(2, 190) };
+    assert_eq!(counted(&[slow, read(2, 300)]), "overwritten/1");
+    assert_eq!(counted(&[Op { outcome: Outcome::Unknown, ..write(2, 205) }, read(2, 300)]), "overwritten/1");
 }
 
 #[test]

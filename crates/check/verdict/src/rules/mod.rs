@@ -78,7 +78,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(skew_over_limit(&clock).filter(|_| !incidents::account_for_skew(facts, analysis)))
         .chain(listed(untimed_streams(facts, manifest, analysis)))
         .chain(closed_without_clock(manifest))
-        .chain(crate::restores::invalid_reasons(facts))
+        .chain(crate::restores::invalid_reasons(facts, &analysis.counts))
         .chain(timeline.deaths_for_memory())
         .chain(timeline.hosts().hidden_server());
     let mut invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
@@ -110,6 +110,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let of_hosts = listed(survived.iter().map(|problem| format!("During the run, {problem}."))).chain(note);
     notes(facts, &result)
         .into_iter()
+        .chain(crate::restores::note(facts, &analysis.counts))
         .chain(of_hosts)
         .chain(of_restored)
         .for_each(|note| result.run_verdict.note(note));
@@ -249,7 +250,6 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
     }
     notes.extend(coverage::rereads(facts));
     notes.extend(crate::clock_jumps::note(facts));
-    notes.extend(crate::restores::note(facts));
     notes.extend(masked_losses::note(facts.plan.workload.model, *writes));
     notes.extend(redelivery_note(facts, result));
     notes.extend(result.note_on_known_violations());

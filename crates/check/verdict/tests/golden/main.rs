@@ -43,7 +43,7 @@ macro_rules! scripts {
 
 scripts! {
     attribution: [exits, exposure, kills, silence],
-    checks: [commands],
+    checks: [commands, restores],
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use analysis::streaming::Traffic;
-use history::{Interval, Model, OpSetDigest, Skew, Time};
+use history::{Counts, Interval, Model, OpSetDigest, Skew, Time};
 use plan::{Overrides, Plan};
 use record::{Closure, FrameNo, Manifest, Position, Proof, Sealed, Stream, StreamId, Summary, Timed};
 use results::Evidence;
@@ -29,6 +29,8 @@ const AFTER_THE_RUN: Time = Time(1 << 50);
 pub struct Run {
     facts: Facts,
     rules: Vec<Rule>,
+    /// What the checkers counted, from a line such as `counts grants = 3`.
+    counts: Counts,
 }
 
 impl Run {
@@ -41,13 +43,16 @@ impl Run {
             Plan::parse(&toml::to_string(&plan).unwrap(), Path::new("plan.toml"), &Overrides::default());
         let mut facts = Facts::new("0123456789ab".into(), plan.unwrap(), SystemTime::UNIX_EPOCH, 1);
         facts.hosts.checked("m1", &Vec::from_iter(facts.plan.store.provisioned()), Some(AFTER_THE_RUN));
-        let mut run = Run { facts, rules: Vec::new() };
+        let mut run = Run { facts, rules: Vec::new(), counts: Counts::default() };
         lines.into_iter().filter(|line| !line.is_empty()).for_each(|line| run.add(line));
         run
     }
 
     fn add(&mut self, line: &str) {
         let (first, rest) = line.split_once(' ').unwrap_or_else(|| panic!("{line}"));
+        if first == "counts" {
+            return self.counts += &serde_json::from_value(fields(rest)).unwrap();
+        }
         let Some(during) = interval(first) else {
             return self.set(match first {
                 "facts" => fields(rest),
@@ -127,7 +132,8 @@ impl Run {
 
     fn analyse(&self, ops: &[Timed]) -> Analysis {
         let (check_config, questions) = (CheckConfig::of(&self.facts.plan), questions(&self.facts));
-        let mut analysis = Analysis::none(&check_config, &questions);
+        let mut analysis =
+            Analysis { counts: self.counts.clone(), ..Analysis::none(&check_config, &questions) };
         for share in 0..SHARES {
             let mut traffic = Traffic::new(&check_config);
             traffic

@@ -63,16 +63,27 @@ fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule
         by_end.sort_by_key(|(read, _)| read.latest());
     }
     let last_begun = Greatest::of(writes.values().map(|(write, _)| (write.earliest(), write.earliest())));
-    let mut settled = FxHashMap::default();
+    let (mut settled, mut last_seen) = (FxHashMap::default(), FxHashMap::default());
+    for &(read, value) in by_end.iter().filter(|_| !settings.restores.is_empty()) {
+        let last = last_seen.entry(value).or_insert(Moment::BEGINNING);
+        *last = read.earliest().max(*last);
+    }
     for (read, value) in by_end {
         let restores = settings.restores.as_slice().iter().take_while(|it| it.from.exact() <= read.latest());
         if last_start.0 != restores.clone().count() {
             let lag = settings.max_staleness.unwrap_or(settings.converges_within);
-            let may_be_dropped = |&(end, start): &(Moment, Moment)| {
-                restores.clone().any(|it| end >= earlier(it.backup.exact(), lag) && start <= it.until.exact())
-            };
-            let spans = writes.values().map(|(write, end)| (*end, write.earliest()));
-            last_start = (restores.clone().count(), Greatest::of(spans.filter(|span| !may_be_dropped(span))));
+            let kept = writes.iter().filter(|&(&value, &(write, end))| {
+                restores.clone().enumerate().all(|(index, it)| {
+                    let (until, mut later) =
+                        (it.until.exact(), settings.restores.as_slice()[index + 1..].iter());
+                    end < earlier(it.backup.exact(), lag)
+                        || write.earliest() > until
+                        || last_seen.get(&Some(value)) > Some(&until)
+                            && later.all(|it| it.backup.exact() > until)
+                })
+            });
+            let spans = kept.map(|(_, (write, end))| (*end, write.earliest()));
+            last_start = (restores.clone().count(), Greatest::of(spans));
         }
         let last_start = &last_start.1;
         let is_settled = *read.call == Call::SettledRead;

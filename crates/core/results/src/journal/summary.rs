@@ -20,6 +20,9 @@ pub struct FaultReport {
     pub nodes: Vec<String>,
     /// Whether the fault was seen to take effect, to hold and to be healed.
     pub confirmed: bool,
+    /// Whether the fault was never injected, as when the run was ended first. No probe failed then.
+    #[serde(default)]
+    pub skipped: bool,
     pub evidence: String,
     pub description: String,
     /// When the fault was in force, if it was injected.
@@ -360,6 +363,7 @@ fn report(episode: &Episode, injection: &Injection) -> FaultReport {
         _ => probes.join("; "),
     };
     FaultReport {
+        skipped: episode.ending.is_some() && injection.injected.is_none(),
         kind: injection.fault.kind(),
         nodes: names(&injection.affected()),
         confirmed: injection.is_confirmed(),

@@ -68,6 +68,11 @@ impl<S: Default> ActiveGroups<S> {
         };
         slots[index].get_or_insert_with(new).clone()
     }
+
+    /// Takes every group out of use. Each retires when the caller drops it.
+    pub fn take_all(&self) -> Vec<Member<S>> {
+        self.slots.lock().iter_mut().filter_map(Option::take).collect()
+    }
 }
 
 impl<S> Member<S> {

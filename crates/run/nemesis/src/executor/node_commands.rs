@@ -7,19 +7,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use agent::RESTORES;
 use anyhow::{Context, Result, bail, ensure};
 use coordination::Key;
 use futures::future::try_join_all;
 use history::{NodeId, Restore, Time};
 use plan::{BACKUP, RESTORE, Renderer};
-use results::journal::{Nodes, RestoreLog};
+use results::journal::Nodes;
 use sandbox::{Action, COMMAND_IS_RUNNING, NodeCommand};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::executor::Executor;
 
-pub(crate) const RESTORES: Key<RestoreLog> = Key::new("faults/restores");
 /// The backup that every machine's shared folder holds, if there is one.
 const LAST_BACKUP: Key<Option<Backup>> = Key::new("faults/backup");
 /// The actions whose probes have been seen to fail when the action had not been run.
@@ -27,6 +27,9 @@ const TESTED_PROBES: Key<BTreeSet<String>> = Key::new("faults/tested-probes");
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The time for the drivers to hear of a restore, and for their writes in flight to end. A write that reaches the restored
+/// store could hide a key that the backup lacks, and the verdict then does not count the restore.
+const RESTORE_NOTICE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Backup {
@@ -145,6 +148,7 @@ impl Executor {
             (self.store.value(&RESTORES).await?.unwrap_or_default(), self.cluster.now().earliest);
         log.unfinished.get_or_insert(Restore { backup: backup.began, from, until: from });
         self.store.put(&RESTORES, &log).await?;
+        sleep(RESTORE_NOTICE).await;
         self.finish_restore().await
     }
 

@@ -6,6 +6,7 @@ use history::eventual::{Reply, Settings};
 use history::{Anomaly, Counts, Model, Moment};
 use rustc_hash::FxHashMap;
 
+use super::restores::{self, BindingWrites, restores_before};
 use super::{Effect, Read, Register, Successors, after, between};
 use crate::budget::Budget;
 use crate::diagnosis::Held;
@@ -41,13 +42,20 @@ impl Promise for Settings {
                 explanation +=
                     &format!(" It missed {} too, {span:.1?} later, and max_loss is {loss:?}.", due.at);
             }
-            if let Some(restore) = self.restores.as_slice()[..restores_before(self, read)].last() {
-                explanation += match first.at.earliest() > restore.until.exact() {
-                    true => " That write came after the last restore.",
-                    false => " The store had been restored, and its backup must hold that write.",
+            if let Some(restore) = restores_before(self, read).last() {
+                explanation += &match first.at.earliest() > restore.until.exact() {
+                    true => " That write came after the last restore.".to_owned(),
+                    false if first.shown_by.id != first.at.id => {
+                        format!(" No restore dropped that write, since {} saw it afterwards.", first.shown_by)
+                    }
+                    false => " The store had been restored, and its backup must hold that write.".to_owned(),
                 };
             }
-            let suspects = register.write_of(read).into_iter().chain([first, due]).map(|write| write.at);
+            let suspects = register
+                .write_of(read)
+                .into_iter()
+                .chain([first, due])
+                .flat_map(|write| [write.at, write.shown_by]);
             let kind = lost_or_stale(
                 ops,
                 |_, last| matches!(last, Reply::Value(last) if last.as_ref() == read.value),
@@ -65,6 +73,7 @@ impl Promise for Settings {
 
     fn measure(&self, ops: &[Typed<Self>], counts: &mut Counts) {
         let Ok(register) = register(ops) else { return };
+        restores::count(self, &register, counts);
         let mut binding = BindingWrites::new(self, &register);
         for read in binding.reads() {
             if let Some(missed) = first_missed(&register, binding.for_read(read), read) {
@@ -81,54 +90,6 @@ impl Promise for Settings {
         };
         Some(staleness::describe(&allowed, counts))
     }
-}
-
-/// The writes that a read must not miss: all but those that an earlier restore may have dropped.
-struct BindingWrites<'r, 'a> {
-    settings: &'r Settings,
-    register: &'r Register<'a>,
-    /// How many of the restores `writes` allows for.
-    restores: usize,
-    writes: Successors<'a>,
-}
-
-impl<'r, 'a> BindingWrites<'r, 'a> {
-    fn new(settings: &'r Settings, register: &'r Register<'a>) -> Self {
-        BindingWrites {
-            settings,
-            register,
-            restores: 0,
-            writes: Successors::of(register.writes.iter().copied()),
-        }
-    }
-
-    /// Sorted so that the writes are indexed once for each restore.
-    fn reads(&self) -> Vec<&'r Read<'a>> {
-        let mut reads = Vec::from_iter(&self.register.reads);
-        reads.sort_by_key(|read| restores_before(self.settings, read));
-        reads
-    }
-
-    fn for_read(&mut self, read: &Read) -> &Successors<'a> {
-        let restores = restores_before(self.settings, read);
-        if std::mem::replace(&mut self.restores, restores) != restores {
-            // A backup is a read of every key, and may be as stale as any other.
-            let staleness = self.settings.max_staleness.unwrap_or(self.settings.converges_within);
-            let is_binding = |write: &Effect| {
-                self.settings.restores.as_slice()[..restores].iter().all(|restore| {
-                    after(write.end, staleness) < restore.backup.exact()
-                        || write.at.earliest() > restore.until.exact()
-                })
-            };
-            self.writes = Successors::of(self.register.writes.iter().copied().filter(is_binding));
-        }
-        &self.writes
-    }
-}
-
-/// How many restores may have come before `read`.
-fn restores_before(settings: &Settings, read: &Read) -> usize {
-    settings.restores.as_slice().partition_point(|restore| restore.from.exact() <= read.at.latest())
 }
 
 fn register<'a>(ops: &[Typed<'a, Settings>]) -> Result<Register<'a>, Stop> {

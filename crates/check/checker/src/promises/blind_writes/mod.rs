@@ -4,6 +4,7 @@
 //! itself, against the first operation to end among those that followed its value's write. The certificate is empty.
 
 mod eventual;
+mod restores;
 mod ttl;
 
 use std::time::Duration;

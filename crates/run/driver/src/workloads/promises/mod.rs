@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use rand::Rng;
 use tokio::time::Instant;
 
-use crate::session::{ActiveGroups, Answer, Part, Session, SessionWorkload, Sessions, To};
+use crate::restores::{Heard, Restores};
+use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, Sessions, To};
 use crate::workload::{Resources, Workload};
 
 const WORKERS_PER_HOT_KEY: usize = 16;
@@ -59,6 +60,16 @@ pub(super) struct Promises<M: Draw> {
     cold: ActiveGroups<KeyState<M::Known>>,
     /// When this batch of final reads began, and when one of them last failed, as it does if a node restarts.
     disturbances: Mutex<(Instant, Instant)>,
+    restores: Restores,
+    set_aside: Mutex<SetAside<M::Known>>,
+}
+
+/// The keys that were in use when a restore was announced. They retire when it has finished, and so are read after it.
+#[derive(Default)]
+struct SetAside<K> {
+    /// The number of that restore.
+    restore: usize,
+    keys: Vec<Member<KeyState<K>>>,
 }
 
 #[derive(Default)]
@@ -75,10 +86,30 @@ pub(super) fn open<M: Draw>(model: M, resources: Resources) -> Box<dyn Workload>
     let workers = resources.handles.len();
     let (hot, cold) = (active(workers / WORKERS_PER_HOT_KEY), active(workers.min(M::MAX_COLD_KEYS)));
     let disturbances = Mutex::new((Instant::now(), Instant::now()));
-    Sessions::open(Promises { model, hot, cold, disturbances }, resources)
+    let (restores, set_aside) = (resources.restores.clone(), Mutex::default());
+    Sessions::open(Promises { model, hot, cold, disturbances, restores, set_aside }, resources)
 }
 
 impl<M: Draw> Promises<M> {
+    fn leave_keys_to_restores(&self) {
+        let (Heard { announced, finished }, mut set_aside) = (self.restores.heard(), self.set_aside.lock());
+        if std::mem::replace(&mut set_aside.restore, announced) != announced {
+            set_aside.keys.extend([self.hot.take_all(), self.cold.take_all()].concat());
+        }
+        if finished.is_some() {
+            set_aside.keys.clear();
+        }
+    }
+
+    /// Whether a write to a key that may have retired would hide nothing of a restore. It reads the key to make that so.
+    async fn may_overwrite(&self, session: &mut Session<M>, key: Key) -> Result<bool> {
+        let Heard { announced, finished } = self.restores.heard();
+        let Some(finished) = finished else { return Ok(announced == 0) };
+        session.outlast_skew(finished).await?;
+        let is_read = session.call(To::Any, key, self.model.read()).await?.ok().is_some();
+        Ok(is_read && self.restores.heard().announced == announced)
+    }
+
     /// The next call of a final read. After the last heal, that waits until the store has had its time to settle.
     async fn next_final_call(&self, session: &mut Session<M>, key: Key) -> Result<M::Call> {
         let Some((time, settled_read)) = self.model.settling().filter(|_| session.is_healed()) else {
@@ -114,6 +145,7 @@ impl<M: Draw> SessionWorkload for Promises<M> {
 
     async fn step(&self, session: &mut Session<M>, (): &mut ()) -> Result<()> {
         session.take_turn().await?;
+        self.leave_keys_to_restores();
         let is_hot = session.rng().random_bool(M::HOT_SHARE);
         let key = if is_hot { &self.hot } else { &self.cold }.enter(session);
         let (call, is_write) = {
@@ -155,6 +187,9 @@ impl<M: Draw> SessionWorkload for Promises<M> {
     }
 
     async fn retry_write(&self, session: &mut Session<M>, key: Key, _: Part) -> Result<bool> {
+        if !self.may_overwrite(session, key).await? {
+            return Ok(false);
+        }
         let write = self.model.retry(session);
         Ok(session.call(To::Any, key, write).await?.ok().is_some())
     }
