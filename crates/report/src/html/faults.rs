@@ -120,10 +120,11 @@ impl Family {
 
 /// If the faults don't all fit, the unconfirmed come first, and then those whose numbers are `cited`.
 pub fn families(run: &Run, cited: &BTreeSet<usize>) -> BTreeMap<FaultKind, Family> {
-    let mut injections: Vec<_> = run.facts.journal.injections().zip(1..).collect();
+    let (journal, mut families, mut budget) = (&run.facts.journal, BTreeMap::<_, Family>::new(), BUDGET);
+    let (reports, mut injections) = (journal.faults(), Vec::from_iter(journal.injections().zip(1..)));
+    injections.retain(|&(_, number): &(_, usize)| !reports[number - 1].skipped);
     injections.sort_by_key(|(injection, number)| (injection.is_confirmed(), !cited.contains(number)));
 
-    let (mut families, mut budget) = (BTreeMap::<_, Family>::new(), BUDGET);
     for (injection, number) in injections {
         let (family, row) =
             (families.entry(injection.fault.kind()).or_default(), Row::of(run, injection, number));

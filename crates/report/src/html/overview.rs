@@ -183,7 +183,7 @@ fn figures(source: &Source) -> Vec<Figure> {
 
     let load = &result.load;
     let confirmed = result.faults.iter().filter(|fault| fault.confirmed).count() as u64;
-    let kinds: BTreeSet<_> = result.faults.iter().map(|fault| fault.kind).collect();
+    let kinds: BTreeSet<_> = result.attempted_faults().map(|fault| fault.kind).collect();
     let offered = match load.offered_ops_per_s {
         0 => String::new(),
         offered => format!("{} offered, ", number(offered)),
@@ -192,7 +192,7 @@ fn figures(source: &Source) -> Vec<Figure> {
         keys,
         operations(format!("{} failed, {} unknown", number(load.failed), number(load.unknown))),
         figure(
-            format!("{} of {}", number(confirmed), number(result.faults.len() as u64)),
+            format!("{} of {}", number(confirmed), number(result.attempted_faults().count() as u64)),
             "faults confirmed",
             count(kinds.len() as u64, "kind"),
         ),

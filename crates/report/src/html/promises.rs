@@ -133,12 +133,12 @@ fn faults(run: Option<&Run>) -> (Standing, String) {
         return (Standing::NotApplicable, "A history file can't show that there were any.".into());
     };
     let missing: Vec<String> = (facts.plan.faults.planned_kinds().into_iter())
-        .filter(|&kind| result.faults.iter().all(|fault| fault.kind != kind))
+        .filter(|&kind| result.attempted_faults().all(|fault| fault.kind != kind))
         .filter(|kind| !result.kinds_left_out.contains_key(kind))
         .map(|kind| kind.to_string())
         .collect();
-    let all = count(result.faults.len() as u64, "fault");
-    match result.faults.iter().filter(|fault| !fault.confirmed).count() as u64 {
+    let all = count(result.attempted_faults().count() as u64, "fault");
+    match result.attempted_faults().filter(|fault| !fault.confirmed).count() as u64 {
         0 if !missing.is_empty() => {
             (Standing::NotMet, format!("Planned and never injected: {}.", missing.join(", ")))
         }

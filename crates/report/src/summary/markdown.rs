@@ -119,7 +119,7 @@ fn figures(result: &RunResult) -> [[String; 2]; 6] {
     [
         ("Load", format!("{} op/s for {duration}: {outcomes}", load.median_ops_per_s)),
         ("Record", format!("{} issued, {} recorded", record.issued, record.recorded)),
-        ("Faults", format!("{confirmed} of {} confirmed", faults.len())),
+        ("Faults", format!("{confirmed} of {} confirmed", result.attempted_faults().count())),
         ("Coverage", result.coverage.summary()),
         ("Clocks", format!("within {}", Skew(clock.max_skew_ns))),
         ("Run", format!("{}, seed {}, begun {}", run.id, run.seed, run.began)),

@@ -89,9 +89,10 @@ impl Page<'_> {
     }
 
     fn figures(&self, result: &RunResult) -> Result<()> {
-        let RunResult { run, record, faults, clock, load, timing, cost, .. } = result;
+        let RunResult { run, record, clock, load, timing, cost, .. } = result;
         self.outcomes(load.ok, load.failed, load.unknown)?;
-        let tally = |confirmed| faults.iter().filter(|fault| fault.confirmed == confirmed).count() as f64;
+        let tally =
+            |confirmed| result.attempted_faults().filter(|fault| fault.confirmed == confirmed).count() as f64;
         let faults = [("confirmed", tally(true)), ("unconfirmed", tally(false))];
         self.gauges("faults", "Planned faults, by what their probes saw.", "state", faults)?;
         let failures = [

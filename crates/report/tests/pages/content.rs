@@ -172,6 +172,21 @@ fn a_promise_that_was_not_met_says_so() {
 }
 
 #[test]
+fn a_fault_whose_time_never_came_is_not_shown_as_unconfirmed() {
+    let mut night = Night::lasting(60.0, "violation");
+    night.fault("kill", 10.0, true, "");
+    let steps = night.facts["journal"]["episodes"][0]["faults"].as_array_mut().unwrap();
+    steps.push(json!({"fault": {"kill": [2]}}));
+    let journal: results::journal::Journal = serde_json::from_value(night.facts["journal"].clone()).unwrap();
+    night.result["faults"] = json!(journal.faults());
+    let html = night.html();
+    assert!(html.contains("1 of 1 confirmed") && html.contains("before the time came for 1 more"));
+    for alarm in ["card unconfirmed", "could not be confirmed", "1 of 2"] {
+        assert!(!html.contains(alarm), "{alarm}");
+    }
+}
+
+#[test]
 fn a_witness_at_the_ends_of_time_is_still_drawn() {
     let (mut first, mut last) = (op(1, "write", 1, 0.0), op(2, "read", 2, 0.0));
     (first["start"], first["skew_ns"], last["end"]) = (json!(i64::MIN), json!(i64::MAX), json!(i64::MAX));
