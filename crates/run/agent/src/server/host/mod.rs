@@ -1,6 +1,7 @@
 //! Who may use this machine: the run whose claim names it, for as long as that claim lasts, or else a hunt.
 
 mod loans;
+mod renewal;
 
 use std::convert::Infallible;
 use std::net::SocketAddrV4;
@@ -8,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use coordination::timeouts::{LEADERLESS_LIMIT, MAX_SILENCE};
 use coordination::{Claim, Coordinator, Entry, Health, Lease, Machine, MachineName, Membership, RunId, Team};
 use parking_lot::Mutex as SyncMutex;
 use sandbox::health::{Cause, Monitor, Problem};
@@ -274,9 +274,12 @@ impl Host {
     }
 
     async fn follow(self: Arc<Self>, hosted_run: Arc<HostedRun>) {
+        // A local agent lives exactly as long as its run is wanted.
+        let is_controlled =
+            || async { Ok(!self.config.folders.is_fleet() || hosted_run.is_controlled_from_here().await?) };
         tokio::select! {
             () = self.claim_ended(&hosted_run) => {}
-            () = self.keep_renewing(&hosted_run) => {}
+            never = renewal::keep_renewing(|| self.store(), &hosted_run.claim, is_controlled) => match never {},
             never = self.guard_reserve(&hosted_run) => match never {},
         }
         // Use a separate task, because removing the run aborts this one.
@@ -323,28 +326,6 @@ impl Host {
                     );
                     sleep(Claim::TTL / 8).await;
                 }
-            }
-        }
-    }
-
-    async fn keep_renewing(&self, hosted_run: &HostedRun) {
-        let mut was_controlled = false;
-        let mut renew = async || {
-            // A local agent lives exactly as long as its run is wanted.
-            let is_controlled =
-                !self.config.folders.is_fleet() || hosted_run.is_controlled_from_here().await?;
-            // The run's command needs the recorders once it has given the controllers up, which is later if they freeze.
-            if std::mem::replace(&mut was_controlled, is_controlled) || is_controlled {
-                let ttl =
-                    Claim::TTL + LEADERLESS_LIMIT + if is_controlled { MAX_SILENCE } else { Duration::ZERO };
-                Claim::renew_for(&self.store(), &hosted_run.claim, ttl).await?;
-            }
-            anyhow::Ok(())
-        };
-        loop {
-            sleep(Claim::TTL / 8).await;
-            if let Err(error) = renew().await {
-                warn!("can't renew the claim of run {}: {error:#}", hosted_run.claim.value.run);
             }
         }
     }
