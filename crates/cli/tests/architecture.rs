@@ -58,7 +58,7 @@ fn the_modules_of_the_controller_and_of_the_nemesis_import_one_another_in_no_cyc
     }
 }
 
-/// Each top-level module in `src`, and the other names that its files import with `use crate::`.
+/// Each top-level module in `src`, and the other names that its files reach by `crate::`, in an import or in place.
 fn module_imports(src: &Path) -> BTreeMap<String, BTreeSet<String>> {
     fn text(path: &Path) -> String {
         match fs::read_dir(path) {
@@ -68,7 +68,8 @@ fn module_imports(src: &Path) -> BTreeMap<String, BTreeSet<String>> {
     }
     let of_module = |path: PathBuf| {
         let (module, text) = (path.file_stem().unwrap().to_str().unwrap().to_owned(), text(&path));
-        let paths = text.split("use crate::").skip(1).map(|rest| rest.split(';').next().unwrap());
+        let code: String = text.lines().filter(|line| !line.trim_start().starts_with("//")).collect();
+        let paths = code.split("crate::").skip(1).map(|rest| rest.split(';').next().unwrap());
         let items = paths.flat_map(|path| match path.strip_prefix('{') {
             Some(list) => list.split([',', '}']).collect(),
             None => vec![path],

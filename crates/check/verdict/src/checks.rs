@@ -2,7 +2,10 @@
 //!
 //! A command has no sub-history that a verifier could confirm, so its failure is a store failure and never a violation.
 //! The store is blamed only by a command that has shown, before any fault, that it can pass, and only if nothing but the
-//! store can have made it fail. A pass needs that first success, and another once the load has ended.
+//! store can have made it fail. A pass needs that first success, and another once the load has ended. It also needs
+//! the ending of every run that was begun, since the one that is missing may be the only failure.
+
+use std::collections::HashSet;
 
 use history::{Interval, Time};
 use plan::{Check, Plan};
@@ -33,6 +36,8 @@ impl Checks {
                 _ => None,
             });
             let mut attempts: Vec<Attempt> = attempts.collect();
+            checks.inconclusive.extend(lost_ending(facts, name, &attempts));
+            attempts.retain(|(_, event)| event.ending != CheckEnding::Cancelled);
             attempts.sort_by_key(|(during, _)| during.until.0);
             match first_trouble(facts, &timeline.excuses(), check, &attempts) {
                 Some(Ok(failure)) => checks.failures.push(failure),
@@ -56,6 +61,7 @@ pub fn failed_check(
         CheckEnding::Exited(_) | CheckEnding::NotLaunched => "could not be started".to_owned(),
         CheckEnding::TimedOut => format!("did not end in time (store.checks.{name}.timeout)"),
         CheckEnding::Stalled => "ran while the tester stood still".to_owned(),
+        CheckEnding::Cancelled => "was cancelled".to_owned(),
     };
     let evidence = format!("the check {name} {what}");
     StoreFailure {
@@ -75,6 +81,7 @@ fn first_trouble(
     let (mut has_passed, mut failing_since) = (false, None);
     // A failure that can't be blamed on the store counts for nothing only if the check passes before the next fault.
     let mut doubt: Option<(Time, String)> = None;
+    let mut unattended = None;
     for &(during, event) in attempts {
         if let Some((_, why)) = doubt.take_if(|(at, _)| has_episode(facts, *at, during.from)) {
             return Some(Err(why));
@@ -95,6 +102,10 @@ fn first_trouble(
         } else if let Some(why) = excuse(facts, excuses, failure.during) {
             let why = format!("{why}, so this is not attributed to the store: {evidence}{printed}");
             doubt = Some((during.until, why));
+        } else if event.is_inherited {
+            // The command may have stalled with its nemesis, or have failed to print to it.
+            unattended.get_or_insert(format!("{evidence} as its nemesis was lost, and did not fail again"));
+            failing_since = Some(from);
         } else if !event.ending.is_failure() {
             return Some(Err(format!("{evidence}{printed}")));
         } else if !has_passed
@@ -105,7 +116,15 @@ fn first_trouble(
             return Some(Ok(StoreFailure { after_fault: facts.journal.faults_before(from), ..failure }));
         }
     }
-    doubt.map(|(_, why)| Err(why))
+    unattended.or(doubt.map(|(_, why)| why)).map(Err)
+}
+
+fn lost_ending(facts: &Facts, name: &str, attempts: &[Attempt]) -> Option<String> {
+    let ended: HashSet<u64> = attempts.iter().map(|(_, event)| event.id).collect();
+    let lost = facts.log.iter().find(|logged| {
+        matches!(&logged.event, RunEvent::CheckBegins(start) if start.name == name && !ended.contains(&start.id))
+    })?;
+    Some(format!("{} was lost while it ran the check {name}, and how that ended is not known", lost.source))
 }
 
 fn missing_pass(facts: &Facts, name: &str, attempts: &[Attempt]) -> Option<String> {

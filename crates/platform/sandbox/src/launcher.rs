@@ -21,15 +21,14 @@ use nix::poll::{PollFd, PollFlags, poll};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, send, sendmsg};
 use nix::unistd::Pid;
+use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use crate::busy_meter::BusyMeter;
 use crate::host_interference::HostInterference;
 use crate::inside::{confine, watch};
-use crate::{Host, Program, enter_network, lock};
+use crate::{ExitCodes, Host, Program, enter_network, lock};
 
-/// Precedes a command that is to have no network at all.
-const OFFLINE: &str = "offline ";
 const BUSY_SAMPLE_MS: u16 = 250;
 const MAX_COMMAND_BYTES: u64 = 1 << 20;
 /// The kernel's limit for one message. With a smaller buffer, descriptors could arrive unseen and leak.
@@ -67,6 +66,16 @@ pub struct AdapterSpec {
     pub network: PathBuf,
     /// Sums the CPU time of the programs that are running or were killed, which the kernel adds to no parent's.
     pub cpu: Arc<Mutex<Duration>>,
+    pub exit_codes: ExitCodes,
+}
+
+/// What the requester chooses.
+#[derive(Default, Serialize, Deserialize)]
+struct Request {
+    command: Vec<String>,
+    env: BTreeMap<String, String>,
+    is_offline: bool,
+    keeps_code_as: Option<u64>,
 }
 
 impl AdapterSpec {
@@ -85,10 +94,10 @@ impl AdapterSpec {
         let mut control = UnixStream::from(control);
         let mut line = String::new();
         BufReader::new((&control).take(MAX_COMMAND_BYTES)).read_line(&mut line)?;
-        let (command, env) = serde_json::from_str(line.strip_prefix(OFFLINE).unwrap_or(&line))?;
+        let Request { command, env, is_offline, keeps_code_as } = serde_json::from_str(&line)?;
         let program = Program { command, env, shipped: self.shipped, ..Program::default() };
         enter_network(&self.network)?;
-        if line.starts_with(OFFLINE) {
+        if is_offline {
             unshare(CloneFlags::CLONE_NEWNET).context("cannot make an empty network namespace")?;
         }
         let mut wrapper =
@@ -102,8 +111,9 @@ impl AdapterSpec {
         });
         wrapper.kill()?;
         let status = wrapper.wait()?;
-        if status.code().is_some() {
+        if let Some(code) = status.code() {
             *lock(&self.cpu) -= own_cpu;
+            keeps_code_as.into_iter().for_each(|id| self.exit_codes.keep(id, code as u8));
         }
         // The requester may have exited.
         if waited.is_ok() && interference.explains(status) {
@@ -129,20 +139,25 @@ impl Launcher {
 
     /// Starts a program without waiting. If the program can't start, its standard error says why.
     pub fn launch(&self, command: &[String]) -> Result<Confined> {
-        self.launch_with(command, &BTreeMap::new())
+        self.request(Request { command: command.to_vec(), ..Request::default() })
     }
 
     /// As [`Self::launch`], with more variables in its environment.
     pub fn launch_with(&self, command: &[String], env: &BTreeMap<String, String>) -> Result<Confined> {
-        self.request("", command, env)
+        self.request(Request { command: command.to_vec(), env: env.clone(), ..Request::default() })
     }
 
     /// As [`Self::launch`], with no route to anywhere.
     pub fn launch_offline(&self, command: &[String]) -> Result<Confined> {
-        self.request(OFFLINE, command, &BTreeMap::new())
+        self.request(Request { command: command.to_vec(), is_offline: true, ..Request::default() })
     }
 
-    fn request(&self, prefix: &str, command: &[String], env: &BTreeMap<String, String>) -> Result<Confined> {
+    /// As [`Self::launch`]. If the program ends by itself, its code is in the [`ExitCodes`] before this process hears of it.
+    pub fn launch_and_keep_code(&self, command: &[String], id: u64) -> Result<Confined> {
+        self.request(Request { command: command.to_vec(), keeps_code_as: Some(id), ..Request::default() })
+    }
+
+    fn request(&self, request: Request) -> Result<Confined> {
         let ((their_stdin, stdin), (stdout, their_stdout)) = (io::pipe()?, io::pipe()?);
         let ((stderr, their_stderr), (control, their_control)) = (io::pipe()?, UnixStream::pair()?);
         let theirs: [&dyn AsRawFd; 4] = [&their_stdin, &their_stdout, &their_stderr, &their_control];
@@ -157,8 +172,7 @@ impl Launcher {
         )
         .context("cannot reach the launcher of adapters")?;
         drop(their_control);
-        (&control)
-            .write_all(&[prefix.into(), serde_json::to_vec(&(command, env))?, b"\n".into()].concat())?;
+        (&control).write_all(&[serde_json::to_vec(&request)?, b"\n".into()].concat())?;
         Ok(Confined { stdin, stdout, stderr, control })
     }
 }

@@ -23,6 +23,7 @@ mod channel;
 mod daemon;
 pub mod events;
 mod exit;
+mod exit_codes;
 mod fault;
 mod filesystem;
 pub mod health;
@@ -53,6 +54,7 @@ pub use capabilities::{
 pub use capacity::ClusterSize;
 pub use events::{Firing, Reaction, Traced, Trigger, When};
 pub use exit::{STOP_TIMEOUT, WRAPPER_DELAY};
+pub use exit_codes::ExitCodes;
 pub use fault::{
     Action, COMMAND_IS_RUNNING, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind,
     DiskOperation, Effect, Evidence, GENTLE_SLEW_PERCENT, HoldScope, HoldState, MAX_CLOCK_RATE_PERCENT,

@@ -1,6 +1,6 @@
 //! The part of one run that is on one machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::os::fd::AsFd;
@@ -228,7 +228,12 @@ impl Sandbox {
     /// Checks this sandbox's share of the ordered pairs against the rules, once every sandbox has them.
     /// It does not hold up a change of the rules, and ends at once, unconfirmed, if one overtakes it.
     pub fn probe_network(&self, rules: &[Rule]) -> Result<Evidence> {
-        probe_rules(&self.network, rules)
+        self.probe_network_without(rules, &BTreeSet::new())
+    }
+
+    /// As [`Self::probe_network`], but for the pairs with a `lost` node.
+    pub fn probe_network_without(&self, rules: &[Rule], lost: &BTreeSet<NodeId>) -> Result<Evidence> {
+        probe_rules(&self.network, rules, lost)
     }
 
     fn node(&self, id: NodeId) -> Result<Arc<Mutex<Node>>> {

@@ -204,8 +204,9 @@ impl Agent {
         self.ask(SetNetwork(rules.to_vec())).await
     }
 
-    pub async fn probe_network(&self, rules: &[Rule]) -> anyhow::Result<Evidence> {
-        self.ask(ProbeNetwork(rules.to_vec())).await
+    /// The links of the `lost` nodes are left out.
+    pub async fn probe_network(&self, rules: &[Rule], lost: &BTreeSet<NodeId>) -> anyhow::Result<Evidence> {
+        self.ask(ProbeNetwork(rules.to_vec(), lost.clone())).await
     }
 
     /// Starts a role with the caller's credentials, and does not wait for it to take its lease. When the role

@@ -220,6 +220,8 @@ pub struct Process {
     pub ended: Option<String>,
     /// Whether the process ended by a fault of its own that it could not report, such as an abort.
     pub has_crashed: bool,
+    /// By id, the exit codes of the last check commands that the process ran, and that ended by themselves.
+    pub exit_codes: Vec<(u64, u8)>,
 }
 
 impl Process {
@@ -279,7 +281,7 @@ arguments! {
     Act(Vec<NodeId>, Action);
     Probe(Vec<NodeId>, Condition);
     SetNetwork(Vec<Rule>);
-    ProbeNetwork(Vec<Rule>);
+    ProbeNetwork(Vec<Rule>, BTreeSet<NodeId>);
     Start(Launch, Credentials);
     Stop(RoleName);
     Processes;

@@ -132,7 +132,11 @@ fn may_excuse(logged: &LoggedEvent) -> bool {
     match &logged.event {
         RunEvent::Process(_) => true,
         RunEvent::Reply(event) => event.client_failure().is_some(),
-        RunEvent::Service(_) | RunEvent::Health(_) | RunEvent::Check(_) | RunEvent::Incident(_) => false,
+        RunEvent::Service(_)
+        | RunEvent::Health(_)
+        | RunEvent::CheckBegins(_)
+        | RunEvent::Check(_)
+        | RunEvent::Incident(_) => false,
     }
 }
 

@@ -31,10 +31,10 @@ pub fn outage_timeout(plan: &Plan) -> Duration {
 }
 
 /// How long the answer to [`Finish`](crate::Finish) may take. The store may first have to recover from an episode, or
-/// from an outage, and the trials of actions with no network must end.
+/// from an outage, whose survivors may have another. The trials of actions with no network must end too.
 pub fn finish_timeout(plan: &Plan) -> Duration {
     let recoveries = plan.store.ready.heal.saturating_mul(3).saturating_add(Duration::from_secs(60));
-    recoveries.saturating_add(outage_timeout(plan)).saturating_add(longest_check(plan))
+    recoveries.saturating_add(outage_timeout(plan).saturating_mul(2)).saturating_add(longest_check(plan))
 }
 
 /// How long after the load's planned end the schedule may still be running, with 10 slow recoveries and 2 outages.

@@ -56,6 +56,7 @@ mod supervise {
     pub mod failures;
     pub mod holds;
     pub mod machine_monitor;
+    pub mod open_checks;
     pub mod watchdog;
 }
 

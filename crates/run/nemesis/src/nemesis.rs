@@ -205,6 +205,7 @@ impl Nemesis {
             drop(inherited);
             tracing::info!("has taken over, after {}", history::count(past.episodes() as u64, "episode"));
             self.taken_over.set(()).ok();
+            self.log_inherited_checks().await;
             let load = load().await;
             while let Some(load) = load {
                 let mut extended = self.extension.subscribe();
@@ -220,12 +221,13 @@ impl Nemesis {
             self.load_end.allow();
             self.recover_from_outages_until(self.executor.finishing.cancelled(), &mut past).await?;
             self.executor.finish_trials(&past.actions).await?;
-            let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
+            let mut recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
             if recovered.confirmed {
                 self.executor.run_checks().await;
-            } else {
-                self.executor.heal_survivors().await;
+            } else if self.executor.harm.initialized() {
+                recovered = Box::pin(self.executor.heal_survivors()).await;
             }
+            self.log_inherited_checks().await;
             self.executor.windows.flush().await;
             self.finished.set(recovered).ok();
             // The final reads need every node too.
@@ -236,6 +238,11 @@ impl Nemesis {
             failed = work => failed,
             never = watch => never,
         }
+    }
+
+    async fn log_inherited_checks(&self) {
+        let Executor { open_checks, cluster, windows, .. } = &self.executor;
+        open_checks.log_endings(&**cluster, windows).await
     }
 
     /// Heals what a predecessor may have left in force. How much of its open episodes happened is unknown, so none of

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use history::{Interval, Time};
 use parking_lot::Mutex;
-use results::event_log::{CheckEnding, CheckEvent, EventLog, HealthEvent, LogError, RunEvent, ServiceEvent};
+use results::event_log::{EventLog, HealthEvent, LogError, RunEvent, ServiceEvent};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -165,12 +165,9 @@ impl Windows {
         self.log.append(watched, RunEvent::Health(HealthEvent::ClusterWatched));
     }
 
-    /// Losing a run that did not pass could give a pass, so this waits for as long as recording it takes. No fault is in force,
-    /// so no heal is delayed.
-    pub async fn log_check(&self, during: Interval, event: CheckEvent) -> Result<(), LogError> {
-        let has_passed = event.ending == CheckEnding::PASSED;
-        self.log_event(during, RunEvent::Check(event));
-        if has_passed { Ok(()) } else { self.log.flush().await }
+    /// Waits for as long as recording the events takes, so call it only while no fault is in force.
+    pub async fn await_durable(&self) -> Result<(), LogError> {
+        self.log.flush().await
     }
 
     pub fn pause_load(&self) -> Paused {

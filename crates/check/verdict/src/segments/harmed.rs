@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use history::{Interval, Time};
 use results::Harm;
-use results::event_log::{LoggedEvent, RunEvent, ServiceEvent};
+use results::event_log::{CheckEnding, LoggedEvent, RunEvent, ServiceEvent};
 use results::journal::Ending;
 
 use super::SegmentReport;
@@ -38,8 +38,15 @@ impl Facts {
             episode.ending = episode.voided_at().map(Ending::Spoiled);
         }
 
-        let is_about_service = |event: &RunEvent| matches!(event, RunEvent::Service(_) | RunEvent::Check(_));
-        facts.log.retain(|logged| logged.during.until.0 <= harm.since.0 || !is_about_service(&logged.event));
+        facts.log.retain_mut(|logged| match &mut logged.event {
+            _ if logged.during.until.0 <= harm.since.0 => true,
+            RunEvent::Service(_) | RunEvent::CheckBegins(_) => false,
+            RunEvent::Check(check) => {
+                check.ending = CheckEnding::Cancelled;
+                true
+            }
+            _ => true,
+        });
         facts.log.push(LoggedEvent {
             source: "verdict".into(),
             during: Interval { from: harm.since, until: harm.since },

@@ -73,9 +73,19 @@ fn exit(text: &str) -> RunEvent {
 
 fn check(text: &str) -> RunEvent {
     let words = Vec::from_iter(text.split(' '));
+    let id = words.iter().find_map(|word| word.strip_prefix("id=")).map_or(0, |id| id.parse().unwrap());
+    if words[1] == "begins" {
+        return RunEvent::CheckBegins(results::event_log::CheckStart { name: words[0].into(), id });
+    }
     let ending = words[1].parse::<u8>().map_or(json!(words[1]), |code| json!({ "exited": code }));
-    let event =
-        json!({ "name": words[0], "ending": ending, "is_final": words.len() > 2, "output": "n2 differs" });
+    let event = json!({
+        "name": words[0],
+        "id": id,
+        "ending": ending,
+        "is_final": words.contains(&"final"),
+        "is_inherited": words.contains(&"inherited"),
+        "output": "n2 differs",
+    });
     RunEvent::Check(serde_json::from_value(event).unwrap())
 }
 

@@ -2,9 +2,23 @@
 
 use serde::{Deserialize, Serialize};
 
+/// It is durable before the command is launched, so an ending that is lost leaves a trace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckStart {
+    pub name: String,
+    /// Unique within the segment.
+    pub id: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckEvent {
     pub name: String,
+    /// That of its [`CheckStart`].
+    #[serde(default)]
+    pub id: u64,
+    /// Whether the nemesis that ran the command was lost, and a successor has this from that one's agent.
+    #[serde(default)]
+    pub is_inherited: bool,
     /// Whether the load had ended.
     #[serde(default)]
     pub is_final: bool,
@@ -24,6 +38,8 @@ pub enum CheckEnding {
     TimedOut,
     /// The command did not succeed, and the nemesis stood still meanwhile, as the command or the store may have too.
     Stalled,
+    /// The command was killed before it had an answer, at the load's end, in an outage or with its nemesis.
+    Cancelled,
 }
 
 impl CheckEnding {

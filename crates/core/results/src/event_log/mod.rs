@@ -19,7 +19,7 @@ use std::pin::Pin;
 use history::Interval;
 use serde::{Deserialize, Serialize};
 
-pub use self::check::{CheckEnding, CheckEvent};
+pub use self::check::{CheckEnding, CheckEvent, CheckStart};
 pub use self::health::HealthEvent;
 pub use self::incident::{IncidentEvent, IncidentKind};
 pub use self::memory::MemoryLog;
@@ -56,6 +56,7 @@ pub enum RunEvent {
     Service(ServiceEvent),
     Health(HealthEvent),
     Reply(ReplyEvent),
+    CheckBegins(CheckStart),
     Check(CheckEvent),
     Incident(IncidentEvent),
 }

@@ -4,24 +4,27 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use anyhow::Result;
-use history::thousands;
+use history::{NodeId, thousands};
 
 use super::echo::RulesChanged;
 use super::{Network, assessment, effect, sample, survey};
+use crate::address::Endpoint;
 use crate::{Evidence, Party, Rule, lock};
 
 /// The survey does not lock the `network`, so that a slow probe does not delay the next fault.
-pub fn probe_rules(network: &Mutex<Network>, rules: &[Rule]) -> Result<Evidence> {
+pub fn probe_rules(network: &Mutex<Network>, rules: &[Rule], lost: &BTreeSet<NodeId>) -> Result<Evidence> {
     let (echo, local, nodes, healed) = {
         let network = lock(network);
         effect::validate(rules, network.nodes)?;
         network.send_canaries();
         (network.echo.clone(), network.endpoints(), network.nodes, network.healed.clone())
     };
-    let paths = match sample::is_sampled(nodes) {
+    let mut paths = match sample::is_sampled(nodes) {
         true => sample::sampled_paths(&local, nodes, rules.iter().chain(&healed), &mut rand::rng()),
         false => sample::all_paths(&local, nodes),
     };
+    let is_lost = |end: &Endpoint| matches!(end, Endpoint::Node(node) if lost.contains(node));
+    paths.retain(|(here, there, _)| !is_lost(here) && !is_lost(there));
     let mut evidence = match survey::survey(&mut echo.lock_probes(), paths, rules) {
         Ok(pairs) => assessment::assess(&pairs),
         Err(RulesChanged) => Evidence::unconfirmed("the rules were changed during the probe"),

@@ -127,7 +127,13 @@ impl<'a> LocalStore<'a> {
 
     fn launcher(&self, network: PathBuf) -> Result<Arc<Launcher>> {
         let host = Host { init: std::env::current_exe()?, hidden: vec![self.folder.path().to_owned()] };
-        let spec = AdapterSpec { cpu: Arc::default(), host, shipped: self.plan.store.shipped(), network };
+        let spec = AdapterSpec {
+            cpu: Arc::default(),
+            exit_codes: Default::default(),
+            host,
+            shipped: self.plan.store.shipped(),
+            network,
+        };
         Ok(Arc::new(Launcher::new(spec)?))
     }
 

@@ -491,8 +491,8 @@ impl HostedRun {
         self.at_sandbox(move |sandbox| sandbox.set_network(&rules)).await
     }
 
-    pub async fn probe_network(&self, ProbeNetwork(rules): ProbeNetwork) -> anyhow::Result<Evidence> {
-        self.at_sandbox(move |sandbox| sandbox.probe_network(&rules)).await
+    pub async fn probe_network(&self, ProbeNetwork(rules, lost): ProbeNetwork) -> anyhow::Result<Evidence> {
+        self.at_sandbox(move |sandbox| sandbox.probe_network_without(&rules, &lost)).await
     }
 
     pub async fn start(self: &Arc<Self>, start: Start) -> anyhow::Result<()> {
@@ -515,6 +515,7 @@ impl HostedRun {
         let shipped = self.installed.lock().await.shipped.clone();
         let adapter = network.clone().map(|network| AdapterSpec {
             cpu: self.adapters_cpu.clone(),
+            exit_codes: Default::default(),
             host: self.config.confinement(),
             shipped,
             network,

@@ -18,7 +18,7 @@ use anyhow::Context;
 use coordination::{Assignment, RoleKind, RoleName};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
-use sandbox::AdapterSpec;
+use sandbox::{AdapterSpec, ExitCodes};
 use tokio::sync::{oneshot, watch};
 use tokio::time::timeout;
 use tracing::warn;
@@ -38,6 +38,7 @@ pub struct RoleProcess {
     /// Unlike the pid, this can never come to mean another process.
     pidfd: OwnedFd,
     end: watch::Receiver<Option<End>>,
+    exit_codes: ExitCodes,
 }
 
 #[derive(Clone)]
@@ -59,6 +60,7 @@ impl RoleProcess {
         let mut command = unprivileged_command(program);
         command.args([&kind.to_string(), "--run", run.as_str(), "--name", name.as_str()]);
         let (input, theirs) = UnixStream::pair()?;
+        let exit_codes = adapter.as_ref().map(|adapter| adapter.exit_codes.clone()).unwrap_or_default();
         if let Some(adapter) = adapter {
             adapter.serve(input.try_clone()?)?;
         }
@@ -79,7 +81,7 @@ impl RoleProcess {
             Err(error) => drop(report_start.send(Err(error))),
         })?;
         let (pid, pidfd) = started.await?.with_context(|| format!("can't start {}", program.display()))?;
-        Ok(Self { kind: *kind, name: name.clone(), pid, pidfd, end })
+        Ok(Self { kind: *kind, name: name.clone(), pid, pidfd, end, exit_codes })
     }
 
     pub fn is_alive(&self) -> bool {
@@ -102,7 +104,14 @@ impl RoleProcess {
     pub fn describe(&self) -> Process {
         let (ended, has_crashed) =
             self.end.borrow().as_ref().map_or((None, false), |end| (Some(end.how.clone()), end.has_crashed));
-        Process { kind: self.kind, name: self.name.clone(), pid: self.pid, ended, has_crashed }
+        Process {
+            kind: self.kind,
+            name: self.name.clone(),
+            pid: self.pid,
+            ended,
+            has_crashed,
+            exit_codes: self.exit_codes.latest(),
+        }
     }
 
     /// The process's resource usage when it was reaped.

@@ -350,6 +350,7 @@ impl Fleet {
                     pid: 0,
                     ended: process.ended.clone(),
                     has_crashed: false,
+                    exit_codes: Vec::new(),
                 };
                 to_value(Vec::from_iter(here.map(describe)))?
             }
@@ -417,7 +418,7 @@ impl Fleet {
                 json!([seen])
             }
             "ProbeNetwork" => {
-                let rules: Vec<Rule> = from_value(request)?;
+                let (rules, _lost): (Vec<Rule>, Value) = from_value(request)?;
                 let matches = self.hosts()[index].rules == rules;
                 self.oracle.note_probe(index, (matches && !rules.is_empty()).then_some(Effect::NetworkRules));
                 to_value(evidence(matches))?

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use clock::Bounds;
 use coordination::{Coordinator, Key, RoleContext, RoleKind};
 use futures::FutureExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, select_ok, try_join_all};
 use history::NodeId;
 use parking_lot::Mutex;
 use plan::{Plan, Topology};
@@ -51,6 +51,7 @@ struct Targets {
     /// The agents that host nodes, which enforce the faults, and this machine's, from which clients' links are probed.
     /// No fault depends on any other agent.
     agents: Vec<Host>,
+    left_out: Nodes,
 }
 
 impl Agents {
@@ -81,7 +82,7 @@ impl Agents {
         }
 
         world.await_clock().await;
-        let targets = Mutex::new(Targets { epoch, agents });
+        let targets = Mutex::new(Targets { epoch, agents, left_out: Nodes::new() });
         Ok(Agents {
             context: context.clone(),
             leader_key: leader_key.clone(),
@@ -116,7 +117,13 @@ impl Agents {
     }
 
     fn agents(&self) -> Vec<Host> {
-        self.targets.lock().agents.clone()
+        let Targets { agents, left_out, .. } = &*self.targets.lock();
+        let remaining = |(agent, hosted): &Host| {
+            let nodes = Vec::from_iter(hosted.iter().copied().filter(|node| !left_out.contains(node)));
+            (!nodes.is_empty() || agent.machine().name == self.context.machine)
+                .then(|| (agent.clone(), nodes))
+        };
+        agents.iter().filter_map(remaining).collect()
     }
 
     fn host_of(&self, node: NodeId) -> Result<Agent> {
@@ -128,7 +135,7 @@ impl Agents {
     /// Reconnects to the machines that the controller has readmitted as new incarnations.
     async fn follow_layout(&self) -> Result<()> {
         let layout = self.context.store.wait_for(&Layout::KEY).await?;
-        let Targets { epoch, agents } = &mut *self.targets.lock();
+        let Targets { epoch, agents, .. } = &mut *self.targets.lock();
         for (agent, _) in agents {
             let now = layout.places.iter().find(|place| place.machine.name == agent.machine().name);
             if let Some(place) = now.filter(|place| place.machine != *agent.machine()) {
@@ -150,6 +157,8 @@ impl Agents {
         });
         let answers: Result<Vec<_>> = join_all(shares).await.into_iter().collect();
         let mut answers: Vec<(NodeId, Evidence)> = answers?.into_iter().flatten().collect();
+        let lost = nodes & &self.targets.lock().left_out;
+        answers.extend(lost.into_iter().map(|node| (node, Evidence::confirmed("the node is lost"))));
         answers.sort_by_key(|(node, _)| *node);
         Ok(answers.into_iter().map(|(_, evidence)| evidence).collect())
     }
@@ -211,13 +220,18 @@ impl Cluster for Agents {
         try_join_all(self.agents().iter().map(|(agent, _)| agent.statuses())).await.map(drop)
     }
 
+    fn leave_out(&self, lost: &Nodes) {
+        self.targets.lock().left_out.clone_from(lost);
+    }
+
     async fn set_network(&self, rules: &[Rule]) -> Result<()> {
         // Every agent gets the rules, even if one has failed.
         join_all(self.agents().iter().map(|(agent, _)| agent.set_network(rules))).await.into_iter().collect()
     }
 
     async fn probe_network(&self, rules: &[Rule]) -> Result<Vec<Evidence>> {
-        try_join_all(self.agents().iter().map(|(agent, _)| agent.probe_network(rules))).await
+        let lost = self.targets.lock().left_out.clone();
+        try_join_all(self.agents().iter().map(|(agent, _)| agent.probe_network(rules, &lost))).await
     }
 
     async fn shards(&self) -> Result<Vec<adapters::Shard>> {
@@ -246,8 +260,22 @@ impl Cluster for Agents {
         self.host_of(node)?.copy_shared_folder_to(&Vec::from_iter(others.map(|(agent, _)| agent))).await
     }
 
-    async fn run_check(&self, name: &str) -> Result<(u8, String)> {
-        self.world.run_check(name).await
+    async fn run_check(&self, name: &str, id: u64) -> Result<(u8, String)> {
+        self.world.run_check(name, id).await
+    }
+
+    async fn exit_codes_of(&self, predecessor: &str) -> Result<Vec<(u64, u8)>> {
+        let layout = self.context.store.wait_for(&Layout::KEY).await?;
+        let ask = |place: &Place| {
+            let agent = Agent::new(&self.context.access, &self.context.run, &place.machine);
+            Box::pin(within(FIRST_CONTACT_TIMEOUT, async move {
+                let found = agent.processes().await?.into_iter().find(|it| it.name.as_str() == predecessor);
+                Ok(found
+                    .with_context(|| format!("no machine that answers has had {predecessor}"))?
+                    .exit_codes)
+            }))
+        };
+        Ok(select_ok(layout.places.iter().map(ask)).await?.0)
     }
 
     async fn finish_trial(&self, action: &str, node: NodeId) -> Result<()> {

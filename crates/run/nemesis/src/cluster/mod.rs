@@ -43,6 +43,9 @@ pub trait Cluster: Send + Sync + 'static {
     async fn recreate(&self, node: NodeId, keeps_disk: bool) -> Result<()>;
     /// Once this has succeeded, no earlier request can still take effect.
     async fn fence(&self) -> Result<()>;
+    /// From now on no call waits for these nodes or their machines, and their links are not probed. A node that is gone has
+    /// no fault left, so whatever is done to one is confirmed.
+    fn leave_out(&self, _lost: &Nodes) {}
 
     /// Replaces every rule in force.
     async fn set_network(&self, rules: &[Rule]) -> Result<()>;
@@ -71,8 +74,13 @@ pub trait Cluster: Send + Sync + 'static {
     }
 
     /// Runs one of the plan's checks, and returns its exit code and its output. The caller bounds the wait.
-    async fn run_check(&self, name: &str) -> Result<(u8, String)> {
+    async fn run_check(&self, name: &str, _id: u64) -> Result<(u8, String)> {
         anyhow::bail!("nothing here can run {name}")
+    }
+    /// By id, the exit codes of the last check commands of a `predecessor` that ended by themselves. Fails if its agent
+    /// can't say.
+    async fn exit_codes_of(&self, predecessor: &str) -> Result<Vec<(u64, u8)>> {
+        anyhow::bail!("nothing here knows {predecessor}")
     }
 
     /// The time on the run's timeline.

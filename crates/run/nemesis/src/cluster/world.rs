@@ -36,7 +36,7 @@ pub trait World: Send + Sync {
     fn set_topology(&self, topology: Topology);
     async fn perform_action(&self, action: &str, node: NodeId) -> Result<String>;
     async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> Result<String>;
-    async fn run_check(&self, name: &str) -> Result<(u8, String)> {
+    async fn run_check(&self, name: &str, _id: u64) -> Result<(u8, String)> {
         anyhow::bail!("nothing here can run {name}")
     }
     async fn finish_trial(&self, _action: &str, _node: NodeId) -> Result<()> {
@@ -103,8 +103,8 @@ impl World for RealWorld {
         self.operator.probe(action, node, output).await
     }
 
-    async fn run_check(&self, name: &str) -> Result<(u8, String)> {
-        self.operator.run_check(name).await
+    async fn run_check(&self, name: &str, id: u64) -> Result<(u8, String)> {
+        self.operator.run_check(name, id).await
     }
 
     async fn finish_trial(&self, action: &str, node: NodeId) -> Result<()> {

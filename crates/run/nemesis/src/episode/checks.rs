@@ -1,9 +1,11 @@
 //! Runs the plan's check commands, and logs how each run ended. `verdict/src/checks.rs` judges that.
+//!
+//! A run's start is durable before its command is launched, and its ending before anything else is done.
 
 use futures::future::join_all;
-use history::Interval;
+use history::{Interval, Time};
 use plan::Check;
-use results::event_log::{CheckEnding, CheckEvent};
+use results::event_log::{CheckEnding, CheckEvent, CheckStart, LogError, RunEvent};
 use tokio::time::{sleep, timeout};
 
 use crate::executor::Executor;
@@ -18,18 +20,19 @@ impl Executor {
     pub(crate) async fn run_checks(&self) {
         let is_due = |(name, _): &(&String, &Check)| !self.failed_checks.0.lock().contains_key(*name);
         let due = self.plan.store.checks.iter().filter(is_due);
-        if !join_all(due.map(|(name, check)| self.run_until_settled(name, check))).await.is_empty() {
-            self.windows.flush().await;
-        }
+        join_all(due.map(|(name, check)| self.run_until_settled(name, check))).await;
     }
 
     async fn run_until_settled(&self, name: &str, check: &Check) {
         let (mut failing_since, mut stalled_runs) = (None, 0);
         let (during, event) = loop {
-            let (during, event) = self.run_once(name, check).await;
-            if let Err(error) = self.windows.log_check(during, event.clone()).await {
-                self.invalid_reason.set(format!("the check {name} did not pass, and {error}")).ok();
-            }
+            let (during, event) = match self.run_once(name, check).await {
+                Ok(ended) => ended,
+                Err(error) => {
+                    self.invalid_reason.set(format!("the check {name} can't be recorded: {error}")).ok();
+                    return;
+                }
+            };
             match event.ending {
                 CheckEnding::PASSED => return,
                 CheckEnding::Stalled if stalled_runs < MAX_STALLED_RUNS => {
@@ -57,10 +60,17 @@ impl Executor {
         self.failed_checks.0.lock().insert(name.to_owned(), is_the_stores.then_some(failure));
     }
 
-    async fn run_once(&self, name: &str, check: &Check) -> (Interval, CheckEvent) {
-        let (from, is_final) = (self.cluster.now().earliest, self.finishing.is_cancelled());
-        let (ending, output) = Stalls::during(async |stalls| {
-            let (ending, output) = match timeout(check.timeout, self.cluster.run_check(name)).await {
+    async fn run_once(&self, name: &str, check: &Check) -> Result<(Interval, CheckEvent), LogError> {
+        let (id, is_final) = (rand::random(), self.finishing.is_cancelled());
+        let (ending, output) = (CheckEnding::Cancelled, String::new());
+        let event = CheckEvent { name: name.to_owned(), id, is_inherited: false, is_final, ending, output };
+        let mut run = CheckRun { executor: self, from: self.cluster.now().earliest, event };
+        let start = RunEvent::CheckBegins(CheckStart { name: name.to_owned(), id });
+        self.windows.log_event(self.since(run.from), start);
+        self.windows.await_durable().await?;
+        run.from = self.cluster.now().earliest;
+        (run.event.ending, run.event.output) = Stalls::during(async |stalls| {
+            let (ending, output) = match timeout(check.timeout, self.cluster.run_check(name, id)).await {
                 Ok(Ok((code, output))) => (CheckEnding::Exited(code), output),
                 Ok(Err(error)) => (CheckEnding::NotLaunched, format!("{error:#}")),
                 Err(_) => (CheckEnding::TimedOut, String::new()),
@@ -72,7 +82,21 @@ impl Executor {
             }
         })
         .await;
-        let during = Interval { from, until: self.cluster.now().latest };
-        (during, CheckEvent { name: name.to_owned(), is_final, ending, output })
+        let ended = (self.since(run.from), run.event.clone());
+        drop(run);
+        self.windows.await_durable().await.map(|()| ended)
+    }
+}
+
+/// Logs its ending when it is dropped, since the load's end or an outage may cancel the run at any point.
+struct CheckRun<'a> {
+    executor: &'a Executor,
+    from: Time,
+    event: CheckEvent,
+}
+
+impl Drop for CheckRun<'_> {
+    fn drop(&mut self) {
+        self.executor.windows.log_event(self.executor.since(self.from), RunEvent::Check(self.event.clone()));
     }
 }

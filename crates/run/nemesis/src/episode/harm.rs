@@ -3,17 +3,21 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clock::Bounds;
 use history::NodeId;
 use results::Harm;
 use results::journal::Nodes;
+use sandbox::Evidence;
 use tokio::time::sleep;
 
+use crate::cluster::evidence_of;
+use crate::deadlines::outage_timeout;
 use crate::executor::Executor;
 use crate::journal;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const HEAL_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl Executor {
     /// Stops waiting for the store. If nodes are missing, that is the incident's doing, and otherwise it may be the store's.
@@ -53,11 +57,30 @@ impl Executor {
     }
 
     /// A machine that failed to heal when the outage began would otherwise keep its fault through the final reads.
-    pub(crate) async fn heal_survivors(&self) {
-        if !self.lost_nodes().is_empty() {
-            let faults = self.unhealed.lock().clone();
-            Box::pin(self.heal_partly(&faults)).await;
+    /// Confirmed once probes have found the survivors free of faults. The store need not be ready.
+    pub(crate) async fn heal_survivors(&self) -> Evidence {
+        let (lost, began) = (self.lost_nodes(), self.store.active_time().stopwatch());
+        self.cluster.leave_out(&lost);
+        loop {
+            let healed =
+                evidence_of(self.heal_and_probe(&(&self.all() - &lost)).await.map(|seen| vec![seen]));
+            if healed.confirmed || began.elapsed() >= outage_timeout(&self.plan) {
+                return healed;
+            }
+            tracing::warn!("the survivors are not yet healed: {}", healed.detail);
+            sleep(HEAL_RETRY_PAUSE).await;
         }
+    }
+
+    async fn heal_and_probe(&self, survivors: &Nodes) -> Result<Evidence> {
+        self.cluster.fence().await?;
+        let faults = self.unhealed.lock().clone();
+        self.undo(&faults).await?;
+        self.network.clear(&*self.cluster).await?;
+        for &node in survivors.iter().filter(|node| self.desired.should_run(**node)) {
+            ensure!(self.is_free_to_run(node).await, "{node} is stopped or paused, or does not answer");
+        }
+        Ok(self.network.probe(&*self.cluster).await)
     }
 
     pub(crate) fn lost_nodes(&self) -> Nodes {

@@ -239,6 +239,9 @@ impl Executor {
         faults: &[Injection],
         fault_budget: &mut FaultBudget,
     ) -> Result<Evidence> {
+        if !faults.is_empty() {
+            *self.unhealed.lock() = faults.to_vec();
+        }
         if let Some(why) = self.given_up.get() {
             return Ok(Evidence::unconfirmed(why));
         }
@@ -262,13 +265,10 @@ impl Executor {
             },
         };
         self.give_up(why.clone()).await?;
-        if self.harm.initialized() && !faults.is_empty() {
-            *self.unhealed.lock() = faults.to_vec();
-        }
         Ok(Evidence::unconfirmed(why))
     }
 
-    pub(crate) async fn heal_partly(&self, faults: &[Injection]) {
+    async fn heal_partly(&self, faults: &[Injection]) {
         let partial_heal = async { tokio::join!(self.undo(faults), self.network.clear(&*self.cluster)) };
         timeout(PARTIAL_HEAL_TIMEOUT, partial_heal).await.ok();
     }

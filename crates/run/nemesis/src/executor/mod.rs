@@ -12,7 +12,7 @@ use std::time::Duration;
 use adapters::{Retries, Shard};
 use anyhow::Result;
 use futures::future::join_all;
-use history::{Interval, Time};
+use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::Plan;
 use results::event_log::EventLog;
@@ -33,6 +33,7 @@ use crate::supervise::desired::{Change, Desired};
 use crate::supervise::failed_checks::FailedChecks;
 use crate::supervise::failures::Failures;
 use crate::supervise::machine_monitor::MachineMonitor;
+use crate::supervise::open_checks::OpenChecks;
 use crate::supervise::watchdog::Watchdog;
 use crate::suspension::Suspension;
 use crate::windows::Windows;
@@ -52,6 +53,7 @@ pub(crate) struct Executor {
     pub watchdog: Watchdog,
     pub failures: Arc<Failures>,
     pub failed_checks: FailedChecks,
+    pub open_checks: OpenChecks,
     pub desired: Arc<Desired>,
     pub machine_monitor: MachineMonitor,
     pub windows: Windows,
@@ -118,6 +120,7 @@ impl Executor {
             windows: Windows::new(cluster.clone(), log.clone(), !episodes.is_empty()).await?,
             leaders,
             network: Network::of(&plan),
+            open_checks: OpenChecks::of(&plan, log.read(0).await?),
             plan,
             store,
             invalid_reason: SetOnce::new(),
@@ -157,13 +160,14 @@ impl Executor {
         self.desired.change().or(missing).or(extra)
     }
 
+    pub async fn is_free_to_run(&self, node: NodeId) -> bool {
+        let state = self.cluster.status(node).await.map(|status| status.state);
+        matches!(state, Ok(State::Running | State::Exited(_)))
+    }
+
     /// Whether every fault has been undone, every node is free to run, and the network is connected.
     pub async fn is_free_of_faults(&self) -> bool {
-        let is_free_to_run = async |node| {
-            let state = self.cluster.status(node).await.map(|status| status.state);
-            matches!(state, Ok(State::Running | State::Exited(_)))
-        };
-        let nodes = join_all(self.plan.store.node_ids().map(is_free_to_run)).await;
+        let nodes = join_all(self.plan.store.node_ids().map(|node| self.is_free_to_run(node))).await;
         self.unhealed.lock().is_empty()
             && self.pending_change().is_none()
             && !nodes.contains(&false)

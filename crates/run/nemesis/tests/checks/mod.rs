@@ -64,7 +64,7 @@ async fn neither_a_fault_nor_another_try_follows_a_failed_check_until_it_is_reco
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_d_822_a_failed_check_outlives_a_nemesis_that_could_not_record_it() {
+async fn a_failed_check_outlives_a_nemesis_that_could_not_record_it() {
     let (run, _, nemesis) = until_a_check_fails("0s").await;
     drop(nemesis);
     run.run_once().await;

@@ -79,6 +79,7 @@ pub struct Facts {
     pub ignores_actions: bool,
     /// Actions take effect, but seem to fail.
     pub loses_answers: bool,
+    pub exit_codes: Vec<(u64, u8)>,
     pub checks_run: u32,
     /// The one run of a check command that fails, counted from 1.
     pub failing_check: Option<u32>,
@@ -419,10 +420,16 @@ impl Cluster for Model {
         }])
     }
 
-    async fn run_check(&self, _name: &str) -> Result<(u8, String)> {
+    async fn run_check(&self, _name: &str, id: u64) -> Result<(u8, String)> {
         let mut facts = self.facts();
         facts.checks_run += 1;
-        Ok(((facts.failing_check == Some(facts.checks_run)).into(), String::new()))
+        let code = (facts.failing_check == Some(facts.checks_run)).into();
+        facts.exit_codes.push((id, code));
+        Ok((code, String::new()))
+    }
+
+    async fn exit_codes_of(&self, _predecessor: &str) -> Result<Vec<(u64, u8)>> {
+        Ok(self.facts().exit_codes.clone())
     }
 
     async fn ready(&self) -> Result<()> {
