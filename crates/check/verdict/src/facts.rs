@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use history::{Interval, NodeId, Time};
+use history::{Anomaly, Interval, NodeId, Time};
 use plan::Plan;
 use record::{Gap, Record};
 use results::Harm;
@@ -72,7 +72,7 @@ pub struct Facts {
     /// Whether a checker saw a clock break the drift limit while the run went on.
     #[serde(default)]
     pub clocks_are_suspect: bool,
-    /// When the first witness was confirmed.
+    /// When the first witness was confirmed, although it may have been [withdrawn](Facts::first_confirmed).
     pub first_violation: Option<Time>,
     /// When every key had been checked.
     pub checked: Option<Time>,
@@ -131,6 +131,19 @@ impl Facts {
     /// What the run's events say of the store's processes and their hosts.
     pub fn timeline(&self) -> Timeline {
         Timeline::of_run(self)
+    }
+
+    /// When the first of the run's final `violations` was confirmed, if that is known. The loss that an early drain finds is
+    /// withdrawn if its message comes after all, and its time then says nothing of the others.
+    pub(crate) fn first_confirmed(&self, violations: &[Violation]) -> Option<Time> {
+        let first = self.first_violation?;
+        let mut drains = self.drained_at.iter().filter(|(_, began)| began.0 <= first.0).peekable();
+        let still_stands = |(key, began): (&u64, &Time)| {
+            let was_owed = |op: &serde_json::Value| op["end"].as_i64().is_some_and(|end| end <= began.0);
+            let mut losses = violations.iter().filter(|found| found.kind == Anomaly::LostWrite);
+            losses.any(|loss| loss.key == record::key_name(*key) && loss.witness.iter().any(was_owed))
+        };
+        (drains.peek().is_none() || drains.any(still_stands)).then_some(first)
     }
 
     /// The unplanned events, with the first exits that something accounts for, in order of time.

@@ -35,6 +35,9 @@ pub struct RunResult {
     /// Faults that were in place and never affected the store, such as a crash point that it did not pass.
     #[serde(default)]
     pub faults_not_reached: Vec<FaultReport>,
+    /// Faults that were begun and earn nothing, since their episode misfired or an incident interrupted it.
+    #[serde(default)]
+    pub faults_not_counted: Vec<FaultReport>,
     /// The kinds that `faults.kinds = "all"` did not include, and why.
     #[serde(default)]
     pub kinds_left_out: BTreeMap<FaultKind, String>,
@@ -211,7 +214,7 @@ impl RunResult {
         let (model, load) = (facts.checked_model(), LoadReport::of(facts, analysis));
         let journal = crate::coverage::counted_journal(facts, analysis);
         RunResult {
-            timing: Timing::of(facts, analysis, !run_verdict.violations().is_empty()),
+            timing: Timing::of(facts, analysis, run_verdict.violations()),
             run_verdict: run_verdict.qualified_by(load.shortfall()),
             run: RunReport {
                 id: facts.run.clone(),
@@ -231,6 +234,7 @@ impl RunResult {
             failures: Vec::new(),
             leads: Vec::new(),
             faults_not_reached: journal.not_reached(),
+            faults_not_counted: Vec::new(),
             kinds_left_out: journal.kinds_left_out(&facts.plan),
             coverage: Coverage::of(
                 &journal,
@@ -358,9 +362,10 @@ fn errors(facts: &Facts) -> Vec<(String, u64)> {
 }
 
 impl Timing {
-    fn of(facts: &Facts, analysis: &Analysis, violated: bool) -> Timing {
+    fn of(facts: &Facts, analysis: &Analysis, violations: &[crate::Violation]) -> Timing {
         let (first, last) = analysis.span.unwrap_or_default();
-        let confirmed = facts.first_violation.or(facts.checked).filter(|_| violated);
+        let confirmed =
+            facts.first_confirmed(violations).or(facts.checked).filter(|_| !violations.is_empty());
         let mut recoveries: Vec<Duration> =
             facts.journal.episodes.iter().filter_map(Episode::recovery_time).collect();
         recoveries.sort_unstable();

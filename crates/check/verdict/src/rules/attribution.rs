@@ -107,7 +107,8 @@ impl Attribution {
         let is_earlier = |violation: &&Violation| {
             last_observation(violation, facts.plan.workload.model).is_some_and(|seen| seen.0 < time.0)
         };
-        let was_confirmed_earlier = facts.first_violation.is_some_and(|confirmed| confirmed.0 < time.0);
+        let was_confirmed_earlier =
+            facts.first_confirmed(self.tally.violations()).is_some_and(|confirmed| confirmed.0 < time.0);
         self.tally.violations().iter().filter(is_earlier).count().max(was_confirmed_earlier.into())
     }
 

@@ -52,7 +52,7 @@ pub fn questions(facts: &Facts) -> Questions {
 
 /// The result of one [segment](crate::segments), which is nearly always the whole run. `manifest` is `None` if its record was never sealed.
 pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> RunResult {
-    let facts = &*facts.until_harm();
+    let (whole_journal, facts) = (&facts.journal, &*facts.until_harm());
     // The controller commits the load's start before any driver hears of it, so such a run has nothing to record.
     let is_empty = facts.ended_before_load && analysis.tally.operations() == 0;
     let gaps = if is_empty && manifest.is_none() { Vec::new() } else { gaps(facts, manifest, analysis) };
@@ -100,6 +100,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .at_level_of(facts.plan.workload.model)
         .stopped_by(stop_at_violation(facts).as_deref());
     let mut result = RunResult::new(run_verdict, facts, record, failures, analysis);
+    result.faults_not_counted = whole_journal.not_counted_in(&facts.journal);
     result.segments.extend(SegmentReport::of(facts, analysis));
     if hidden_messages::doubt(facts).is_some() {
         result.writes.lost = result.writes.lost.min(facts.drained_at.len() as u64);

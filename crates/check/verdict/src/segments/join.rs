@@ -89,6 +89,7 @@ fn add_figures(all: &mut RunResult, mut earlier: RunResult, number: usize) {
     all.leads.splice(..0, earlier.leads);
     all.faults.splice(..0, earlier.faults);
     all.faults_not_reached.splice(..0, earlier.faults_not_reached);
+    all.faults_not_counted.splice(..0, earlier.faults_not_counted);
     all.unplanned.splice(..0, earlier.unplanned);
     all.events.splice(..0, earlier.events);
     // A controller logs its earlier pauses again in each segment.

@@ -42,8 +42,8 @@ macro_rules! scripts {
 }
 
 scripts! {
-    attribution: [exits, exposure, kills, silence],
     checks: [commands, restores],
+    attribution: [early_drains, exits, exposure, kills, silence],
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
@@ -73,6 +73,17 @@ fn a_run_only_lacks_coverage_if_nothing_that_is_wrong_with_it_can_be_the_stores_
     {
         assert!(!only_lacks_coverage(&format!("{never_paused}; {more}")), "{more}");
     }
+}
+
+#[test]
+fn the_faults_of_an_interrupted_episode_are_listed_with_their_times() {
+    let script = "0..30 load; 2..3 fault pause = ['n1']; 5..6 fault pause = ['n2'], ending = 'Interrupted'; \
+                  21..22 fault pause = ['n3']; facts harm = { since = '@20', lost = [], what = 'a kill' }";
+    let result = Run::of(script.split("; ")).result();
+    let seconds = |faults: &[results::journal::FaultReport]| {
+        Vec::from_iter(faults.iter().map(|fault| fault.window.unwrap().from.since(Time(0)).as_secs()))
+    };
+    assert_eq!((seconds(&result.faults), seconds(&result.faults_not_counted)), (vec![2], vec![5, 21]));
 }
 
 fn check(name: &str) {

@@ -4,7 +4,7 @@
 //! All of it is computed from the journal's evidence and the plan. An empty journal, or one that stops early, makes
 //! the run invalid like any other that lacks a planned fault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use history::{Interval, Time, count};
 use plan::{Fault, FaultKind, Plan};
@@ -84,6 +84,17 @@ impl Journal {
         let mut faults = Vec::new();
         for (last, _) in self.turns() {
             faults.extend(last.faults.iter().filter(|each| each.is_unused()).map(|each| report(last, each)));
+        }
+        faults
+    }
+
+    /// The faults that were begun, in episodes that do not count. `judged` is this journal up to an incident that ended it.
+    pub fn not_counted_in(&self, judged: &Journal) -> Vec<FaultReport> {
+        let counted = BTreeSet::from_iter(judged.turns().map(|(last, _)| (last.turn, last.began.0)));
+        let mut faults = Vec::new();
+        for episode in self.episodes.iter().filter(|it| !counted.contains(&(it.turn, it.began.0))) {
+            let begun = episode.faults.iter().filter(|injection| injection.begun.is_some());
+            faults.extend(begun.map(|injection| report(episode, injection)));
         }
         faults
     }
