@@ -22,6 +22,7 @@ mod drain;
 mod early_drain;
 mod evictions;
 mod fallback;
+mod false_starts;
 mod final_reads;
 mod incidents;
 mod last_retries;

@@ -1,13 +1,16 @@
 //! The machines of a run, which may be lost and may come back.
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::time::Duration;
 
 use agent::{Agent, Layout, Place, Usage};
 use anyhow::{Context, Result};
-use coordination::timeouts::MACHINE_SUSPICION;
+use coordination::timeouts::{AGENT_SILENCE_TIMEOUT, MACHINE_SUSPICION};
 use coordination::{Coordinator, Health, Machine, MachineName, Role, RoleContext, RoleKind};
+use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
 use history::NodeId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -87,7 +90,18 @@ impl Machines {
 
     /// Whether the machine's agent answers promptly.
     pub async fn answers(&self, machine: &MachineName) -> bool {
-        matches!(timeout(PROBE_TIMEOUT, async { self.agent(machine)?.processes().await }).await, Ok(Ok(_)))
+        self.answers_within(PROBE_TIMEOUT, machine).await
+    }
+
+    /// Waits for as long as a launch may take.
+    pub async fn first_to_answer(&self, machines: impl Iterator<Item = MachineName>) -> Option<MachineName> {
+        let ask =
+            async |machine| self.answers_within(AGENT_SILENCE_TIMEOUT, &machine).await.then_some(machine);
+        FuturesUnordered::from_iter(machines.map(ask)).filter_map(ready).next().await
+    }
+
+    async fn answers_within(&self, limit: Duration, machine: &MachineName) -> bool {
+        matches!(timeout(limit, async { self.agent(machine)?.processes().await }).await, Ok(Ok(_)))
     }
 
     /// Returns the tester's sick machines, each with the reason, but none unless enough other machines could take their

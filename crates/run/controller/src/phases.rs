@@ -54,6 +54,9 @@ impl Run {
                 Phase::Replacing => return self.publish_status().await,
                 Phase::Done => return self.release().await,
             };
+            if self.phase() == Phase::Replacing {
+                continue;
+            }
             if let Err(problem) = outcome {
                 self.note_problem(format!("{problem:#}")).await?;
             }

@@ -1,4 +1,4 @@
-//! Sets up a fresh cluster between two segments of a run.
+//! Sets up a fresh cluster between two segments of a run, or after a false start.
 //!
 //! The run keeps its claim, its controllers and its clocks. Every other role is fenced, and every machine makes a new sandbox
 //! on a new private network, so nothing of the old cluster or its clients can reach the new one. One commit then deletes the
@@ -32,23 +32,23 @@ const MAX_SET_UPS: usize = 30;
 /// Longer than an agent waits for the old sandbox's requests and nodes to end.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A machine, and the nodes that it is to host.
-/// How many segments have ended. It is written as the keys of the last of them are deleted.
+/// How many segments have ended. It is written whenever a cluster's keys are deleted.
 pub(crate) const ENDED: coordination::Key<usize> = coordination::Key::new("segments-ended");
 
+/// A machine, and the nodes that it is to host.
 type Assignment = (Machine, Vec<NodeId>);
 
-/// Takes the run to the start of its next segment, if one has just ended. `store` is the leader's fenced handle.
+/// Takes the run to the start of a fresh cluster, if the last has been given up. `store` is the leader's fenced handle.
 pub(crate) async fn complete(context: &RoleContext, store: &Coordinator) -> Result<()> {
-    let Some(State { phase: Phase::Replacing, ended: Some(ended), checked, .. }) =
-        store.value(&STATE).await?
-    else {
+    let Some(State { phase: Phase::Replacing, ended, checked, .. }) = store.value(&STATE).await? else {
         return Ok(());
     };
     let mut run_spec = RunSpec::load(store).await?.context("the run has no spec")?;
-    let ended_at = checked.unwrap_or(ended.report.start);
-    run_spec.past.segments.push(ended);
-    run_spec.plan = verdict::segments::next_plan(&run_spec.plan, &run_spec.past.segments, ended_at);
+    if let Some(ended) = ended {
+        let ended_at = checked.unwrap_or(ended.report.start);
+        run_spec.past.segments.push(ended);
+        run_spec.plan = verdict::segments::next_plan(&run_spec.plan, &run_spec.past.segments, ended_at);
+    }
     let replacement = Replacement::new(context, store, &run_spec).await?;
     for _ in 1..MAX_SET_UPS {
         let Err(error) = replacement.set_up(replacement.await_machines().await?).await else { return Ok(()) };
@@ -213,6 +213,9 @@ impl<'a> Replacement<'a> {
     async fn commit(&self, assignments: &[Assignment], layout: &Layout, placement: &Placement) -> Result<()> {
         let (mut run_spec, mut state) = (self.run_spec.clone(), State::default());
         state.earlier_status = self.store.value(&STATUS).await?.unwrap_or_default();
+        if let Some(false_start) = self.store.value(&STATE).await?.filter(|last| last.ended.is_none()) {
+            (state.false_starts, state.events) = (false_start.false_starts, false_start.events);
+        }
         let old_machines = std::mem::replace(
             &mut run_spec.machines,
             assignments.iter().map(|(machine, _)| machine.clone()).collect(),

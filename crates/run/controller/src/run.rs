@@ -38,6 +38,8 @@ const RETRIES_AFTER_PAUSES: usize = 5;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub phase: Phase,
+    /// How often this segment's cluster has been given up before its load.
+    pub false_starts: usize,
     pub load: Option<Load>,
     pub healed: Option<Time>,
     /// Whether the keys that were waiting for a write as the load ended have been retried.

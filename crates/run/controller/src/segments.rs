@@ -158,7 +158,7 @@ pub async fn follow_violations(
 async fn end_of_segment(store: &Coordinator) {
     let (mut changes, mut first) = (store.watch(&ENDED), None);
     loop {
-        match changes.next().await.map(|ended| ended.map(|ended| ended.value)) {
+        match changes.next().await.map(|ended| ended.map(|ended| ended.revision)) {
             // A run that has been pruned has no such key either.
             Ok(ended) if ended > *first.get_or_insert(ended) => return,
             Ok(_) => {}

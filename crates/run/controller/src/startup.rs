@@ -12,7 +12,6 @@ use history::NodeId;
 use plan::Topology;
 use sandbox::Action;
 use tokio::time::sleep;
-use verdict::Load;
 
 use crate::placement::Slot;
 use crate::run::Run;
@@ -21,7 +20,7 @@ use crate::world::blocking;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Run {
-    pub(crate) async fn start(&self) -> Result<()> {
+    pub(crate) async fn start_store(&self) -> Result<()> {
         let plan = &self.run_spec.plan;
         // The groups that wait for no other start alongside the tester's own processes.
         let first = plan.store.groups().into_iter().filter(|group| plan.store.spec(group).after.is_empty());
@@ -52,8 +51,7 @@ impl Run {
             )
             .await?;
         }
-        let start = self.stamp().await?;
-        self.update_state(|state| state.load = Some(Load { start, end: None })).await
+        Ok(())
     }
 
     /// Starts those of `nodes` that `place` hosts.

@@ -172,7 +172,16 @@ impl<'a> Supervisor<'a> {
                 return Some(machine.clone());
             }
         }
-        ranked.first().filter(|_| !needs_own_machine).map(|best| best.machine.clone())
+        if needs_own_machine {
+            return None;
+        }
+        // A dead machine has just lost its roles, so it ranks above those that are only slow.
+        let machines = ranked.into_iter().map(|candidate| candidate.machine);
+        self.run
+            .machines
+            .first_to_answer(machines.clone())
+            .await
+            .or_else(|| machines.max_by_key(|machine| *machine == self.run.context.machine))
     }
 
     /// Whether `slot` is a recorder's, and the others are on too few machines for the record's copies. It then waits for

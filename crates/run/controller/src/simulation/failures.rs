@@ -61,6 +61,7 @@ pub enum Scenario {
     Replacement,
     /// A node crashes, and another's machine reboots at once.
     CrashBeforeReplacement,
+    Overlap(super::recoveries::Overlap),
     /// A load of so many seconds, with a [night's incidents](super::nights).
     Night {
         seconds: u64,
@@ -81,6 +82,11 @@ pub enum Flaw {
 }
 
 impl Scenario {
+    /// Whether it is a night that is worth [making cheaper](super::nights).
+    pub fn is_long(self) -> bool {
+        self.load_seconds() >= 3600
+    }
+
     pub fn load_seconds(self) -> u64 {
         match self {
             Scenario::Outage | Scenario::Upgrade => 90,
@@ -122,8 +128,9 @@ impl Injector {
         let network = &self.fleet.network;
         match scenario {
             Scenario::NoFailures => {}
+            Scenario::Overlap(overlap) => self.inflict_overlap(overlap).await,
             Scenario::Night { seconds, has_bug } => {
-                self.inflict_a_night(Duration::from_secs(seconds), has_bug).await
+                self.inflict_a_night(Duration::from_secs(seconds), has_bug, scenario.is_long()).await
             }
             Scenario::Replacement => {
                 self.await_phase(Phase::Loading).await;

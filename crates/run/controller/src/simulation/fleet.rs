@@ -73,6 +73,8 @@ pub enum Defect {
     IgnoresInjections,
     /// The agent fails each heal with an error.
     RefusesHeals,
+    /// The agent takes a second to list its processes.
+    IsBusy,
 }
 
 /// The envelope of every request to an agent.
@@ -273,6 +275,9 @@ impl Fleet {
             if matches!(name.as_str(), "Act" | "SetNetwork" | "ProbeNetwork" | "Start" | "AwaitFiring") {
                 let millis = self.network.state().rng.random_range(1..30);
                 sleep(Duration::from_millis(millis)).await;
+            }
+            if name == "Processes" && self.hosts()[index].defect == Some(Defect::IsBusy) {
+                sleep(Duration::from_secs(1)).await;
             }
             let is_alive = self.hosts()[index].incarnation == incarnation;
             is_alive.then(|| self.carry_out(index, &caller, &name, request)).transpose()

@@ -13,6 +13,7 @@ mod network;
 mod nights;
 mod nodes;
 mod oracle;
+mod recoveries;
 mod roles;
 
 use std::collections::BTreeSet;
@@ -84,14 +85,16 @@ fn seeds() -> Range<u64> {
     })
 }
 
-fn draw_plan(rng: &mut ChaCha8Rng, load_seconds: u64) -> Plan {
+fn draw_plan(rng: &mut ChaCha8Rng, scenario: Scenario) -> Plan {
+    let (load_seconds, quiet) =
+        (scenario.load_seconds(), if scenario.is_long() { "5s..25s" } else { "200ms..1s" });
     let kinds: Vec<_> = KINDS.choose_multiple(rng, 3).collect();
     let (seed, scheduler) = (rng.random::<u32>(), ["rounds", "search"].choose(rng).unwrap());
     let text = format!(
         r#"seed = {seed}
         workload = {{ duration = "{load_seconds}s", rate = 100 }}
         store = {{ nodes = {NODES}, port = 1, command = ["db"], adapter.kind = "refstore", ready.heal = "20s" }}
-        faults = {{ kinds = {kinds:?}, scheduler = "{scheduler}", hold = "300ms..2s", quiet = "200ms..1s" }}"#
+        faults = {{ kinds = {kinds:?}, scheduler = "{scheduler}", hold = "300ms..2s", quiet = "{quiet}" }}"#
     );
     Plan::parse(&text, Path::new("simulation.toml"), &Overrides::default()).unwrap()
 }
@@ -201,7 +204,7 @@ fn simulate(
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     LocalSet::new().block_on(&runtime, async {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (plan, network) = (draw_plan(&mut rng, scenario.load_seconds()), Network::new(rng, MACHINES));
+        let (plan, network) = (draw_plan(&mut rng, scenario), Network::new(rng, MACHINES));
         let outcome = run(network.clone(), plan, scenario).await.and_then(|outcome| match expect(&outcome) {
             true => Ok(outcome),
             false => {

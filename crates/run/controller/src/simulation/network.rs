@@ -49,6 +49,8 @@ pub struct State {
     /// By the service name of their address, each with its machine.
     pub services: BTreeMap<String, (usize, Service)>,
     pub quality: Quality,
+    /// Whether messages between machines that are up take no time. A round of polls then costs one wake-up.
+    pub is_instant: bool,
     /// As in an election in etcd: no call is answered, and no lease ages.
     pub is_store_down: bool,
     pub late_injection: LateInjection,
@@ -110,6 +112,7 @@ impl Network {
             links,
             services,
             quality,
+            is_instant: false,
             is_store_down,
             late_injection,
             messages,
@@ -228,7 +231,15 @@ impl Network {
     ) -> Option<T> {
         // The product spawns a few tasks, which must not send while their process is frozen or dead.
         self.until(|state| state.processes[caller].is_running()).await;
-        let (network, from, name) = (self.clone(), self.state().processes[caller].machine, name.to_owned());
+        let from = self.state().processes[caller].machine;
+        if self.state().is_instant_between(from, to) {
+            let mut handle = Box::pin(handle);
+            return Some(match (&mut handle).now_or_never() {
+                Some(reply) => reply,
+                None => tokio::spawn(handle).await.expect("a simulated service has panicked"),
+            });
+        }
+        let (network, name) = (self.clone(), name.to_owned());
         let round_trip = async move {
             network.deliver(from, to, &name).await?;
             let reply = handle.await;
@@ -273,6 +284,14 @@ impl Network {
             self.changed.notify_waiters();
         }
         (!is_lost && !ends(&state).contains(&Link::Down)).then_some(())
+    }
+}
+
+impl State {
+    fn is_instant_between(&self, from: usize, to: Option<usize>) -> bool {
+        self.is_instant
+            && self.links[from] == Link::Up
+            && to.map_or(!self.is_store_down, |to| self.links[to] == Link::Up)
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! A night is *lost* if a correct store gets no pass. Every fourth store has a bug, and crashes once. The suite runs a few
 //! short nights with a whole night's incidents each, and `bench/fleet/simulated-nights` runs any number of any length.
+//!
+//! Nearly all of a long night is polling. So a night of an hour or more has an episode only about every 20 s, and its messages
+//! take no time except around an incident and outside the load.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +14,16 @@ use coordination::timeouts::AGENT_LEASE_TTL;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use results::Phase;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use verdict::Verdict;
 
 use super::failures::{Failure, Injector, Scenario};
 use super::fleet::{MACHINES, NODES};
 use super::{few_seeds, passed, seeds, simulate};
+
+/// For how long before and after an incident messages have their delays. A machine may be away for 130 s.
+const LEAD_TIME: Duration = Duration::from_secs(10);
+const AFTERMATH: Duration = Duration::from_secs(180);
 
 /// How often each incident comes in a night, on average.
 const RATES: [(Incident, f64); 14] = [
@@ -55,14 +62,16 @@ enum Incident {
 }
 
 impl Injector {
-    pub async fn inflict_a_night(self: Arc<Self>, length: Duration, has_bug: bool) {
+    pub async fn inflict_a_night(self: Arc<Self>, length: Duration, has_bug: bool, is_long: bool) {
         self.await_phase(Phase::Loading).await;
         let uniform = || self.fleet.network.state().rng.random::<f64>();
+        let (began, mut onsets) = (Instant::now(), Vec::new());
         for (incident, rate) in RATES {
             // A Poisson process, in fractions of the night.
             let times = std::iter::successors(Some(0.0), |last| Some(last - (1.0 - uniform()).ln() / rate));
             for at in times.skip(1).take_while(|at| *at < 1.0) {
                 let injector = self.clone();
+                onsets.push(began + length.mul_f64(at));
                 tokio::spawn(async move {
                     sleep(length.mul_f64(at)).await;
                     for failure in injector.failures_of(incident) {
@@ -71,9 +80,29 @@ impl Injector {
                 });
             }
         }
-        if has_bug {
-            sleep(length.mul_f64(uniform())).await;
+        let crash = has_bug.then(|| began + length.mul_f64(uniform()));
+        onsets.extend(crash);
+        if is_long {
+            tokio::spawn(self.clone().hurry_between(onsets));
+        }
+        if let Some(crash) = crash {
+            sleep_until(crash).await;
             self.crash_once(0).await;
+        }
+    }
+
+    async fn hurry_between(self: Arc<Self>, onsets: Vec<Instant>) {
+        let mut disturbed = Instant::now();
+        loop {
+            let is_near = onsets.iter().any(|at| (Instant::now()..Instant::now() + LEAD_TIME).contains(at));
+            if is_near
+                || self.fleet.oracle.phase() != Phase::Loading
+                || self.fleet.network.state().is_store_down
+            {
+                disturbed = Instant::now();
+            }
+            self.fleet.network.state().is_instant = disturbed.elapsed() > AFTERMATH;
+            sleep(Duration::from_secs(1)).await;
         }
     }
 

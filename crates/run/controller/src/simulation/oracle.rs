@@ -115,6 +115,10 @@ impl Oracle {
         self.truth.lock().episode.as_ref().is_some_and(|episode| episode.ending.is_none())
     }
 
+    pub fn faulty_node(&self) -> Option<usize> {
+        self.truth.lock().effects_at(self.network.now()).first().map(|(node, _)| *node)
+    }
+
     pub fn placements(&self) -> Vec<Placement> {
         self.truth.lock().placements.clone()
     }
@@ -241,7 +245,8 @@ impl Oracle {
         }
     }
 
-    /// No phase is skipped or repeated, except that a run whose load never began goes straight to its verdict. And
+    /// No phase is skipped or repeated, except that a run whose load never began goes straight to its verdict or to a
+    /// fresh cluster. And
     /// nothing that stands against a pass is forgotten.
     fn check_state(&self, truth: &mut Truth, writer: &RoleName, state: State) {
         let before = std::mem::replace(&mut truth.state, state.clone());
@@ -251,7 +256,7 @@ impl Oracle {
                 "facts: a problem was left behind in a segment".into()
             });
             (truth.phases, truth.episode) = (Vec::new(), None);
-            return truth.earlier.push(before);
+            return truth.earlier.extend(before.load.is_some().then_some(before));
         }
         let events = state.events.iter().skip(before.events.len()).map(|event| &event.what);
         events
@@ -264,6 +269,7 @@ impl Oracle {
             self.network.log(format!("phase {:?}", state.phase));
             let is_next = match state.phase {
                 Phase::Done => before.phase == Phase::Saving,
+                Phase::Replacing if state.load.is_none() => before.phase == Phase::Starting,
                 phase => phase as u8 == before.phase as u8 + 1,
             };
             let never_began =

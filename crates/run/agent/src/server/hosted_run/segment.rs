@@ -8,17 +8,18 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use coordination::{Claim, Coordinator, Entry, RoleKind};
+use coordination::{Claim, Coordinator, Entry, Revision, RoleKind};
 use history::segments::FOLDER;
+use record::Record;
 use rustix::fs::{Dir, Gid, Mode, OFlags, Uid, fchown, fstat, fsync, mkdirat, openat, renameat};
 use rustix::io::Errno;
 use verdict::RunDir;
 use verdict::segments::MAX_SEGMENTS;
 
 use super::HostedRun;
-use crate::SEGMENT;
 use crate::request::Command;
 use crate::server::blocking;
+use crate::{SEGMENT, WORK};
 
 /// Where a segment's files are until all have been moved.
 const PARTIAL: &str = ".partial";
@@ -41,6 +42,11 @@ impl HostedRun {
         blocking(move || guard.remove(&site)).await?;
 
         let mut next = HostedRun::set_up(self.config.clone(), store, claim, nodes).await?;
+        let (folder, epoch) = (next.folder.clone(), next.epoch);
+        blocking(move || {
+            set_unused_record_aside(&folder, epoch).context("can't move a false start's record")
+        })
+        .await?;
         // An order of the last segment's nemesis may still be on its way.
         drop(self.fences.pass(Command { kind: RoleKind::Nemesis, epoch: next.epoch }).await);
         next.fences = Arc::clone(&self.fences);
@@ -72,6 +78,20 @@ pub fn set_earlier_files_aside(run_folder: &Path, segment: usize) -> Result<()> 
         io::Result::Ok([segments, top].iter().try_for_each(fsync)?)
     };
     set_aside().with_context(|| format!("can't move the files in {} to {FOLDER}/", run_folder.display()))
+}
+
+/// A cluster that was given up before its load is no segment, so its recorders' files are still at the top.
+fn set_unused_record_aside(run_folder: &Path, epoch: Revision) -> io::Result<()> {
+    let top = OwnedFd::from(std::fs::File::open(run_folder)?);
+    match renameat(
+        &top,
+        Record::FOLDER,
+        make_folder(&top, WORK)?,
+        format!("record-before-{}", epoch.number()),
+    ) {
+        Err(Errno::NOENT) => Ok(()),
+        moved => Ok(moved?),
+    }
 }
 
 fn move_files(top: &OwnedFd, to: &OwnedFd) -> io::Result<()> {

@@ -1,0 +1,138 @@
+//! Incidents that fall within the tester's recovery from another, or within a cluster's start.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use agent::SurvivingState;
+use coordination::RoleKind;
+use coordination::timeouts::AGENT_LEASE_TTL;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use results::Phase;
+use tokio::time::sleep;
+use verdict::Verdict;
+
+use super::failures::{Failure, Injector, Scenario};
+use super::fleet::{Defect, MACHINES, NODES};
+use super::nodes::Node;
+use super::{Outcome, few_seeds, half_the_seeds, passed, simulate_all};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overlap {
+    /// The host kills a store or an init, or a node's machine fails, while the first or a fresh cluster starts.
+    FalseStart,
+    /// The host kills a store at every start.
+    OnlyFalseStarts,
+    /// One store crashes at the start, and the host kills another.
+    CrashInFalseStart,
+    /// A node's machine is lost while another node has a fault, whose agent then refuses heals for so many seconds.
+    RefusedHeal(u64),
+    /// A driver's machine is lost while every other agent is slow, and has just lost a role.
+    LossAmongBusyMachines,
+}
+
+impl Injector {
+    pub async fn inflict_overlap(self: Arc<Self>, overlap: Overlap) {
+        let (fleet, network) = (&self.fleet, &self.fleet.network);
+        match overlap {
+            Overlap::FalseStart => {
+                if self.chance(0.5) {
+                    self.await_phase(Phase::Loading).await;
+                    sleep(self.up_to(10)).await;
+                    tokio::spawn(self.clone().inflict(Failure::Lose(0)));
+                    self.await_phase(Phase::Replacing).await;
+                }
+                self.await_a_start().await;
+                let node = network.state().rng.random_range(0..NODES);
+                let reboot = Failure::Reboot(node, AGENT_LEASE_TTL + self.up_to(10), SurvivingState::Nothing);
+                let failures =
+                    [Failure::KillStore(node), Failure::KillInit(node), Failure::Lose(node), reboot];
+                let failure = failures.choose(&mut network.state().rng).unwrap().clone();
+                self.clone().inflict(failure).await;
+            }
+            Overlap::OnlyFalseStarts => loop {
+                self.await_a_start().await;
+                self.clone().inflict(Failure::KillStore(0)).await;
+            },
+            Overlap::CrashInFalseStart => {
+                self.await_a_start().await;
+                self.clone().inflict(Failure::CrashNode(1)).await;
+                self.clone().inflict(Failure::KillStore(2)).await;
+            }
+            Overlap::RefusedHeal(seconds) => {
+                self.await_phase(Phase::Loading).await;
+                let faulty = loop {
+                    match fleet.oracle.faulty_node() {
+                        Some(node) => break node,
+                        None => network.after_messages(1).await,
+                    }
+                };
+                let refusal = Failure::BreakAgent(faulty, Defect::RefusesHeals, Duration::from_secs(seconds));
+                let loss = Failure::Lose((faulty + 1) % NODES);
+                tokio::join!(self.clone().inflict(refusal), self.clone().inflict(loss));
+            }
+            Overlap::LossAmongBusyMachines => {
+                self.await_phase(Phase::Loading).await;
+                let leader = fleet.oracle.leader(RoleKind::Controller).unwrap();
+                for machine in NODES + 1..MACHINES {
+                    fleet.hosts()[machine].defect = Some(Defect::IsBusy);
+                    let is_there =
+                        |name: &_| *name != leader && network.state().processes[name].machine == machine;
+                    fleet.end_process(
+                        &self.live_roles(None).into_iter().rfind(is_there).unwrap(),
+                        "it was killed",
+                    );
+                }
+                self.clone().inflict(Failure::Lose(NODES)).await;
+            }
+        }
+    }
+
+    async fn await_a_start(&self) {
+        let runs = |node: usize| self.fleet.hosts()[node].node.as_ref().is_some_and(Node::is_running);
+        while self.fleet.oracle.phase() != Phase::Starting || !(0..NODES).all(runs) {
+            self.fleet.network.after_messages(1).await;
+        }
+    }
+}
+
+fn is_invalid(outcome: &Outcome, reason: &str) -> bool {
+    outcome.verdict == Some(Verdict::Invalid) && outcome.reasons.iter().any(|why| why.contains(reason))
+}
+
+#[test]
+fn a_run_passes_although_an_incident_disturbs_a_clusters_start() {
+    simulate_all(Scenario::Overlap(Overlap::FalseStart), half_the_seeds(), |outcome| {
+        passed(outcome) && outcome.log.iter().any(|line| line.contains("so the cluster was set up again"))
+    });
+}
+
+#[test]
+fn a_cluster_is_set_up_again_only_a_few_times() {
+    let has_ended = |outcome: &Outcome| is_invalid(outcome, "4 starts in a row");
+    simulate_all(Scenario::Overlap(Overlap::OnlyFalseStarts), few_seeds(), has_ended);
+}
+
+#[test]
+fn no_false_start_hides_a_crash() {
+    let is_found = |outcome: &Outcome| is_invalid(outcome, "SIGSEGV");
+    simulate_all(Scenario::Overlap(Overlap::CrashInFalseStart), few_seeds(), is_found);
+}
+
+/// The oracle checks that a pass has no final read under a fault.
+#[test]
+fn the_survivors_final_reads_wait_until_their_heal_is_confirmed() {
+    simulate_all(Scenario::Overlap(Overlap::RefusedHeal(150)), few_seeds(), passed);
+    simulate_all(Scenario::Overlap(Overlap::RefusedHeal(800)), few_seeds(), |outcome| {
+        is_invalid(outcome, "were not seen to be healed")
+    });
+}
+
+/// One role of each slot may be sent there before anything shows that the machine is dead.
+#[test]
+fn a_role_is_not_placed_on_a_dead_machine_again_because_the_others_are_slow() {
+    simulate_all(Scenario::Overlap(Overlap::LossAmongBusyMachines), few_seeds(), |outcome| {
+        let is_repeated = |line: &String| line.contains("on m3 was lost") && line.contains("on m3 took over");
+        passed(outcome) && !outcome.log.iter().any(is_repeated)
+    });
+}
