@@ -1,8 +1,8 @@
 //! Tells whether the host has killed or stopped an adapter program, so that no reply of the store can be the cause.
 //!
 //! The program is the first process of a PID namespace, and the kernel gives such a process no SIGKILL or SIGSTOP from
-//! inside. So either came from the host, or from the OOM killer, which a huge reply could provoke. Nothing is known of a
-//! signal to one of the program's children.
+//! inside. So either came from the host, or from the OOM killer, which a huge reply could provoke. Only where BPF is allowed
+//! does the wrapper also see who kills one of the program's children.
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;

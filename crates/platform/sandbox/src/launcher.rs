@@ -26,7 +26,7 @@ use tracing::warn;
 
 use crate::busy_meter::BusyMeter;
 use crate::host_interference::HostInterference;
-use crate::inside::{confine, watch};
+use crate::inside::{WATCH_CHILDREN, confine, watch};
 use crate::{ExitCodes, Host, Program, enter_network, lock};
 
 const BUSY_SAMPLE_MS: u16 = 250;
@@ -75,6 +75,7 @@ struct Request {
     command: Vec<String>,
     env: BTreeMap<String, String>,
     is_offline: bool,
+    is_adapter: bool,
     keeps_code_as: Option<u64>,
 }
 
@@ -94,14 +95,18 @@ impl AdapterSpec {
         let mut control = UnixStream::from(control);
         let mut line = String::new();
         BufReader::new((&control).take(MAX_COMMAND_BYTES)).read_line(&mut line)?;
-        let Request { command, env, is_offline, keeps_code_as } = serde_json::from_str(&line)?;
+        let Request { command, env, is_offline, is_adapter, keeps_code_as } = serde_json::from_str(&line)?;
         let program = Program { command, env, shipped: self.shipped, ..Program::default() };
         enter_network(&self.network)?;
         if is_offline {
             unshare(CloneFlags::CLONE_NEWNET).context("cannot make an empty network namespace")?;
         }
-        let mut wrapper =
-            confine(&self.host, &program)?.stdin(stdin).stdout(stdout).stderr(stderr).spawn()?;
+        let mut wrapper = confine(&self.host, &program)?
+            .envs(is_adapter.then_some((WATCH_CHILDREN, "1")))
+            .stdin(stdin)
+            .stdout(stdout)
+            .stderr(stderr)
+            .spawn()?;
         let mut own_cpu = Duration::ZERO;
         let pid = Pid::from_raw(wrapper.id().cast_signed());
         let mut interference = HostInterference::new(pid);
@@ -142,9 +147,14 @@ impl Launcher {
         self.request(Request { command: command.to_vec(), ..Request::default() })
     }
 
-    /// As [`Self::launch`], with more variables in its environment.
+    /// As [`Self::launch`], for an adapter's program, with more variables in its environment.
     pub fn launch_with(&self, command: &[String], env: &BTreeMap<String, String>) -> Result<Confined> {
-        self.request(Request { command: command.to_vec(), env: env.clone(), ..Request::default() })
+        self.request(Request {
+            command: command.to_vec(),
+            env: env.clone(),
+            is_adapter: true,
+            ..Request::default()
+        })
     }
 
     /// As [`Self::launch`], with no route to anywhere.

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, anyhow};
 use history::NodeId;
 use nix::sched::{CloneFlags, unshare};
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid};
 use nix::unistd::Pid;
 use serde::Serialize;
@@ -33,6 +33,26 @@ impl Interrupter {
     pub fn end_nodes(&self) {
         // This fails only if the socket is already closed.
         lock(&self.0).values().for_each(|channel| drop(channel.shutdown(Shutdown::Both)));
+    }
+}
+
+/// A node's init and its disk's daemon, which can be reached while a call about the node is waiting for one of them.
+pub struct Helpers(Vec<Pid>);
+
+impl Helpers {
+    /// Resumes any that the host has stopped. The store would otherwise hang on its disk, and the node be lost at a timeout.
+    /// Only a child of this process can be found stopped, so no other process is ever signalled.
+    pub fn resume_if_stopped(&self, node: NodeId) {
+        for &process in &self.0 {
+            if let Ok(WaitStatus::Stopped(..)) =
+                waitid(Id::Pid(process), WaitPidFlag::WSTOPPED | WaitPidFlag::WNOHANG)
+            {
+                tracing::warn!(
+                    "the host has stopped the init or the disk's daemon of {node}, which is resumed"
+                );
+                kill(process, Signal::SIGCONT).ok();
+            }
+        }
     }
 }
 
@@ -116,12 +136,18 @@ impl Node {
         Ok(written?)
     }
 
+    pub fn helpers(&self) -> Helpers {
+        Helpers(
+            [&self.init].into_iter().chain(&self.daemon).map(|it| Pid::from_raw(it.id() as i32)).collect(),
+        )
+    }
+
     /// Whether the node has ended because a signal killed its init or its disk's daemon. No store can send that.
     pub fn was_killed(&self) -> bool {
         // The processes are left unreaped, as every node's are until the sandbox is dropped.
         let flags = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT;
-        let end = |process: &Child| waitid(Id::Pid(Pid::from_raw(process.id() as i32)), flags).ok();
-        let ends = Vec::from_iter([&self.init].into_iter().chain(&self.daemon).map(end));
+        let ends =
+            Vec::from_iter(self.helpers().0.into_iter().map(|process| waitid(Id::Pid(process), flags).ok()));
         !ends.contains(&Some(WaitStatus::StillAlive))
             && ends
                 .iter()

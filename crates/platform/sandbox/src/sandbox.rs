@@ -18,7 +18,7 @@ use crate::channel::{Observation, Request};
 use crate::health::{Cause, Monitor, Problem, Report};
 use crate::inside::exits::Exits;
 use crate::network::{Network, probe_hold, probe_rules};
-use crate::node::{Interrupter, Node};
+use crate::node::{Helpers, Interrupter, Node};
 use crate::{
     Action, ClientId, Clock, Condition, Evidence, Exit, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
     SharedFolder, Status, Traced, lock, wait,
@@ -42,6 +42,7 @@ pub struct Sandbox {
     nodes: Mutex<BTreeMap<NodeId, Arc<Mutex<Node>>>>,
     /// The nodes that the host has killed.
     killed: Mutex<Vec<Arc<Mutex<Node>>>>,
+    helpers: Mutex<BTreeMap<NodeId, Helpers>>,
     network: Mutex<Network>,
     shared_folder: Mutex<SharedFolder>,
     interrupter: Interrupter,
@@ -61,6 +62,7 @@ impl Sandbox {
             spec,
             nodes: Mutex::default(),
             killed: Mutex::default(),
+            helpers: Mutex::default(),
             network: Mutex::new(network),
             interrupter: Interrupter::default(),
         })
@@ -87,6 +89,7 @@ impl Sandbox {
         let namespace = lock(&self.network).attach(Endpoint::Node(id))?;
         match Node::create(&self.spec, spec, &namespace, &self.interrupter) {
             Ok(node) => {
+                lock(&self.helpers).insert(id, node.helpers());
                 lock(&self.nodes).insert(id, Arc::new(Mutex::new(node)));
                 Ok(())
             }
@@ -121,7 +124,9 @@ impl Sandbox {
     }
 
     /// Takes the node out of the sandbox if the host has killed its init or its disk's daemon, so that it can be added again.
+    /// One that is only stopped is resumed.
     pub fn remove_if_killed(&self, id: NodeId) -> Result<()> {
+        lock(&self.helpers).get(&id).into_iter().for_each(|helpers| helpers.resume_if_stopped(id));
         let mut nodes = lock(&self.nodes);
         if nodes.get(&id).is_some_and(|node| node.try_lock().is_ok_and(|node| node.was_killed())) {
             lock(&self.network).detach(Endpoint::Node(id))?;
@@ -173,6 +178,7 @@ impl Sandbox {
             let mut network = lock(&self.network);
             monitor.with_log(|log| network.check_health(log));
         }
+        lock(&self.helpers).iter().for_each(|(id, helpers)| helpers.resume_if_stopped(*id));
         let nodes = lock(&self.nodes).clone();
         for (id, node) in nodes {
             let (mut node, asked) = (lock(&node), Instant::now());

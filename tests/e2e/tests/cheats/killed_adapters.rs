@@ -1,5 +1,7 @@
 //! An adapter that the host ends is an incident. One that ends by itself may have dropped a reply: see `clients`.
 
+use std::fs;
+
 use e2e::{Outcome, Process, Run};
 use nix::sys::signal::Signal;
 use results::event_log::IncidentKind;
@@ -34,4 +36,37 @@ fn as_root_a_correct_store_passes_although_the_host_ends_its_adapters() {
 #[test]
 fn as_root_a_damaged_value_is_found_although_the_host_ends_the_adapters() {
     with_adapters_ended_by_the_host("garbles").assert_verdict(Verdict::Violation);
+}
+
+/// The program is a shell, which exits with 137 when its child is killed.
+fn with_the_adapters_child_killed(kill: impl Fn(&Process)) -> Outcome {
+    let plan = "workload = { mix = { read = 50, write = 50 }, rate = 200, keys = 5, duration = '4s' }";
+    let setup = one_node("honest", Some("escapes"), plan);
+    let (direct, by_shell) = (
+        "['python3', '/files/adapter.py', 'escapes']",
+        "['sh', '-c', 'python3 /files/adapter.py escapes; exit $?']",
+    );
+    let plan = fs::read_to_string(setup.path("plan.toml")).unwrap();
+    assert!(plan.contains(direct));
+    fs::write(setup.path("plan.toml"), plan.replace(direct, by_shell)).unwrap();
+    let run = setup.under_load();
+    adapters(&run).iter().flat_map(Process::children).for_each(|child| kill(&child));
+    run.finish()
+}
+
+#[test]
+fn as_root_a_kill_of_an_adapters_child_is_an_incident_only_if_it_came_from_the_host() {
+    let has_incident =
+        |outcome: &Outcome| outcome.result.incidents.iter().any(|it| it.kind == IncidentKind::AdapterKilled);
+    let by_host = with_the_adapters_child_killed(Process::kill);
+    by_host.assert_pass();
+    assert!(has_incident(&by_host));
+
+    let from_inside = with_the_adapters_child_killed(|child| {
+        let status = fs::read_to_string(child.path("status")).unwrap();
+        let ids = status.lines().find(|line| line.starts_with("NSpid")).unwrap();
+        child.enter("--pid", &format!("kill -9 {}", ids.rsplit('\t').next().unwrap())).status().unwrap();
+        child.await_end();
+    });
+    assert!(!has_incident(&from_inside));
 }

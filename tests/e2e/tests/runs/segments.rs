@@ -3,6 +3,7 @@
 use std::fs;
 
 use e2e::{NODES, Outcome, Run, Setup, check, faultline, output, require_root, verify};
+use nix::sys::signal::Signal;
 use verdict::Verdict;
 
 const NO_KILLS: &str =
@@ -38,6 +39,47 @@ fn as_root_a_run_passes_through_two_fresh_clusters_and_every_command_agrees() {
     );
     assert_eq!(check(&outcome.folder()).verdict(), Verdict::Incomplete);
     assert!(!outcome.verify());
+}
+
+/// Each store waits for a file before it starts, so that the kills can't come too late.
+#[test]
+fn as_root_a_cluster_is_set_up_again_if_the_host_kills_a_store_or_an_init_while_it_starts() {
+    require_root();
+    let store = "until [ -e /tmp/go ]; do sleep 0.05; done; exec faultline-refstore --node={{ node.number }} \
+                 --peers={{ nodes | each('{address}') | join(',') }} --data=/data";
+    let run = Setup::new(&format!("{NO_KILLS}\nstore.command = ['sh', '-c', \"{store}\"]")).start();
+    let await_start = |false_starts: usize| {
+        run.wait_for("the stores and the recorders to start", || {
+            let work = fs::read_dir(run.folder().join("work")).ok()?.flatten();
+            let unused =
+                work.filter(|entry| entry.file_name().to_string_lossy().starts_with("record-before"));
+            (unused.count() == false_starts && run.folder().join("record").is_dir()).then_some(())?;
+            let inits = run.processes().into_iter().filter(|it| it.command[1] == "node");
+            let stores = Vec::from_iter(
+                inits.flat_map(|init| init.children()).filter(|it| it.command.contains(&"-c".into())),
+            );
+            (stores.len() == NODES.len()).then_some(stores)
+        })
+    };
+    await_start(0)[0].kill();
+    await_start(1)[1].parent().unwrap().kill();
+    await_start(2).iter().for_each(|store| fs::write(store.path("root/tmp/go"), "").unwrap());
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert_eq!(outcome.result.segments, []);
+    let events = &outcome.result.events;
+    assert_eq!(events.iter().filter(|it| it.what.contains("was set up again")).count(), 2, "{events:#?}");
+}
+
+#[test]
+fn as_root_a_disks_daemon_and_an_init_that_the_host_stops_are_resumed() {
+    require_root();
+    let run = Setup::new("faults.kinds = ['slow-disk']\nworkload.duration = '4s'").under_load();
+    let daemon = run.processes().into_iter().find(|it| it.flag("--disk-of") == Some("n1")).unwrap();
+    [daemon, run.process("n2")].iter().for_each(|process| process.signal(Signal::SIGSTOP));
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert_eq!(outcome.result.segments, []);
 }
 
 #[test]

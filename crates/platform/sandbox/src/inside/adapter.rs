@@ -1,14 +1,15 @@
 //! Confines an adapter program as a store is confined, but in its caller's network namespace.
 //!
 //! The program is the first process of a PID namespace, so all that it starts ends with it. It ends when
-//! the wrapper does, and the wrapper ends when its caller does.
+//! the wrapper does, and the wrapper ends when its caller does. If the host kills any of an adapter's processes, the wrapper
+//! ends the rest and dies of the same signal, so that the kill can't excuse a later exit.
 
 use std::convert::Infallible;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::time::Instant;
-use std::{env, fs};
+use std::{env, fs, io};
 
 use anyhow::{Context, Result};
 use history::NodeId;
@@ -20,12 +21,15 @@ use nix::sys::stat::{Mode, umask};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{Pid, getppid, setsid};
 
+use super::host_signals::HostSignals;
 use super::launch;
 use super::limits::Limiter;
 use super::root::{self, Root, WRITABLE};
 use crate::{Host, Limits, MAX_NODES, Program};
 
 const SETTINGS: &str = "FAULTLINE_ADAPTER";
+/// If this variable is set, the wrapper watches who kills the program's children. That is not worth it for a brief command.
+pub const WATCH_CHILDREN: &str = "FAULTLINE_WATCH_CHILDREN";
 
 /// A command that runs the program confined, in the network namespace of the thread that spawns it.
 /// It has the command's standard streams, and its exit code is the command's.
@@ -49,7 +53,19 @@ pub fn run() -> Result<ExitCode> {
     let mut limiter = Limiter::new(NodeId(0), Limits { memory_bytes, ..Limits::default() })?;
     let caller = watch(getppid())?;
     unshare(CloneFlags::CLONE_NEWPID).context("cannot make a PID namespace")?;
-    let child = launch::fork(|| become_adapter(&host, &program), |why| eprintln!("faultline node: {why}"))?;
+    // The program must not fork until it is watched, which the closing of this pipe tells it.
+    let (mut gate, gatekeeper) = io::pipe()?;
+    let mut gatekeeper = Some(gatekeeper);
+    let start = || {
+        drop(gatekeeper.take());
+        io::copy(&mut gate, &mut io::sink())?;
+        become_adapter(&host, &program)
+    };
+    let child = launch::fork(start, |why| eprintln!("faultline node: {why}"))?;
+    let signals = env::var_os(WATCH_CHILDREN)
+        .and_then(|_| HostSignals::of_namespace("/proc/self/ns/pid_for_children", None).ok());
+    let has_lost_a_child = || signals.as_ref().is_some_and(|signals| signals.has(Signal::SIGKILL));
+    drop(gatekeeper);
 
     let ended = watch(child)?;
     let mut ends = [caller.as_fd(), ended.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
@@ -59,15 +75,18 @@ pub fn run() -> Result<ExitCode> {
             break true;
         }
         let pause = limiter.next_check().saturating_duration_since(Instant::now());
-        if !matches!(poll(&mut ends, pause.as_millis() as u16 + 1), Ok(0) | Err(Errno::EINTR)) {
+        if has_lost_a_child()
+            || !matches!(poll(&mut ends, pause.as_millis() as u16 + 1), Ok(0) | Err(Errno::EINTR))
+        {
             break false;
         }
     };
     let has_ended = !is_over_limit && ends[1].any() == Some(true);
+    let was_disturbed = !is_over_limit && has_lost_a_child();
     kill(child, Signal::SIGKILL)?;
     let status = waitpid(child, None)?;
     // An exit code could be the program's own, so a SIGKILL from outside is passed on as a signal.
-    if has_ended && matches!(status, WaitStatus::Signaled(_, Signal::SIGKILL, _)) {
+    if was_disturbed || has_ended && matches!(status, WaitStatus::Signaled(_, Signal::SIGKILL, _)) {
         raise(Signal::SIGKILL)?;
     }
     Ok(ExitCode::from(match status {

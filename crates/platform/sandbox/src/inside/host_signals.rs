@@ -30,8 +30,13 @@ pub struct HostSignals {
 impl HostSignals {
     /// Covers all that init starts later. Fails without root. `cgroup` is the id of the store's, if it has one.
     pub fn new(cgroup: Option<u64>) -> Result<HostSignals> {
+        HostSignals::of_namespace("/proc/self/ns/pid", cgroup)
+    }
+
+    /// Covers all that is started later in the PID namespace at this `path`.
+    pub fn of_namespace(path: &str, cgroup: Option<u64>) -> Result<HostSignals> {
         let (tasks, counts) = (Map::set(MAX_TASKS)?, Map::counters(SIGNALS)?);
-        let namespace = fs::metadata("/proc/self/ns/pid")?;
+        let namespace = fs::metadata(path)?;
         // The kernel's own encoding of a device.
         let device = u64::from(libc::major(namespace.dev())) << 20 | u64::from(libc::minor(namespace.dev()));
         let is_in_namespace = Call(Helper::IsInNamespace { device, inode: namespace.ino() });

@@ -54,7 +54,7 @@ mod woken;
 
 use std::process::ExitCode;
 
-pub use adapter::{confine, confine_within};
+pub use adapter::{WATCH_CHILDREN, confine, confine_within};
 pub(crate) use adapter::{wait_for_either, watch};
 pub(crate) use archive::{append_directories, unpack_plain_entries};
 pub use disk::{lacks_at_most_mapped_pages, seems_intact};
