@@ -14,4 +14,16 @@ the run `invalid`, so it could never blame the store.
 
 **A wrong first version.** The judge forgot a failure within `settle`, or one during a stall, if an episode followed it. Only the nemesis's own loop kept that from being a pass. Now any run that did not pass needs a pass before the next fault.
 
-**Left open.** The nemesis does nothing more until a failure is recorded ([D-822](bugs/D-822-failed-check-not-recorded.md)), but one that is lost during that wait still loses the failure. Its successor runs the check again before any fault, so only a failure that does not repeat is missed.
+## A nemesis that is lost during a check
+
+A failure that had not yet been recorded was lost with its nemesis ([D-822](bugs/D-822-failed-check-not-recorded.md)). The successor runs the check again before any fault, so a failure that did not repeat gave a pass.
+
+| Option | Assessment |
+| --- | --- |
+| Write the ending to etcd too | Narrows the window, and does not close it |
+| Record each start, and let one with no ending rule out a pass | Sound. But a correct store's run is `invalid` whenever a nemesis is lost during a check |
+| The same, and repeat the last episode in place of `invalid` | Costs no verdict, but a failure that shows once still passes |
+| Record each start, and have the agent keep the exit code | **Chosen.** The agent launches the command anyway, and has its code before the nemesis does. No code means that the command was killed with its nemesis, and had seen nothing |
+
+An inherited failure rules out a pass, but blames nobody: the command may have stalled with its nemesis, or have died of printing to a closed pipe. If the successor's run fails too, that one blames the store.
+If the agent is lost as well, or the check has `reads` and so runs inside the nemesis, nobody knows the ending, and the run is `invalid`.

@@ -303,13 +303,11 @@ impl Run {
         }
         let (_, healed) = healed?;
         let is_harmed = self.adopt_harm().await?;
+        if is_harmed && !healed.confirmed {
+            self.require_healed_survivors().await?;
+        }
         ensure!(
-            healed.confirmed || !is_harmed,
-            "the nodes that survived an incident were not seen to be healed: {}",
-            healed.detail
-        );
-        ensure!(
-            healed.confirmed || self.is_worth_reading_anyway().await?,
+            healed.confirmed || is_harmed || self.is_worth_reading_anyway().await?,
             "the store did not recover after the last fault: {}",
             healed.detail
         );

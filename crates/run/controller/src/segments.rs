@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use coordination::{Coordinator, RoleContext};
 use recorder::RecordedLog;
-use results::Status;
+use results::{Evidence, Status};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use verdict::segments::{EarlierSegment, MAX_SEGMENTS, SegmentReport, time_lost};
@@ -31,6 +31,15 @@ impl Run {
         let Some(harm) = self.store.value(&nemesis::HARM).await? else { return Ok(false) };
         self.store.put(&agent::LOST_NODES, &harm.lost).await?;
         self.update_state(|state| state.harm = Some(harm)).await.map(|()| true)
+    }
+
+    /// A harmed store need not be ready, but a final read under a fault would not be final.
+    pub(crate) async fn require_healed_survivors(&self) -> Result<()> {
+        let healed = self.store.value(&nemesis::SURVIVORS_HEALED).await?;
+        let Evidence { confirmed, detail } =
+            healed.unwrap_or_else(|| Evidence::unconfirmed("none was probed"));
+        ensure!(confirmed, "the nodes that survived an incident were not seen to be healed: {detail}");
+        Ok(())
     }
 
     /// A run that can't pass goes on, unless it was asked not to, since a fresh cluster may still show a violation. A problem

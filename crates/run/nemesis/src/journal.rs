@@ -9,8 +9,8 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use coordination::{Coordinator, Dir, Error, Key};
 use history::NodeId;
-use results::Harm;
 use results::journal::{Episode, Incident, Journal};
+use results::{Evidence, Harm};
 use tokio::sync::Mutex;
 
 use crate::cluster::Cluster;
@@ -22,6 +22,8 @@ const INCIDENTS: Dir<Incident> = Dir::new("faults/incidents");
 const GIVEN_UP: Key<String> = Key::new("faults/given-up");
 /// Written if the nemesis has given up for an incident, and not for anything that the store did.
 pub const HARM: Key<Harm> = Key::new("faults/harm");
+/// What the probes found after the last heal of the nodes that survived that incident.
+pub const SURVIVORS_HEALED: Key<Evidence> = Key::new("faults/survivors-healed");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
 pub(crate) const PAGE: usize = 64;
 /// A page takes a few milliseconds at this level.

@@ -221,11 +221,12 @@ impl Nemesis {
             self.load_end.allow();
             self.recover_from_outages_until(self.executor.finishing.cancelled(), &mut past).await?;
             self.executor.finish_trials(&past.actions).await?;
-            let mut recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
+            let recovered = self.executor.recover(&[], &mut past.fault_budget).await?;
             if recovered.confirmed {
                 self.executor.run_checks().await;
             } else if self.executor.harm.initialized() {
-                recovered = Box::pin(self.executor.heal_survivors()).await;
+                let healed = Box::pin(self.executor.heal_survivors()).await;
+                self.executor.store.put(&journal::SURVIVORS_HEALED, &healed).await?;
             }
             self.log_inherited_checks().await;
             self.executor.windows.flush().await;

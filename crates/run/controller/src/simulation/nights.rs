@@ -3,8 +3,8 @@
 //! A night is *lost* if a correct store gets no pass. Every fourth store has a bug, and crashes once. The suite runs a few
 //! short nights with a whole night's incidents each, and `bench/fleet/simulated-nights` runs any number of any length.
 //!
-//! Nearly all of a long night is polling. So a night of an hour or more has an episode only about every 20 s, and its messages
-//! take no time except around an incident and outside the load.
+//! Nearly all of a long night is polling. So a night of an hour or more has an episode only about every 20 s, and except around
+//! an incident and outside the load, its messages take no time and its events are committed every 2 s.
 
 use std::sync::Arc;
 use std::time::Duration;

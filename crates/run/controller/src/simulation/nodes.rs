@@ -188,7 +188,8 @@ impl Node {
             age: now.since(*at),
             ..Exit::new(at.0 as u64, ExitStatus::Signal("SIGSEGV".into()))
         };
-        let kill = |at| Exit {
+        let kill = |at: &Time| Exit {
+            id: !at.0 as u64,
             status: ExitStatus::Signal("SIGKILL".into()),
             outside_signal: results::OutsideSignal::Seen,
             ..exit(at)

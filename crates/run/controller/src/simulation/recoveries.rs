@@ -115,7 +115,8 @@ fn a_cluster_is_set_up_again_only_a_few_times() {
 
 #[test]
 fn no_false_start_hides_a_crash() {
-    let is_found = |outcome: &Outcome| is_invalid(outcome, "SIGSEGV");
+    let is_found =
+        |outcome: &Outcome| outcome.reasons.iter().any(|why| why.contains("n2") && why.contains("SIGSEGV"));
     simulate_all(Scenario::Overlap(Overlap::CrashInFalseStart), few_seeds(), is_found);
 }
 

@@ -127,7 +127,8 @@ impl Process {
 
     async fn keep_committing_events(&self) -> Infallible {
         loop {
-            sleep(COMMIT_INTERVAL).await;
+            let is_hurried = self.fleet.network.state().is_instant;
+            sleep(COMMIT_INTERVAL * if is_hurried { 40 } else { 1 }).await;
             self.reach(RoleKind::Recorder).await;
             self.log.flush().await.expect("a log in memory can't fail");
         }
