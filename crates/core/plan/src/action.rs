@@ -20,12 +20,11 @@ const UPGRADE: &str = "upgrade";
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ActionCommands {
-    /// The command. It is retried until the probe sees its effect, so it must be safe to repeat.
+    /// The command, which must be safe to repeat. Without it, the adapter performs the action.
     pub run: Vec<Template>,
-    /// A command that exits with 0 only if the action has taken effect. `{{ output }}` is what `run` printed.
+    /// Exits with 0 only if the action took effect. `{{ output }}` is what `run` printed.
     pub probe: Vec<Template>,
-    /// Whether both commands run inside the node, where they see its files and `/shared`, and meet its faults. By default
-    /// they run on a client's machine.
+    /// Whether both commands run inside the node. By default they run on the clients' network.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub inside: bool,
 }

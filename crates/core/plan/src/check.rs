@@ -17,17 +17,18 @@ const LONGEST: Duration = Duration::from_secs(3600);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Check {
-    /// `node` is the first member that serves clients, and `nodes` are the members of its group.
+    /// Exits with 0 if the cluster is correct. Its `node` is the first that serves clients.
     pub run: Vec<Template>,
     /// In place of a command: keys that are read through the adapter, each with the digest of its value. Runs write these
     /// for `store.start_from`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(extend("readOnly" = true))]
     pub reads: BTreeMap<String, String>,
     /// How long one run of the command may take.
     #[serde(default = "default_timeout", with = "humantime_serde")]
     #[schemars(with = "String")]
     pub timeout: Duration,
-    /// For how long the command may keep failing, as while replicas catch up. By default one failure counts.
+    /// How long the command may keep failing, as while replicas catch up.
     #[serde(default, with = "humantime_serde")]
     #[schemars(with = "String")]
     pub settle: Duration,

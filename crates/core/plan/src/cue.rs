@@ -38,15 +38,16 @@ pub enum Anchor {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Event {
+    /// What to wait for.
     pub on: Occurrence,
     /// When the wait begins. By default, with the script.
     #[serde(default)]
     pub from: Cue,
-    /// How long the wait may last. After that the script goes on without it.
+    /// How long to wait before the script goes on without the event.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub within: Duration,
-    /// When to stop waiting, if that comes before `within` has passed.
+    /// A time that ends the wait sooner.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline: Option<Cue>,
 }

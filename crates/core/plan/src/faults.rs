@@ -13,22 +13,21 @@ use crate::{Between, FaultKind, Kinds, Script};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
-    /// The kinds of fault. They are drawn in rounds that hold each kind once, so that every kind is certain
-    /// to occur. `"all"` is every kind that the store tolerates and its machines can inject.
+    /// The kinds of fault to inject: a list, or `"all"`. By default, none.
     // Empty by default, so no fault is drawn: only the plan can say what its store must survive. With `"all"`, the
     // search caught unseen bugs in 45 of 60 tries of 120 s. Set it in every plan but a baseline or one of scripts
     // alone. See journal/search.md.
     pub kinds: Kinds,
-    /// Whether the run is invalid unless every kind occurs. If false, one kind is enough. A hunt requires
-    /// every kind only in its first run.
+    /// Whether every kind must occur. If false, one is enough.
     pub require_every_kind: bool,
+    /// `search` draws sequences of overlapping faults. `rounds` injects single faults, each kind once a round.
     pub scheduler: Strategy,
-    /// How long a single fault lasts. The search also takes its upper end for the longest pause in a sequence.
+    /// How long a single fault lasts. The upper end also limits the waits within a sequence.
     pub hold: Between,
-    /// How long the store is left alone once it is ready again. By default, only until all of it has served.
+    /// The minimum time without faults after each recovery.
     pub quiet: Between,
-    /// The longest that the search keeps one node away, so that the store's state ages. `"0s"` is never. By default it is
-    /// a tenth of the load and at most `store.ready.heal`, or never if the plan sets `hold`.
+    /// The longest that the search keeps one node away. By default a tenth of the load, up to `store.ready.heal`, and none if
+    /// that is under 12 s or the plan sets `hold`.
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub absence: Option<Duration>,
@@ -37,12 +36,13 @@ pub struct Faults {
     // overlaps of its own. Raise it with `scheduler = "rounds"`, or to lay other faults over the plan's actions and
     // named targets. See journal/search.md.
     pub overlap: f64,
-    /// The forms that a partition takes. Each that is named must occur. By default, any may.
+    /// The shapes of partitions, each of which must occur. By default, any may.
     pub shapes: Option<Vec<Shape>>,
-    /// Settings for one kind: `[faults.tune.pause]`.
+    /// Settings for each kind of fault.
     pub tune: BTreeMap<FaultKind, Tuning>,
     pub scripts: Vec<Script>,
     #[serde(skip_serializing_if = "Prior::is_empty")]
+    #[schemars(extend("readOnly" = true))]
     pub prior: Prior,
 }
 
@@ -98,10 +98,11 @@ impl Prior {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The nodes to aim at, in an order drawn from the seed. Each target must occur.
+    /// The nodes to aim at. Each target must occur.
     pub targets: Option<Vec<Target>>,
+    /// Replaces `hold` for this kind.
     pub hold: Option<Between>,
-    /// How far a clock is moved, either way, or how long packets are delayed.
+    /// The size of a clock jump or strobe (by default `"500ms..5m"`), a delay (`"10ms..300ms"`, at most 2 s) or a slow sync.
     pub by: Option<Between>,
 }
 

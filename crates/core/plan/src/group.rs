@@ -20,7 +20,7 @@ pub const MAX_BUILD_IMAGES: usize = 16;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
-    /// Templates find the group's members at `groups.NAME`.
+    /// Templates find the group's nodes at `groups.NAME`.
     pub name: String,
     pub nodes: u16,
     #[serde(default)]
@@ -40,11 +40,10 @@ pub struct Group {
     /// Whether clients are sent to its nodes.
     #[serde(default = "yes")]
     pub serves: bool,
-    /// Whether the group's nodes form a quorum, so that a minority and a majority of them are worth aiming
-    /// at.
+    /// Whether its nodes form a quorum, so that faults target its leader, minority and majority.
     #[serde(default = "yes")]
     pub votes: bool,
-    /// The kinds of fault that need not reach this group, although it serves: disk faults, for a proxy with no files.
+    /// Kinds of fault that need not reach this group, such as disk faults for a proxy.
     // A listed kind can't make the run invalid by missing this group; no gain was measured. Empty by default, or a
     // fault that only a sidecar met would count for the store. List a kind only if the group can never meet it. See
     // journal/bugs/L-1-sidecar-confirms-a-kind.md.
@@ -61,8 +60,7 @@ pub struct Group {
     pub readiness: Vec<Template>,
     #[serde(default)]
     pub setup: Vec<Template>,
-    /// Run for each node from a client's machine, and exits with 0 if that node leads. For a group that the adapter
-    /// knows nothing of.
+    /// For a group that serves no clients: a command that exits with 0 for its leader.
     #[serde(default)]
     pub leads: Vec<Template>,
     #[serde(default)]
@@ -73,7 +71,7 @@ pub struct Group {
     pub build_images: BTreeMap<String, String>,
     #[serde(default)]
     pub actions: BTreeMap<String, ActionCommands>,
-    /// The faults that this group tolerates. By default, `store.tolerates`.
+    /// By default, `store.tolerates`.
     #[serde(default)]
     pub tolerates: Option<Tolerance>,
 }

@@ -76,20 +76,20 @@ pub use workload::{Distribution, Mix, Workload};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
-    /// What reports call the run. By default, the name of the plan's file.
+    /// The run's name in reports. By default, the file's name.
     #[serde(default)]
     pub name: String,
-    /// Decides the faults and the workload's choices. By default, a new one for each run.
+    /// Seeds the faults, the workload and the variables. By default, new for each run.
     #[serde(default)]
     pub seed: u64,
-    /// Values that the rest of the plan uses as `{{ name }}`, and that `--var name=value` replaces. One that is
-    /// `{ choices = [...] }` or `{ range = [least, most] }` is drawn from the seed.
+    /// Variables, which the plan uses as `{{ name }}`.
     #[serde(default)]
     #[schemars(with = "std::collections::BTreeMap<String, vars::Declaration>")]
     pub vars: Vars,
     /// The variables whose values have been written into this plan's fields, so that they can no longer change. Runs
     /// write these into the plans that they save.
     #[serde(default, skip_serializing_if = "Vars::is_empty")]
+    #[schemars(extend("readOnly" = true))]
     pub substituted: Vars,
     pub store: Store,
     #[serde(default, skip_serializing_if = "Network::is_empty")]
@@ -100,6 +100,7 @@ pub struct Plan {
     pub faults: Faults,
     #[serde(default)]
     pub tester: Tester,
+    /// Failures that results mark as known, and that `--allow-known` tolerates.
     // A listed failure is marked as known, and a hunt's runs go on past it; no gain was measured. Empty by default,
     // since two bugs can share a signature, and a violated run reads its record again to look for others. List a
     // failure once it is filed. See journal/bugs/L-3-new-anomaly-on-a-known-key.md.

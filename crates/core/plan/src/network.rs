@@ -23,12 +23,13 @@ type Nodes = BTreeSet<NodeId>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Network {
-    /// By name. Every node is in one.
+    /// The regions, by name. Every node must be in one.
     pub regions: BTreeMap<String, Region>,
-    /// The link between two regions, unless `links` has one.
+    /// The default link between regions.
     pub between_regions: Option<LinkQuality>,
-    /// The link between two zones of one region, unless `links` has one.
+    /// The default link between a region's zones.
     pub between_zones: Option<LinkQuality>,
+    /// Up to 64 links that differ from the defaults.
     pub links: Vec<Link>,
 }
 
@@ -36,8 +37,9 @@ pub struct Network {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Region {
+    /// Its nodes, such as `"n5 n7..n9"`, if it has no zones.
     pub nodes: Option<NodeSet>,
-    /// The nodes of each zone, by its name.
+    /// The nodes of each zone, by name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub zones: BTreeMap<String, NodeSet>,
 }
@@ -46,11 +48,11 @@ pub struct Region {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct LinkQuality {
-    /// One way, so a round trip takes twice as long.
+    /// One way, up to 500 ms.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub delay: Duration,
-    /// For each direction, shared by all the nodes at the link's ends. By default there is no limit.
+    /// Each way. By default, unlimited.
     pub bandwidth: Option<Bandwidth>,
 }
 
@@ -58,10 +60,13 @@ pub struct LinkQuality {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Link {
+    /// Two regions, or two zones of one region.
     pub between: [String; 2],
+    /// One way, up to 500 ms.
     #[serde(default, with = "humantime_serde")]
     #[schemars(with = "String")]
     pub delay: Duration,
+    /// Each way. By default, unlimited.
     #[serde(default)]
     pub bandwidth: Option<Bandwidth>,
 }

@@ -12,11 +12,11 @@ use crate::{Plan, PlanError};
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Objectives {
-    /// The longest that an operation may take while no fault is in force.
+    /// The longest that an operation may take while no fault is active.
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub latency: Option<Duration>,
-    /// The percentage of those operations that must meet `latency`.
+    /// The percentage of operations that must meet `latency`.
     pub percentile: f64,
     /// The longest from a heal until the store is ready and has taken a write.
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]

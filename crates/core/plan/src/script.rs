@@ -16,27 +16,28 @@ use crate::{Anchor, Cue, Event, Fault, Names, Party};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Script {
+    /// The script's name in results.
     pub name: String,
-    /// The earliest time into the load at which the script begins. By default, when its turn comes.
+    /// The earliest time into the load at which the script begins.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub start: Option<Duration>,
-    /// Repeat the script while the load lasts, and not just once.
+    /// Whether the script repeats for the whole load.
     // On, a bug that shows once in five tries of a one-second script shows in nearly every run of 15 s. Off so that a
     // script, such as one of a saved schedule, runs once as written. Turn it on for a bug that depends on timing, as
     // `shrink` does. See journal/shrinking.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub repeat: bool,
-    /// Names for nodes, for the steps to use. Each is bound to a different node whenever the script begins.
+    /// Names for nodes, such as `{ L = "leader" }`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub roles: BTreeMap<String, Role>,
-    /// Which of the adapter's shards its roles are chosen from, counting from the busiest at 0. By default, mostly that one.
+    /// The shard that roles are chosen from, where 0 is the busiest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shard: Option<usize>,
-    /// The group of nodes that its roles are drawn from, for as long as it has any left.
+    /// The node group that roles are chosen from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub group: Option<String>,
-    /// What its steps can wait for, by name.
+    /// What the steps can wait for.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub events: BTreeMap<String, Event>,
     /// Whether the run is valid even if an event never occurs or a step never affects the store.
@@ -45,14 +46,16 @@ pub struct Script {
     // every run. See journal/overlapping-faults.md and journal/bugs/N-24-one-node-confirms-all.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub optional: bool,
-    /// Whether an optional script may cut the power of more nodes at once than the targets of `power-loss` allow.
+    /// Whether an optional script may cut the power of more nodes than `tune.power-loss.targets` allows.
     // On, the script cuts power as written. Off, since a store that does not sync may then lose data correctly. `shrink`
     // turns it on for what is left of a plan's own scripts. See journal/bugs/D-763-shrink-drops-the-limit-beside-a-script.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignores_power_limit: bool,
     /// The choices that the search made to draw the script. They have no effect on how it runs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schemars(extend("readOnly" = true))]
     pub choices: Vec<String>,
+    /// The script's faults.
     pub steps: Vec<Step>,
 }
 
@@ -81,20 +84,21 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Step {
-    /// The step's name, so that cues can refer to `NAME.start` and `NAME.end`.
+    /// Lets other times refer to `NAME.start` and `NAME.end`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
     /// When the fault is injected.
     pub at: Cue,
     /// When the fault is healed.
     pub until: Cue,
-    /// How long after `at` it may take to affect the store, as a crash point may. By default 10 s.
+    /// How long the fault may take to affect the store. By default, 10 s.
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub within: Option<Duration>,
-    /// When to stop waiting for that, if it comes before `within` has passed.
+    /// A time that cuts `within` short.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline: Option<Cue>,
+    /// The kind of fault, with its nodes and parameters.
     pub fault: Fault<Names>,
 }
 

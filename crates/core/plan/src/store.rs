@@ -25,31 +25,28 @@ use crate::units::{exact_limit, exact_size};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Store {
-    /// How many nodes the store has. They are named `n1`, `n2` and so on. With `groups`, leave this out: it
-    /// is their sum.
+    /// The number of nodes, up to 1,000, named `n1`, `n2` and so on. By default, the sum of the groups.
     #[serde(default)]
     pub nodes: u16,
-    /// The command that runs one node in the foreground, at its first start and after each crash.
+    /// Runs one node in the foreground, at its first start and after each crash.
     #[serde(default)]
     pub command: Vec<Template>,
-    /// Arguments that follow `command`, or else the image's entry point, in place of the image's own
-    /// arguments.
+    /// Arguments for `command`, or else for the image's entry point.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub args: Vec<Template>,
-    /// A container image for each node's root file system: a registry's `HOST/NAME:TAG`, `oci:PATH` or `docker-archive:PATH`.
+    /// A container image to use as each node's root file system.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub image: Option<String>,
-    /// Directories of the image that the store writes, besides those that the image declares. They are on the node's disk.
+    /// Further directories of the image that the store writes to.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub volumes: Vec<String>,
-    /// A command that runs in a node before `command`, once for each new disk: at the first start, and after
-    /// a wipe.
+    /// Runs in a node before `command`, once for each new disk.
     #[serde(default)]
     pub init: Vec<Template>,
-    /// A command that runs in a node before its store is started again, if that has exited on a disk that a fault damaged.
+    /// Runs in a node before a restart, if the store exited on a disk that a fault had damaged.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repair: Vec<Template>,
-    /// A folder of saved disks, which the nodes start from in place of `init` and `setup`. See `tester.save_disks`.
+    /// A folder of saved disks to start from, in place of `init` and `setup`.
     #[serde(
         default,
         skip_serializing_if = "Option::is_none",
@@ -58,31 +55,30 @@ pub struct Store {
     pub start_from: Option<PathBuf>,
     /// The store's number for the run's key `k0`. Runs write this, so that they use no key that is on the saved disks.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schemars(extend("readOnly" = true))]
     pub first_key: Option<u64>,
-    /// A command that is run for each node from a client's machine, and exits with 0 once that node is ready.
-    /// The adapter is asked too.
+    /// Runs on the clients' network for each node, and exits with 0 once that node is ready.
     #[serde(default)]
     pub readiness: Vec<Template>,
-    /// A command that is run once from a client's machine, for the first node, when every node has first
-    /// passed `readiness`.
+    /// Runs once on the clients' network, after every node has passed `readiness`.
     #[serde(default)]
     pub setup: Vec<Template>,
-    /// Further nodes, which only the action `add-member` starts.
+    /// Extra nodes, which only the `add-member` action starts.
     #[serde(default)]
     pub spares: u16,
-    /// Values for `{{ node.build }}`, oldest first. Nodes begin with the first, and the action `upgrade` moves them on.
+    /// Values for `{{ node.build }}`, oldest first. The `upgrade` action moves a node to the next.
     #[serde(default)]
     pub builds: Vec<String>,
-    /// By the name of a build, the image that it has in place of `image`.
+    /// The image of each build that does not use `image`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub build_images: BTreeMap<String, String>,
-    /// Operator actions, by name, for the kind of fault `action`.
+    /// Operator actions, which the `action` fault runs.
     // These, `spares` and `builds` reach the bugs that need a change of members, a compaction or an upgrade: about one
     // in six of 88 published ones. Empty by default, since the commands differ for each store. Declare those that the
     // store's operators run. See journal/operator-actions.md.
     #[serde(default)]
     pub actions: BTreeMap<String, ActionCommands>,
-    /// The plan's own tests of the whole cluster, by name. A check that fails after a fault is a store failure.
+    /// Commands that test the whole cluster after each recovery.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub checks: BTreeMap<String, Check>,
     /// The node groups of a store with several kinds of node. Nodes are numbered in this order.
@@ -90,15 +86,17 @@ pub struct Store {
     pub groups: Vec<Group>,
     /// The port on which a node serves clients.
     pub port: u16,
+    /// The client to use, as `{ kind = "etcd" }` with any settings.
     pub adapter: Adapter,
+    /// Environment variables for the store.
     #[serde(default)]
     pub env: BTreeMap<String, Template>,
-    /// Files that are rendered for each node before its first start. A relative name is under `/config`, and
-    /// an absolute one may be under `/data`. Both are on the node's disk.
+    /// Files to render for each node, at its first start and after a wipe. A relative name is under `/config`, and an
+    /// absolute one may be under `/data`.
     #[serde(default)]
     pub files: BTreeMap<String, Template>,
-    /// Programs, files and folders that nodes and adapters find under `/files`, which is on their `PATH`.
-    /// Each is looked for beside the plan, then beside `faultline`, then on the `PATH`.
+    /// Programs, files and folders to put in `/files`, for nodes and adapters. Faultline looks beside the plan, then beside
+    /// its own program, then on the `PATH`.
     #[serde(default)]
     pub ship: Vec<PathBuf>,
     /// Where this process found each of `ship`.
@@ -107,37 +105,39 @@ pub struct Store {
     /// The BLAKE3 hash of each shipped file or folder, by name. Runs write these into the plans that they save, and
     /// warn if they are given other files.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(extend("readOnly" = true))]
     pub digests: BTreeMap<String, String>,
     /// What each image's reference resolved to. Runs write these too.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(extend("readOnly" = true))]
     pub pins: BTreeMap<String, ImagePin>,
     /// The folder of the plan's file, if it names an image that may be there.
     #[serde(skip)]
     pub(crate) folder: PathBuf,
-    /// The size of each node's disk.
+    /// The size of each node's disk. By default, 1 GiB.
     #[serde(default = "default_disk", serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub disk: ByteSize,
-    /// What a power loss may undo. By default `journal`, or `ext4` on machines without FUSE.
+    /// What a power loss may undo: `journal`, `own-name`, `strict` or `ext4`. By default `journal`, or `ext4` without FUSE.
     #[serde(default)]
     pub persistence: Option<Persistence>,
-    /// Whether, under `own-name` or `strict`, a power loss can leave zeros in place of what was appended.
+    /// Whether a power loss may replace appended data with zeros, under `own-name` or `strict`.
     #[serde(default = "yes")]
     pub zero_fill: bool,
-    /// Whether a FUSE disk saves everything once the store is first ready. By default it does, except under `strict`.
+    /// Whether the disk is synced once the store is first ready. By default it is, except under `strict`.
     // On, a power loss can't undo the store's set-up; no gain was measured. Off under `strict`, since it let a store
     // pass that did not sync a directory in its first start. Turn it on there only if the set-up need not survive a
     // power loss. See journal/audit.md.
     #[serde(default)]
     pub save_first_start: Option<bool>,
-    /// Whether the store syncs a write before it acknowledges it. If not, a power loss counts as damage to a
-    /// disk.
+    /// Whether the store syncs a write before acknowledging it. If not, a power loss counts towards
+    /// `tolerates.damaged_disks`.
     #[serde(default = "yes")]
     pub syncs: bool,
     /// How long a sync takes on the FUSE disk.
     #[serde(default = "default_sync_latency")]
     pub sync_latency: Between,
-    /// How many times as fast the nodes' clocks run, up to 16. Above 1 a run never passes, and what it finds is a lead.
+    /// How many times as fast the nodes' clocks run, up to 16. By default 1. Above that, a run never passes.
     // At 4, runs had 1.4 to 3 times the episodes, and leads for 45 of 47 seeded bugs against 39 catches. Off because such a run
     // proves nothing, and set q gained nothing. Turn it on to hunt in a store with long timeouts. See journal/faster-clocks.md.
     #[serde(default = "true_speed", skip_serializing_if = "is_true_speed")]
@@ -148,17 +148,17 @@ pub struct Store {
     pub clock_origin: Option<SystemTime>,
     #[serde(default)]
     pub ready: Ready,
-    /// Which nodes answer clients. By default `all`, or `leader` if `workload.leader_share` is 1.
+    /// Which nodes answer clients: `all` or `leader`. By default `all`, unless `workload.leader_share` is 1.
     #[serde(default)]
     pub serves: Option<Serves>,
-    /// The least share of each kind of operation that must succeed while no fault is in force.
+    /// The share of each kind of operation that must succeed while no fault is active.
     #[serde(default = "default_min_success")]
     pub min_success: f64,
     #[serde(default)]
     pub objectives: crate::Objectives,
     #[serde(default)]
     pub tolerates: Tolerance,
-    /// Exits that are by design. Any other is a crash, unless the node's disk was damaged on purpose.
+    /// Exits that the store makes by design. An exit must match every field of an entry.
     // A listed exit is no store failure; no gain was measured. Empty by default, since an entry also hides any crash
     // that matches it. List only an exit that is by design, such as NATS 2.10's status 1 at SIGTERM. See
     // journal/store-failures.md and journal/bugs/N-15-crash-while-stopping.md.
@@ -172,11 +172,11 @@ pub struct Store {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Ready {
-    /// The limit from the store's first start.
+    /// How long a new store may take to become ready.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub start: Duration,
-    /// The limit from the moment that every fault is healed.
+    /// How long the store may take to become ready after a heal. It then has as long again to serve the load.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub heal: Duration,
@@ -201,25 +201,23 @@ pub struct Tolerance {
     // Raft assumes that a disk keeps what was synced, so a correct store could be blamed. Raise it for a store that
     // claims to survive such damage. See journal/refstore.md.
     pub damaged_disks: u16,
-    /// Whether a node that is ready again has repaired its disk, so that another may be damaged. If not, the
-    /// same nodes take all the damage of a run.
+    /// Whether a ready node has repaired its disk. If not, the same nodes take all the damage of a run.
     // On, damage can reach every node in the course of a run; no gain was measured. Off because a node can be ready and
     // still lack data, and more damage would then blame a correct store. Turn it on if a node is ready only once it is
     // repaired. No journal entry covers the choice; journal/refstore.md describes such a store.
     pub repairs: bool,
-    /// Whether the damage of those disks may also be a synced write that is lost or misdirected.
+    /// Whether disk damage may include the `lost-write` fault.
     // On, `"all"` includes `lost-write`; no gain was measured. Off because such a write leaves no bad checksum, and can
     // undo a vote, so most correct stores would be blamed. Turn it on for a store that checks its data against its peers'
     // or chains its checksums. See journal/new-faults.md.
     pub lost_writes: bool,
-    /// How many nodes may have a `slow-disk` at once. By default all, since it destroys nothing that was synced.
+    /// How many nodes may have a `slow-disk` at once. By default, all.
     pub slow_disks: Option<u16>,
-    /// How many nodes may have a `disk-error` at once. By default all.
+    /// How many nodes may have a `disk-error` at once. By default, all.
     pub failing_disks: Option<u16>,
-    /// How many nodes may have a `disk-full` at once. By default all.
+    /// How many nodes may have a `disk-full` at once. By default, all.
     pub full_disks: Option<u16>,
-    /// How much a `clock-rate` may speed a clock up or slow it down, up to 90. By default 10, which is what
-    /// `adjtimex` can do to any Linux host.
+    /// How far `clock-rate` may change a clock's rate, up to 90. By default, 10.
     pub clock_rate_percent: Option<u8>,
 }
 
@@ -278,11 +276,11 @@ impl Plan {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ExpectedExit {
-    /// The code that the node's command exits with.
+    /// The exit code.
     pub code: Option<u8>,
-    /// The signal that ends the node's command, such as `"SIGABRT"`.
+    /// The fatal signal, such as `"SIGABRT"`.
     pub signal: Option<String>,
-    /// Kinds of fault, one of which must be in force or be among the last that were healed.
+    /// Kinds of fault, one of which must be active or just healed.
     pub after: BTreeSet<FaultKind>,
 }
 
@@ -290,14 +288,13 @@ pub struct ExpectedExit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// The memory limit. A store that uses more is killed, which is a store failure. The limit is never over
-    /// 85% of the machine's memory.
+    /// A node that uses more is killed, which is a store failure. By default, and at most, 85% of the machine's memory.
     #[serde(serialize_with = "exact_limit")]
     #[schemars(with = "Option<String>")]
     pub memory: Option<ByteSize>,
-    /// How many cores the store runs on. By default all.
+    /// How many cores a node runs on. By default, all.
     pub cores: Option<NonZeroU16>,
-    /// The size limit of the node's log. Near that size, only the last lines before each stop are kept.
+    /// The size of a node's log, near which only the last lines before each stop are kept. By default, 512 MiB.
     #[serde(serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub log: ByteSize,

@@ -27,42 +27,40 @@ const LONGEST_COMMIT_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tester {
-    /// Processes that host the workers. By default, enough for the rate, and at least two.
+    /// Processes that host the workers. By default one for each 8,000 op/s, and at least two.
     pub drivers: Option<u32>,
-    /// Processes that keep the record. By default, enough for the rate, and one more than `copies`.
+    /// Processes that keep the record. By default one for each 10,000 op/s, and at least `copies` + 1.
     pub recorders: Option<u32>,
-    /// Processes that check the keys. By default, enough for the rate.
+    /// Processes that check the keys. By default, one for each 15,000 op/s.
     pub checkers: Option<u32>,
-    /// On a fleet, the machines for all of the above. By default, one for each driver, recorder and checker,
-    /// and four more.
+    /// The tester's machines on a fleet. By default one for each driver, recorder and checker, and four more.
     pub machines: Option<u32>,
     /// How many recorders are sent each part of the record.
     pub copies: u32,
-    /// How many of those must have an operation's start on disk before its request leaves.
+    /// How many recorders must sync an operation's start before its request is sent.
     pub quorum: u32,
-    /// How long a driver gathers records before it sends them to be made durable together. By default,
-    /// as long as the workers can afford at the plan's rate.
+    /// How long a driver batches records. By default a fifth of `workers / rate`, from 2 to 10 ms.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub commit_interval: Option<Duration>,
-    /// How long before it is sent an ordinary read, write, swap or append is chosen and recorded, so that no worker waits for a
-    /// commit.
+    /// Records operations this long before they are sent, up to 250 ms. Use it if the workers limit the rate. It delays the
+    /// reads that follow writes.
     // On, the workers carry more where replies are slow. Off because 60 ms saved the nightly plan under 1 µs an operation,
     // and showed a stale follower on 180 keys and not 265. Turn it on if the workers limit the rate, and the store allows
     // no more connections. See journal/recording-ahead.md.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub record_ahead: Option<Duration>,
-    /// Which keys are each used by one driver alone, so that clock skew can hide nothing on them.
+    /// How many keys are used by a single driver: `none`, `half` or `all`.
     pub home_keys: HomeKeys,
-    /// Record the bytes of every value, and not only of those that came back damaged.
+    /// Whether to record every value's bytes, and not only those of damaged values.
     // On, the record has the bytes of intact values too, which no verdict needs; no gain was measured. Off because an
     // operation otherwise takes about 19 bytes, and 150 MB/s of payloads gave a p99 wait of 72 ms against a target of
     // 50. Turn it on to audit the bytes. See journal/record-format.md; the wait is in docs/results/benchmarks.md.
     pub keep_payloads: bool,
-    /// Save the legal order that was found for each key, as well as verifying it.
+    /// Whether to save each key's legal order, for `faultline-verify`.
     pub keep_certificates: bool,
-    /// How much of each failed node's disk is copied to the run's folder, before compression. 0 copies none.
+    /// How much of a failed node's disk is saved, up to 4 GiB. By default, 256 MiB.
     #[serde(serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub keep_disks: ByteSize,
@@ -71,23 +69,22 @@ pub struct Tester {
     // every run. Turn it on for a run whose data is wanted. See journal/commands-inside-nodes.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub save_disks: bool,
-    /// The most that one recorder may store. By default, whatever its disk holds.
+    /// The most that one recorder may store.
     // A limit keeps the record from filling a shared disk; no gain was measured. Off because a run ends without a pass
     // once its recorders are full. Set it on a disk that other work needs. No journal entry covers the choice;
     // journal/sabotage.md has what full recorders do.
     #[serde(serialize_with = "exact_limit")]
     #[schemars(with = "Option<String>")]
     pub recorder_limit: Option<ByteSize>,
-    /// The time limit for checking one key. A key that exceeds it is unknown.
+    /// The time limit for checking one key.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub key_timeout: Duration,
-    /// The memory limit for checking one key. A key that exceeds it is unknown.
+    /// The memory limit for checking one key. By default, 1 GiB.
     #[serde(serialize_with = "exact_size")]
     #[schemars(with = "String")]
     pub key_memory: ByteSize,
-    /// Time in which the measured skew bound is above this does not count, and a bound that stays above it makes the run
-    /// invalid.
+    /// Time in which the skew bound is above this does not count.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub skew_limit: Duration,
@@ -95,7 +92,7 @@ pub struct Tester {
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub final_reads_timeout: Duration,
-    /// The most by which the load is extended to make up for incidents of the tester. A run that loses more is invalid.
+    /// The most that the load is extended to make up for incidents.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub max_extension: Duration,
@@ -121,13 +118,13 @@ pub enum HomeKeys {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClockError {
-    /// The difference between the clock that is furthest ahead and the one that is furthest behind.
+    /// The spread of the clocks.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub offset: Duration,
-    /// The most that a clock gains or loses, in parts per million.
+    /// The clocks' greatest drift.
     pub drift_ppm: u32,
-    /// Added each way between a driver and the reference clock, and so to the skew bound.
+    /// An extra delay to the reference clock.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub delay: Duration,
@@ -227,8 +224,8 @@ impl Plan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct KnownFailure {
-    /// The failure's signature, as a result's `failures` give it, such as `register/stale-read`.
+    /// As in a result's `failures`, such as `register/stale-read`.
     pub signature: String,
-    /// Why the failure is known, such as the address of its issue.
+    /// A remark, such as a link to the issue.
     pub note: String,
 }

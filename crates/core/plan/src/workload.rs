@@ -22,37 +22,33 @@ const PREPARED_AUDIT_QUEUES: (u64, u64) = (64, 1000);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Workload {
-    /// What each key must behave like.
+    /// The operations to send, and the guarantee to check.
     pub model: Model,
-    /// How often each operation is chosen. By default, a mix that suits the model.
+    /// The weight of each operation. By default `{ read = 50, write = 30, cas = 20 }` for registers, and equal weights for
+    /// lists and queues.
     pub mix: Option<Mix>,
-    /// Clients, each with one operation in flight at most.
+    /// The number of clients, each with at most one operation in flight.
     pub workers: u32,
     /// Operations offered each second, by all workers together. 0 means no limit.
     pub rate: u32,
-    /// The least share of `rate` that a run must send while no fault is in force, whether the store, the adapter or
-    /// the tester holds it back.
+    /// The share of `rate` that a valid run must send.
     pub min_rate: f64,
     /// How many registers, lists or queues are in use at a time.
     pub keys: u64,
-    /// For queues: how many queues beyond `keys` a run may use, to hold messages where no unknown
-    /// dequeue can explain their absence. By default, as many as the duration calls for and the adapter can
-    /// afford.
+    /// How many queues beyond `keys` a run may use to expose losses. By default this depends on the duration and the adapter.
     pub audit_queues: Option<u64>,
+    /// How keys are chosen: `"uniform"`, or by default `{ zipf = 0.99 }`.
     pub distribution: Distribution,
-    /// The share of requests that go straight to their key's leader, where the store names one. The
-    /// rest are spread over all the nodes that serve the key.
+    /// The share of requests that go straight to their key's leader.
     pub leader_share: f64,
-    /// Whether the load changes shape every few seconds, and gives some writes to keys that nothing overwrites.
+    /// Whether the load keeps changing shape, and sends some writes to extra keys that are rarely overwritten.
     pub vary: bool,
-    /// For `register`: whether every reply must have a revision, which is then checked. By default, only with a built-in
-    /// adapter that knows its store to promise them.
+    /// Whether a register's revisions are required and checked. By default this depends on the adapter.
     // On, replicas that hold the same values under different revisions are caught: etcd 3.5.5, which had passed, had a
     // witness after 10 s. Off for other adapters, since a store that does not promise the rules would be blamed. Turn
     // it on if the store promises those of docs/models/revisions.md. See journal/revisions-and-weak-reads.md.
     pub revisions: Option<bool>,
-    /// The size of each value that is written, or a range such as "16 B..8 MiB". By default 32 B, and up to 2 KiB for a
-    /// few if the load may `vary`.
+    /// A size or a range, up to 64 MiB. By default 32 B, with a few values of up to 2 KiB.
     #[schemars(with = "Option<String>")]
     pub value_size: Option<ValueSize>,
     /// How long a client waits before it calls the outcome unknown.
@@ -65,7 +61,7 @@ pub struct Workload {
     pub duration: Duration,
     /// About how long a list grows before a new key takes its place.
     pub list_length: u32,
-    /// How long the store hides a message that was delivered but not acknowledged. A drain waits this long.
+    /// How long the store hides a message that was delivered but not acknowledged.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "String")]
     pub redelivery: Duration,
