@@ -137,6 +137,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [A control that is correct, and bugs that need one fault each](refstore.md) | A Raft store that detects its own disk damage |
 | [Unseen bugs in a sharded store and a queue](blind-stores.md) | Two more blind stores, with half of their bugs unread |
 | [Real stores](real-stores.md) | General plans, and short lists of certain failures |
+| [Hunts of current releases](hunts-of-releases.md) | An hour for each of six stores, and what that showed of Faultline |
 | [A client for Kafka and NATS logs](kafka-client.md) | Implement Kafka's protocol directly |
 | [Failures of the tester, and stores that cheat](sabotage.md) | Attack whole runs from outside, with no test hooks |
 | [A record that is wrong in ways the tester can't see](audit.md) | Compare it with a packet capture |

@@ -5,7 +5,7 @@
 "Did the store serve in time?" was answered live, in the nemesis, the drivers and the controller, and the answers were journalled as sentences. That family had 58 bugs, 4 of them open.
 Each judgement had to survive its process's death (D-762), two judges could disagree (A-17), and `faultline check` could only repeat the conclusion.
 
-Now processes log events and set the pace, and `verdict::availability` judges. [The rules](../docs/design/availability.md) are in the docs.
+Now processes log events and set the pace, and `verdict::availability` judges. [The rules](../crates/check/verdict/README.md#availability) are in the docs.
 
 ## Where the evidence for a key comes from
 

@@ -176,3 +176,16 @@ checker, which took an eighth of the time. The profile was still flat: a third f
 - At-least-once queues are judged only at the end, from disk. Their one common violation, a loss, needs the drain anyway.
 - A list's or a queue's witness always takes a second reading of the record, and its kind a third at the end.
 - An unknown write is kept for ever, at about 100 bytes, even a swap that can no longer succeed.
+
+## A night's memory
+
+`cargo test -p analysis --test night_memory -- --nocapture` measures one live checker of three after 864 million operations on 5 million keys. It divides both by `SCALE`, and multiplies the memory by it.
+
+| Model | `SCALE=500` | `SCALE=50` | What grows |
+| --- | ---: | ---: | --- |
+| `register` | 0.3 GiB | 0.4 GiB | Keys and unknown writes |
+| `append` | 1.2 GiB | 1.2 GiB | Lists, each kept as a digest, and appends that no read has seen yet |
+| `fifo-queue`, 50 : 50 | 1.9 GiB | 1.8 GiB | The backlog |
+| `fifo-queue`, 52 : 48 | 3.0 GiB | 2.7 GiB | The backlog, which here lacks [the drivers' limit](../docs/reference/workloads.md#queues) |
+
+An at-least-once queue is checked at the end of the run, from a temporary file, in parts of up to a million operations.

@@ -27,7 +27,7 @@ seemed not to serve. One acquire in 20 now goes to a lock that is replaced after
 | Plan | Result |
 | --- | --- |
 | `etcd-lock.toml`, etcd 3.7.4, seeds 1 to 5, with the first workload | 5 passes, with 657 to 1,038 grants and 10 to 36 takeovers each |
-| The same with the present workload | 4 passes, and [an early expiry](../docs/results/findings.md#etcd-ends-leases-early) on seed 2 |
+| The same with the present workload | 4 passes, and [an early expiry](../examples/findings.md#etcd-ends-leases-early) on seed 2 |
 | `refstore-lock.toml`, seed 1 | Pass, with 5,047 grants in 120 s under every kind of fault |
 | `fence-checks-last-write`, seed 1 | Caught after 6.8 s |
 | `failover-expires-leases`, seed 1 | Caught after 7.8 s, and after 2.0 s with the present workload and early checks |
@@ -37,7 +37,7 @@ The reference store's rows are from the first workload, unless they say otherwis
 
 ## What the etcd plan claims
 
-etcd sometimes [ends a lease early](../docs/results/findings.md#etcd-ends-leases-early), so `etcd-lock.toml` passed 4 seeds of 5 in one set of runs and 5 of 5 in the next.
+etcd sometimes [ends a lease early](../examples/findings.md#etcd-ends-leases-early), so `etcd-lock.toml` passed 4 seeds of 5 in one set of runs and 5 of 5 in the next.
 
 | Option | Assessment |
 | --- | --- |

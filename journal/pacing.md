@@ -8,7 +8,7 @@ Whether the store served in time was decided live, by the nemesis, the drivers a
 - The tester asked while its own load was running. So it needed significance tests to tell a dead key from an overloaded store, and rules for workers that lost requests held.
 - Failing keys were tracked in four lists with different rules.
 
-Now [one function](../docs/design/availability.md) judges from events. This page is about what is left on the live side: when to pause the load, what to send, and when to stop waiting.
+Now [one function](../crates/check/verdict/README.md#availability) judges from events. This page is about what is left on the live side: when to pause the load, what to send, and when to stop waiting.
 The change removed 4,563 lines of source outside the test files, and added 2,508.
 
 ## The design

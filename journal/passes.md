@@ -31,7 +31,7 @@ We read the timelines of runs beside the nodes' logs.
 
 ## The design
 
-[The manual](../docs/design/transitions.md) says what it does.
+[The manual](../docs/design/search.md#a-stores-transitions) says what it does.
 
 | Question | Chosen | Instead of | Why |
 | --- | --- | --- | --- |

@@ -33,7 +33,7 @@ Two things had to change in the driver. A call on a connection that had closed u
 
 The first witnesses were minimal and confusing: for two swaps from one value, shrinking often kept a later swap that depended on one of them. It now starts from the operations that broke the rule.
 
-We expected ZooKeeper 3.8.0 to pass at the session level. Its first run [lost acknowledged writes](../docs/results/findings.md#zookeeper-loses-writes-when-a-follower-is-killed-while-it-catches-up). The plan keeps its faults and seeds, and runs 3.9.4.
+We expected ZooKeeper 3.8.0 to pass at the session level. Its first run [lost acknowledged writes](../examples/findings.md#zookeeper-loses-writes-when-a-follower-is-killed-while-it-catches-up). The plan keeps its faults and seeds, and runs 3.9.4.
 
 ## Against brute force
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The nightly plan had 8 to 10 episodes a minute on 15 nodes, one at a time. [The design page](../docs/design/side-by-side.md) has the rules that replaced that.
+The nightly plan had 8 to 10 episodes a minute on 15 nodes, one at a time. [The design page](../docs/design/search.md#shards-and-long-absences) has the rules that replaced that.
 
 ## The options
 

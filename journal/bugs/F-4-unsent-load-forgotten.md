@@ -8,7 +8,7 @@ The rule on unsent load adds up the drivers' counts, which were only in the lead
 lost ones.
 
 The leader now commits every driver's counts once a second, when the drivers stop and when they close their streams. A successor, and the command of a
-run that has no controller left, start from those counts. [The inputs of a verdict](../../docs/design/verdict-inputs.md) lists every other input, and
+run that has no controller left, start from those counts. [The inputs of a verdict](../../crates/check/verdict/README.md#the-inputs-of-a-verdict) lists every other input, and
 where it is durable.
 
 The simulation's `no_loss_of_roles_hides_unsent_load` loses the roles of one kind and then the leader, in each phase. Without the fix, 9 of its 30

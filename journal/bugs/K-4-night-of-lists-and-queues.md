@@ -11,7 +11,7 @@ There were four causes, each with its own fix:
 - A mix with more enqueues than dequeues made a backlog without bound. The drivers now turn an enqueue into a dequeue once a queue holds 32,768 messages, or all of them 8 million.
 - An at-least-once queue was checked whole, and seven of a night's keys exceed `key_memory`. Each message is legal or not by itself, so such a queue is now checked in parts.
 
-[The measurements](../../docs/design/checking.md#a-nights-memory) are of a synthetic night at 1/500 and 1/50 of its size, between which the memory for each operation is flat. At 1/50, the slowest case checked 432 s of load in 32 s.
+[The measurements](../checking-live.md#a-nights-memory) are of a synthetic night at 1/500 and 1/50 of its size, between which the memory for each operation is flat. At 1/50, the slowest case checked 432 s of load in 32 s.
 No whole night was run, and an at-least-once night's final check was not timed.
 
 Costs: a list's pass now rests on a hash, as the count of certified operations already did. A violation behind a long backlog is found later. A long run's mix can have fewer enqueues than the plan says.

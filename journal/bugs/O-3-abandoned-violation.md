@@ -11,7 +11,7 @@ violation.
 A checker now commits each violation to the coordination store before it reports it. Those violations are among the run's facts, and
 `verdict::conclude` restores any that the last analysis lacks, before it asks whether a host's trouble explains them. The command of a local run also
 keeps them in memory, since that run's coordination store dies with its agent. [The inputs of a
-verdict](../../docs/design/verdict-inputs.md#confirmed-violations) gives the limits.
+verdict](../../crates/check/verdict/README.md#confirmed-violations) gives the limits.
 
 The other way was to save the list of streams, so that the record could be checked without a manifest. That would find more violations, but would not
 help when the record is lost or the disk is full.

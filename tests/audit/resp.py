@@ -20,7 +20,7 @@ FUNCTIONS = {
     "RESERVE": "dequeue",
     "LPOP": "dequeue",
 }
-#: The reference store's, by docs/reference/refstore.md, and those that Redis makes before it runs a command.
+#: The reference store's, by tests/refstore/README.md, and those that Redis makes before it runs a command.
 REFUSALS = (
     "-NOTLEADER",
     "-BUSY",

@@ -12,7 +12,7 @@
 //! back stale or empty never counts towards a quorum.
 //!
 //! All these parts reach the outside only through two small traits, `World` and `Disk`, so the code
-//! that runs under deterministic simulation is the code that ships. `docs/design/record.md` has the protocol.
+//! that runs under deterministic simulation is the code that ships. `crates/run/recorder/README.md` has the protocol.
 
 mod catalog;
 mod events;

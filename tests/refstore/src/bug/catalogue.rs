@@ -1,4 +1,4 @@
-//! Every seeded bug, with what it takes to see it. `docs/reference/refstore.md` describes each one.
+//! Every seeded bug, with what it takes to see it. `tests/refstore/README.md` describes each one.
 
 use std::io::Write;
 

@@ -1,4 +1,4 @@
-//! Each seeded bug reaches a client under the schedule that `docs/reference/refstore.md` gives for it.
+//! Each seeded bug reaches a client under the schedule that `tests/refstore/README.md` gives for it.
 
 use std::process::Command;
 use std::time::Instant;
@@ -124,7 +124,7 @@ fn every_bug_is_documented() {
     for line in lines {
         let bug: serde_json::Value = serde_json::from_str(line).unwrap();
         let row = format!("| `{}` |", bug["name"].as_str().unwrap());
-        assert!(include_str!("../../../../docs/reference/refstore.md").contains(&row), "{row}");
+        assert!(include_str!("../../README.md").contains(&row), "{row}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! What `docs/reference/refstore.md` says of commands and errors.
+//! What `tests/refstore/README.md` says of commands and errors.
 
 use rustix::process::Signal;
 

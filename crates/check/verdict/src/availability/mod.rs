@@ -7,7 +7,7 @@
 //! `windows` finds when the store owed service. `services` and `keys` find each subject's `silence` in those windows, and
 //! `limit` gives it one of three answers. A success needs no witness but the record. Blame needs positive evidence that
 //! the cluster was healthy and the tester out of the way, so a stall or a failover needs no rule. Trouble on a host is
-//! left to attribution, which may withdraw a miss. `docs/design/availability.md` has the rules in prose.
+//! left to attribution, which may withdraw a miss. `crates/check/verdict/README.md` has the rules in prose.
 
 mod floor;
 mod keys;

@@ -2,7 +2,7 @@
 //!
 //! The record's operations show when the store took a write or a read, and when each node answered. They can't show
 //! which of millions of failed keys was then retried, or that an answer such as `busy` was a refusal, so drivers log
-//! those waits. `docs/design/availability.md` has the rules.
+//! those waits. `crates/check/verdict/README.md` has the rules.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The reference store, as `docs/reference/refstore.md` describes it.
+//! The reference store, as `tests/refstore/README.md` describes it.
 //!
 //! Every benchmark of the tester runs through this client, so it is a bare socket: one write and
 //! one read for each request, with no task or channel in between. With `multiplex`, clients [share one](multiplex).
