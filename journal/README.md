@@ -58,6 +58,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Bugs between two steps of a move](transitions.md) | Learn the store's transitions from its events, and freeze a node at a step until the fault is in force |
 | [Spending a store's moves](passes.md) | One pass of faults for each move, on all leaders at once, with nothing that hides an earlier hit |
 | [Published bugs that plans with no script missed](published-bugs.md) | Match each by the faults around its witness, and keep to the shares in short runs |
+| [Figures of earlier designs](earlier-figures.md) | The benchmarks keep only the present design's figures, and the older ones are here |
 | [Reducing a failure that shows only sometimes](shrinking.md) | Probabilistic delta debugging |
 | [Every planned fault must occur](fault-schedule.md) | Shuffled rounds, and one script type for drawn, written and replayed faults |
 | [Which faults count](counting-faults.md) | Those that a request overlapped, with up to three retries |

@@ -1,6 +1,6 @@
 # The checker
 
-Times are CPU times on one core of a loaded machine, and [the benchmarks](../docs/results/benchmarks.md#the-checker) have the full tables. No command repeats
+Times are CPU times on one core of a loaded machine, and [the benchmarks](earlier-figures.md#the-checker) have the full tables. No command repeats
 the figures of drafts, or those from the random generator, which was not kept.
 
 ## The problem

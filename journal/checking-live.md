@@ -111,7 +111,7 @@ Those are bytes, worked out from the types. What was measured is the peak of che
 
 ## Speed
 
-[The benchmarks](../docs/results/benchmarks.md#checking-a-record-again) have the current figures and the command.
+[The benchmarks](earlier-figures.md#checking-a-record-again) have the current figures and the command.
 
 We expected the checker to be the cost. It was under 5%, since most operations overlap no other on their key and go
 straight to the verifier. **43% was one line**, the lookup in a map of millions of key states, a cache miss at a time.

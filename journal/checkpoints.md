@@ -35,4 +35,4 @@ checkpoint's end-to-end test now kills a driver first.
 | A snapshot of the scheduler | A second form of every scheduler's state, which would have to agree with the replay |
 | Compress each full page of 64 episodes | **Chosen** |
 
-[The benchmarks](../docs/results/benchmarks.md#a-nights-incidents) have the sizes and the times.
+[The benchmarks](earlier-figures.md#a-nights-incidents) have the sizes and the times.

@@ -46,7 +46,7 @@ The price of the union is that one slow exchange widens two stretches. So each d
 keeps the quicker, and waits for one as quick as usual: for half a second, or up to three against a very slow one. Leaving an exchange out is always sound.
 
 On a loaded machine the bound was ±0.2 to ±0.4 ms at worst for
-`examples/refstore.toml`, and ±2.4 ms for two minutes of `examples/nightly.toml`. [The benchmarks](../docs/results/benchmarks.md#separate-machines) have the figures between separate machines.
+`examples/refstore.toml`, and ±2.4 ms for two minutes of `examples/nightly.toml`. [The benchmarks](earlier-figures.md#separate-machines) have the figures between separate machines.
 
 ## A clock that steps and steps back
 

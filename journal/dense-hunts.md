@@ -1,7 +1,7 @@
 # Hunts on a fleet
 
 A hunt on a fleet gave each of a run's processes a machine: seven for a cluster of three nodes, which together fill less than a core. So 50 machines ran 7 clusters, and the hunt ended with its command.
-We wanted a cluster for each core, at no cost to nightly runs or to the trust in a verdict. [The benchmarks](../docs/results/benchmarks.md#hunts-on-a-fleet) have the current figures.
+We wanted a cluster for each core, at no cost to nightly runs or to the trust in a verdict. [The benchmarks](earlier-figures.md#hunts-on-a-fleet) have the current figures.
 
 ## Where a run's state lives
 

@@ -54,7 +54,7 @@ their messages are declared by hand on tonic and prost.
 The first `bench/fleet/scale --machines 1000` failed, because etcd answered nobody for 30 s. An agent that had waited 0.8 s dropped its connection and dialled another member, so a slow etcd
 got a thousand more TLS handshakes. That cause is from reading the code. Now a connection outlives a call that timed out, and retries back off at random.
 
-etcd's load follows the number of processes, and not the rate of operations. These are development builds; [the benchmarks](../docs/results/benchmarks.md#a-thousand-agents) have 30 runs on a thousand agents.
+etcd's load follows the number of processes, and not the rate of operations. These are development builds; [the benchmarks](earlier-figures.md#a-thousand-agents) have 30 runs on a thousand agents.
 
 | | Requests to etcd a second | etcd, cores | All agents, cores |
 | --- | --- | --- | --- |

@@ -69,4 +69,4 @@ Bugs count for more than CPU, so the default is `journal`. The daemon's cost is 
 Tearing by default did change a verdict. The reference store with `ack-before-fsync` found holes in its log on every node and refused to serve, which is a store failure, where dropping everything
 shows the lost write itself. So a plan that could run on either disk loses the same on both, and writes are torn only if it names a model or a fault that needs FUSE.
 
-[The benchmarks](../docs/results/benchmarks.md#the-testers-cpu) have the cost at full rate. We have not measured the plan with this disk on a fleet of one-core machines, where the daemon shares its core with the store.
+[The benchmarks](earlier-figures.md#the-testers-cpu) have the cost at full rate. We have not measured the plan with this disk on a fleet of one-core machines, where the daemon shares its core with the store.

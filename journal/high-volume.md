@@ -3,7 +3,7 @@
 ## The problem
 
 Six hours of the nightly plan are 864 million operations. To check that many live in 90 minutes, a run must hold 160,000 op/s. We first did so on 16 cores of one machine, with the record on tmpfs, and then on 80 separate machines with the fault search.
-[The benchmarks](../docs/results/benchmarks.md#a-nights-volume) have the result.
+[The benchmarks](earlier-figures.md#a-nights-volume) have the result.
 
 ## The bottleneck was the store
 

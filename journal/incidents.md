@@ -59,7 +59,7 @@ We first dropped its steps, as in the outage of a machine, and the watchdog then
 | Who killed an adapter | Exit code 137 proves nothing, since a program can choose it. BPF, as for stores, needs root. The program is the first process of a PID namespace, which gets no SIGKILL from inside, so its wait status is proof. The OOM killer is ruled out by the machine's counter, since a huge reply could provoke it |
 | A run with no controller | With only a list of its streams, each would end in a gap, and no key could pass. So the command seals the record, as a controller would. The record is then whole, and the verdict is `invalid`, since the final reads are missing |
 
-[The benchmarks](../docs/results/benchmarks.md#incidents) have the trials.
+[The benchmarks](earlier-figures.md#incidents) have the trials.
 
 ## Not done
 

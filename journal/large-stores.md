@@ -27,7 +27,7 @@ Up to 32 nodes every pair is still probed.
 ## Result
 
 At 250 nodes the partition now lasts 123 ms, and 134 fit in a minute where 1.4 did. At 500 its median is 267 ms, but the longest was 562 ms, which misses the goal of 0.5 s.
-[The benchmarks](../docs/results/benchmarks.md#large-stores) have every size.
+[The benchmarks](earlier-figures.md#large-stores) have every size.
 
 What is left grows with the nodes and no longer with their square: a partition from the rest names every node, and each episode ends by confirming that all of them run.
 Only partitions were timed, on one machine, with plain directories as disks. The memory that the refusal assumes for a FUSE daemon is an estimate.

@@ -72,7 +72,7 @@ The checker and the verifier agreed with brute force on 500,000 random histories
 
 ## Speed
 
-[The benchmarks](../docs/results/benchmarks.md#your-own-model) have the table. The goal was twice Porcupine's speed on one model, and it is met only in part.
+[The benchmarks](earlier-figures.md#your-own-model) have the table. The goal was twice Porcupine's speed on one model, and it is met only in part.
 
 - Where states repeat, steps are memoized, across keys too, and we are about 2 to 10 times as fast. Where overlap or pending writes make Porcupine backtrack, we are 14 to 74 times as fast on legal histories, or it does not finish.
 - Where every value is new and keys are short, we are about 4 times slower. Porcupine spends about 1.2 µs on an operation, so the goal is 0.6 µs. One call of Lua costs more than that, and the checker and the verifier each make one. The profile is flat,

@@ -1,6 +1,6 @@
 # Running on separate machines
 
-Until these runs, a fleet had been many agents on one machine. These were one-core VMs with 4 GiB each and a round trip of about 2 ms. [The benchmarks](../docs/results/benchmarks.md#separate-machines) have the results.
+Until these runs, a fleet had been many agents on one machine. These were one-core VMs with 4 GiB each and a round trip of about 2 ms. [The benchmarks](earlier-figures.md#separate-machines) have the results.
 The figures here are from single runs of a release build, read from logs and counters, and no command repeats them.
 
 The first run passed at 40,000 op/s with no change to the code. The bugs needed a long run or an unreliable network.

@@ -40,7 +40,7 @@ A third copy removes one stall of a third of a second, and costs half as much ag
 worker once, which is under 0.1% of a minute's starts. So two of two is the default. The target of 50 ms at p99 was missed
 in one run of three by each, on that busy machine.
 
-On an idle machine [both meet the target](../docs/results/benchmarks.md#the-record), so the choice stands.
+On an idle machine [both meet the target](earlier-figures.md#the-record), so the choice stands.
 
 ## NATS JetStream
 

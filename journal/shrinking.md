@@ -33,7 +33,7 @@ passes of those short runs for strong evidence. The last version is minimal on 2
 
 ## On real runs
 
-These are development builds with two or three jobs. [The benchmarks](../docs/results/benchmarks.md#shrinking) have ten bugs.
+These are development builds with two or three jobs. [The benchmarks](earlier-figures.md#shrinking) have ten bugs.
 
 | Bug | Steps | Failed in fresh runs | Took |
 | --- | --- | --- | --- |

@@ -3,7 +3,7 @@
 ## The problem
 
 The targets are four cores at 40,000 op/s, and three times what `redis-benchmark` spends on a request to the same store. The first build that gave correct verdicts took 83 µs an operation.
-[The benchmarks](../docs/results/benchmarks.md#the-testers-cpu) have the current figures. The shares below were read from `perf record -g`.
+[The benchmarks](earlier-figures.md#the-testers-cpu) have the current figures. The shares below were read from `perf record -g`.
 
 We expected `redis-benchmark` to take under 10 µs a request. It takes 27 µs, because a send on one machine pays for the whole delivery: two veths, the bridge, the store's TCP stack, and waking the store's thread.
 

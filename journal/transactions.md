@@ -39,7 +39,7 @@ answer a read-only transaction from an old snapshot, and would otherwise make go
 
 ## Measured
 
-[The benchmarks](../docs/results/benchmarks.md#logs-and-transactions) have the speed and memory. Checking in memory meets the target of 500,000 transactions a second, and checking from a record does not.
+[The benchmarks](earlier-figures.md#logs-and-transactions) have the speed and memory. Checking in memory meets the target of 500,000 transactions a second, and checking from a record does not.
 In a profile of the latter, the allocator and destructors take about a quarter of the samples, since each step's list is its own
 allocation, and the first touch of each operation misses the cache. A flat encoding of a reply would help. The nightly rate is 40,000, so we left it. The record takes about 96 bytes a transaction, since every read holds its whole list.
 
