@@ -153,3 +153,4 @@ To understand how bugs are found, start with [the fault search](search.md).
 | --- | --- |
 | [Readers of a result that import the whole system](layers.md) | Put the result types in the lowest layer |
 | [Packages that run anywhere](packaging.md) | One static glibc build, tried from the unpacked image |
+| [A manual that a newcomer can read](manual.md) | Rewrite it around what a user sees, and generate the fields of a plan |

@@ -1,4 +1,4 @@
-//! The `transaction` model, as `docs/models/transaction.md` defines it.
+//! The `transaction` model, as `docs/models/transaction.md` and this crate's README define it.
 //!
 //! A certificate is replayed against a map. A witness is searched for an anomalous read, and then for a cycle of
 //! dependencies, which are derived from its members alone.
