@@ -4,6 +4,21 @@ The results pages had grown to 9,500 words, and mixed figures of the present des
 Measuring all of them again needs days and 80 machines, and deleting them would lose the baselines of other entries. So [the benchmarks](../docs/results/benchmarks.md) keep what was measured on the present design,
 and the pages as they stood at `9fe3cfe2` follow here. "Now" means the time of each measurement.
 
+## The unread sets, pair by pair
+
+Each cell has the catches of each pair, which alternated with `8b7b9b7c`.
+
+| Set, tries a seed | `8b7b9b7c` | `009b90a2` | `8b7b9b7c`, seeds 320 and 321 | `1393c030` |
+| --- | --- | --- | --- | --- |
+| `t`, 12 | 15, 14, 12 of 24 | 17, 15, 16 of 24 | 8, 7 | 9, 8 |
+| `u`, 8 | 5, 8, 5 of 16; 39 armed | 6, 10, 7 of 16; 41 armed | 2, 2; 12 armed | 5, 2; 12 armed |
+| `k`, 8 | 3, 2, 3; 13 armed | 5, 4, 2; 14 armed | 3, 2; 7 armed | 4, 3; 10 armed |
+
+The first scoring had two seeds a pair for `t` and `u`, and overloaded the machine: the load average was 52 to 70, against 35 for the baseline.
+The second left 31 to 54% of it idle, but the host stole 13% of the CPU during the baseline's second seed, and 4% during the other's. Time ran out before a third pair.
+
+`bench/adapters/run` gives `8b7b9b7c` 54,000 to 59,000 op/s a core for Go. We take that for the driver's CPU alone, and left it out of the benchmarks.
+
 ## Benchmarks
 
 Each section gives the latest figure, the command that produces it, and the baseline or target that it is compared with. Figures are from
