@@ -61,7 +61,23 @@ We first dropped its steps, as in the outage of a machine, and the watchdog then
 
 [The benchmarks](earlier-figures.md#incidents) have the trials.
 
+## Stopped helpers, killed children and dead machines
+
+| Problem | Decision |
+| --- | --- |
+| The host stops a disk's daemon or an init. The store hangs, and the node is lost after 20 s | The agent is their parent, so it sees the stop at the nemesis's next poll, and sends SIGCONT. Killing the process would have made it an incident, but costs a local run that disk. A stall of about 0.5 s is logged by the agent, and is no incident |
+| The host kills an adapter's child | The wrapper uses the BPF programs that init has for a store. It ends the whole program at once, so that the kill can't excuse a later exit at a damaged reply |
+| A role was placed on a dead machine again | If no suspect machine answered within 500 ms, the best-ranked one got the role, and a machine that has just lost its roles ranks well. Now the first to answer within 5 s gets it, or else the controller's own |
+
+## The checker's memory
+
+In a run of the nightly plan at 2,100 op/s, one checker of two grew from 83 to 113 MiB of anonymous memory between operations 1.9 million and 5.6 million. The Zipf law gives that checker about 310,000 keys
+that were first used in that time, so the growth is about 100 bytes a new key. A key's state is 64 bytes, and its last revision and any failed write come on top. We took no heap profile.
+
+That part ends with the key space, at 2.5 million keys a checker. Two parts do grow with time: a write of unknown outcome stays pending, since it may still be read, and the counts by tick take 31 MB a night.
+So the memory is not flat, and we left it so: it would take keys and pending writes on disk. `analysis/tests/night_memory.rs` holds a whole night under 3 GiB.
+
 ## Not done
 
 - A run that loses both controllers while no command follows it is not sealed, and stays `incomplete`.
-- A kill of an adapter program's child, as under a shell script that does not `exec`, still makes the run invalid.
+- Without BPF, a kill of an adapter program's child, as under a shell script that does not `exec`, still makes the run invalid. So does a SIGTERM to one.

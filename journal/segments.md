@@ -55,7 +55,6 @@ A night of ten minutes with the same number of incidents costs 36 times less, an
 
 ## What is left
 
-- An incident before a cluster's load has begun makes the run `invalid`.
 - The next segment's search begins again, with the same seed.
 - The last segment's report has charts only of its own time.
 - An earlier segment's folder is on one machine until the standby has copied it.
@@ -63,4 +62,28 @@ A night of ten minutes with the same number of incidents costs 36 times less, an
 ## A fault that outlasted its segment
 
 In the simulation's storm, a machine refused a heal while another rebooted. The nemesis gave up on the cluster without asking again, so the survivors' final reads
-ran under a delay. It now heals the survivors once more before those reads. No probe confirms that heal.
+ran under a delay. The first fix sent the heal once more, for 5 s, and ignored the answer. So an agent that still refused then kept its fault.
+
+The ordinary probes fail on a missing node, which is why none was made. The nemesis now tells its cluster to leave the lost nodes out, and repeats the fence, the heal and the probes until they
+confirm it, for as long as it waits for an outage. Otherwise the run is `invalid`.
+
+## A false start
+
+A kill while a cluster started made the run `invalid`.
+
+| Option | Assessment |
+| --- | --- |
+| Restart the node | No plan says that a store survives a kill while it founds its cluster, and a half-made disk would be held against it |
+| End a segment with no load | Every reader of segments would need a case for one with no record, no start and no keys |
+| Drop the attempt, and set the same segment up again | **Chosen.** No operation has been issued, so nothing is lost. The replacement's code does the work, at most 3 times in a row. An exit of the store's own still ends the run |
+
+## Two replicas of three
+
+A run of the nightly plan on one machine was `invalid` after its host had killed an init and a disk's daemon of one shard. A local run keeps no disk beyond its node, so both disks were lost, and the third replica
+rightly refused the final reads.
+
+| Option | Assessment |
+| --- | --- |
+| Discount that segment's time, and go on | A pass would then have keys that nobody read after their last fault. That breaks the promise that every key is checked |
+| Keep disks in local runs too, as a fleet does | Would save this night. But every FUSE disk would log its metadata, and a `kill -9` of the command would leave its images behind: 60 GiB for that plan. Not built or measured |
+| Stay `invalid`, and name the lost nodes | **Chosen.** On a fleet these two kills lose no disk |

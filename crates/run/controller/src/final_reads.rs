@@ -140,11 +140,15 @@ impl Run {
     }
 
     fn require_answers(&self, silent: &BTreeSet<NodeId>) -> Result<()> {
+        let lost = self.state().harm.map(|harm| results::journal::names(&harm.lost).join(" "));
+        let cause =
+            lost.filter(|lost| !lost.is_empty()).map(|lost| format!(", after an incident had taken {lost}"));
         ensure!(
             silent.is_empty(),
-            "{} did not answer the final reads for {:?} (tester.final_reads_timeout)",
+            "{} did not answer the final reads for {:?} (tester.final_reads_timeout){}",
             silent.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "),
-            self.run_spec.plan.tester.final_reads_timeout
+            self.run_spec.plan.tester.final_reads_timeout,
+            cause.unwrap_or_default()
         );
         Ok(())
     }

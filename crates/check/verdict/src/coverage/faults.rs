@@ -62,8 +62,11 @@ pub(super) fn only_under_wide_skew(facts: &Facts) -> Vec<String> {
     for (injection, window) in fault_windows(facts) {
         *was_tested.entry(injection.fault.kind()).or_default() |= wide.touching(window).is_empty();
     }
-    // Only a run's last segment owes every kind.
-    let untested = was_tested.into_iter().filter(|(_, was_tested)| !was_tested && facts.harm.is_none());
+    // Only a run's last segment owes every kind, and only if its plan asks for that.
+    let is_enough =
+        !facts.plan.faults.require_every_kind && was_tested.values().any(|was_tested| *was_tested);
+    let is_owed = facts.harm.is_none() && !is_enough;
+    let untested = was_tested.into_iter().filter(|(_, was_tested)| !was_tested && is_owed);
     untested
         .map(|(kind, _)| format!("the skew bound was over tester.skew_limit during every {kind}"))
         .collect()

@@ -29,6 +29,8 @@ pub enum Overlap {
     RefusedHeal(u64),
     /// A driver's machine is lost while every other agent is slow, and has just lost a role.
     LossAmongBusyMachines,
+    /// The machines of two of the three nodes are lost.
+    LostMajority,
 }
 
 impl Injector {
@@ -70,6 +72,11 @@ impl Injector {
                 let refusal = Failure::BreakAgent(faulty, Defect::RefusesHeals, Duration::from_secs(seconds));
                 let loss = Failure::Lose((faulty + 1) % NODES);
                 tokio::join!(self.clone().inflict(refusal), self.clone().inflict(loss));
+            }
+            Overlap::LostMajority => {
+                self.await_phase(Phase::Loading).await;
+                sleep(Duration::from_secs(1) + self.up_to(10)).await;
+                tokio::join!(self.clone().inflict(Failure::Lose(0)), self.clone().inflict(Failure::Lose(1)));
             }
             Overlap::LossAmongBusyMachines => {
                 self.await_phase(Phase::Loading).await;
@@ -135,5 +142,12 @@ fn a_role_is_not_placed_on_a_dead_machine_again_because_the_others_are_slow() {
     simulate_all(Scenario::Overlap(Overlap::LossAmongBusyMachines), few_seeds(), |outcome| {
         let is_repeated = |line: &String| line.contains("on m3 was lost") && line.contains("on m3 took over");
         passed(outcome) && !outcome.log.iter().any(is_repeated)
+    });
+}
+
+#[test]
+fn a_run_whose_survivors_cannot_be_read_is_invalid_and_names_the_lost_nodes() {
+    simulate_all(Scenario::Overlap(Overlap::LostMajority), few_seeds(), |outcome| {
+        is_invalid(outcome, "after an incident had taken n1 n2")
     });
 }
