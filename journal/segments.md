@@ -77,6 +77,8 @@ A kill while a cluster started made the run `invalid`.
 | End a segment with no load | Every reader of segments would need a case for one with no record, no start and no keys |
 | Drop the attempt, and set the same segment up again | **Chosen.** No operation has been issued, so nothing is lost. The replacement's code does the work, at most 3 times in a row. An exit of the store's own still ends the run |
 
+The first version left the nodes' saved exits in place, so each fresh node reported the old kill as its own, until the attempts ran out. Its test failed 6 runs of 8 under load.
+
 ## Two replicas of three
 
 A run of the nightly plan on one machine was `invalid` after its host had killed an init and a disk's daemon of one shard. A local run keeps no disk beyond its node, so both disks were lost, and the third replica

@@ -43,10 +43,8 @@ impl HostedRun {
 
         let mut next = HostedRun::set_up(self.config.clone(), store, claim, nodes).await?;
         let (folder, epoch) = (next.folder.clone(), next.epoch);
-        blocking(move || {
-            set_unused_record_aside(&folder, epoch).context("can't move a false start's record")
-        })
-        .await?;
+        blocking(move || set_false_start_aside(&folder, epoch).context("can't move a false start's files"))
+            .await?;
         // An order of the last segment's nemesis may still be on its way.
         drop(self.fences.pass(Command { kind: RoleKind::Nemesis, epoch: next.epoch }).await);
         next.fences = Arc::clone(&self.fences);
@@ -80,9 +78,17 @@ pub fn set_earlier_files_aside(run_folder: &Path, segment: usize) -> Result<()> 
     set_aside().with_context(|| format!("can't move the files in {} to {FOLDER}/", run_folder.display()))
 }
 
-/// A cluster that was given up before its load is no segment, so its recorders' files are still at the top.
-fn set_unused_record_aside(run_folder: &Path, epoch: Revision) -> io::Result<()> {
+/// A cluster that was given up before its load is no segment, so its recorders' files are still at the top. So are its
+/// stores' exits, which the fresh nodes would report as their own.
+fn set_false_start_aside(run_folder: &Path, epoch: Revision) -> io::Result<()> {
     let top = OwnedFd::from(std::fs::File::open(run_folder)?);
+    let logs = make_folder(&top, LOGS)?;
+    for entry in Dir::read_from(&logs)?.collect::<Result<Vec<_>, _>>()? {
+        if let Some(node) = entry.file_name().to_string_lossy().strip_suffix(".exits.jsonl") {
+            let aside = format!("{node}.exits-before-{}.jsonl", epoch.number());
+            renameat(&logs, entry.file_name(), &logs, aside)?;
+        }
+    }
     match renameat(
         &top,
         Record::FOLDER,
