@@ -129,7 +129,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [The nodes' CPU](node-cpu.md) | `sock_diag` and less polling. Traps and FUSE's wake-ups remain |
 | [The adapter libraries' CPU](adapter-libraries-speed.md) | Keep threads, and add an asyncio form with the same logic |
 | [Separate machines](real-machines.md) | More drivers and a shorter timeout, after five fixes |
-| [Trials of a fleet](fleet-trials.md) | The nightly plan on one-core machines, alone and thirty at once |
+| [Trials of a fleet](fleet-trials.md) | The nightly plan on one-core machines, alone and 24 at once |
 | [A billion operations](high-volume.md) | Larger batches in the store, and a smaller index in the recorder |
 
 ## Testing the tester
