@@ -66,6 +66,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [A tester stall between faults](recovery-windows.md) | Extend the recovery window until the store has served |
 | [A witness that omits its cause](causes.md) | Rank faults by the requests that they touched |
 | [Backups, restores and repairs](commands-inside-nodes.md) | Run them in the node, and give the model their times |
+| [Evidence for restores, latency and takeovers](earned-restores.md) | Make the load produce what a pass needs, and judge it from the record |
 | [Membership changes and other operator actions](operator-actions.md) | Treat each as a fault with a probe and a heal |
 
 ## Injecting faults

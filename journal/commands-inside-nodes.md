@@ -15,7 +15,7 @@ The verifier accepts only the restores that the journal has.
 | A network file system for `/shared` | It needs a server that no fault may reach. Copying the folder after each action needs two requests |
 | Old keys as the initial values of a run that starts from saved disks | Every model assumes empty keys. New keys and a check of a sample need no change to any checker |
 
-**Limits.** `eventual` does not check `cas`, or that two reads agree on the order of concurrent writes. Likewise, a write that a restore may lose can vanish and return, unless replicas still differ at the end.
+**Limits.** `eventual` does not check `cas`, or that two reads agree on the order of concurrent writes.
 A restore replaces every disk, so it also hides earlier damage to a single replica. Saved disks hold no links, and only registers can start from them.
 
 Disks are saved only with `tester.save_disks`, since each takes up to `tester.keep_disks`.
