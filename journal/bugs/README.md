@@ -24,6 +24,7 @@ The letter of an id names the review that found the bug.
 | [M-2](M-2-watch-reads-no-state.md) | Fixed | A store could lose acknowledged updates, answer "compacted" to every watch, and pass |
 | [Too few probes](too-few-probes.md) | Fixed | The nemesis stopped waiting before a key had had enough probes to be judged |
 | [Early loss](claim-lapses-after-an-early-loss.md) | Fixed | A run lost its machines if both controllers went silent in their first 2.5 s |
+| [Open bugs](open.md) | Open | Those that have no test yet |
 | [Hung group](hung-group-probed-by-chance.md) | Fixed | A group whose reads hung was probed only by chance |
 | [M-3](M-3-read-only-shard.md) | Fixed | A shard that stayed read-only after a heal passed in every group model |
 | [M-4](M-4-torn-transaction.md) | Fixed | A log that applied only part of a transaction with an unknown outcome could pass |
