@@ -161,6 +161,7 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
     let needs = json!({ "build": null, "abilities": ["nodes"], "disk_bytes": 1 });
     let files = json!({ "file": hash });
     let mut bodies = vec![
+        json!([[], []]),
         json!(null),
         json!(1),
         json!([0, 1]),
