@@ -10,10 +10,13 @@ use mlua::chunk::ChunkMode;
 use mlua::{FromLuaMulti, Function, HookTriggers, IntoLuaMulti, Lua, LuaOptions, StdLib, Value, VmState};
 
 const MAX_INSTRUCTIONS: u32 = 2_000_000;
-const INSTRUCTIONS_PER_HOOK: u32 = 1000;
+/// The clock is read only in the hook, and one instruction on the largest string or list takes about 0.1 s.
+const INSTRUCTIONS_PER_HOOK: u32 = 100;
 /// One instruction can copy megabytes, so there is a limit on the clock too.
 const MAX_TIME: Duration = Duration::from_secs(10);
 const MAX_MEMORY: usize = 64 << 20;
+/// No list that fits in that memory is longer.
+const MAX_ITEMS: usize = MAX_MEMORY / 16;
 /// How many ways one step may go, with `choose`.
 const MAX_OUTCOMES: usize = 1024;
 /// What Lua calls the model's file in its messages.
@@ -55,7 +58,11 @@ impl Sandbox {
         let triggers = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_HOOK);
         lua.set_hook(triggers, move |lua, _| counted.count_instructions(lua))?;
         let pick = lua.create_function(move |_, options: u32| chosen.pick(options))?;
-        let globals = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call((pick, Value::NULL))?;
+        let globals = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call((
+            pick,
+            Value::NULL,
+            MAX_ITEMS,
+        ))?;
         let source = source.strip_prefix('\u{feff}').unwrap_or(source);
         let chunk = lua.load(source).set_name(format!("={CHUNK}")).set_mode(ChunkMode::Text);
         let chunk = chunk.set_environment(globals).into_function()?;

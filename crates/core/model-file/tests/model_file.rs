@@ -85,6 +85,27 @@ fn a_model_has_no_io_clock_or_randomness_and_nothing_that_outruns_its_limits() {
 }
 
 #[test]
+fn no_function_walks_the_whole_length_of_a_table_with_holes() {
+    for (call, message) in [
+        ("table.remove(t, 1)", "`table.remove` needs a list"),
+        ("table.insert(t, 1, 0)", "`table.insert` needs a list"),
+        ("table.concat(t)", "invalid value (nil) at index 3"),
+        ("table.unpack(t)", "too many results"),
+        ("table.sort(t, function() return false end)", "more than 2 million instructions"),
+    ] {
+        let body = format!("local t = {{}} for i = 60, 0, -1 do t[1 << i] = 0 end {call} return state");
+        let error = load(&with_step(&body)).unwrap_err().to_string();
+        assert!(error.starts_with("m.lua, line 6: ") && error.contains(message), "{call}: {error}");
+    }
+}
+
+#[test]
+fn insert_and_remove_shift_a_list() {
+    let body = "table.insert(args, 4) table.insert(args, 1, table.remove(args, 2)) return state, args";
+    assert_eq!(replies(body, json!([1, 2, 3])), ["[2,1,3,4]"]);
+}
+
+#[test]
 fn a_mistake_in_the_files_table_is_named() {
     let operations = |more: &str| {
         format!("return {{ operations = {{ get = {{ read = function() return 1 end }}, {more} }} }}")
