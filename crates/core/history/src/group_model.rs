@@ -474,6 +474,14 @@ impl Counts {
     pub const LOST_WRITES: &str = "lost_writes";
     /// Reads that show the effect of some write.
     pub const READS_OF_DATA: &str = "reads_of_data";
+    /// Writes that are gone, where only a write with an unknown outcome explains that.
+    pub const EXCUSED_WRITES: &str = "excused_writes";
+
+    pub fn add_excused_writes(&mut self, number: usize) {
+        if number > 0 {
+            self.add(Counts::EXCUSED_WRITES, number as u64);
+        }
+    }
 
     pub fn add(&mut self, name: impl Into<Cow<'static, str>>, number: u64) {
         *self.0.entry(name.into()).or_default() += number;

@@ -253,6 +253,7 @@ impl<W: Write> GroupShard<W> {
             analysis.counts.add(name.to_owned(), number - self.replaced.counts.get(name));
         }
         analysis.writes.lost = self.counted.lost - self.replaced.lost;
+        analysis.writes.excused = analysis.counts.get(Counts::EXCUSED_WRITES);
         let mut others = Vec::new();
         for (key, Group { state, operations, bytes, last_final_read, .. }) in self.groups {
             let has_final_read = last_final_read.is_some();

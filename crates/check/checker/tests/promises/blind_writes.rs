@@ -39,6 +39,10 @@ fn spans<'a>(ops: &'a [Op], shown: &[Op]) -> (Vec<Span<'a>>, Vec<Span<'a>>) {
     (writes, reads)
 }
 
+fn applied_by(write: &Span, reads: &[Span]) -> i128 {
+    reads.iter().filter(|read| read.value == write.value).fold(write.hi, |hi, read| hi.min(read.hi))
+}
+
 fn nanos(length: Duration) -> i128 {
     length.as_nanos() as i128
 }
@@ -103,8 +107,9 @@ impl Store for eventual::Settings {
                 return false;
             };
             let staleness = if read.is_settled { Some(0) } else { self.max_staleness.map(nanos) };
+            let applied = applied_by(source, &reads);
             let is_missed =
-                |it: &&Span| source.hi < it.lo && staleness.is_some_and(|bound| it.hi + bound < read.lo);
+                |it: &&Span| applied < it.lo && staleness.is_some_and(|bound| it.hi + bound < read.lo);
             let missed =
                 || writes.iter().filter(is_missed).filter(|write| !is_excused(self, write, read, &reads));
             let is_too_much =
@@ -144,27 +149,38 @@ impl Store for ttl::Settings {
     fn is_legal(&self, ops: &[Op], shown: &[Op]) -> bool {
         let (mut writes, reads) = spans(ops, shown);
         for write in &mut writes {
-            write.hi = reads
-                .iter()
-                .filter(|read| read.value == write.value)
-                .fold(write.hi, |hi, read| hi.min(read.hi));
+            write.hi = applied_by(write, &reads);
         }
-        reads.iter().all(|read| {
-            let follows = |hi: i128, other: &Span| hi < other.lo && other.hi < read.lo;
-            let may_have_expired = |write: &Span| {
-                let hi = write.hi.min(write.op.latest().0);
-                write.lo + nanos(self.min_ttl()) <= read.hi && !writes.iter().any(|other| follows(hi, other))
-            };
-            let may_be_seen = |write: &Span| {
-                let mut endings = writes.iter().chain(reads.iter().filter(|read| read.value.is_none()));
-                (write.value == read.value && write.lo <= read.hi && !read.is_settled)
-                    && (self.faults_extend || read.lo <= write.hi + nanos(self.max_ttl()))
-                    && !endings.any(|other| follows(write.hi, other))
-            };
-            writes
-                .iter()
-                .any(|write| if read.value.is_none() { may_have_expired(write) } else { may_be_seen(write) })
-        })
+        let is_separated =
+            |hi: i128, read: &Span| writes.iter().any(|other| hi < other.lo && other.hi < read.lo);
+        let may_have_expired = |write: &Span, read: &Span| {
+            let is_read_later =
+                |other: &Span| other.value.is_some() && other.value == write.value && read.hi < other.lo;
+            write.lo + nanos(self.min_ttl()) <= read.hi
+                && !is_separated(write.hi.min(write.op.latest().0), read)
+                && !reads.iter().any(is_read_later)
+        };
+        let mut absences = Vec::from_iter(reads.iter().filter(|read| read.value.is_none()));
+        absences.sort_by_key(|read| read.hi);
+        let has_enough_writes = (1..1u32 << absences.len()).all(|chosen| {
+            let series =
+                Vec::from_iter((0..).zip(&absences).filter(|(at, _)| chosen >> at & 1 == 1).map(|it| *it.1));
+            let explaining =
+                writes.iter().filter(|write| series.iter().any(|read| may_have_expired(write, read)));
+            !series.windows(2).all(|pair| is_separated(pair[0].hi, pair[1]))
+                || explaining.count() >= series.len()
+        });
+        has_enough_writes
+            && reads.iter().filter(|read| read.value.is_some()).all(|read| {
+                let follows = |hi: i128, other: &Span| hi < other.lo && other.hi < read.lo;
+                let may_be_seen = |write: &Span| {
+                    let mut endings = writes.iter().chain(reads.iter().filter(|read| read.value.is_none()));
+                    (write.value == read.value && write.lo <= read.hi && !read.is_settled)
+                        && (self.faults_extend || read.lo <= write.hi + nanos(self.max_ttl()))
+                        && !endings.any(|other| follows(write.hi, other))
+                };
+                writes.iter().any(may_be_seen)
+            })
     }
 }
 

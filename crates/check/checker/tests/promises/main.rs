@@ -5,6 +5,7 @@
 mod blind_writes;
 mod large;
 mod linearizable;
+mod unknown_writes;
 
 use std::fmt::Debug;
 use std::time::Duration;

@@ -3,6 +3,7 @@
 //! Neither has an order to replay, so the rules themselves are applied: to all operations for a pass, and to the members
 //! of a witness for a violation.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::eventual::{self, Call, Reply};
@@ -15,6 +16,7 @@ use crate::typed::{BrokenRule, Rules, Typed, require};
 
 type Op<'a> = Typed<'a, Call, Reply>;
 type TtlOp<'a> = Typed<'a, ttl::Call, ttl::Reply>;
+type Writes<'a> = FxHashMap<&'a Value, (&'a history::Op, Moment)>;
 
 impl Rules<Call, Reply> for eventual::Settings {
     fn confirm_certificate(&self, ops: &[Op], _: &[u32]) -> Result<(), Rejection> {
@@ -57,6 +59,7 @@ fn require_unique(ops: &[Op]) -> Result<(), Rejection> {
 
 fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
     let writes = writes(ops)?;
+    let applied = ended_by_reads(writes.clone(), ops);
     let mut last_start = (usize::MAX, Greatest(Vec::new()));
     let mut by_end = Vec::from_iter(reads(ops));
     if !settings.restores.is_empty() {
@@ -90,7 +93,7 @@ fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule
         if let Some(staleness) = if is_settled { Some(Duration::ZERO) } else { settings.max_staleness } {
             let due = last_start.before(earlier(read.earliest(), staleness));
             let kept = settings.max_loss.map_or(due, |loss| last_start.before(earlier(due?, loss)));
-            require(kept <= value.map(|value| writes[value].1), 2, read)?;
+            require(kept <= value.map(|value| applied[value].1), 2, read)?;
         }
         if is_settled {
             let first = settled.entry(last_begun.before(Moment(read.latest().0 + 1))).or_insert(value);
@@ -101,33 +104,76 @@ fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule
 }
 
 fn expires(settings: &ttl::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
-    let mut writes = writes(ops)?;
+    let writes = ended_by_reads(writes(ops)?, ops);
+    let spans = || writes.values().map(|(write, end)| (*end, write.earliest()));
+    let absences =
+        reads(ops).filter(|(_, value)| value.is_none()).map(|(read, _)| (read.latest(), read.earliest()));
+    let (last_write, last_change) = (Greatest::of(spans()), Greatest::of(spans().chain(absences)));
+    let (mut last_read, mut expiries) = (FxHashMap::default(), BTreeMap::new());
+    for (read, value) in reads(ops) {
+        let Some(value) = value else {
+            // Of the reads that follow the same write, the first to end has the fewest explanations.
+            if let Some(since) = last_write.before(read.earliest()) {
+                let first = expiries.entry(since).or_insert(read);
+                *first = std::cmp::min_by_key(*first, read, |it| it.latest());
+            }
+            continue;
+        };
+        let (_, written) = writes[value];
+        let last = last_read.entry(value).or_insert(Moment::BEGINNING);
+        *last = read.earliest().max(*last);
+        require(last_change.before(read.earliest()) <= Some(written), 2, read)?;
+        require(settings.faults_extend || earlier(read.earliest(), settings.max_ttl()) <= written, 4, read)?;
+        require(*read.call != Call::SettledRead, 5, read)?;
+    }
+    let lives = writes.iter().map(|(value, (write, end))| {
+        let expiry = Moment(write.earliest().0 + settings.min_ttl().as_nanos() as i128);
+        (last_read.get(value).map_or(expiry, |&read| expiry.max(read)), write.latest().min(*end))
+    });
+    require_a_write_for_each(&expiries, lives.collect())
+}
+
+/// Rule 3 of `ttl`. `expiries` has reads of `null`, each by the start of the last write before it. `lives` has for each
+/// write when its value may first be gone, and by when it took effect.
+fn require_a_write_for_each(
+    expiries: &BTreeMap<Moment, &Op>,
+    mut lives: Vec<(Moment, Moment)>,
+) -> Result<(), BrokenRule> {
+    lives.sort_unstable();
+    // No two reads of a series can share one of these.
+    let prompt = Greatest::of(lives.iter().copied().filter(|(gone, applied)| applied < gone));
+    // The reads so far, each with the most by which the reads of a series that it ends outnumber their writes.
+    let mut deficits: Vec<(&Op, isize)> = Vec::new();
+    for (&since, &read) in expiries {
+        if prompt.before(Moment(read.latest().0 + 1)) >= Some(since) {
+            continue;
+        }
+        let own = Vec::from_iter(
+            lives.iter().filter(|&&(gone, applied)| gone <= read.latest() && applied >= since),
+        );
+        let carried =
+            deficits.iter().filter(|(earlier, _)| earlier.latest() < since).map(|(earlier, deficit)| {
+                deficit + own.partition_point(|(gone, _)| *gone <= earlier.latest()) as isize
+            });
+        let deficit = carried.fold(0, isize::max) + 1 - own.len() as isize;
+        require(deficit <= 0, 3, read)?;
+        deficits.push((read, deficit));
+    }
+    Ok(())
+}
+
+/// A write has taken effect by the end of any read of its value.
+fn ended_by_reads<'a>(mut writes: Writes<'a>, ops: &[Op<'a>]) -> Writes<'a> {
     for (read, value) in reads(ops) {
         if let Some((_, end)) = value.and_then(|value| writes.get_mut(value)) {
             *end = read.latest().min(*end);
         }
     }
-    let spans = || writes.values().map(|(write, end)| (*end, write.earliest()));
-    let absences =
-        reads(ops).filter(|(_, value)| value.is_none()).map(|(read, _)| (read.latest(), read.earliest()));
-    let (last_write, last_change) = (Greatest::of(spans()), Greatest::of(spans().chain(absences)));
-    let last_end =
-        Greatest::of(writes.values().map(|(write, end)| (write.earliest(), write.latest().min(*end))));
-    for (read, value) in reads(ops) {
-        let Some((_, written)) = value.map(|value| writes[value]) else {
-            let expirable = last_end.before(Moment(earlier(read.latest(), settings.min_ttl()).0 + 1));
-            require(last_write.before(read.earliest()) <= expirable, 3, read)?;
-            continue;
-        };
-        require(last_change.before(read.earliest()) <= Some(written), 2, read)?;
-        require(settings.faults_extend || earlier(read.earliest(), settings.max_ttl()) <= written, 4, read)?;
-        require(*read.call != Call::SettledRead, 5, read)?;
-    }
-    Ok(())
+    writes
 }
 
 /// By its value, each write that did not fail, and by when it must have taken effect. Applies rule 1.
-fn writes<'a>(ops: &[Op<'a>]) -> Result<FxHashMap<&'a Value, (&'a history::Op, Moment)>, BrokenRule> {
+fn writes<'a>(ops: &[Op<'a>]) -> Result<Writes<'a>, BrokenRule> {
     let entry = |op: &Op<'a>| Some((written(op)?, (op.op, op.reply.map_or(Moment::NEVER, |_| op.latest()))));
     let writes: FxHashMap<_, _> = ops.iter().filter(|op| !op.has_failed()).filter_map(entry).collect();
     for (read, value) in reads(ops) {

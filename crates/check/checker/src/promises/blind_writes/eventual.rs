@@ -52,7 +52,7 @@ impl Promise for Settings {
                 };
             }
             let suspects = register
-                .write_of(read)
+                .applied_write_of(read)
                 .into_iter()
                 .chain([first, due])
                 .flat_map(|write| [write.at, write.shown_by]);
@@ -74,6 +74,7 @@ impl Promise for Settings {
     fn measure(&self, ops: &[Typed<Self>], counts: &mut Counts) {
         let Ok(register) = register(ops) else { return };
         restores::count(self, &register, counts);
+        counts.add_excused_writes(overtaking_unknown_writes(&register));
         let mut binding = BindingWrites::new(self, &register);
         for read in binding.reads() {
             if let Some(missed) = first_missed(&register, binding.for_read(read), read) {
@@ -98,7 +99,19 @@ fn register<'a>(ops: &[Typed<'a, Settings>]) -> Result<Register<'a>, Stop> {
 
 /// The write by whose end the value that `read` saw had certainly been replaced.
 fn first_missed<'a>(register: &Register, writes: &Successors<'a>, read: &Read) -> Option<Effect<'a>> {
-    writes.first_after(register.write_of(read).map_or(Moment::BEGINNING, |write| write.end))
+    writes.first_after(register.applied_write_of(read).map_or(Moment::BEGINNING, |write| write.end))
+}
+
+/// How many unknown writes were first read after a later write had been acknowledged, as if that one were lost.
+fn overtaking_unknown_writes(register: &Register) -> usize {
+    let acknowledged = Successors::of(register.writes.iter().copied());
+    let seen = register.applied.iter().filter(|write| !write.at.is_ok() && write.end < Moment::NEVER);
+    seen.filter(|write| {
+        acknowledged
+            .first_after(write.at.earliest())
+            .is_some_and(|later| later.end < write.shown_by.earliest())
+    })
+    .count()
 }
 
 /// Settled reads that the same writes had begun before must see the same value.

@@ -4,6 +4,7 @@
 //! itself, against the first operation to end among those that followed its value's write. The certificate is empty.
 
 mod eventual;
+mod expiries;
 mod restores;
 mod ttl;
 
@@ -35,6 +36,8 @@ struct Read<'a> {
 struct Register<'a> {
     /// Those that did not fail. One that need not have taken effect never ends.
     writes: Vec<Effect<'a>>,
+    /// The same writes, each ended by the first read of its value, if that is before its own end.
+    applied: Vec<Effect<'a>>,
     reads: Vec<Read<'a>>,
 }
 
@@ -62,17 +65,26 @@ impl<'a> Register<'a> {
                 _ => {}
             }
         }
+        let mut applied = writes.clone();
         for read in &mut reads {
             let Some(value) = read.value else { continue };
             let (write, index) = by_value.get(value).copied().unzip();
             source_of(value, write, read.at)?;
             read.write = index;
+            if let Some(write) = index.map(|index| &mut applied[index]).filter(|it| read.at.latest() < it.end)
+            {
+                (write.shown_by, write.end) = (read.at, read.at.latest());
+            }
         }
-        Ok(Register { writes, reads })
+        Ok(Register { writes, applied, reads })
     }
 
     fn write_of(&self, read: &Read) -> Option<Effect<'a>> {
         read.write.map(|index| self.writes[index])
+    }
+
+    fn applied_write_of(&self, read: &Read) -> Option<Effect<'a>> {
+        read.write.map(|index| self.applied[index])
     }
 }
 
