@@ -143,6 +143,9 @@ impl Plan {
                 let log::Settings { retention, jumps_span_retention, clock_jumps, .. } = used;
                 log::Settings { retention, jumps_span_retention, clock_jumps, ..planned }.into()
             }
+            (Some(GroupModel::Bank(planned)), Some(GroupModel::Bank(used))) if used.opens_at_zero => {
+                history::bank::Settings { opens_at_zero: true, ..planned }.into()
+            }
             _ => self.workload.model,
         }
     }

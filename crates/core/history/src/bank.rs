@@ -21,6 +21,9 @@ pub struct Settings {
     pub overdrafts: bool,
     /// After this many transfers, a new bank takes the place of one.
     pub writes_per_key: u32,
+    /// Whether every account begins at 0. If not, the opening balances may be any. A run sets this itself.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub opens_at_zero: bool,
 }
 
 pub type Account = i64;
@@ -42,7 +45,7 @@ pub enum Reply {
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { accounts: 8, max_amount: 100, overdrafts: true, writes_per_key: 512 }
+        Settings { accounts: 8, max_amount: 100, overdrafts: true, writes_per_key: 512, opens_at_zero: false }
     }
 }
 

@@ -21,6 +21,9 @@ impl Plan {
             let (restores_unknown, restores) = (self.store.has_restore(), Default::default());
             return history::eventual::Settings { restores_unknown, restores, ..settings }.into();
         }
+        if let Some(GroupModel::Bank(settings)) = self.workload.model.group() {
+            return history::bank::Settings { opens_at_zero: true, ..settings }.into();
+        }
         let Some((settings, retention)) = self.log_with_retention() else { return self.workload.model };
         let left = retention.checked_sub(self.span_of_jumps()).filter(|left| !left.is_zero());
         let retention = Some(self.least_true_time(left.unwrap_or(retention)));

@@ -338,6 +338,13 @@ fn a_clock_may_jump_by_more_than_a_logs_retention() {
 }
 
 #[test]
+fn a_runs_bank_opens_at_zero() {
+    let text = "store = { nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }\nworkload.model = 'bank'";
+    let plan = Plan::parse(text, Path::new("plan.toml"), &vars(&[])).unwrap();
+    assert!(matches!(plan.checked_model().group(), Some(history::GroupModel::Bank(it)) if it.opens_at_zero));
+}
+
+#[test]
 fn a_logs_retention_is_checked_for_as_long_as_the_clock_faults_leave_it() {
     let checked = |faults: &str| {
         let text = format!(

@@ -128,15 +128,21 @@ impl Store for bank::Settings {
     }
 
     fn is_legal(&self, ops: &[Op], shown: &[Op]) -> bool {
-        has_order::<Self, _>(ops, shown, None, &|known: &mut Option<[i64; 8]>, call, reply| {
-            known.iter_mut().for_each(|known| drop(self.apply(known, call, 0)));
-            let Some(bank::Reply::Balances(balances)) = reply else { return true };
-            let by_account = BTreeMap::from_iter(balances.iter().copied());
-            let seen = std::array::from_fn(|account| by_account.get(&(account as i64)).copied().unwrap_or(0));
-            by_account.len() == balances.len()
-                && (self.overdrafts || seen.iter().all(|&balance| balance >= 0))
-                && *known.get_or_insert(seen) == seen
-        })
+        has_order::<Self, _>(
+            ops,
+            shown,
+            self.opens_at_zero.then_some([0; 8]),
+            &|known: &mut Option<[i64; 8]>, call, reply| {
+                known.iter_mut().for_each(|known| drop(self.apply(known, call, 0)));
+                let Some(bank::Reply::Balances(balances)) = reply else { return true };
+                let by_account = BTreeMap::from_iter(balances.iter().copied());
+                let seen =
+                    std::array::from_fn(|account| by_account.get(&(account as i64)).copied().unwrap_or(0));
+                by_account.len() == balances.len()
+                    && (self.overdrafts || seen.iter().all(|&balance| balance >= 0))
+                    && *known.get_or_insert(seen) == seen
+            },
+        )
     }
 }
 
@@ -231,8 +237,14 @@ fn counters_agree_with_brute_force() {
 
 #[test]
 fn banks_agree_with_brute_force() {
-    for overdrafts in [true, false] {
-        compare(bank::Settings { accounts: 3, max_amount: 3, overdrafts, ..Default::default() });
+    for (overdrafts, opens_at_zero) in [(true, true), (true, false), (false, false)] {
+        compare(bank::Settings {
+            accounts: 3,
+            max_amount: 3,
+            overdrafts,
+            opens_at_zero,
+            ..Default::default()
+        });
     }
 }
 

@@ -46,12 +46,10 @@ impl Rules<counter::Call, counter::Reply> for counter::Settings {
     }
 
     fn confirm_witness(&self, ops: &[CounterOp], witness: &[CounterOp]) -> Result<(), Rejection> {
-        let (start, shows) = (Moment::BEGINNING, Some(Sums::new()));
-        let zero = Step { start, end: start, is_required: true, adds: Sums::new(), shows };
         let step = |op: &CounterOp| {
             Step::of(op, [(0, amount(op))].into(), count(op).map(|count| [(0, count)].into()))
         };
-        refute(&Vec::from_iter([zero].into_iter().chain(bound_by(ops, witness).iter().map(step))))
+        refute(&Vec::from_iter([Step::zero()].into_iter().chain(bound_by(ops, witness).iter().map(step))))
     }
 }
 
@@ -65,8 +63,8 @@ fn count(op: &CounterOp) -> Option<i128> {
 
 impl Rules<bank::Call, bank::Reply> for bank::Settings {
     fn confirm_certificate(&self, ops: &[BankOp], certificate: &[u32]) -> Result<(), Rejection> {
-        // The first read gives the balances.
-        let mut state: Option<Sums> = None;
+        // Unless they are known, the first read gives the balances.
+        let mut state = self.opens_at_zero.then(Sums::new);
         for op in in_time(ops, certificate)? {
             state.iter_mut().for_each(|state| transfer(op, state));
             let differs = |seen: Sums| *state.get_or_insert_with(|| seen.clone()) != seen;
@@ -78,8 +76,8 @@ impl Rules<bank::Call, bank::Reply> for bank::Settings {
     }
 
     fn confirm_witness(&self, ops: &[BankOp], witness: &[BankOp]) -> Result<(), Rejection> {
-        let totals: BTreeSet<i128> =
-            witness.iter().filter_map(balances).map(|seen| seen.values().sum()).collect();
+        let totals = witness.iter().filter_map(balances).map(|seen| seen.values().sum());
+        let totals: BTreeSet<i128> = totals.chain(self.opens_at_zero.then_some(0)).collect();
         if totals.len() > 1 || witness.iter().any(|op| is_impossible(self, op)) {
             return Ok(());
         }
@@ -88,7 +86,12 @@ impl Rules<bank::Call, bank::Reply> for bank::Settings {
             transfer(op, &mut adds);
             Step::of(op, adds, balances(op))
         };
-        refute(&Vec::from_iter(bound_by(ops, witness).iter().map(step)))
+        let reads = ops.iter().filter(|op| *op.call == bank::Call::Read && op.reply.is_some());
+        let first_read = reads.min_by_key(|read| (read.latest(), read.id)).map(|read| read.id);
+        let is_opened = self.opens_at_zero && witness.iter().any(|op| Some(op.id) == first_read);
+        refute(&Vec::from_iter(
+            is_opened.then(Step::zero).into_iter().chain(bound_by(ops, witness).iter().map(step)),
+        ))
     }
 }
 
@@ -118,6 +121,12 @@ fn is_impossible(settings: &bank::Settings, op: &BankOp) -> bool {
 }
 
 impl Step {
+    /// An observation of 0 in every account, before all others.
+    fn zero() -> Step {
+        let (start, shows) = (Moment::BEGINNING, Some(Sums::new()));
+        Step { start, end: start, is_required: true, adds: Sums::new(), shows }
+    }
+
     fn of<C, R>(op: &Typed<C, R>, adds: Sums, shows: Option<Sums>) -> Step {
         Step { start: op.earliest(), end: op.latest(), is_required: op.reply.is_some(), adds, shows }
     }

@@ -87,7 +87,8 @@ impl<'a> Excess<'_, 'a> {
 
     pub fn explain(&self, subject: &str) -> String {
         let own = self.later.added_to(self.column);
-        let since = self.earlier.map_or("It began as 0".to_owned(), |earlier| {
+        let earlier = self.earlier.filter(|step| step.end > Moment::BEGINNING);
+        let since = earlier.map_or("It began as 0".to_owned(), |earlier| {
             let seen = sum_before(earlier, self.column) + earlier.added_to(self.column);
             format!("Earlier, {} saw {seen}", earlier.at)
         });

@@ -95,11 +95,28 @@ impl Promise for bank::Settings {
             }
             _ => Step::of(op, NO_CHANGE, None),
         });
-        Sums::new(steps.collect(), columns.len().max(1), false).judge(effort, budget, |excess| {
+        let opening = opening(self, ops, columns.len().max(1));
+        let openings = usize::from(opening.is_some());
+        let sums = Sums::new(opening.into_iter().chain(steps).collect(), columns.len().max(1), false);
+        let order = sums.judge(effort, budget, |excess| {
             let account = columns.keys().nth(excess.column).expect("only an account's sum can change");
             (Anomaly::WrongSum, format!("account {account}"))
-        })
+        })?;
+        Ok(order.into_iter().skip(openings).collect())
     }
+}
+
+/// The opening balances, as an observation before every other. It binds a witness only together with the bank's first
+/// read, since reaching any later read from 0 is a subset sum over hundreds of transfers that the witness leaves open.
+fn opening<'a>(
+    settings: &bank::Settings,
+    ops: &[Typed<'a, bank::Settings>],
+    width: usize,
+) -> Option<Step<'a>> {
+    let reads = ops.iter().filter(|op| *op.call == bank::Call::Read && op.is_ok());
+    let first = reads.min_by_key(|read| (read.latest(), read.id)).filter(|_| settings.opens_at_zero)?;
+    let step = Step::of(first, NO_CHANGE, Some(vec![0; width]))?;
+    Some(Step { start: Moment::BEGINNING, end: Moment::BEGINNING, ..step })
 }
 
 /// The rules that need no transfer. `first_total` is the first read, with its total.
@@ -124,6 +141,12 @@ fn judge_balances<'a>(
         );
     }
     let total = balances.iter().map(|&(_, balance)| i128::from(balance)).sum();
+    if settings.opens_at_zero && total != 0 {
+        let explanation = format!(
+            "{read} saw a total of {total}. Every account began at 0, and no transfer changes the total."
+        );
+        return flaw(Anomaly::WrongTotal, &[read], explanation);
+    }
     let (first, expected) = *first_total.get_or_insert((read, total));
     if total == expected {
         return Ok(());
