@@ -74,7 +74,7 @@ fn a_file_that_breaks_the_format_is_malformed() {
     assert_eq!(exit_codes(&WRITE_SKEW.replace("[:r 2 []]", "[:r 5 []]")), [2; 3]);
     assert_eq!(exit_codes(&WRITE_SKEW.replace("[:append 2 1]", "[:w 2 1]")), [2; 3]);
     let register =
-        "{:process 0, :type :invoke, :f :write, :value 7}\n{:process 0, :type :ok, :f :write, :value 7}";
+        "{:process 0, :type :invoke, :f :read, :value nil}\n{:process 0, :type :ok, :f :read, :value nil}";
     assert_eq!(exit_codes(register), [0, 2, 2]);
 }
 

@@ -142,7 +142,7 @@ fn each_syntax_gives_the_same_witness_with_its_own_lines() {
 fn a_jepsen_runs_folder_is_checked_and_the_summary_gives_lines() {
     let folder = tempfile::tempdir().unwrap();
     assert!(finding(&result_at(folder.path(), &[])).contains("nor a folder with a history.edn"));
-    fs::write(folder.path().join("history.txt"), "0\t:invoke\t:write\t1\n0\t:ok\t:write\t1\n").unwrap();
+    fs::write(folder.path().join("history.txt"), "0\t:invoke\t:read\tnil\n0\t:ok\t:read\tnil\n").unwrap();
     assert_eq!(finding(&result_at(folder.path(), &[])), "pass");
     fs::write(folder.path().join("history.edn"), in_turn(&["write; 1", "read; nil :index 2; 9"])).unwrap();
     let summary = String::from_utf8(faultline("check", folder.path(), &[]).stdout).unwrap();
@@ -290,6 +290,46 @@ fn kafkas_polls_are_checked_against_its_sends() {
     expect(&history(&[assign, all, "[[4 2]]"]), &[], "reordered");
 }
 
+#[test]
+fn a_file_whose_writes_were_never_read_is_no_pass() {
+    for (write, read, seen) in [
+        ("add; 1", "read; nil", "#{1}"),
+        ("add; 1", "read; nil", "1"),
+        ("write; 1", "read; nil", "1"),
+        ("append; 1", "read; nil", "[1]"),
+        ("transfer; {:from 0, :to 1, :amount 2}", "read; nil", "{0 3, 1 2}"),
+        ("txn; [[:append 1 1] [:append 2 1]]", "txn; [[:r 1 nil]]", "[[:r 1 [1]]]"),
+    ] {
+        expect(&in_turn(&[write, &format!("{read}; {seen}")]), &[], "pass");
+        expect(&in_turn(&[write]), &[], "invalid");
+        expect(&(in_turn(&[write]) + &in_turn(&[read]).replace(":ok", ":fail")), &[], "invalid");
+    }
+    expect(&in_turn(&["read; nil; #{}", "add; 1"]), LINEARIZABLE, "invalid");
+    let one_key_read = in_turn(&["add; [7 1]", "add; [8 2]", "read; [7 nil]; [7 #{1}]"]);
+    expect(&(one_key_read + &in_turn(&["read; [8 nil]"]).replace(":ok", ":info")), &[], "invalid");
+}
+
+#[test]
+fn a_counters_earlier_reads_do_not_count_if_its_final_reads_go_unanswered() {
+    let load = in_turn(&["add; 6", "read; nil; 0", "read; nil; 6"]);
+    for read in ["read; nil :final? true", "final-read; nil"] {
+        for kind in [":info", ":fail"] {
+            expect(&(load.clone() + &in_turn(&[read]).replace(":ok", kind)), &[], "invalid");
+        }
+    }
+}
+
+#[test]
+fn a_table_that_may_be_cut_within_its_last_value_is_incomplete() {
+    let table = |value: &str, seen: &str| {
+        format!("0 :invoke :write {value}\n0 :ok :write {value}\n1 :invoke :read nil\n1 :ok :read {seen}")
+    };
+    expect(&table("358", "358\n"), &[], "pass");
+    expect(&table("358", "35"), &[], "incomplete");
+    expect(&table("\"a\"", "\"a\""), &[], "pass");
+    expect(&table("358", "358\n1 :invoke :read nil"), &[], "pass");
+}
+
 mod etcd {
     use super::*;
 
@@ -344,6 +384,81 @@ mod etcd {
         let [a, b] =
             [(0, "a", 3), (20, "b", 2)].map(|(time, key, at)| txn(time, json!(null), &[put(key, "1")], at));
         expect(&file(&[&a, &b]), &[], "unknown");
+    }
+
+    fn puts_in_turn() -> [Value; 3] {
+        [("a", "1", 2), ("b", "2", 3), ("a", "3", 4)]
+            .map(|(key, value, at)| txn(100 * at, json!(null), &[put(key, value)], at))
+    }
+
+    #[test]
+    fn a_read_of_a_revision_that_the_store_had_not_reached_is_a_violation() {
+        for (time, asked, reached, expected) in [
+            (500, 4, 4, "pass"),
+            (395, 4, 4, "pass"),
+            (350, 4, 4, "future-read"),
+            (500, 9, 4, "corrupt-value"),
+        ] {
+            let mut read = range(time, &[("a", "3", 4), ("b", "2", 3)], reached);
+            read["Input"]["Range"]["Revision"] = json!(asked);
+            expect(&(file(&puts_in_turn().each_ref()) + &file(&[&read])), &[], expected);
+        }
+    }
+
+    #[test]
+    fn a_range_returns_only_what_it_asked_for() {
+        let (a, b) = (("a", "3", 4), ("b", "2", 3));
+        for (end, limit, found, expected) in [
+            ("c", 2, &[a, b][..], "pass"),
+            ("\0", 0, &[a, b], "pass"),
+            ("b", 0, &[a, b], "corrupt-value"),
+            ("", 0, &[b], "corrupt-value"),
+            ("c", 1, &[a, b], "corrupt-value"),
+            ("c", 0, &[a, b, b], "corrupt-value"),
+        ] {
+            let mut read = range(500, found, 4);
+            read["Input"]["Range"] = json!({"Start": "a", "End": end, "Limit": limit});
+            expect(&(file(&puts_in_turn().each_ref()) + &file(&[&read])), &[], expected);
+        }
+    }
+
+    #[test]
+    fn a_reports_watches_are_checked() {
+        let event = |key, value, at| json!({"Type": "put-operation", "Key": key, "Value": {"Value": value}, "Revision": at});
+        let (first, second, third) = (event("a", "1", 2), event("b", "2", 3), event("a", "3", 4));
+        let after = |value| {
+            let mut event = third.clone();
+            event["PrevValue"] = json!({"Value": {"Value": value}, "ModRevision": 2});
+            event
+        };
+        let with = |events: &[&Value]| json!({"Events": events, "Time": 900});
+        let progress = |at| json!({"IsProgressNotify": true, "Revision": at, "Time": 900});
+        for (prefix, from, responses, verdict) in [
+            ("", 1, vec![progress(1), with(&[&first]), with(&[&second, &after("1")]), progress(4)], "pass"),
+            ("", 0, vec![with(&[&second]), json!({"Error": "compacted"})], "pass"),
+            ("a", 2, vec![with(&[&first, &third])], "pass"),
+            ("", 2, vec![with(&[&first, &third])], "violation"),
+            ("", 2, vec![with(&[&second])], "violation"),
+            ("", 0, vec![with(&[&first]), progress(3)], "violation"),
+            ("", 0, vec![with(&[&first]), with(&[&first])], "violation"),
+            ("", 2, vec![with(&[&second, &first, &third])], "violation"),
+            ("", 0, vec![progress(4), progress(3)], "violation"),
+            ("a", 2, vec![with(&[&first, &second])], "violation"),
+            ("", 0, vec![with(&[&event("a", "1", 4)])], "violation"),
+            ("", 0, vec![with(&[&after("2")])], "violation"),
+            ("", 0, vec![json!({"Events": [third], "Time": 350})], "violation"),
+        ] {
+            let report = tempfile::tempdir().unwrap();
+            let watch = json!({"Request": {"Key": prefix, "WithPrefix": true, "Revision": from}, "Responses": responses});
+            for (client, name, text) in [
+                ("client-1", "watch.json", file(&[&watch])),
+                ("client-2", "operations.json", file(&puts_in_turn().each_ref())),
+            ] {
+                fs::create_dir(report.path().join(client)).unwrap();
+                fs::write(report.path().join(client).join(name), text).unwrap();
+            }
+            assert_eq!(result_at(report.path(), &[])["verdict"], verdict, "{watch}");
+        }
     }
 
     #[test]

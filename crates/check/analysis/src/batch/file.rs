@@ -111,6 +111,7 @@ fn conclude(totals: Totals, summary: &Summary) -> Checked {
         ));
     }
     reasons.extend(summary.caveats.unchecked.iter().map(Reason::unknown));
+    reasons.extend(summary.caveats.untested.iter().map(Reason::invalid));
     let coverage = Coverage { counts: &totals.counts, during_faults: None, is_run: false };
     reasons.extend(checker::invalid_reasons(model, &coverage).into_iter().map(Reason::invalid));
 

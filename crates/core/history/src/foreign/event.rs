@@ -70,6 +70,10 @@ impl<'a> Event<'a> {
         Ok(Some(Event { process, kind, fields }))
     }
 
+    pub fn is_final(&self) -> bool {
+        self.f() == Some("final-read") || *self.fields.field("final?") == Edn::True
+    }
+
     /// The function. Some of Elle's files leave it out.
     pub fn f(&self) -> Option<&'a str> {
         self.fields.field("f").name().map(bare)

@@ -33,6 +33,9 @@ pub(super) struct Output<'a> {
     /// The sink's first error. Decoders report only what is wrong with the file.
     failure: Option<io::Error>,
     issued: FxHashMap<i64, u64>,
+    /// When the first acknowledged write began, and when the last reply that shows what the store held came.
+    first_write: Option<i64>,
+    last_observation: Option<i64>,
     pub drained: bool,
     pub last_drains: BTreeMap<String, Time>,
     pub caveats: Caveats,
@@ -45,6 +48,8 @@ impl<'a> Output<'a> {
             sink,
             failure: None,
             issued: FxHashMap::default(),
+            first_write: None,
+            last_observation: None,
             drained: false,
             last_drains: BTreeMap::new(),
             caveats: Caveats::default(),
@@ -66,12 +71,24 @@ impl<'a> Output<'a> {
         let issued = self.issued.entry(origin.process).or_default();
         let id = OpId { worker: origin.process, seq: *issued };
         *issued += 1;
+        if let Outcome::Ok { end, reply } = &outcome {
+            let start = origin.start.0;
+            match shows_state(&call, reply) || revisions != Revisions::NONE {
+                true => self.observe(*end),
+                false => self.first_write = Some(self.first_write.map_or(start, |first| first.min(start))),
+            }
+        }
         let revisions = revisions.boxed().filter(|_| matches!(outcome, Outcome::Ok { .. }));
         let op =
             Op { id, call, start: origin.start, outcome, skew: Skew(0), host: None, node: None, revisions };
         if self.failure.is_none() {
             self.failure = (self.sink)(Entry { place: origin.place, key, op: &op }).err();
         }
+    }
+
+    /// Notes a reply that showed what the store held. A decoder calls this for a read that it judges by itself.
+    pub fn observe(&mut self, end: Time) {
+        self.last_observation = self.last_observation.max(Some(end.0));
     }
 
     /// Says how the file's operations were expressed in the model's.
@@ -90,7 +107,16 @@ impl<'a> Output<'a> {
 
     pub fn finish(mut self, model: Model, gaps: Vec<String>) -> io::Result<Summary> {
         self.require_no_failure()?;
+        if self.first_write > self.last_observation {
+            let why = "no read was answered after the first write, so a lost write would go unseen";
+            self.caveats.untested = Some(why.to_owned());
+        }
         let Output { format, drained, last_drains, caveats, .. } = self;
         Ok(Summary { format, header: Header { model, hosts: None }, drained, last_drains, gaps, caveats })
     }
+}
+
+/// Whether the reply could have been another if the store had lost a write.
+fn shows_state(call: &Call, reply: &Reply) -> bool {
+    matches!(call, Call::Cas { .. }) || call.service(reply).read
 }

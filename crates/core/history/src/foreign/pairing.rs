@@ -86,6 +86,7 @@ impl<'a, R: Read> Pairing<'a, R> {
                 }
             }
         };
+        invocation.operation.is_final |= event.is_final();
         let origin = &mut invocation.operation.origin;
         (origin.end, origin.place.completion_line) = (now, Some(line));
         let completion = match event.kind {
@@ -116,7 +117,10 @@ impl<'a, R: Read> Pairing<'a, R> {
         let (key, call) = (self.key_names.of(parts.key)?, decoder.call(&parts)?);
         let place = Place { line, completion_line: None, index: event.fields.field("index").int() };
         let origin = Origin { process: event.process, place, start: now, end: now };
-        Ok(Invocation { f: event.f().map(str::to_owned), operation: Operation { origin, key, call } })
+        Ok(Invocation {
+            f: event.f().map(str::to_owned),
+            operation: Operation { origin, key, call, is_final: event.is_final() },
+        })
     }
 
     /// The parts of an `:ok`, which must be of what was invoked. It may leave out the value that was written.
@@ -126,7 +130,7 @@ impl<'a, R: Read> Pairing<'a, R> {
         invocation: &Invocation<D::Call>,
         event: Event<'e>,
     ) -> Result<Parts<'e>, String> {
-        let Operation { origin, key, call } = &invocation.operation;
+        let Operation { origin, key, call, .. } = &invocation.operation;
         let (parts, line) = (self.layout.parts(event)?, origin.place.line);
         if invocation.has_another_function(event) || self.has_another_key(&parts, key)? {
             return Err(format!(

@@ -96,7 +96,11 @@ impl<R: Read> Table<R> {
             let text = str::from_utf8(&bytes)
                 .map_err(|_| Error::at(self.line, "this is not text; save the file as UTF-8"))?;
             let row = from_process(text);
-            if let Some(entry) = row.map(|row| self.entry(row)).transpose()?.flatten() {
+            // A cut within a number or a keyword leaves another one, so only what follows a value shows that it is whole.
+            let is_closed = text.ends_with(|last: char| last.is_whitespace() || "\"])}".contains(last));
+            if let Some(entry) = row.map(|row| self.entry(row)).transpose()?.flatten()
+                && (is_closed || self.is_in_error || *entry.field("value") == Edn::Nil)
+            {
                 return Ok(Some((self.line, entry)));
             }
             let is_passed_over = text.trim().is_empty() || row.is_none() && self.is_in_error;

@@ -64,6 +64,8 @@ pub(super) struct Operation<C> {
     pub origin: Origin,
     pub key: String,
     pub call: C,
+    /// Whether the file says that the store had been given time to converge.
+    pub is_final: bool,
 }
 
 pub(super) enum Completion<'a> {

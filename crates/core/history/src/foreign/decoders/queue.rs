@@ -75,7 +75,7 @@ impl Decoder for Queues<'_> {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call }: Operation<QueueCall>,
+        Operation { origin, key, call, .. }: Operation<QueueCall>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {

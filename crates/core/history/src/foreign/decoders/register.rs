@@ -41,7 +41,7 @@ impl Decoder for Registers<'_> {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call }: Operation<Call>,
+        Operation { origin, key, call, .. }: Operation<Call>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {

@@ -46,16 +46,15 @@ where
     /// `reply` reads the value of an `:ok`.
     pub fn add(
         &mut self,
-        Operation { origin, key, call }: Operation<M::Call>,
+        Operation { origin, key, call, is_final }: Operation<M::Call>,
         completion: Completion,
         reply: impl FnOnce(&Edn) -> Result<M::Reply, String>,
         output: &mut Output,
     ) -> Result<(), String> {
         let has_failed = matches!(completion, Completion::Failed(_));
-        let mut op = Held::<M> { origin, call, reply: None, has_failed, is_final: false };
+        let mut op = Held::<M> { origin, call, reply: None, has_failed, is_final };
         if let Completion::Ok(parts) = completion {
             op.reply = Some(reply(&parts.value)?);
-            op.is_final = parts.f == "final-read" || *parts.event.fields.field("final?") == Edn::True;
         }
         match self.are_allowed {
             true => self.keys.entry(key).or_default().push(op),
@@ -82,10 +81,17 @@ where
                     reads
                 }
             };
+            if reads.is_empty() && ops.iter().any(|op| M::observes(&op.call)) {
+                output.caveats.untested.get_or_insert_with(|| {
+                    format!("no read that decides key {key} was answered, so a lost write would go unseen")
+                });
+            }
             reads.sort_unstable();
             for (index, op) in ops.into_iter().enumerate() {
                 if !M::observes(&op.call) || op.reply.is_none() || reads.binary_search(&index).is_ok() {
                     Self::pass_on(op, &key, output);
+                } else {
+                    output.observe(op.origin.end);
                 }
             }
         }

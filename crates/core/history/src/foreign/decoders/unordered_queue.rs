@@ -43,7 +43,7 @@ impl Decoder for UnorderedQueues {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call }: Operation<QueueCall>,
+        Operation { origin, key, call, .. }: Operation<QueueCall>,
         completion: Completion,
         _: &mut Output,
     ) -> Result<(), String> {

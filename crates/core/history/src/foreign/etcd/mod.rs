@@ -1,4 +1,4 @@
-//! The `operations.json` files of etcd's robustness tests, as registers with revisions.
+//! The `operations.json` and `watch.json` files of etcd's robustness tests, as registers with revisions.
 //!
 //! A range reads every key of the file that lies in it, and a condition on a key's revision is a read of the value that
 //! had that revision. Both need the whole file, so it is held in memory. What registers can't express is left unchecked,
@@ -6,6 +6,7 @@
 
 mod order;
 mod request;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
@@ -13,6 +14,7 @@ use std::ops::Bound;
 
 use self::order::Order;
 use self::request::{Answer, Condition, Found, Request, Step};
+use self::watch::Watch;
 use super::gaps::Gaps;
 use super::output::{Origin, Output};
 use super::source::Source;
@@ -22,16 +24,22 @@ use crate::{Call, Error, Model, Outcome, Place, Reply, Revisions, Summary, Time,
 const TIMES_PER_POSITION: i64 = 1 << 16;
 
 pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<Summary, Error> {
-    let mut requests = Vec::new();
+    let (mut requests, mut watches) = (Vec::new(), Vec::new());
     while let Some((line, entry)) = source.next()? {
+        if Watch::is_one(&entry) {
+            watches.push(Watch::parse(line, &entry).map_err(|why| Error::at(line, why))?);
+            continue;
+        }
         let request = Request::parse(line, &entry).map_err(|why| Error::at(line, why))?;
         if request.steps.len() as i64 >= TIMES_PER_POSITION {
             return Err(Error::at(line, "this transaction has over 65,535 operations; split it"));
         }
         requests.push(request);
     }
+    requests.extend(watch::as_reads(&watches, &requests));
     let Order { spans, contradiction } = Order::of(&requests);
     if let Some((one, other)) = contradiction {
+        let (one, other) = (requests[one].line, requests[other].line);
         output.leave_unchecked(&format!(
             "no order of changes gives the operations on lines {one} and {other} their revisions at their times, \
              and Faultline can show that only if they share a key"
@@ -39,11 +47,18 @@ pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<
     }
     output.note(
         "Each of etcd's keys is checked as a register with revisions, and a request as an operation for each key that it \
-         uses. Where the revisions agree with real time, they give the order. Versions and counts are not checked.",
+         uses. Where the revisions agree with real time, they give the order. Each event of a watch is a read at its \
+         revision. Versions and counts are not checked.",
     );
     let mut decoder =
         Decoder { store: Store::of(&requests), is_by_revision: contradiction.is_none(), output };
-    for (request, span) in requests.iter().zip(spans) {
+    for (index, (request, span)) in requests.iter().zip(spans).enumerate() {
+        // By its time, a read of the past overlaps all that came before it, and many such make the search too slow.
+        if matches!(request.answer, Answer::Past { .. })
+            && contradiction.is_some_and(|(_, later)| later != index)
+        {
+            continue;
+        }
         decoder.request(request, span);
         decoder.output.require_no_failure()?;
     }
@@ -81,7 +96,7 @@ impl<'a> Store<'a> {
                         }
                     }
                 }
-                Step::Delete { .. } | Step::Revoke { .. } => {}
+                Step::Delete { .. } | Step::Revoke { .. } | Step::Impossible { .. } => {}
             }
         }
         store
@@ -131,10 +146,9 @@ impl<'a> Decoder<'a, '_> {
             Origin { process: request.client, place, start: Time(start), end: Time(end) }
         };
         match request.answer {
-            Answer::Past { .. } if !is_by_revision => {}
             _ if request.is_revocation() => self.unanswered(request, origin(0)),
             Answer::Refused | Answer::Missing => self.unanswered(request, origin(0)),
-            Answer::Ok { revision, .. } | Answer::Past { revision } => {
+            Answer::Ok { revision, .. } | Answer::Past { revision, .. } => {
                 self.conditions(request, origin(0));
                 // The revision is the store's after the whole request, which its earlier steps did not see.
                 let store = (request.steps.len() == 1 || !request.changes_a_key()).then_some(revision);
@@ -195,6 +209,9 @@ impl<'a> Decoder<'a, '_> {
                     self.output.leave_unchecked("a key that was read without its value is not checked");
                 }
             }
+            Step::Impossible { key, what } => {
+                add(key, Call::Read, Reply::Saw(Some(what.as_str().into())), None)
+            }
             Step::Revoke { .. } => {}
         }
     }
@@ -211,7 +228,7 @@ impl<'a> Decoder<'a, '_> {
                         self.store.leased.get(lease).into_iter().flatten().map(|key| (*key, Call::Delete)),
                     );
                 }
-                Step::Range { .. } => {}
+                Step::Range { .. } | Step::Impossible { .. } => {}
             }
         }
         let is_exact = match (&request.conditions[..], &mut calls[..]) {

@@ -9,8 +9,8 @@ use super::request::{Answer, Request};
 pub(super) struct Order {
     /// For each request, the first and the last position at which it can have taken effect.
     pub spans: Vec<(i64, i64)>,
-    /// The lines of two requests whose revisions contradict their times, or each other.
-    pub contradiction: Option<(u64, u64)>,
+    /// Two requests, by index, whose revisions contradict their times or each other.
+    pub contradiction: Option<(usize, usize)>,
 }
 
 impl Order {
@@ -21,32 +21,39 @@ impl Order {
             !request.is_revocation() && request.steps.len() + request.conditions.len() > 0
         };
         for (index, request) in requests.iter().enumerate().filter(|(_, request)| has_a_place(request)) {
-            if let Answer::Ok { revision, .. } | Answer::Past { revision } = request.answer {
+            if let Answer::Ok { revision, .. } | Answer::Past { revision, .. } = request.answer {
                 answered.push((revision, !request.changes_a_key(), request.call, index));
             }
         }
         answered.sort_unstable();
         let order: Vec<usize> = answered.into_iter().map(|(.., index)| index).collect();
-        match contradiction(order.iter().map(|&index| &requests[index])) {
+        match contradiction(requests, &order) {
             None => Order { spans: by_revision(requests, &order), contradiction: None },
             contradiction => Order { spans: by_time(requests), contradiction },
         }
     }
 }
 
-fn contradiction<'a>(order: impl Iterator<Item = &'a Request>) -> Option<(u64, u64)> {
-    let (mut last_called, mut last_write): (Option<&Request>, Option<(u64, u64)>) = (None, None);
-    for request in order {
-        let Answer::Ok { returned, revision, .. } = request.answer else { continue };
+fn contradiction(requests: &[Request], order: &[usize]) -> Option<(usize, usize)> {
+    let (mut last_called, mut last_write): (Option<usize>, Option<(u64, usize)>) = (None, None);
+    for &index in order {
+        let request = &requests[index];
+        let (Answer::Ok { returned, revision, .. } | Answer::Past { returned, revision }) = request.answer
+        else {
+            continue;
+        };
         let is_write = request.changes_a_key();
-        if let Some(earlier) = last_called.filter(|earlier| returned < earlier.call) {
-            return Some((earlier.line, request.line));
+        if let Some(earlier) = last_called.filter(|&earlier| returned < requests[earlier].call) {
+            return Some((earlier, index));
         }
-        if let Some((_, line)) = last_write.filter(|&(last, _)| is_write && last == revision) {
-            return Some((line, request.line));
+        if let Some((_, earlier)) = last_write.filter(|&(last, _)| is_write && last == revision) {
+            return Some((earlier, index));
         }
-        last_called = last_called.filter(|earlier| earlier.call > request.call).or(Some(request));
-        last_write = if is_write { Some((revision, request.line)) } else { last_write };
+        if let Answer::Ok { .. } = request.answer {
+            last_called =
+                last_called.filter(|&earlier| requests[earlier].call > request.call).or(Some(index));
+        }
+        last_write = if is_write { Some((revision, index)) } else { last_write };
     }
     None
 }
@@ -57,7 +64,7 @@ fn by_revision(requests: &[Request], order: &[usize]) -> Vec<(i64, i64)> {
     let mut returns: Vec<(i64, i64)> = Vec::new();
     for (position, &index) in (1..).zip(order) {
         spans[index] = Some((position, position));
-        if let Answer::Ok { returned, .. } = requests[index].answer {
+        if let Answer::Ok { returned, .. } | Answer::Past { returned, .. } = requests[index].answer {
             returns.push((returned, position));
         }
     }
@@ -76,6 +83,7 @@ fn by_revision(requests: &[Request], order: &[usize]) -> Vec<(i64, i64)> {
 fn by_time(requests: &[Request]) -> Vec<(i64, i64)> {
     let span = |request: &Request| match request.answer {
         Answer::Ok { returned, .. } => [request.call, returned],
+        Answer::Past { returned, .. } => [i64::MIN, returned],
         _ => [request.call; 2],
     };
     let mut times: Vec<i64> = requests.iter().flat_map(span).collect();

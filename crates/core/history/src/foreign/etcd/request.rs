@@ -21,8 +21,9 @@ pub(super) enum Answer {
         revision: u64,
         conditions_held: bool,
     },
-    /// A read of an earlier revision, which real time does not constrain.
+    /// A read of an earlier revision, which the store must have reached by when the read returned.
     Past {
+        returned: i64,
         revision: u64,
     },
     Refused,
@@ -54,6 +55,11 @@ pub(super) enum Step {
     },
     Revoke {
         lease: i64,
+    },
+    /// A reply about `key` that no state of the store gives. It is checked as a read of `what`, which nobody wrote.
+    Impossible {
+        key: String,
+        what: String,
     },
 }
 
@@ -90,10 +96,17 @@ impl Request {
         let steps = match text(input, "Type")? {
             "txn" => txn_steps(txn, result("Txn")?, answer)?,
             "range" => {
-                let steps = vec![range(input.field("Range"), result("Range")?)?];
+                let mut steps = vec![range(input.field("Range"), result("Range")?)?];
                 let revision = input.field("Range").field("Revision").int().filter(|&revision| revision > 0);
-                if let (Some(revision), Answer::Ok { .. }) = (revision, answer) {
-                    answer = Answer::Past { revision: revision.cast_unsigned() };
+                if let (Some(asked), Answer::Ok { returned, revision, .. }) =
+                    (revision.map(i64::cast_unsigned), answer)
+                {
+                    answer = Answer::Past { returned, revision: asked };
+                    if revision < asked {
+                        let what = format!("revision {asked} of a store that was at revision {revision}");
+                        steps =
+                            vec![Step::Impossible { key: text(input.field("Range"), "Start")?.into(), what }];
+                    }
                 }
                 steps
             }
@@ -162,8 +175,27 @@ fn range(options: &Edn, result: &Edn) -> Result<Step, String> {
     let found: Vec<Found> = found.collect::<Result<_, String>>()?;
     let limit = options.field("Limit").int().unwrap_or(0);
     let is_cut_short = limit > 0 && found.len() as i64 >= limit;
-    let end = options.field("End").name().unwrap_or_default().into();
-    Ok(Step::Range { start: text(options, "Start")?.into(), end, found, is_cut_short })
+    let (start, end) = (text(options, "Start")?, options.field("End").name().unwrap_or_default());
+    Ok(match excess(start, end, limit, &found) {
+        Some(what) => Step::Impossible { key: start.into(), what },
+        None => Step::Range { start: start.into(), end: end.into(), found, is_cut_short },
+    })
+}
+
+/// What a range returned beyond what it asked for.
+fn excess(start: &str, end: &str, limit: i64, found: &[Found]) -> Option<String> {
+    let is_asked = |key: &str| match end {
+        "" => key == start,
+        "\0" => start <= key,
+        _ => (start..end).contains(&key),
+    };
+    let outside = found.iter().find(|found| !is_asked(&found.key));
+    let unsorted = found.windows(2).find(|pair| pair[0].key >= pair[1].key);
+    (outside.map(|found| format!("the key {}, which it did not ask for", found.key)))
+        .or(unsorted.map(|pair| format!("the key {} after {}", pair[1].key, pair[0].key)))
+        .or((1..found.len() as i64)
+            .contains(&limit)
+            .then(|| format!("{} keys, with a limit of {limit}", found.len())))
 }
 
 fn condition(condition: &Edn) -> Result<Condition, String> {
@@ -173,7 +205,7 @@ fn condition(condition: &Edn) -> Result<Condition, String> {
 }
 
 /// The report has only the hash of a long value.
-fn value(holder: &Edn) -> Result<Value, String> {
+pub(super) fn value(holder: &Edn) -> Result<Value, String> {
     let value = holder.field("Value");
     match value.field("Hash").int() {
         Some(hash) if hash != 0 => Ok(Value::Int(hash)),
@@ -182,19 +214,19 @@ fn value(holder: &Edn) -> Result<Value, String> {
     }
 }
 
-fn list<'a>(holder: &'a Edn, name: &str) -> &'a [Edn] {
+pub(super) fn list<'a>(holder: &'a Edn, name: &str) -> &'a [Edn] {
     holder.field(name).items().unwrap_or_default()
 }
 
-fn text<'a>(holder: &'a Edn, name: &str) -> Result<&'a str, String> {
+pub(super) fn text<'a>(holder: &'a Edn, name: &str) -> Result<&'a str, String> {
     holder.field(name).name().ok_or_else(|| missing(name, "a string"))
 }
 
-fn number(holder: &Edn, name: &str) -> Result<i64, String> {
+pub(super) fn number(holder: &Edn, name: &str) -> Result<i64, String> {
     holder.field(name).int().ok_or_else(|| missing(name, "an integer"))
 }
 
-fn revision(holder: &Edn, name: &str) -> Result<u64, String> {
+pub(super) fn revision(holder: &Edn, name: &str) -> Result<u64, String> {
     number(holder, name)?.try_into().map_err(|_| missing(name, "a whole number from 0"))
 }
 
