@@ -143,7 +143,7 @@ impl Corpus {
 }
 
 fn read(folder: &Path) -> Result<Contents> {
-    let contents: Contents = match fs::read(folder.join(FILE)) {
+    let contents: Contents = match history::read_in(folder, FILE) {
         Err(error) if error.kind() == ErrorKind::NotFound => Contents::default(),
         bytes => serde_json::from_slice(&bytes?)?,
     };

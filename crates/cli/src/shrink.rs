@@ -125,7 +125,8 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
     let unreadable = |error| usage(format!("{error:#}; give the folder of a run that has ended"));
     let (facts, result) = (original.facts().map_err(unreadable)?, original.result().map_err(unreadable)?);
     let signatures = signatures(&result, request.signatures)?;
-    let plan = Plan::load(&original.plan(), &Default::default()).map_err(usage)?;
+    let text = original.plan_text().map_err(unreadable)?;
+    let plan = Plan::load_text(&text, &original.plan(), &Default::default()).map_err(usage)?;
 
     let out = request.out.map_or_else(|| request.run.join(DEFAULT_FILE), Path::to_owned);
     require_utf8(&out)?;

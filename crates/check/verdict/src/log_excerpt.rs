@@ -29,7 +29,7 @@ const OLD_LINES_END: &str = "logged over 2 s before the crash";
 /// What `node` logged up to its `failure`, since it was last started.
 pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::Result<Vec<String>> {
     let (kind, at) = (failure.kind, failure.during.until);
-    let file = File::open(logs.join(format!("{node}.log")))?;
+    let file = results::open_log(logs, node)?;
     let log_spans = LogSpan::all(logs, node).unwrap_or_default();
     let later = log_spans.iter().find(|log_span| log_span.after.0 > at.0);
     let mut end = later.map_or(file.metadata()?.len(), |log_span| log_span.bytes.start);

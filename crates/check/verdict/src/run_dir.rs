@@ -107,6 +107,10 @@ impl RunDir {
         self.folder.join(PLAN)
     }
 
+    pub fn plan_text(&self) -> Result<String> {
+        self.read_with(PLAN, |bytes| Ok(str::from_utf8(bytes)?.to_owned()))
+    }
+
     pub fn logs(&self) -> PathBuf {
         self.folder.join("logs")
     }
@@ -229,7 +233,7 @@ impl RunDir {
 
     fn read_with<T>(&self, name: &str, parse: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
         let path = self.folder.join(name);
-        let read = || parse(&fs::read(&path)?);
+        let read = || parse(&history::read_in(&self.folder, name)?);
         read().with_context(|| format!("can't read {}", path.display()))
     }
 

@@ -125,22 +125,24 @@ impl Audit {
                 self.count(op);
                 items.add(key, &Item::Op(op.clone()))
             })?;
-            return gather_evidence(&paths, |_| true, items).map(|()| source);
+            return gather_evidence(dir, &paths, |_| true, items).map(|()| source);
         }
 
         let settings = CheckSettings::load(dir)?;
         let shown = claims.violations.iter().map(|shown| shown.key.as_str().into()).collect();
         let mut orders =
-            Replay::new(settings.model).map(|start| Orders::new(start, &paths, shown)).transpose()?;
+            Replay::new(settings.model).map(|start| Orders::new(start, dir, &paths, shown)).transpose()?;
         let source = source::read_record(dir, settings, |key, op, watermark| {
             self.count(&op);
             let unreplayed =
                 if let Some(orders) = &mut orders { orders.add(key, op, watermark)? } else { Some(op) };
             Ok(unreplayed.map_or(Ok(()), |op| items.add(&key_name(key), &Item::Op(op)))?)
         })?;
-        let Some(orders) = orders else { return gather_evidence(&paths, |_| true, items).map(|()| source) };
+        let Some(orders) = orders else {
+            return gather_evidence(dir, &paths, |_| true, items).map(|()| source);
+        };
         if !orders.excluded().is_empty() {
-            gather_evidence(&paths, |key| orders.excluded().contains(key), items)?;
+            gather_evidence(dir, &paths, |key| orders.excluded().contains(key), items)?;
         }
         let rejected;
         (self.passed, rejected) = orders.finish()?;
@@ -158,7 +160,9 @@ impl Audit {
         if let Some(how) = claims.contradiction() {
             self.object(format!("result.json contradicts itself: {how}"));
         }
-        let tested = self.any_ok && (source.drained || !source.header.model.properties().redelivers);
+        let tested = self.any_ok
+            && source.caveats.untested.is_none()
+            && (source.drained || !source.header.model.properties().redelivers);
         let fits = match claims.verdict.as_str() {
             "pass" => violated == 0 && tested && source.caveats.unchecked.is_empty(),
             "violation" => violated + claims.violated_earlier > 0,
@@ -172,12 +176,13 @@ impl Audit {
 }
 
 fn gather_evidence(
+    dir: &Path,
     paths: &[PathBuf],
     is_wanted: impl Fn(&Key) -> bool,
     items: &mut Groups<Item>,
 ) -> anyhow::Result<()> {
     for path in paths {
-        for entry in Reader::open(path)? {
+        for entry in Reader::open(dir, path)? {
             let (key, evidence) = entry.with_context(|| path.display().to_string())?;
             if is_wanted(&key) {
                 items.add(&key.to_string(), &Item::Evidence(evidence))?;

@@ -1,6 +1,5 @@
 //! What a folder's `result.json` and `facts.json` say.
 
-use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::time::Duration;
@@ -57,7 +56,8 @@ struct RecordCounts {
 impl Claims {
     pub fn load(dir: &Path) -> anyhow::Result<Claims> {
         let path = dir.join("result.json");
-        let claims = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        let claims =
+            history::read_in(dir, "result.json").and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
         claims.with_context(|| path.display().to_string())
     }
 
@@ -157,7 +157,7 @@ pub fn disagreement(dir: &Path, claims: &Claims, used: CheckSettings) -> anyhow:
     let mut models = vec![("result.json", claims.run.as_ref().map(|run| run.model).or(claims.model))];
     if claims.run.is_some() || dir.join(Record::FOLDER).is_dir() {
         let path = dir.join("facts.json");
-        let rules = match fs::read(&path) {
+        let rules = match history::read_in(dir, "facts.json") {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return Ok(Some("the run has no facts.json".into()));
             }

@@ -4,7 +4,6 @@
 //! that contradicts its own run is refused.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -49,7 +48,7 @@ struct Journal {
 /// A segment that an incident ended can be part of a pass only if it `has_successor`.
 pub fn first(dir: &Path, has_successor: bool) -> Result<Option<&'static str>> {
     let path = dir.join("facts.json");
-    let facts = match fs::read(&path) {
+    let facts = match history::read_in(dir, "facts.json") {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
     };

@@ -3,7 +3,6 @@
 //! Each earlier segment is verified against its own `result.json`. What that claims is then taken out of the run's claims,
 //! which must have included it, and the rest is verified against the last segment.
 
-use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
@@ -68,7 +67,7 @@ struct Identity {
 
 /// A file that can't be read is reported elsewhere.
 fn identity(dir: &Path) -> Identity {
-    fs::read(dir.join("facts.json"))
+    history::read_in(dir, "facts.json")
         .ok()
         .and_then(|json| serde_json::from_slice(&json).ok())
         .unwrap_or_default()

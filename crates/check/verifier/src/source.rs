@@ -1,7 +1,6 @@
 //! The history that a result folder holds: a copy of the file that was checked, or a run's record.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::mpsc::sync_channel;
@@ -69,7 +68,7 @@ fn early_drains(dir: &Path) -> anyhow::Result<BTreeMap<String, Time>> {
         drained_at: BTreeMap<u64, Time>,
     }
     let path = dir.join("facts.json");
-    let Ok(json) = std::fs::read(&path) else { return Ok(BTreeMap::new()) };
+    let Ok(json) = history::read_in(dir, "facts.json") else { return Ok(BTreeMap::new()) };
     let Facts { drained_at } = serde_json::from_slice(&json).with_context(|| path.display().to_string())?;
     Ok(drained_at.into_iter().map(|(key, at)| (record::key_name(key), at)).collect())
 }
@@ -101,10 +100,12 @@ pub fn restore_times(dir: &Path, model: Model, witnesses: &mut [(&str, Vec<Op>)]
 
 /// Passes every operation of a checked file to `sink`, with its key.
 pub fn read_file(dir: &Path, mut sink: impl FnMut(&str, &Op) -> io::Result<()>) -> anyhow::Result<Source> {
-    for path in Format::ALL.map(|format| dir.join(format.file_name())) {
+    for name in Format::ALL.map(Format::file_name) {
+        let path = dir.join(name);
         if path.is_file() {
             let options = Options::load(dir)?;
-            let summary = history::read_as(File::open(&path)?, &options, |entry| sink(entry.key, entry.op));
+            let summary =
+                history::read_as(history::open_in(dir, name)?, &options, |entry| sink(entry.key, entry.op));
             let Summary { header, drained, last_drains, gaps, caveats, .. } =
                 summary.with_context(|| path.display().to_string())?;
             return Ok(Source {

@@ -25,12 +25,15 @@ pub fn open(path: &Path) -> anyhow::Result<(PathBuf, File)> {
         file
     } else if kind.is_fifo() {
         joined([Ok(file)]).context("could not save the piped input; point TMPDIR at a disk with more room")?
-    } else if let Some(history) =
-        JEPSEN_FORMATS.iter().map(|it| path.join(it.file_name())).find(|it| it.is_file())
+    } else if let Some(name) = JEPSEN_FORMATS
+        .map(Format::file_name)
+        .into_iter()
+        .find(|name| path.join(name).symlink_metadata().is_ok())
     {
-        return open(&history);
-    } else if let clients @ [_, ..] = &etcd_clients(path)[..] {
-        joined(clients.iter().map(File::open)).map_err(unreadable)?
+        return Ok((path.join(name), history::open_in(path, name).map_err(usage)?));
+    } else if let clients @ [_, ..] = &etcd_clients(path, Format::Etcd.file_name())[..] {
+        let watches = etcd_clients(path, "watch.json");
+        joined(clients.iter().chain(&watches).map(|file| history::open_in(path, file))).map_err(unreadable)?
     } else {
         let why = "the path is neither a file nor a pipe, nor a folder with a history.edn, a history.txt or a \
                    client-N/operations.json";
@@ -45,8 +48,8 @@ fn require_all_clients(path: &Path) -> anyhow::Result<()> {
     let Some(report) = path.ancestors().nth(2).filter(|_| path.ends_with(Format::Etcd.file_name())) else {
         return Ok(());
     };
-    let clients = etcd_clients(report);
-    if clients.len() > 1 && clients.contains(&path) {
+    let clients = etcd_clients(report, Format::Etcd.file_name());
+    if clients.len() > 1 && clients.iter().any(|file| report.join(file) == path) {
         let (file, report) = (path.display(), report.display());
         return Err(usage(format!(
             "{file} has only one client's operations; give the whole report, {report}"
@@ -55,14 +58,13 @@ fn require_all_clients(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The file of each client in one of etcd's reports, by name.
-fn etcd_clients(report: &Path) -> Vec<PathBuf> {
+/// Each client's file of that `name` in one of etcd's reports, as a path beneath the report.
+fn etcd_clients(report: &Path, name: &str) -> Vec<PathBuf> {
     let entries = report.read_dir().into_iter().flatten().flatten();
     let clients = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("client-"));
-    let mut files: Vec<PathBuf> =
-        clients.map(|client| client.path().join(Format::Etcd.file_name())).collect();
-    // A client that only watched has no such file. One that can't be examined must not be left out.
-    files.retain(|file| !matches!(file.try_exists(), Ok(false)));
+    let mut files: Vec<PathBuf> = clients.map(|client| Path::new(&client.file_name()).join(name)).collect();
+    // A client may have only operations, or only watches. One that can't be examined must not be left out.
+    files.retain(|file| !matches!(report.join(file).try_exists(), Ok(false)));
     files.sort();
     files
 }

@@ -50,7 +50,7 @@ pub async fn find(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Bui
         return Ok(build);
     }
     let file = Path::new(wanted).join(FILE);
-    let read = || anyhow::Ok(serde_json::from_slice::<Saved>(&std::fs::read(&file)?)?);
+    let read = || anyhow::Ok(serde_json::from_slice::<Saved>(&history::read_in(Path::new(wanted), FILE)?)?);
     let Saved { build, runs, episodes, findings } = read().map_err(|error| {
         let on_fleet =
             fleet.map(|_| format!("your team has no hunt of {plan} with `--build {wanted}`, and "));

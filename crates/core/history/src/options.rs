@@ -4,7 +4,7 @@
 
 use std::path::Path;
 use std::str::FromStr;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use serde::de::value::{Error as NameError, StrDeserializer};
 use serde::{Deserialize, Serialize};
@@ -70,7 +70,7 @@ impl Options {
     /// The options of a result folder. One from before there were any has no such file.
     pub fn load(result: &Path) -> io::Result<Options> {
         let path = result.join(evidence::FOLDER).join(Options::FILE);
-        let options = match fs::read(&path) {
+        let options = match crate::read_in(result, Path::new(evidence::FOLDER).join(Options::FILE)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Options::default()),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };

@@ -31,14 +31,19 @@ impl Plan {
         let text = std::fs::read_to_string(file).map_err(|error| {
             PlanError::at(file.display().to_string(), format!("{error}; give the path of a plan in TOML"))
         })?;
-        let mut plan = Plan::parse(&text, file, overrides)?;
+        Plan::load_text(&text, file, overrides)
+    }
+
+    /// As [`load`](Self::load), for a caller that has read the `file` itself.
+    pub fn load_text(text: &str, file: &Path, overrides: &Overrides) -> Result<Plan, PlanError> {
+        let mut plan = Plan::parse(text, file, overrides)?;
         let store = &mut plan.store;
         (store
             .ship_saved_disks(file)
             .and_then(|()| store.find_shipped(file))
             .and_then(|()| store.read_saved_keys()))
-        .map_err(|plan_error| plan_error.located(file, &text))?;
-        plan.workload.load_model(file).map_err(|plan_error| plan_error.located(file, &text))?;
+        .map_err(|plan_error| plan_error.located(file, text))?;
+        plan.workload.load_model(file).map_err(|plan_error| plan_error.located(file, text))?;
         Ok(plan)
     }
 

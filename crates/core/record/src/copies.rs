@@ -1,10 +1,11 @@
 //! A stream's files, and taking each frame from whichever of them has it intact.
 
 use std::fmt;
-use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
 use std::path::PathBuf;
+
+use history::Folder;
 
 use crate::{CHUNK_BYTES, Frame, FrameNo, Frames, MAX_FRAME_BYTES, Stream, StreamId};
 
@@ -17,10 +18,13 @@ pub struct FileName {
     pub serial: u64,
 }
 
+/// The record's folder, and a file's path beneath it.
+pub(crate) type Location = (Folder, PathBuf);
+
 /// A cursor over all the files of one stream. It is fastest when asked for rising numbers.
 pub(crate) struct Copies<'a> {
     /// Sorted by first frame.
-    files: &'a [(FileName, PathBuf)],
+    files: &'a [(FileName, Location)],
     /// For each file that has been read, the frame after its last.
     ends: Vec<Option<FrameNo>>,
     /// The last two files read, the latest first: two copies with damage take turns.
@@ -55,7 +59,7 @@ impl fmt::Display for FileName {
 }
 
 impl<'a> Copies<'a> {
-    pub fn new(files: &'a [(FileName, PathBuf)]) -> Copies<'a> {
+    pub fn new(files: &'a [(FileName, Location)]) -> Copies<'a> {
         Copies { files, ends: vec![None; files.len()], loaded: Vec::new() }
     }
 
@@ -82,12 +86,12 @@ impl<'a> Copies<'a> {
 }
 
 impl Loaded {
-    fn read((name, path): &(FileName, PathBuf)) -> Loaded {
+    fn read((name, (folder, path)): &(FileName, Location)) -> Loaded {
         let mut bytes = Vec::new();
         let limit = (CHUNK_BYTES + MAX_FRAME_BYTES) as u64;
         // A file that can't be read is one more damaged copy. What was read before the error counts,
         // and a frame that no copy yields is reported as a gap.
-        let _ = File::open(path).and_then(|file| {
+        let _ = folder.file(path).and_then(|file| {
             bytes.reserve_exact(file.metadata().map_or(0, |about| about.len().min(limit)) as usize);
             file.take(limit).read_to_end(&mut bytes)
         });

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use history::{Header, Model, Moment, OpId};
+use history::{Folder, Header, Model, Moment, OpId};
 use serde::Deserialize;
 
-use crate::copies::Copies;
+use crate::copies::{Copies, Location};
 use crate::{
     Assembler, Closure, FileName, Frame, FrameNo, Gap, Manifest, Search, Stream, Summary, SuspectClocks,
     Timed,
@@ -22,7 +22,7 @@ const BATCH_OPS: usize = 2048;
 #[derive(Debug)]
 pub struct Record {
     manifest: Result<Manifest, String>,
-    files: BTreeMap<Stream, Vec<(FileName, PathBuf)>>,
+    files: BTreeMap<Stream, Vec<(FileName, Location)>>,
 }
 
 /// The result of reading a whole record. The record is complete only if there are no `gaps`.
@@ -62,12 +62,15 @@ impl Record {
     /// Fails only if the folder can't be listed. Anything that is wrong inside it is a gap.
     pub fn open(folder: &Path) -> io::Result<Record> {
         let mut files: BTreeMap<Stream, Vec<_>> = BTreeMap::new();
+        let opened = Folder::open_part(folder)?;
         for recorder in fs::read_dir(folder)? {
+            let recorder = recorder?;
             // The manifests aren't folders, and a folder that can't be listed is a lost copy.
-            for file in fs::read_dir(recorder?.path()).into_iter().flatten().flatten() {
+            for file in fs::read_dir(recorder.path()).into_iter().flatten().flatten() {
                 let name = file.file_name().to_str().and_then(FileName::parse);
                 if let Some(name) = name.filter(|_| file.path().is_file()) {
-                    files.entry(name.stream).or_default().push((name, file.path()));
+                    let path = Path::new(&recorder.file_name()).join(file.file_name());
+                    files.entry(name.stream).or_default().push((name, (opened.clone(), path)));
                 }
             }
         }
@@ -84,7 +87,8 @@ impl Record {
             run: String,
         }
         let record = Record::open(&folder.join(Record::FOLDER))?;
-        match fs::read(folder.join("facts.json")).ok().and_then(|json| serde_json::from_slice(&json).ok()) {
+        match history::read_in(folder, "facts.json").ok().and_then(|json| serde_json::from_slice(&json).ok())
+        {
             Some(Facts { run }) => Ok(record.of_run(&run)),
             None => Ok(record),
         }
@@ -251,7 +255,7 @@ impl Record {
         Ok(search.end(Some(&sealed.closure)))
     }
 
-    fn files_of(&self, stream: Stream) -> &[(FileName, PathBuf)] {
+    fn files_of(&self, stream: Stream) -> &[(FileName, Location)] {
         self.files.get(&stream).map_or(&[], Vec::as_slice)
     }
 }

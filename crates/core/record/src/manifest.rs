@@ -105,13 +105,14 @@ impl Manifest {
 
     /// Reads whichever copy is intact.
     pub fn load(folder: &Path) -> io::Result<Manifest> {
-        let [main, spare] = COPIES.map(|name| folder.join(name));
-        Manifest::load_copy(&main).or_else(|error| Manifest::load_copy(&spare).or(Err(error)))
+        let (folder, [main, spare]) = (history::Folder::open_part(folder)?, COPIES);
+        let load = |name| Manifest::load_copy(folder.file(name)?);
+        load(main).or_else(|error| load(spare).or(Err(error)))
     }
 
-    fn load_copy(path: &Path) -> io::Result<Manifest> {
+    fn load_copy(file: File) -> io::Result<Manifest> {
         let mut text = Vec::new();
-        File::open(path)?.take(MAX_BYTES).read_to_end(&mut text)?;
+        file.take(MAX_BYTES).read_to_end(&mut text)?;
         let Envelope { format, crc32, manifest } = serde_json::from_slice(&text)?;
         if !(1..=VERSION).contains(&format) {
             return Err(io::Error::other(format!(
@@ -150,7 +151,7 @@ mod tests {
         let text = fs::read_to_string(&path).unwrap();
         let loads = [4, 5, 6].map(|format| {
             fs::write(&path, text.replace(r#""format": 5"#, &format!(r#""format": {format}"#))).unwrap();
-            Manifest::load_copy(&path).is_ok()
+            Manifest::load_copy(File::open(&path).unwrap()).is_ok()
         });
         assert_eq!(loads, [true, true, false]);
     }

@@ -22,7 +22,9 @@ pub use deviation::DeviationKind;
 pub use evidence::Evidence;
 pub use exit::{Exit, ExitStatus, IoError, OutsideSignal, StoreProcess};
 pub use harm::Harm;
-pub use node_files::{EXIT_LOG_LINE, FINAL_DISKS, LogSpan, SAVED_DISKS, exit_id, log_index, saved_disk};
+pub use node_files::{
+    EXIT_LOG_LINE, FINAL_DISKS, LogSpan, SAVED_DISKS, exit_id, log_index, open_log, saved_disk,
+};
 pub use payload::{DamagedValue, Payloads, payload_digest};
 
 pub use progress::{Counts, DriverProgress, ErrorCount, Phase, Status, Usage, Waits};

@@ -1,11 +1,10 @@
 //! The files that a run keeps for each node: its log, the index that dates the log, and a copy of its disk.
 
-use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use history::{NodeId, Time};
+use history::{Folder, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 /// Part of the line that a node's log has for each exit, after all of the store's own output.
@@ -34,9 +33,14 @@ pub struct LogSpan {
 impl LogSpan {
     /// The spans of one node's log, in order, from a run's folder of logs. They end at a line that a crash cut off.
     pub fn all(logs: &Path, node: NodeId) -> io::Result<Vec<LogSpan>> {
-        let lines = BufReader::new(File::open(log_index(logs, node))?).lines();
+        let lines = BufReader::new(Folder::open_part(logs)?.file(log_index(Path::new(""), node))?).lines();
         Ok(lines.map_while(|line| serde_json::from_str(&line.ok()?).ok()).collect())
     }
+}
+
+/// Opens a node's log, in a run's folder of logs.
+pub fn open_log(logs: &Path, node: NodeId) -> io::Result<std::fs::File> {
+    Folder::open_part(logs)?.file(format!("{node}.log"))
 }
 
 pub fn log_index(logs: &Path, node: NodeId) -> PathBuf {

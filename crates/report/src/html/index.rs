@@ -121,7 +121,7 @@ impl Entry {
         if let Err(error) = history::require_plain_files(folder) {
             return Entry::with(root, folder, Err(format!("Its result can't be read: {error}")));
         }
-        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(folder.join(verdict::RESULT_FILE))?)?);
+        let read = || anyhow::Ok(serde_json::from_slice(&history::read_in(folder, verdict::RESULT_FILE)?)?);
         let result = match holds_result(folder) {
             true => read().map_err(|error| format!("Its result can't be read: {error}")),
             false => Err("It is still under way, or it died before its verdict.".into()),
@@ -220,7 +220,8 @@ fn entries_in(root: &Path, folder: &Path) -> Result<Vec<Entry>> {
             "{} is a link, and is not read",
             folder.join(NOT_RUN).display()
         );
-        let names: Vec<String> = serde_json::from_slice(&fs::read(folder.join(NOT_RUN))?).context(NOT_RUN)?;
+        let names: Vec<String> =
+            serde_json::from_slice(&history::read_in(folder, NOT_RUN)?).context(NOT_RUN)?;
         let paths = names.iter().map(|name| folder.join(name)).filter(|path| !is_run(path));
         let why = "It has not been run, or it could not start. That counts as invalid.";
         found.extend(paths.map(|path| Entry::with(root, &path, Err(why.into()))));

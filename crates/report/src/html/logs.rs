@@ -136,7 +136,7 @@ impl Logs {
     }
 
     fn open(&self, node: NodeId) -> io::Result<File> {
-        File::open(self.folder.join(format!("{node}.log")))
+        results::open_log(&self.folder, node)
     }
 }
 

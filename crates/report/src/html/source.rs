@@ -1,6 +1,5 @@
 //! Reads a result's folder.
 
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use analysis::batch::Checked;
@@ -87,7 +86,7 @@ fn read_run(run_dir: &RunDir) -> Result<(Header, Subject)> {
 fn read_check(folder: &Path) -> Result<(Header, Subject)> {
     let unreadable = |path: &Path| format!("can't read {}", path.display());
     let path = folder.join(verdict::RESULT_FILE);
-    let read = || verdict::migration::read_result_of_file(&fs::read(&path)?);
+    let read = || verdict::migration::read_result_of_file(&history::read_in(folder, verdict::RESULT_FILE)?);
     let checked: Box<Checked> = read().with_context(|| unreadable(&path))?;
 
     let plain = Header { model: checked.model, hosts: None };
@@ -97,7 +96,7 @@ fn read_check(folder: &Path) -> Result<(Header, Subject)> {
         return Ok((plain, Subject::File(checked, format)));
     }
     let path = folder.join(Format::JsonLines.file_name());
-    let read = || anyhow::Ok(jsonl::read_header(File::open(&path)?)?);
+    let read = || anyhow::Ok(jsonl::read_header(history::open_in(folder, Format::JsonLines.file_name())?)?);
     let header = read().with_context(|| unreadable(&path))?.unwrap_or(plain);
     Ok((Header { model: checked.model, ..header }, Subject::File(checked, Format::JsonLines)))
 }

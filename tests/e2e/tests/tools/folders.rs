@@ -194,6 +194,25 @@ fn no_command_reads_through_a_link_in_a_folder_from_someone_else() {
 }
 
 #[test]
+fn no_command_reads_through_a_link_in_a_folder_that_holds_no_run() {
+    let history =
+        ["invoke", "ok"].map(|kind| format!("{{:type :{kind} :f :write :value \"CANARY\" :process 0}}\n"));
+    let user_dir = UserDir::with("private", &history.concat());
+    for (file, command) in [
+        ("history.edn", "check theirs --out out"),
+        ("history.txt", "check theirs --out out"),
+        ("client-1/operations.json", "check theirs --out out"),
+        ("result.json", "compare theirs theirs"),
+    ] {
+        for make in ["ln -s $PWD/private", "mkfifo"] {
+            user_dir.run(&format!("rm -rf theirs; mkdir -p theirs/client-1 out; {make} theirs/{file}"), 0);
+            user_dir.run(&format!("faultline {command} > said 2>&1"), 2);
+            user_dir.run(&format!("grep -q 'theirs/{file} is a link' said && ! grep -r CANARY said out"), 0);
+        }
+    }
+}
+
+#[test]
 fn an_index_shows_nothing_of_a_result_that_a_link_leads_out_to() {
     let user_dir = with_a_run();
     user_dir.run("mkdir -p home night/file; mv run home/CANARY; cp -a home/CANARY night/honest", 0);

@@ -9,7 +9,7 @@ mod pages;
 mod revisions;
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use history::evidence::{Evidence, Key, Name, Reader};
@@ -64,12 +64,17 @@ struct Progress {
 
 impl Orders {
     /// Makes the first pass over the evidence. The keys in `excluded` will not be replayed, whatever it holds.
-    pub fn new(initial: Replay, paths: &[PathBuf], excluded: FxHashSet<Key>) -> anyhow::Result<Orders> {
+    pub fn new(
+        initial: Replay,
+        dir: &Path,
+        paths: &[PathBuf],
+        excluded: FxHashSet<Key>,
+    ) -> anyhow::Result<Orders> {
         let keys = Keys { initial, progress: Pages::default(), rejected: FxHashMap::default() };
         let (files, expected, held, revisions) = Default::default();
         let mut orders = Orders { files, keys, excluded, expected, held, revisions, arrived: 0 };
         for path in paths {
-            for entry in Reader::open(path)? {
+            for entry in Reader::open(dir, path)? {
                 match entry.with_context(|| path.display().to_string())? {
                     (Key::Numbered(key), Evidence::Order(order)) => {
                         let progress = orders.keys.progress.entry(key);
@@ -80,7 +85,11 @@ impl Orders {
                     (key, _) => drop(orders.excluded.insert(key)),
                 }
             }
-            orders.files.push(OrderFile { entries: Reader::open(path)?, key: 0, order: VecDeque::new() });
+            orders.files.push(OrderFile {
+                entries: Reader::open(dir, path)?,
+                key: 0,
+                order: VecDeque::new(),
+            });
         }
         Ok(orders)
     }

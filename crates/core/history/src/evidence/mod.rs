@@ -47,7 +47,8 @@ struct Terms {
 impl Terms {
     fn load(result: &Path) -> io::Result<Terms> {
         let path = result.join(FOLDER).join(CheckSettings::FILE);
-        let terms = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        let terms = crate::read_in(result, Path::new(FOLDER).join(CheckSettings::FILE))
+            .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
         terms.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     }
 }

@@ -22,8 +22,10 @@ pub struct Reader<R = BufReader<File>> {
 }
 
 impl Reader {
-    pub fn open(path: &Path) -> io::Result<Reader> {
-        let input = BufReader::new(File::open(path)?);
+    /// Opens one of the [`files`](super::files) of `result`.
+    pub fn open(result: &Path, path: &Path) -> io::Result<Reader> {
+        let relative = path.strip_prefix(result).map_err(io::Error::other)?;
+        let input = BufReader::new(crate::open_in(result, relative)?);
         Ok(Reader { is_json_lines: has_extension(path, JSON_LINES), ..Reader::binary(input) })
     }
 }
