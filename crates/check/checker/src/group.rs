@@ -1,6 +1,6 @@
 //! What the checker needs from a group model.
 
-use history::{Counts, GroupModel, KeyHistory, Model, Op};
+use history::{Counts, GroupModel, InvalidReason, KeyHistory, Model, Op, ReasonClass};
 
 use crate::{CheckResult, Limits};
 
@@ -13,7 +13,7 @@ pub(crate) trait GroupRules {
     fn count(&self, _ops: &[Op], _counts: &mut Counts) {}
 
     /// Why a history whose groups are all legal is not a pass.
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String>;
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason>;
 
     /// If these settings let a read be stale by any amount, a sentence that says so, with what the `counts` show.
     fn allowed_staleness(&self, _counts: &Counts) -> Option<String> {
@@ -35,6 +35,15 @@ pub struct Coverage<'a> {
     pub during_faults: Option<&'a Counts>,
     /// Whether Faultline's own workload made the history.
     pub is_run: bool,
+    /// Whether the run was ended early on purpose, perhaps before its final reads.
+    pub was_stopped: bool,
+}
+
+impl Coverage<'_> {
+    /// The class of a reason that the final reads of a correct store would have removed.
+    pub(crate) fn unless_stopped(&self) -> ReasonClass {
+        if self.was_stopped { ReasonClass::Shortfall } else { ReasonClass::Suspicion }
+    }
 }
 
 /// Adds what the model counts of one whole group.
@@ -45,7 +54,7 @@ pub fn count(history: KeyHistory, counts: &mut Counts) {
 }
 
 /// Why a history of this model is `invalid`, even if all of it is legal.
-pub fn invalid_reasons(model: Model, coverage: &Coverage) -> Vec<String> {
+pub fn invalid_reasons(model: Model, coverage: &Coverage) -> Vec<InvalidReason> {
     model.group().map(|model| rules(&model).invalid_reasons(coverage)).unwrap_or_default()
 }
 

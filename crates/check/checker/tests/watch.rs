@@ -339,7 +339,7 @@ fn a_store_that_withholds_what_is_checked_earns_no_pass() {
             counts.add(name, if name == changed { 0 } else { enough });
         }
         counts.add(counted::UNDELIVERED_UPDATES, number);
-        let coverage = Coverage { counts: &counts, during_faults: None, is_run: true };
+        let coverage = Coverage { counts: &counts, during_faults: None, is_run: true, was_stopped: false };
         checker::invalid_reasons(Settings::default().into(), &coverage).len()
     };
     assert_eq!([reasons("", 5), reasons("", 6)], [0, 1]);

@@ -12,17 +12,17 @@ use plan::{Check, Plan};
 use results::event_log::{CheckEnding, CheckEvent, RunEvent, ServiceEvent};
 use results::{StoreFailure, StoreFailureKind};
 
-use crate::Facts;
 use crate::attribution::{Effect, Excuse, Timeline};
+use crate::{Facts, Reason};
 
 /// What a run's checks give against a pass.
 #[derive(Default)]
 pub(crate) struct Checks {
     pub failures: Vec<StoreFailure>,
-    /// Each makes the run invalid.
+    /// Each is a suspicion.
     pub inconclusive: Vec<String>,
-    /// Each makes the run invalid too, but follows from anything that cuts it short.
-    pub unfinished: Vec<String>,
+    /// The passes that are missing.
+    pub unfinished: Vec<Reason>,
 }
 
 type Attempt<'a> = (Interval, &'a CheckEvent);
@@ -127,17 +127,19 @@ fn lost_ending(facts: &Facts, name: &str, attempts: &[Attempt]) -> Option<String
     Some(format!("{} was lost while it ran the check {name}, and how that ended is not known", lost.source))
 }
 
-fn missing_pass(facts: &Facts, name: &str, attempts: &[Attempt]) -> Option<String> {
+/// A harmed cluster can't be checked after its load, so only the run's last segment owes that.
+fn missing_pass(facts: &Facts, name: &str, attempts: &[Attempt]) -> Option<Reason> {
     let mut passes = attempts.iter().filter(|(_, event)| event.ending == CheckEnding::PASSED);
     let when = if passes.clone().all(|(during, _)| has_episode(facts, Time(i64::MIN), during.from)) {
         "before the first fault"
-    } else if passes.all(|(during, event)| !event.is_final || has_episode(facts, during.from, Time(i64::MAX)))
+    } else if facts.harm.is_none()
+        && passes.all(|(during, event)| !event.is_final || has_episode(facts, during.from, Time(i64::MAX)))
     {
         "after the load"
     } else {
         return None;
     };
-    Some(format!("the check {name} is not known to have passed {when}"))
+    Some(Reason::shortfall(format!("the check {name} is not known to have passed {when}")))
 }
 
 fn has_episode(facts: &Facts, after: Time, before: Time) -> bool {

@@ -16,10 +16,13 @@ use serde::{Deserialize, Serialize};
 use crate::attribution::Timeline;
 use crate::migration::Version;
 use crate::segments::EarlierSegment;
-use crate::{Hosts, Violation};
+use crate::{Hosts, Reason, Violation};
 
 /// A store that stops as soon as it starts would otherwise fill a result's `unplanned`.
 const MAX_LISTED_EXITS: usize = 1000;
+
+/// The problem of a run that its user or a hunt ended early.
+pub const WAS_CANCELLED: &str = "the run was cancelled";
 
 /// Each field's first value prevents a pass, so a run that never got far enough to set it can't pass.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -126,6 +129,24 @@ impl Facts {
         let (log, log_gaps, unrecorded) =
             (other.log.clone(), other.log_gaps.clone(), other.unrecorded.clone());
         Facts { log, log_gaps, unrecorded, ..self }
+    }
+
+    /// Whether the run was ended early on purpose, by a cancellation or at its first violation. It then lacks evidence, such
+    /// as its final reads, through no fault of the store's.
+    pub(crate) fn was_stopped(&self) -> bool {
+        self.problems.first().is_some_and(|first| first == WAS_CANCELLED) || self.was_stopped_at_violation()
+    }
+
+    pub(crate) fn was_stopped_at_violation(&self) -> bool {
+        self.problems.is_empty()
+            && self.harm.is_none()
+            && self.first_violation.is_some()
+            && crate::coverage::load_cut_short(self).is_some()
+    }
+
+    /// The reason for evidence that a correct store gives in any run that is left to finish.
+    pub(crate) fn lacks(&self, why: String) -> Reason {
+        if self.was_stopped() { Reason::shortfall(why) } else { Reason::suspicion(why) }
     }
 
     /// What the run's events say of the store's processes and their hosts.

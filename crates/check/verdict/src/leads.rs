@@ -43,8 +43,9 @@ impl Lead {
     }
 }
 
-/// The result of a run at any speed, given what it would be at true speed. `tally` has the run's keys.
-pub(crate) fn at_speed(mut result: RunResult, tally: &Tally) -> RunResult {
+/// The result of a run at any speed, given what it would be at true speed. `tally` has the run's keys, and
+/// `others` are its reasons apart from those that the keys give.
+pub(crate) fn at_speed(mut result: RunResult, tally: &Tally, others: Vec<Reason>) -> RunResult {
     if !result.run.is_at_speed() {
         return result;
     }
@@ -52,7 +53,7 @@ pub(crate) fn at_speed(mut result: RunResult, tally: &Tally) -> RunResult {
     let at_speed = format!("the nodes' clocks ran {} times as fast (store.speed)", result.run.speed);
     let found =
         Vec::from_iter(result.leads.iter().take(3).map(|lead| lead.failure.signature.as_str())).join(", ");
-    let mut reasons = vec![Reason::invalid(match result.leads.len() as u64 {
+    let mut reasons = vec![Reason::shortfall(match result.leads.len() as u64 {
         0 => format!("{at_speed}, so the run can't pass. It found no lead"),
         leads => format!(
             "{at_speed}, so the run can't pass or blame the store. It found {} ({found}); run its schedule.toml with --speed 1",
@@ -61,12 +62,7 @@ pub(crate) fn at_speed(mut result: RunResult, tally: &Tally) -> RunResult {
     })];
     let mut tally = tally.clone();
     tally.withdraw_violations(&format!("its history is illegal, but {at_speed}"));
-    let of_tally = RunVerdict::reach(tally.clone(), Vec::new());
-    let still_holds = |reason: &&Reason| {
-        matches!(reason.verdict, Verdict::Incomplete | Verdict::Invalid)
-            && !of_tally.reasons().contains(reason)
-    };
-    reasons.extend(result.run_verdict.reasons().iter().filter(still_holds).cloned());
+    reasons.extend(others.into_iter().filter(|reason| reason.verdict != Verdict::StoreFailure));
 
     let at_true_speed = std::mem::replace(&mut result.run_verdict, RunVerdict::reach(tally, reasons));
     at_true_speed.notes().iter().for_each(|note| result.run_verdict.note(note));

@@ -38,7 +38,7 @@ pub use checks::failed_check;
 pub use circumstances::Circumstances;
 pub use coverage::exceeds_allowance;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
-pub use facts::{Event, Facts, Load};
+pub use facts::{Event, Facts, Load, WAS_CANCELLED};
 pub use hosts::Hosts;
 pub use incidents::too_many_incidents;
 pub use leads::Lead;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use history::{Counts, Restore, Restores, Time, count, eventual};
 use plan::FaultKind;
 
-use crate::Facts;
+use crate::{Facts, Reason};
 
 /// Restores may excuse the writes of at most this share of the load.
 const MAX_EXCUSED_SHARE: f64 = 0.75;
@@ -24,7 +24,7 @@ pub(crate) fn with_times(settings: eventual::Settings, facts: &Facts) -> eventua
 
 /// A restore also hides what other faults lost since its backup, unless a read came first. So each kind of fault, and
 /// enough of the load, must lie outside those intervals.
-pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<String> {
+pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<Reason> {
     let restores = &facts.journal.restores.finished;
     let is_excused = |at: Time| restores.iter().any(|it| (it.backup.0..=it.until.0).contains(&at.0));
     let mut is_hidden = BTreeMap::new();
@@ -41,7 +41,7 @@ pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<String> {
         let excused = excused(restores);
         format!("restores excuse the loss of {excused:.1?} of the {load:.1?} of writes; restore sooner after a backup")
     });
-    of_kinds.chain(of_load).chain(none_checked(facts, counts)).collect()
+    of_kinds.chain(of_load).chain(none_checked(facts, counts)).map(Reason::shortfall).collect()
 }
 
 /// A segment that was ended early need not have a checked restore, since the last one owes every fault of the plan.

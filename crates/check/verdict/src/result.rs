@@ -43,8 +43,7 @@ pub struct RunResult {
     pub kinds_left_out: BTreeMap<FaultKind, String>,
     #[serde(default)]
     pub coverage: Coverage,
-    /// Whether every reason against a pass is a shortfall of the tester's load, faults or clocks, such as a saturated
-    /// machine causes. None of those can hide a failure of the store.
+    /// Whether there are reasons against a pass, and each is a shortfall, such as a saturated machine causes.
     #[serde(default)]
     pub only_lacks_coverage: bool,
     /// Unplanned events that affected the store.

@@ -60,7 +60,7 @@ fn tally(limit: usize, keys: &str) -> Tally {
 
 #[test]
 fn the_most_severe_reason_is_the_verdict_and_the_headline_names_them_all() {
-    let (gap, fault) = (Reason::incomplete("a gap"), Reason::invalid("a fault"));
+    let (gap, fault) = (Reason::incomplete("a gap"), Reason::shortfall("a fault"));
     let cases = [
         ("pf", vec![], 0, "pass"),
         ("", vec![], 5, "invalid"),

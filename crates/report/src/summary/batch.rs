@@ -67,7 +67,7 @@ impl Batch {
     pub(crate) fn with_subjects<T>(&self, plan: &str, work: impl FnOnce(&[Subject]) -> T) -> T {
         let never_ran = verdict::RunVerdict::reach(
             verdict::Tally::default(),
-            vec![verdict::Reason::invalid("the batch ended before this run reached a verdict")],
+            vec![verdict::Reason::shortfall("the batch ended before this run reached a verdict")],
         );
         let ran = self.runs.iter().map(|run| Subject { variant: &run.variant, ..Subject::run(&run.result) });
         let left_out =

@@ -24,7 +24,6 @@ use tracing::warn;
 use verdict::{Analysis, CheckConfig, Facts, Questions, RunDir};
 
 use crate::Mode;
-use crate::phases::WAS_CANCELLED;
 use crate::placement::{RoleInstance, Slot};
 use crate::run::Run;
 use crate::world::blocking;
@@ -244,7 +243,7 @@ impl Run {
             None => !cancellation::close(&self.store).await?,
         };
         if is_cancelled {
-            self.note_problem(WAS_CANCELLED.into()).await?;
+            self.note_problem(verdict::WAS_CANCELLED.into()).await?;
         }
         let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts_without_events().await)? }
             .with_events_of(sealed);

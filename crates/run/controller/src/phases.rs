@@ -15,14 +15,12 @@ use results::event_log::{HealthEvent, RunEvent};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
-use verdict::Load;
+use verdict::{Load, WAS_CANCELLED};
 
 use crate::placement::Slot;
 use crate::run::Run;
 use crate::shares;
 use crate::{Mode, OnFailure};
-
-pub(crate) const WAS_CANCELLED: &str = "the run was cancelled";
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUICK_POLL_INTERVAL: Duration = Duration::from_millis(5);

@@ -13,9 +13,8 @@ use results::{Evidence, Status};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use verdict::segments::{EarlierSegment, MAX_SEGMENTS, SegmentReport, time_lost};
-use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult};
+use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult, WAS_CANCELLED};
 
-use crate::phases::WAS_CANCELLED;
 use crate::replacement::{ENDED, Replacement};
 use crate::run::{Run, shorten};
 use crate::world::blocking;

@@ -160,12 +160,12 @@ impl Run {
             let mut excuses =
                 timeline.excuses().into_iter().filter(|it| !matches!(it.scope, Scope::Involving(_)));
             let excuse = excuses.find(|it| it.covers_wait(&nodes, failure.during));
-            excuse.map(|excuse| inconclusive.push(excuse.why)).is_none()
+            excuse.map(|excuse| inconclusive.push(verdict::Reason::suspicion(excuse.why))).is_none()
         });
         journal.incidents.extend(timeline.incidents());
         let mut failures = Vec::from_iter(timeline.crashes().into_iter().chain(missed));
         failures.sort_by_key(|failure| failure.during.until.0);
-        Judged { journal, failures, unserved: inconclusive.into_iter().next() }
+        Judged { journal, failures, unserved: inconclusive.into_iter().next().map(|reason| reason.why) }
     }
 
     fn timeline(&self) -> Timeline {
@@ -207,7 +207,7 @@ impl Run {
     #[track_caller]
     fn assert_invalid(&self, journal: &Journal, words: &str) {
         let invalid_reasons = journal.invalid_reasons(&self.plan);
-        assert!(invalid_reasons.iter().any(|why| why.contains(words)), "{invalid_reasons:#?}");
+        assert!(invalid_reasons.iter().any(|reason| reason.why.contains(words)), "{invalid_reasons:#?}");
     }
 }
 
@@ -219,6 +219,12 @@ struct Judged {
     failures: Vec<results::StoreFailure>,
     /// The first doubt about availability.
     unserved: Option<String>,
+}
+
+impl Judged {
+    fn invalid_reasons(&self, plan: &Plan) -> Vec<String> {
+        self.journal.invalid_reasons(plan).into_iter().map(|reason| reason.why).collect()
+    }
 }
 
 impl std::ops::Deref for Judged {

@@ -106,14 +106,15 @@ fn conclude(totals: Totals, summary: &Summary) -> Checked {
         reasons.push(Reason::incomplete(summary.gaps.join("; ")));
     }
     if at_least_once && !summary.drained {
-        reasons.push(Reason::invalid(
+        reasons.push(Reason::shortfall(
             "the queues were not drained, so a lost value can't be told from one that waits",
         ));
     }
     reasons.extend(summary.caveats.unchecked.iter().map(Reason::unknown));
-    reasons.extend(summary.caveats.untested.iter().map(Reason::invalid));
-    let coverage = Coverage { counts: &totals.counts, during_faults: None, is_run: false };
-    reasons.extend(checker::invalid_reasons(model, &coverage).into_iter().map(Reason::invalid));
+    reasons.extend(summary.caveats.untested.iter().map(Reason::shortfall));
+    let coverage =
+        Coverage { counts: &totals.counts, during_faults: None, is_run: false, was_stopped: false };
+    reasons.extend(checker::invalid_reasons(model, &coverage).into_iter().map(Reason::from));
 
     let mut run_verdict = RunVerdict::reach(totals.tally, reasons).at_level_of(model);
     run_verdict

@@ -8,7 +8,7 @@ mod diagnosis;
 use std::collections::BTreeMap;
 
 use history::lock::{Call, Reply, Settings, Token};
-use history::{Counts, GroupModel, KeyHistory, Model, Moment, Op, Outcome};
+use history::{Counts, GroupModel, InvalidReason, KeyHistory, Model, Moment, Op, Outcome};
 
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::Diagnosis;
@@ -39,12 +39,12 @@ impl GroupRules for Settings {
         counts.add("takeovers", expired.count() as u64);
     }
 
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         let required = if coverage.is_run { &REQUIRED[..] } else { &REQUIRED[..1] };
         required
             .iter()
             .filter(|(name, _)| coverage.counts.get(name) == 0)
-            .map(|(_, why)| why.to_string())
+            .map(|(_, why)| InvalidReason::shortfall(*why))
             .collect()
     }
 }

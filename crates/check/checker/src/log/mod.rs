@@ -11,8 +11,9 @@ pub(crate) mod table;
 mod tally;
 mod transactions;
 
+use history::ReasonClass::{Shortfall, Suspicion};
 use history::log::{Settings, counts};
-use history::{Anomaly, Counts, KeyHistory, Op, count};
+use history::{Anomaly, Counts, InvalidReason, KeyHistory, Op, count};
 
 use self::messages::Messages;
 use self::operations::Log;
@@ -193,7 +194,7 @@ impl GroupRules for Settings {
         totals.add(counts::STALLED_PARTITIONS, if tally.missing == 0 { tally.stalled } else { 0 });
     }
 
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         let total = |name| coverage.counts.get(name);
         let (acknowledged, unread, consumed) =
             (total(counts::ACKNOWLEDGED), total(counts::UNREAD), total(counts::CONSUMED));
@@ -203,9 +204,10 @@ impl GroupRules for Settings {
         let has_groups = coverage.is_run && self.consumer_groups > 0;
         let has_transactions = coverage.is_run && self.transactions;
         let rules = [
-            (acknowledged == 0, "no message was acknowledged".to_owned()),
+            (acknowledged == 0, Shortfall, "no message was acknowledged".to_owned()),
             (
                 incomplete > 0,
+                coverage.unless_stopped(),
                 format!(
                     "final polls did not reach the marker at every replica for {}",
                     count(incomplete, "topic")
@@ -213,6 +215,7 @@ impl GroupRules for Settings {
             ),
             (
                 incomplete == 0 && unread * 100 > acknowledged * MAX_UNREAD_PERCENT,
+                Shortfall,
                 format!(
                     "nobody read {unread} of {all} before retention removed them, and the limit is {MAX_UNREAD_PERCENT}%"
                 ),
@@ -220,6 +223,7 @@ impl GroupRules for Settings {
             (
                 excused * 100 > acknowledged * MAX_EXCUSED_PERCENT
                     || excused > 0 && exposed * 100 > acknowledged * MAX_EXPOSED_PERCENT,
+                Suspicion,
                 format!(
                     "{excused} of {all} were gone before `retention` had passed, and clock jumps could hide the loss \
                      of {exposed}; a pass allows {MAX_EXCUSED_PERCENT}% and {MAX_EXPOSED_PERCENT}%, so make the jumps \
@@ -228,28 +232,35 @@ impl GroupRules for Settings {
             ),
             (
                 has_groups && consumed * 100 < acknowledged * LEAST_CONSUMED_PERCENT,
+                Shortfall,
                 format!(
                     "consumer groups received {consumed} of {all}, and a pass needs {LEAST_CONSUMED_PERCENT}%"
                 ),
             ),
             (
                 has_groups && stalled > 0,
+                coverage.unless_stopped(),
                 format!(
                     "after the last heal, consumer groups did not deliver the last message of {}",
                     count(stalled, "partition")
                 ),
             ),
-            (has_groups && total(counts::COMMITS) == 0, "no commit of offsets succeeded".into()),
+            (has_groups && total(counts::COMMITS) == 0, Shortfall, "no commit of offsets succeeded".into()),
             (
                 has_transactions && total(counts::COMMITTED_TRANSACTIONS) == 0,
+                Shortfall,
                 "no transaction committed".into(),
             ),
             (
                 has_transactions && total(counts::ABORTED_TRANSACTIONS) == 0,
+                Shortfall,
                 "no transaction was aborted on purpose".into(),
             ),
         ];
-        rules.into_iter().filter_map(|(is_broken, reason)| is_broken.then_some(reason)).collect()
+        rules
+            .into_iter()
+            .filter_map(|(is_broken, class, why)| is_broken.then_some(InvalidReason { class, why }))
+            .collect()
     }
 }
 

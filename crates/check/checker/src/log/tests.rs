@@ -53,11 +53,16 @@ impl Topic {
     /// The anomaly, or else the reasons that it is invalid.
     fn verdict(&self, settings: Settings) -> String {
         let history = KeyHistory { model: settings.into(), drained: true, ops: &self.0 };
-        let coverage = Coverage { counts: &self.counts(settings), during_faults: None, is_run: true };
+        let coverage = Coverage {
+            counts: &self.counts(settings),
+            during_faults: None,
+            is_run: true,
+            was_stopped: false,
+        };
         match settings.check(history, &Limits::default()) {
             CheckResult::Illegal { kind, explanation, .. } => format!("{kind}: {explanation}"),
             CheckResult::Undecided { reason } => reason,
-            CheckResult::Legal { .. } => settings.invalid_reasons(&coverage).join("; "),
+            CheckResult::Legal { .. } => history::InvalidReason::join(&settings.invalid_reasons(&coverage)),
         }
     }
 }

@@ -12,7 +12,7 @@ mod transitions;
 use std::cell::{Cell, RefCell};
 
 use history::own::{Datum, Settings};
-use history::{Anomaly, Counts, GroupModel, KeyHistory, Model, Op, Outcome};
+use history::{Anomaly, Counts, GroupModel, InvalidReason, KeyHistory, Model, Op, Outcome};
 use model_file::ModelFile;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -61,11 +61,11 @@ impl GroupRules for Settings {
         }
     }
 
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         let is_vacuous = coverage.is_run && coverage.counts.get(OBSERVED_CHANGES) == 0;
         let why = "no read ever saw a key change, so a lost write would not have shown; give the model a `read` that \
                    shows what its steps do";
-        Vec::from_iter(is_vacuous.then(|| why.to_owned()))
+        Vec::from_iter(is_vacuous.then(|| InvalidReason::shortfall(why)))
     }
 }
 

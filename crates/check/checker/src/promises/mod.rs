@@ -14,7 +14,7 @@ mod unique_ids;
 use std::fmt;
 use std::ops::Deref;
 
-use history::{Anomaly, Counts, KeyHistory, Listed, Model, Moment, Op, Outcome};
+use history::{Anomaly, Counts, InvalidReason, KeyHistory, Listed, Model, Moment, Op, Outcome};
 
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::{Diagnosis, Named};
@@ -114,8 +114,9 @@ fn lost_or_stale<M: Listed>(ops: &[Typed<M>], lacks: impl Fn(&Op, &M::Reply) -> 
 }
 
 /// Writes that nothing reads are always legal.
-fn unobserved(Coverage { counts, is_run, .. }: &Coverage) -> Option<String> {
-    (*is_run && counts.get(Counts::READS_OF_DATA) == 0).then(|| "no read returned any data".into())
+fn unobserved(Coverage { counts, is_run, .. }: &Coverage) -> Option<InvalidReason> {
+    (*is_run && counts.get(Counts::READS_OF_DATA) == 0)
+        .then(|| InvalidReason::shortfall("no read returned any data"))
 }
 
 impl<P: Promise> GroupRules for P {
@@ -137,9 +138,9 @@ impl<P: Promise> GroupRules for P {
         self.measure(&typed(ops, |_| true), counts);
     }
 
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         let shortfall = self.shortfall(coverage.counts).filter(|_| coverage.is_run);
-        unobserved(coverage).into_iter().chain(shortfall.map(str::to_owned)).collect()
+        unobserved(coverage).into_iter().chain(shortfall.map(InvalidReason::shortfall)).collect()
     }
 
     fn allowed_staleness(&self, counts: &Counts) -> Option<String> {

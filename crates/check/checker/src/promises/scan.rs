@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use history::scan::{Call, Name, Settings};
-use history::{Anomaly, Found, KeyHistory, Model, Op, Outcome, Value};
+use history::{Anomaly, Found, InvalidReason, KeyHistory, Model, Op, Outcome, Value};
 use rustc_hash::FxHashMap;
 
 use super::{Indexed, Stop, Typed, flaw, source_of, typed, unobserved};
@@ -71,7 +71,7 @@ impl GroupRules for Settings {
         undecided.unwrap_or(CheckResult::Legal { order: certificate })
     }
 
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         Vec::from_iter(unobserved(coverage))
     }
 }

@@ -4,7 +4,7 @@
 //! never shows it again, unless the level respects real time: the write can be ordered after the final read.
 
 use history::transaction::{self, Settings, Step, StepResult, Writes};
-use history::{Counts, Moment, Value};
+use history::{Counts, InvalidReason, Moment, Value};
 use rustc_hash::FxHashMap;
 
 use super::Transaction;
@@ -34,7 +34,7 @@ pub(super) fn count(settings: &Settings, transactions: &[Transaction], counts: &
     }
 }
 
-pub(super) fn invalid_reasons(settings: &Settings, coverage: &Coverage) -> Vec<String> {
+pub(super) fn invalid_reasons(settings: &Settings, coverage: &Coverage) -> Vec<InvalidReason> {
     if !coverage.is_run {
         return Vec::new();
     }
@@ -50,16 +50,17 @@ pub(super) fn invalid_reasons(settings: &Settings, coverage: &Coverage) -> Vec<S
     ];
     let absent =
         required.into_iter().filter(|&(name, is_required)| is_required && coverage.counts.get(name) == 0);
-    let mut reasons: Vec<String> = absent
+    let mut reasons: Vec<InvalidReason> = absent
         .map(|(name, _)| format!("the run had no {name}, so it did not test {}", settings.isolation))
+        .map(InvalidReason::shortfall)
         .collect();
     if let missing @ 1.. = coverage.counts.get(MISSING_WRITES) {
-        reasons.push(format!(
+        reasons.push(InvalidReason::suspicion(format!(
             "final reads did not show {}, which {} allows; to have a lost write proved, check a level that respects \
              real time",
             history::count(missing, "acknowledged write"),
             settings.isolation
-        ));
+        )));
     }
     reasons
 }

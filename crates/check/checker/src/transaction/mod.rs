@@ -21,7 +21,7 @@ mod versions;
 mod writes;
 
 use history::transaction::{Isolation, Reply, Settings, Step};
-use history::{Anomaly, Counts, KeyHistory, Moment, Op, OpId, Outcome};
+use history::{Anomaly, Counts, InvalidReason, KeyHistory, Moment, Op, OpId, Outcome};
 use rustc_hash::FxHashSet;
 
 use self::bad_read::BadRead;
@@ -93,7 +93,7 @@ impl GroupRules for Settings {
         (!self.isolation.respects_real_time()).then(|| note.to_owned())
     }
 
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         coverage::invalid_reasons(self, coverage)
     }
 }

@@ -9,8 +9,9 @@ mod updates;
 
 use std::ops::ControlFlow::{Break, Continue};
 
+use history::ReasonClass::Shortfall;
 use history::watch::{Call, Settings, counted};
-use history::{Counts, KeyHistory, Op, count};
+use history::{Counts, InvalidReason, KeyHistory, Op, count};
 use rustc_hash::FxHashMap;
 
 use self::rules::{Rules, Violation, as_poll};
@@ -63,19 +64,19 @@ impl GroupRules for Settings {
         counts.add(counted::REPLAYED_EVENTS, replayed);
     }
 
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         let lacks = |name| coverage.is_run && coverage.counts.get(name) == 0;
         let [updates, undelivered] =
             [counted::UPDATES, counted::UNDELIVERED_UPDATES].map(|name| coverage.counts.get(name));
         let reasons = [
-            (coverage.counts.get(counted::EVENTS) == 0, "no watch delivered an event".to_owned()),
+            (coverage.counts.get(counted::EVENTS) == 0, Shortfall, "no watch delivered an event".to_owned()),
             (
                 coverage.during_faults.is_some_and(|counts| counts.get(counted::EVENTS) == 0),
-                "no watch delivered an event while a fault was in force".to_owned(),
+                Shortfall, "no watch delivered an event while a fault was in force".to_owned(),
             ),
             (
                 undelivered * 100 > updates * MAX_UNDELIVERED_PERCENT,
-                format!(
+                coverage.unless_stopped(), format!(
                     "no watch delivered {undelivered} of {}, which is over {MAX_UNDELIVERED_PERCENT}%; \
                      compact less often, or add workers",
                     count(updates, "acknowledged update")
@@ -83,21 +84,24 @@ impl GroupRules for Settings {
             ),
             (
                 coverage.counts.get(counted::COMPACTED_WATCHES) > 0 && lacks(counted::READS),
-                "the store compacted its history, and no read of keys succeeded, so a lost update would go unseen; \
+                Shortfall, "the store compacted its history, and no read of keys succeeded, so a lost update would go unseen; \
                  have the adapter answer `watch-read`, or set `compact = false` and turn the store's own compaction off"
                     .to_owned(),
             ),
-            (lacks(counted::REPLAYED_EVENTS), "no watch from an old revision delivered an event".to_owned()),
+            (lacks(counted::REPLAYED_EVENTS), Shortfall, "no watch from an old revision delivered an event".to_owned()),
             (
                 self.progress && lacks(counted::PROGRESS_NOTICES),
-                "no watch received a progress notice; if the store has none, set the model's `progress = false`".to_owned(),
+                Shortfall, "no watch received a progress notice; if the store has none, set the model's `progress = false`".to_owned(),
             ),
             (
                 self.compact && lacks(counted::COMPACTIONS),
-                "no compaction succeeded; if the store has none, set the model's `compact = false`".to_owned(),
+                Shortfall, "no compaction succeeded; if the store has none, set the model's `compact = false`".to_owned(),
             ),
         ];
-        reasons.into_iter().filter_map(|(applies, reason)| applies.then_some(reason)).collect()
+        reasons
+            .into_iter()
+            .filter_map(|(applies, class, why)| applies.then_some(InvalidReason { class, why }))
+            .collect()
     }
 }
 

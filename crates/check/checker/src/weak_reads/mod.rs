@@ -10,7 +10,7 @@ mod witness;
 use std::fmt;
 
 use history::weak_reads::{Call, Reply, Settings};
-use history::{Counts, KeyHistory, Op, Outcome, Value, count};
+use history::{Counts, InvalidReason, KeyHistory, Op, Outcome, Value, count};
 
 use crate::diagnosis::Held;
 use crate::group::{Coverage, GroupRules};
@@ -36,10 +36,10 @@ impl GroupRules for Settings {
         Some(crate::staleness::describe("any amount", counts))
     }
 
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<String> {
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         let mut reasons = Vec::new();
         if coverage.is_run && coverage.counts.get(history::weak_reads::READS_OF_A_VALUE) == 0 {
-            reasons.push("no read returned a value".to_owned());
+            reasons.push(InvalidReason::shortfall("no read returned a value"));
         }
         reasons
     }

@@ -118,8 +118,8 @@ fn invalid_reasons(isolation: Isolation, groups: &[Vec<Op>]) -> String {
         ops.iter().for_each(|op| op.count(&mut counts));
         checker::count(KeyHistory { model, drained: true, ops }, &mut counts);
     }
-    let coverage = Coverage { counts: &counts, during_faults: None, is_run: true };
-    checker::invalid_reasons(model, &coverage).join("; ")
+    let coverage = Coverage { counts: &counts, during_faults: None, is_run: true, was_stopped: false };
+    history::InvalidReason::join(&checker::invalid_reasons(model, &coverage))
 }
 
 #[test]

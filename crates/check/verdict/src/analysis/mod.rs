@@ -186,9 +186,17 @@ impl Analysis {
     }
 
     /// Why the model's own rules make the run invalid.
-    pub fn model_reasons(&self, model: Model, had_faults: bool) -> Vec<String> {
+    pub fn model_reasons(
+        &self,
+        model: Model,
+        had_faults: bool,
+        was_stopped: bool,
+    ) -> Vec<history::InvalidReason> {
         let (counts, during_faults) = (&self.counts, had_faults.then_some(&self.counts_during_faults));
-        checker::invalid_reasons(model, &checker::Coverage { counts, during_faults, is_run: true })
+        checker::invalid_reasons(
+            model,
+            &checker::Coverage { counts, during_faults, is_run: true, was_stopped },
+        )
     }
 
     pub fn cover(&mut self, first: Time, last: Time) {

@@ -37,7 +37,7 @@ use self::services::Services;
 use self::silence::{Silence, What};
 pub(crate) use self::spans::Spans;
 use self::windows::{End, Owes, Window, Windows};
-use crate::{Facts, Service, ServiceAnswers, Wait};
+use crate::{Facts, Reason, Service, ServiceAnswers, Wait};
 
 const MIN_PROBES: u32 = Subject::MIN_PROBES;
 /// The keys that the load touches this soon after the store is ready are the sample of its shards.
@@ -49,7 +49,7 @@ pub struct Availability {
     /// Each is a `no-recovery` failure, unless attribution withdraws it.
     pub missed: Vec<StoreFailure>,
     /// Each makes the run invalid.
-    pub inconclusive: Vec<String>,
+    pub inconclusive: Vec<Reason>,
 }
 
 /// The intervals about which [`availability`] needs the record's answers.
@@ -69,7 +69,9 @@ pub fn availability(facts: &Facts, answers: &ServiceAnswers) -> Availability {
     if found == Availability::default() {
         let lack =
             |(index, requirement): (usize, &Requirement)| requirement.lack(facts, of_requirements.get(index));
-        found.inconclusive.extend(requirements.iter().enumerate().filter_map(lack));
+        found
+            .inconclusive
+            .extend(requirements.iter().enumerate().filter_map(lack).map(|why| facts.lacks(why)));
     }
     found
 }
@@ -86,7 +88,7 @@ fn stored_conclusions(facts: &Facts) -> Option<Availability> {
     facts.log.iter().find_map(|logged| match &logged.event {
         RunEvent::Service(ServiceEvent::JudgedLive { missed, inconclusive }) => Some(Availability {
             missed: missed.clone(),
-            inconclusive: inconclusive.iter().cloned().collect(),
+            inconclusive: inconclusive.iter().map(Reason::suspicion).collect(),
         }),
         _ => None,
     })
@@ -203,13 +205,13 @@ impl Judge<'_> {
             // The nemesis holds no window for a store that has failed, or that it has stopped waiting for.
             Answer::Inconclusive(Doubt::NotAwaited)
                 if self.found != Availability::default() || self.stopped_waiting.is_some() => {}
-            Answer::Inconclusive(doubt) => self.found.inconclusive.push(wording::doubt(
-                self.facts,
-                what,
-                &nodes,
-                first.during.from,
-                doubt,
-            )),
+            Answer::Inconclusive(doubt) => {
+                let why = wording::doubt(self.facts, what, &nodes, first.during.from, doubt);
+                self.found.inconclusive.push(match doubt {
+                    Doubt::NotAwaited => self.facts.lacks(why),
+                    _ => Reason::suspicion(why),
+                });
+            }
             Answer::Met | Answer::CutShort => return false,
         }
         true
@@ -218,11 +220,15 @@ impl Judge<'_> {
     fn finish(mut self, keys: &KeyWaits) -> Availability {
         if self.found == Availability::default() {
             self.found.inconclusive = match self.stopped_waiting {
-                Some(detail) => vec![format!("the nemesis stopped waiting for the store: {detail}")],
+                Some(detail) => {
+                    vec![Reason::suspicion(format!("the nemesis stopped waiting for the store: {detail}"))]
+                }
                 None => self.unconfirmed_recoveries(),
             };
             let given_up = keys.given_up(self.facts.plan.store.ready.heal);
-            self.found.inconclusive.extend(given_up.map(|write| wording::given_up(self.facts, write)));
+            self.found
+                .inconclusive
+                .extend(given_up.map(|write| Reason::suspicion(wording::given_up(self.facts, write))));
         }
         self.found.inconclusive.dedup();
         self.found
@@ -230,7 +236,7 @@ impl Judge<'_> {
 
     /// The load's start, and each batch that the store recovered from, must be followed by a window in which the whole
     /// store served. An interruption can't waive that, and neither can a lost event.
-    fn unconfirmed_recoveries(&self) -> Vec<String> {
+    fn unconfirmed_recoveries(&self) -> Vec<Reason> {
         let Some(load) = self.facts.load else { return Vec::new() };
         let batches = self.facts.journal.batches();
         let begun = batches.filter(|batch| !matches!(batch.last_to_end().ending, Some(Ending::Skipped(_))));
@@ -240,7 +246,8 @@ impl Judge<'_> {
         let lacks_window = |(from, until): (Option<Time>, Time)| {
             let from = from?;
             let next = self.accounted_for.get(self.accounted_for.partition_point(|at| at.0 < from.0));
-            next.is_none_or(|at| at.0 > until.0).then(|| wording::unconfirmed(self.facts, Time(until.0 - 1)))
+            next.is_none_or(|at| at.0 > until.0)
+                .then(|| self.facts.lacks(wording::unconfirmed(self.facts, Time(until.0 - 1))))
         };
         [Some(load.start)].into_iter().chain(owed_from).zip(untils).filter_map(lacks_window).collect()
     }

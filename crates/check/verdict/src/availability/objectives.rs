@@ -1,7 +1,7 @@
 //! Did the store meet the plan's limits on latency and on the time to recover?
 //!
 //! A slow host makes any store slow, so each limit has the same three answers as a silence has. Only a run that is valid
-//! in every other way is judged.
+//! in every other way can blame the store for a miss.
 
 use std::time::Duration;
 
@@ -14,13 +14,13 @@ use super::MIN_PROBES;
 use super::spans::{Spans, earlier, later, length};
 use super::windows::{Owes, Window, Windows};
 use crate::attribution::{Effect, Excuse, Timeline};
-use crate::{Analysis, Availability, Coverage, Facts, Latencies, Service, Wait, coverage};
+use crate::{Analysis, Availability, Coverage, Facts, Latencies, Reason, Service, Wait, coverage};
 
 /// A percentile is judged on so many operations that this many may exceed it.
 const MIN_TAIL: f64 = 10.0;
 
 /// What was missed, or else why the limit is not known to be met. `None` if it is.
-type Shortfall = Option<Result<StoreFailure, String>>;
+type Shortfall = Option<Result<StoreFailure, Reason>>;
 
 pub(crate) fn objectives(facts: &Facts, timeline: &Timeline, analysis: &Analysis) -> Availability {
     let (limits, excuses, mut found) =
@@ -70,10 +70,10 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
     let objective = format!("store.objectives asks for {percentile}% within {limit:?}");
     let of_all = format!("of {} operations with no fault in force", thousands(sample.total()));
     if excess <= 0.0 && sample.total() < needed && facts.harm.is_none() {
-        return Some(Err(format!(
+        return Some(Err(Reason::shortfall(format!(
             "{objective}, which a sample {of_all} can't show; it takes {}, so raise faults.quiet or workload.duration",
             thousands(needed)
-        )));
+        ))));
     }
     if excess <= 0.0 {
         let advice = match sample == timed {
@@ -81,7 +81,9 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
             false => "The drivers were short of CPU time, which may be why, so give the tester more",
         };
         let slow = thousands(sample.over + sample.unknown);
-        return Some(Err(format!("{objective}, and {slow} {of_all} were slower or got no answer. {advice}")));
+        return Some(Err(Reason::suspicion(format!(
+            "{objective}, and {slow} {of_all} were slower or got no answer. {advice}"
+        ))));
     }
     let evidence = format!("{objective}, and {} {of_all} were slower", thousands(timed.over));
     let fault_free = coverage::questions(facts).timed;
@@ -140,6 +142,6 @@ fn was_asked(window: &Window, writes: Option<&Wait>, limit: Duration) -> bool {
         || in_time.clone().count() >= MIN_PROBES as usize && in_time.max() >= Some(limit - limit / 10)
 }
 
-fn not_attributed(why: &str, evidence: &str) -> String {
-    format!("{why}, so this is not attributed to the store: {evidence}")
+fn not_attributed(why: &str, evidence: &str) -> Reason {
+    Reason::suspicion(format!("{why}, so this is not attributed to the store: {evidence}"))
 }

@@ -7,20 +7,11 @@ use results::event_log::{HealthEvent, RunEvent};
 
 use crate::availability::Spans;
 use crate::rules::FAILOVER_ALLOWANCE;
-use crate::{Analysis, Facts, Load, Point};
+use crate::{Analysis, Facts, Load, Point, Reason};
 
-pub(super) fn shortfalls(facts: &Facts, analysis: &Analysis, load: Interval) -> impl Iterator<Item = String> {
+pub(super) fn shortfalls(facts: &Facts, analysis: &Analysis, load: Interval) -> impl Iterator<Item = Reason> {
     let unsent = load_missed(facts, analysis, load).or_else(|| load_too_light(facts, analysis, load));
-    load_stalled(facts, analysis).into_iter().chain(unsent)
-}
-
-/// Those of the [`shortfalls`] that a slow store can't cause.
-pub(super) fn of_the_tester(
-    facts: &Facts,
-    analysis: &Analysis,
-    load: Interval,
-) -> impl Iterator<Item = String> {
-    load_stalled(facts, analysis).into_iter().chain(load_missed(facts, analysis, load))
+    load_stalled(facts, analysis).into_iter().chain(unsent).map(Reason::shortfall)
 }
 
 pub(crate) fn load_cut_short(facts: &Facts) -> Option<String> {

@@ -1,22 +1,27 @@
 //! Whether each kind of operation succeeded often enough, and showed what its model needs.
 
-use history::{Counts, GroupModel, Model, thousands, weak_reads};
+use history::{Counts, GroupModel, Interval, Model, thousands, weak_reads};
 use plan::FaultKind;
 
 use crate::rules::masked_losses::fault_windows;
-use crate::{Analysis, Attempts, Coverage, Facts};
+use crate::{Analysis, Attempts, Coverage, Facts, Reason};
 
-/// Fewer `cas` operations than this may all find another value by chance.
+/// Fewer operations than this may all be refused by chance.
 const MIN_REFUSALS: u64 = 100;
 /// Of the replies that show a value, in a run that checks revisions.
 const MAX_PERCENT_WITHOUT_REVISION: u64 = 10;
 
-pub(super) fn shortfalls(facts: &Facts, analysis: &Analysis) -> impl Iterator<Item = String> {
-    rare_successes(facts, analysis)
-        .chain(no_swap(analysis))
-        .chain(missing_revisions(facts, analysis))
-        .chain(unrequested_compaction(facts, analysis))
-        .chain(analysis.model_reasons(facts.plan.workload.model, !fault_windows(facts).is_empty()))
+pub(super) fn reasons(facts: &Facts, analysis: &Analysis, load: Interval) -> impl Iterator<Item = Reason> {
+    let of_model = analysis.model_reasons(
+        facts.plan.workload.model,
+        !fault_windows(facts).is_empty(),
+        facts.was_stopped(),
+    );
+    rare_successes(facts, analysis, load)
+        .chain(no_swap(analysis).map(Reason::suspicion))
+        .chain(missing_revisions(facts, analysis).map(Reason::suspicion))
+        .chain(unrequested_compaction(facts, analysis).map(Reason::suspicion))
+        .chain(of_model.into_iter().map(Reason::from))
 }
 
 /// What the reads after each recovery could not cover.
@@ -43,18 +48,25 @@ pub(crate) fn refused_swaps(counts: &Counts) -> Option<String> {
     })
 }
 
-fn rare_successes(facts: &Facts, analysis: &Analysis) -> impl Iterator<Item = String> {
+/// Requests that were never sent are a shortfall, and so are those of a cluster that was harmed while it may still have been
+/// warming up. Many that were refused are a suspicion.
+fn rare_successes(facts: &Facts, analysis: &Analysis, load: Interval) -> impl Iterator<Item = Reason> {
+    let was_harmed_early = facts.harm.is_some() && load.until.since(load.from) < facts.plan.store.ready.heal;
     let least = facts.plan.store.min_success;
     facts.plan.workload.required_operations().into_iter().filter_map(move |name| {
         let Attempts { total, ok } = analysis.coverage.fault_free.get(name).copied().unwrap_or_default();
         (ok == 0 || (ok as f64) < least * total as f64).then(|| {
-            format!(
+            let why = format!(
                 "{name} succeeded {} of {} times while no fault was in force; store.min_success asks for {:.0}%, \
                  and at least once",
                 thousands(ok),
                 thousands(total),
                 100.0 * least
-            )
+            );
+            match total - ok < MIN_REFUSALS || was_harmed_early {
+                true => Reason::shortfall(why),
+                false => facts.lacks(why),
+            }
         })
     })
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use history::{InvalidReason, ReasonClass};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -54,23 +55,43 @@ impl fmt::Display for Verdict {
 #[non_exhaustive]
 pub struct Reason {
     pub verdict: Verdict,
+    /// Only an `invalid` reason has a class, and the results of earlier versions have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub class: Option<ReasonClass>,
     pub why: String,
 }
 
 impl Reason {
     pub fn incomplete(why: impl Into<String>) -> Reason {
-        Reason { verdict: Verdict::Incomplete, why: why.into() }
+        Reason { verdict: Verdict::Incomplete, class: None, why: why.into() }
     }
 
     pub fn store_failure(why: impl Into<String>) -> Reason {
-        Reason { verdict: Verdict::StoreFailure, why: why.into() }
+        Reason { verdict: Verdict::StoreFailure, class: None, why: why.into() }
     }
 
-    pub fn invalid(why: impl Into<String>) -> Reason {
-        Reason { verdict: Verdict::Invalid, why: why.into() }
+    /// The run is invalid for a [`ReasonClass::Shortfall`].
+    pub fn shortfall(why: impl Into<String>) -> Reason {
+        InvalidReason::shortfall(why).into()
+    }
+
+    /// The run is invalid for a [`ReasonClass::Suspicion`].
+    pub fn suspicion(why: impl Into<String>) -> Reason {
+        InvalidReason::suspicion(why).into()
     }
 
     pub fn unknown(why: impl Into<String>) -> Reason {
-        Reason { verdict: Verdict::Unknown, why: why.into() }
+        Reason { verdict: Verdict::Unknown, class: None, why: why.into() }
+    }
+
+    /// Whether more testing can make up for it. No other reason may ever be dropped.
+    pub fn is_shortfall(&self) -> bool {
+        self.verdict == Verdict::Invalid && self.class == Some(ReasonClass::Shortfall)
+    }
+}
+
+impl From<InvalidReason> for Reason {
+    fn from(InvalidReason { class, why }: InvalidReason) -> Reason {
+        Reason { verdict: Verdict::Invalid, class: Some(class), why }
     }
 }

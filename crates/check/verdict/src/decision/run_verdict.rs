@@ -68,12 +68,12 @@ impl RunVerdict {
         }
     }
 
-    /// Rewords the headline of a violation if `stop` is the only reason that the run is invalid too, since
+    /// Rewords the headline of a violation if the run `was_stopped` at it, and is invalid only for shortfalls, since
     /// "and invalid" would suggest that the violation is in doubt. The reasons are unchanged.
-    pub(crate) fn stopped_by(mut self, stop: Option<&str>) -> RunVerdict {
+    pub(crate) fn stopped_early(mut self, was_stopped: bool) -> RunVerdict {
         let (invalid, others): (Vec<_>, Vec<_>) =
             self.reasons.iter().cloned().partition(|reason| reason.verdict == Verdict::Invalid);
-        if self.verdict == Verdict::Violation && matches!(&invalid[..], [only] if Some(&*only.why) == stop) {
+        if self.verdict == Verdict::Violation && was_stopped && invalid.iter().all(Reason::is_shortfall) {
             self.headline = format!("{}, in a run that stopped early", headline(&others));
         }
         self
@@ -149,6 +149,11 @@ impl RunVerdict {
         &self.reasons
     }
 
+    /// Whether there are reasons against a pass, and more testing could make up for all of them.
+    pub fn has_only_shortfalls(&self) -> bool {
+        !self.reasons.is_empty() && self.reasons.iter().all(Reason::is_shortfall)
+    }
+
     pub fn operations(&self) -> u64 {
         self.operations
     }
@@ -218,11 +223,15 @@ fn reasons_in(tally: &Tally) -> Vec<Reason> {
         let deeds = violated_by_kind(tally)
             .into_iter()
             .map(|(kind, keys)| format!("{} {}", count(keys, "key"), kind.phrase()));
-        reasons.push(Reason { verdict: Verdict::Violation, why: deeds.collect::<Vec<_>>().join("; ") });
+        reasons.push(Reason {
+            verdict: Verdict::Violation,
+            class: None,
+            why: deeds.collect::<Vec<_>>().join("; "),
+        });
     }
     let keys = tally.keys();
     if tally.ok_operations == 0 {
-        reasons.push(Reason::invalid("no operation succeeded, so nothing was tested"));
+        reasons.push(Reason::shortfall("no operation succeeded, so nothing was tested"));
     } else if keys.total == 0 {
         reasons.push(Reason::unknown("there are operations, and no key was checked"));
     }

@@ -5,7 +5,7 @@
 use history::{Interval, Model, count};
 use plan::FaultKind;
 
-use crate::{Analysis, Facts, Writes};
+use crate::{Analysis, Facts, Reason, Writes};
 
 /// When each fault was in force, in the order that [`Analysis::audited_through`] answers in.
 pub(crate) fn fault_windows(facts: &Facts) -> Vec<(FaultKind, Interval)> {
@@ -13,7 +13,7 @@ pub(crate) fn fault_windows(facts: &Facts) -> Vec<(FaultKind, Interval)> {
 }
 
 /// A reason for each kind of fault that could have lost a FIFO queue's messages unseen, every time that it occurred.
-pub(crate) fn unaudited_faults(facts: &Facts, analysis: &Analysis) -> Vec<String> {
+pub(crate) fn unaudited_faults(facts: &Facts, analysis: &Analysis) -> Vec<Reason> {
     // Without its final reads the run is invalid already, and the messages that waited longest were never read.
     if !facts.plan.workload.model.properties().needs_audit || !facts.drained {
         return Vec::new();
@@ -32,7 +32,7 @@ pub(crate) fn unaudited_faults(facts: &Facts, analysis: &Analysis) -> Vec<String
              unknown dequeue; raise workload.audit_queues, or let the load run before the first fault"
         )
     };
-    unaudited.into_iter().map(reason).collect()
+    unaudited.into_iter().map(reason).map(Reason::shortfall).collect()
 }
 
 pub(crate) fn note(model: Model, writes: Writes) -> Option<String> {

@@ -10,11 +10,13 @@ pub(crate) mod masked_losses;
 mod restored;
 
 use std::collections::BTreeMap;
+use std::iter::once;
 use std::time::Duration;
 
 use history::{Anomaly, Moment, OpSetDigest, Skew, count, thousands};
 use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
+use results::StoreFailure;
 
 pub use self::clients::{rules_out_pass, unexplained_hangs, unrecorded_values};
 pub use self::hidden_messages::{clock_faults_outlasted_at, hidden_until};
@@ -24,7 +26,7 @@ use crate::rules::restored::Restored;
 use crate::segments::{self, SegmentReport};
 use crate::{
     Analysis, Availability, ClockReport, Facts, Questions, Reason, RecordReport, RunResult, RunVerdict,
-    availability, coverage, incidents, signatures, store_failures,
+    WAS_CANCELLED, availability, coverage, incidents, signatures, store_failures,
 };
 
 /// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
@@ -73,41 +75,45 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
     let unknown = unknown.into_iter().chain(listed(doubts));
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
-    let invalid_reasons = invalid_reasons(facts, analysis, inconclusive)
-        .into_iter()
-        .chain(skew_over_limit(&clock).filter(|_| !incidents::account_for_skew(facts, analysis)))
-        .chain(listed(untimed_streams(facts, manifest, analysis)))
-        .chain(closed_without_clock(manifest))
+    let skew = skew_over_limit(&clock).filter(|_| !incidents::account_for_skew(facts, analysis));
+    let mut invalid: Vec<Reason> = (listed(withdrawn).map(Reason::suspicion))
+        .chain(invalid_reasons(facts, analysis, inconclusive))
+        .chain(skew.map(Reason::shortfall))
+        .chain(listed(untimed_streams(facts, manifest, analysis)).map(Reason::shortfall))
+        .chain(closed_without_clock(manifest).map(Reason::suspicion))
         .chain(crate::restores::invalid_reasons(facts, &analysis.counts))
-        .chain(timeline.deaths_for_memory())
-        .chain(timeline.hosts().hidden_server());
-    let mut invalid: Vec<String> = listed(withdrawn).chain(invalid_reasons).collect();
-    if invalid.len() == facts.harm.iter().len() && record.gaps.is_empty() {
-        let objectives = availability::objectives(facts, &timeline, analysis);
-        failures.extend(objectives.missed);
-        invalid.extend(objectives.inconclusive);
+        .chain(timeline.deaths_for_memory().map(Reason::suspicion))
+        .chain(timeline.hosts().hidden_server().map(Reason::suspicion))
+        .collect();
+    let objectives = availability::objectives(facts, &timeline, analysis);
+    match invalid.is_empty() && record.gaps.is_empty() {
+        true => failures.extend(objectives.missed),
+        false => invalid.extend(objectives.missed.iter().map(missed_in_an_invalid_run)),
     }
+    invalid.extend(objectives.inconclusive);
+    let segment = SegmentReport::of(facts, &invalid);
     let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
-    // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note. A harm
-    // gives one reason of its own.
+    // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
     let unhealthy = timeline.hosts().describe(facts.load.map(|load| load.start)).into_iter();
     let (causes, survived): (Vec<_>, Vec<_>) =
-        unhealthy.partition(|_| invalid.len() > facts.harm.iter().len() || !record.gaps.is_empty());
-    let invalid = listed(causes).chain(invalid).map(Reason::invalid);
+        unhealthy.partition(|_| !invalid.is_empty() || !record.gaps.is_empty());
+    let of_cause =
+        if invalid.iter().all(Reason::is_shortfall) { Reason::shortfall } else { Reason::suspicion };
+    let invalid =
+        listed(causes).map(of_cause).chain(invalid).chain(facts.harm.iter().map(segments::cut_short));
     let unknown = unknown.into_iter().chain(store_failures::left_out(&timeline)).map(Reason::unknown);
-    let reasons = incomplete.chain(failed).chain(invalid).chain(unknown).collect();
-    let run_verdict = RunVerdict::reach(tally, reasons)
+    let reasons = Vec::from_iter(incomplete.chain(failed).chain(invalid).chain(unknown));
+    let run_verdict = RunVerdict::reach(tally, reasons.clone())
         .at_level_of(facts.plan.workload.model)
-        .stopped_by(stop_at_violation(facts).as_deref());
+        .stopped_early(facts.was_stopped_at_violation());
     let mut result = RunResult::new(run_verdict, facts, record, failures, analysis);
     result.faults_not_counted = whole_journal.not_counted_in(&facts.journal);
-    result.segments.extend(SegmentReport::of(facts, analysis));
+    result.segments.extend(segment);
     if hidden_messages::doubt(facts).is_some() {
         result.writes.lost = result.writes.lost.min(facts.drained_at.len() as u64);
     }
     result.failures = signatures::group(&result, &facts.plan.known_failures);
-    result.only_lacks_coverage =
-        coverage::are_the_testers(result.run_verdict.reasons(), facts, analysis, skew_over_limit(&clock));
+    result.only_lacks_coverage = result.run_verdict.has_only_shortfalls();
     let of_hosts = listed(survived.iter().map(|problem| format!("During the run, {problem}."))).chain(note);
     notes(facts, &result)
         .into_iter()
@@ -115,7 +121,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(of_hosts)
         .chain(of_restored)
         .for_each(|note| result.run_verdict.note(note));
-    crate::leads::at_speed(result, &analysis.tally)
+    crate::leads::at_speed(result, &analysis.tally, reasons)
 }
 
 fn gaps(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<Gap> {
@@ -160,32 +166,41 @@ fn uncertified(manifest: &Manifest, analysis: &Analysis) -> Option<String> {
 }
 
 /// The ways in which the run did not carry out its plan.
-fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<String>) -> Vec<String> {
-    // In these two cases, whatever else the run lacks follows from the one cause.
-    if let Some(why) = stop_at_violation(facts) {
-        return vec![why];
-    }
+fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<Reason>) -> Vec<Reason> {
+    let of_problem = |why: &String| match why == WAS_CANCELLED {
+        true => Reason::shortfall(why),
+        false => Reason::suspicion(why),
+    };
+    let problems = shortened(facts.problems.iter().map(of_problem));
     if facts.load.is_none() && !facts.problems.is_empty() {
-        return listed(facts.problems.iter().cloned()).collect();
+        return problems.collect();
     }
-    (listed(facts.problems.iter().cloned()))
-        .chain(clients::broken_model(facts))
+    let of_clients = (clients::broken_model(facts).into_iter())
         .chain(listed(clients::lost_replies(facts)))
         .chain(listed(clients::unexplained_hangs(facts)))
-        .chain(clients::misplaced_value(facts, analysis))
-        .chain(segments::shortfalls(facts, analysis).unwrap_or_else(|| coverage::shortfalls(facts, analysis)))
-        .chain(listed(inconclusive))
-        .chain(missing_final_reads(facts, analysis))
-        .chain(store_failures::uncollected(facts))
-        .chain(masked_losses::unaudited_faults(facts, analysis))
-        .collect()
+        .chain(clients::misplaced_value(facts, analysis));
+    let reasons = problems
+        .chain(of_clients.map(Reason::suspicion))
+        .chain(coverage::reasons(&segments::as_if_planned(facts), analysis))
+        .chain(shortened(inconclusive))
+        .chain(missing_final_reads(facts, analysis).map(|why| facts.lacks(why)))
+        .chain(store_failures::uncollected(facts).map(|why| facts.lacks(why)))
+        .chain(masked_losses::unaudited_faults(facts, analysis));
+    match coverage::load_cut_short(facts).filter(|_| facts.was_stopped_at_violation()) {
+        // Every other shortfall follows from this one.
+        Some(why) => once(Reason::shortfall(format!("{why}, at its first violation")))
+            .chain(reasons.filter(|reason| !reason.is_shortfall()))
+            .collect(),
+        None => reasons.collect(),
+    }
 }
 
-/// The reason against a pass for a run that was asked to stop at its first violation, and did.
-fn stop_at_violation(facts: &Facts) -> Option<String> {
-    let why = coverage::load_cut_short(facts)
-        .filter(|_| facts.problems.is_empty() && facts.harm.is_none() && facts.first_violation.is_some())?;
-    Some(format!("{why}, at its first violation"))
+/// Whatever made the run invalid may also have slowed the store down.
+fn missed_in_an_invalid_run(missed: &StoreFailure) -> Reason {
+    Reason::suspicion(format!(
+        "the run did not go as planned, so this is not attributed to the store: {}",
+        missed.evidence
+    ))
 }
 
 /// A write that nobody looks for after the last fault can be lost unseen.
@@ -328,6 +343,18 @@ fn redelivery_note(facts: &Facts, result: &RunResult) -> Option<String> {
             facts.plan.tester.final_reads_timeout, workload.redelivery
         )
     })
+}
+
+/// As [`listed`], for invalid reasons of either class. Those that are only counted are a suspicion if any of them is.
+pub(crate) fn shortened(reasons: impl IntoIterator<Item = Reason>) -> impl Iterator<Item = Reason> {
+    let mut reasons = Vec::from_iter(reasons);
+    if reasons.len() > MAX_LISTED + 1 {
+        let more = reasons.split_off(MAX_LISTED);
+        let of_more =
+            if more.iter().all(Reason::is_shortfall) { Reason::shortfall } else { Reason::suspicion };
+        reasons.push(of_more(format!("and {} more like these", more.len())));
+    }
+    reasons.into_iter()
 }
 
 pub(crate) fn listed(reasons: impl IntoIterator<Item = String>) -> impl Iterator<Item = String> {

@@ -9,8 +9,7 @@ use results::event_log::{CheckEnding, LoggedEvent, RunEvent, ServiceEvent};
 use results::journal::Ending;
 
 use super::SegmentReport;
-use crate::rules::masked_losses;
-use crate::{Analysis, Facts, Load, coverage};
+use crate::{Facts, Load, Reason};
 
 impl Facts {
     /// The facts as if the load and the faults had ended when the harm began, since the store owed no service afterwards.
@@ -57,11 +56,10 @@ impl Facts {
 }
 
 impl SegmentReport {
-    /// `facts` are those [until the harm](Facts::until_harm).
-    pub(crate) fn of(facts: &Facts, analysis: &Analysis) -> Option<SegmentReport> {
+    /// `facts` are those [until the harm](Facts::until_harm), and `reasons` those that the segment had by then.
+    pub(crate) fn of(facts: &Facts, reasons: &[Reason]) -> Option<SegmentReport> {
         let (harm, Load { start, end }) = (facts.harm.clone()?, facts.load?);
-        let too_little = coverage::too_little_load(&as_if_planned(facts), analysis);
-        let shortfall = too_little.into_iter().chain(masked_losses::unaudited_faults(facts, analysis)).next();
+        let shortfall = reasons.iter().find(|reason| reason.is_shortfall()).map(|reason| reason.why.clone());
         let counted = end
             .filter(|_| shortfall.is_none())
             .unwrap_or(start)
@@ -71,24 +69,19 @@ impl SegmentReport {
     }
 }
 
-/// If a harm ended the segment, these take the place of [`coverage::shortfalls`].
-pub(crate) fn shortfalls(facts: &Facts, analysis: &Analysis) -> Option<Vec<String>> {
-    let (harm, facts) = (facts.harm.as_ref()?, as_if_planned(facts));
-    let made_up = coverage::too_little_load(&facts, analysis);
-    let lasting = coverage::shortfalls(&facts, analysis).into_iter().filter(|why| !made_up.contains(why));
-    Some(lasting.chain([cut_short(harm)]).collect())
-}
-
 /// The facts with a plan that asks for no more than there was time for. The run's last segment owes the rest of the
 /// duration, and every fault of the plan.
-fn as_if_planned(facts: &Facts) -> Facts {
+pub(crate) fn as_if_planned(facts: &Facts) -> Cow<'_, Facts> {
+    if facts.harm.is_none() {
+        return Cow::Borrowed(facts);
+    }
     let mut facts = facts.clone();
     let lasted = facts.load.and_then(|load| Some(load.end?.since(load.start))).unwrap_or_default();
     facts.plan.workload.duration = lasted.saturating_sub(facts.uncounted());
     (facts.plan.faults.kinds, facts.plan.faults.scripts) = Default::default();
-    facts
+    Cow::Owned(facts)
 }
 
-pub(super) fn cut_short(harm: &Harm) -> String {
-    format!("the load on this cluster was ended early, since {}", harm.what)
+pub(crate) fn cut_short(harm: &Harm) -> Reason {
+    Reason::shortfall(format!("the load on this cluster was ended early, since {}", harm.what))
 }

@@ -39,12 +39,12 @@ pub fn join(mut last: RunResult, facts: &Facts, mut earlier: Vec<Option<RunResul
     if is_whole && counted + facts.plan.workload.duration < first.planned {
         let why =
             format!("only {counted:.1?} of the load on earlier clusters counts, so the run was too short");
-        last.run_verdict.add_reasons(vec![Reason::invalid(why)]);
+        last.run_verdict.add_reasons(vec![Reason::shortfall(why)]);
     }
     let uncounted = Duration::try_from_secs_f64(last.load.uncounted_s).unwrap_or(Duration::MAX);
     let too_many = too_many_incidents(&facts.whole_plan(), uncounted);
-    last.only_lacks_coverage &= is_whole;
-    last.run_verdict.add_reasons(too_many.map(Reason::invalid).into_iter().collect());
+    last.run_verdict.add_reasons(too_many.map(Reason::shortfall).into_iter().collect());
+    last.only_lacks_coverage = last.run_verdict.has_only_shortfalls();
     for (number, known) in (1..).zip(&facts.earlier) {
         last.run_verdict.note(format!(
             "The cluster of segment {number} was replaced, since {}. Its keys are named as in {}, and its files and its \
@@ -87,6 +87,10 @@ fn add_figures(all: &mut RunResult, mut earlier: RunResult, number: usize) {
     }
     all.store_failures.splice(..0, earlier.store_failures);
     all.leads.splice(..0, earlier.leads);
+    if earlier.segments.iter().any(|own| own.shortfall.is_some()) {
+        earlier.faults_not_counted.splice(..0, earlier.faults.drain(..));
+        earlier.coverage.episodes = 0;
+    }
     all.faults.splice(..0, earlier.faults);
     all.faults_not_reached.splice(..0, earlier.faults_not_reached);
     all.faults_not_counted.splice(..0, earlier.faults_not_counted);

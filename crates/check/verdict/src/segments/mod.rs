@@ -2,9 +2,9 @@
 //!
 //! A *segment* is one load on one cluster, with a record, a journal, certificates and a result of its own. So no key, model
 //! or rule ever sees two clusters. A segment that a [`Harm`] ended must meet every rule up to the harm, and have its
-//! final reads. If it had too little load by then, its time does not count. By itself it is always `invalid`, since it was
+//! final reads. If it had any shortfall by then, its time does not count. By itself it is always `invalid`, since it was
 //! cut short (`harmed`). The run's last segment carries out the whole plan for the time that is left, and its result takes
-//! on every other reason of the earlier ones ([`join`]).
+//! on every reason of the earlier ones that is no shortfall ([`join`]).
 
 mod harmed;
 mod join;
@@ -17,7 +17,7 @@ use results::Harm;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::harmed::shortfalls;
+pub(crate) use self::harmed::{as_if_planned, cut_short};
 pub use self::join::join;
 use crate::{Facts, Reason, RunResult};
 
@@ -46,7 +46,7 @@ pub struct EarlierSegment {
     pub planned: Duration,
     /// Its plan's `tester.max_extension`.
     pub max_extension: Duration,
-    /// Its reasons against a pass, but for its having been cut short.
+    /// Its [lasting reasons](RunResult::lasting_reasons).
     pub reasons: Vec<Reason>,
     /// The BLAKE3 hash of its `result.json`, which tells its folder from what a replaced controller left.
     pub digest: String,
@@ -61,13 +61,7 @@ impl SegmentReport {
 impl RunResult {
     /// The reasons of one segment's result that no later segment can make up for.
     pub fn lasting_reasons(&self) -> Vec<Reason> {
-        let cut_short = self.segments.last().map(|own| Reason::invalid(harmed::cut_short(&own.harm)));
-        self.run_verdict
-            .reasons()
-            .iter()
-            .filter(|reason| Some(*reason) != cut_short.as_ref())
-            .cloned()
-            .collect()
+        self.run_verdict.reasons().iter().filter(|reason| !reason.is_shortfall()).cloned().collect()
     }
 }
 

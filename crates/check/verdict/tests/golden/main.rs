@@ -76,6 +76,28 @@ fn a_run_only_lacks_coverage_if_nothing_that_is_wrong_with_it_can_be_the_stores_
 }
 
 #[test]
+fn a_fresh_cluster_makes_up_for_shortfalls_and_for_nothing_else() {
+    let harmed = |events: &str| {
+        let shared = ["0..30 load", "facts harm = { since = '@20', lost = [], what = 'a kill' }"];
+        let result = Run::of(shared.into_iter().chain(events.split("; "))).result();
+        (result.lasting_reasons().len(), result.segments[0].counted().as_secs())
+    };
+    let transactions = "plan workload.model = { name = 'transaction', isolation = 'snapshot-isolation' }";
+    let (lasting, _) = harmed(transactions);
+    let loss = format!("{transactions}; counts 'acknowledged writes missing from final reads' = 1");
+    assert_eq!(harmed(&loss), (lasting + 1, 0));
+    assert_eq!(harmed("2..16 unsent"), (0, 0));
+    assert_eq!(harmed("plan store.checks.audit.run = ['true']; 0.1..0.2 check audit 0"), (0, 20));
+}
+
+#[test]
+fn a_reason_of_an_earlier_version_is_no_shortfall() {
+    let read = |json| serde_json::from_str::<verdict::Reason>(json).unwrap().is_shortfall();
+    assert!(!read(r#"{"verdict": "invalid", "why": "the run was cancelled"}"#));
+    assert!(read(r#"{"verdict": "invalid", "class": "shortfall", "why": "the run was cancelled"}"#));
+}
+
+#[test]
 fn the_faults_of_an_interrupted_episode_are_listed_with_their_times() {
     let script = "0..30 load; 2..3 fault pause = ['n1']; 5..6 fault pause = ['n2'], ending = 'Interrupted'; \
                   21..22 fault pause = ['n3']; facts harm = { since = '@20', lost = [], what = 'a kill' }";

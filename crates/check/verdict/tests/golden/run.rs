@@ -39,6 +39,12 @@ impl Run {
         let (of_plan, lines): (Vec<_>, Vec<_>) = lines.partition(|line| line.starts_with("plan "));
         let mut plan: Json = toml::from_str(PLAN).unwrap();
         of_plan.iter().for_each(|line| overlay(&mut plan, toml::from_str(&line["plan ".len()..]).unwrap()));
+        if plan["workload"]["model"]["name"] == "transaction" {
+            plan["workload"]
+                .as_object_mut()
+                .unwrap()
+                .retain(|field, _| !["mix", "revisions"].contains(&&**field));
+        }
         let plan =
             Plan::parse(&toml::to_string(&plan).unwrap(), Path::new("plan.toml"), &Overrides::default());
         let mut facts = Facts::new("0123456789ab".into(), plan.unwrap(), SystemTime::UNIX_EPOCH, 1);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use history::{Interval, Time, count};
+use history::{Interval, InvalidReason, Time, count};
 use plan::{Fault, FaultKind, Plan};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -171,7 +171,7 @@ impl Journal {
     }
 
     /// Why the faults do not make a valid run of `plan`. Empty only if they do.
-    pub fn invalid_reasons(&self, plan: &Plan) -> Vec<String> {
+    pub fn invalid_reasons(&self, plan: &Plan) -> Vec<InvalidReason> {
         let faults = self.faults();
         let left_out = self.kinds_left_out(plan);
         let missing_aims = plan.faults.kinds.iter().flat_map(|kind| self.missing_aims(plan, *kind));
@@ -200,7 +200,8 @@ impl Journal {
             .chain(missing_scripts)
             .chain(self.steps_never_reached(plan))
             .chain(self.missed_by_upgrades(plan));
-        self.given_up.iter().cloned().chain(of_episodes).chain(missing).collect()
+        let given_up = self.given_up.iter().map(InvalidReason::suspicion);
+        given_up.chain(of_episodes).chain(missing.map(InvalidReason::shortfall)).collect()
     }
 
     /// The actions that the plan declares and draws, and that were never confirmed.
@@ -318,10 +319,16 @@ impl Journal {
 }
 
 impl Episode {
-    pub fn invalid_reasons(&self) -> Vec<String> {
-        let faults = self.faults.iter().filter(|each| !each.is_settled()).map(|each| report(self, each));
-        let unconfirmed =
-            faults.map(|fault| format!("{} was not confirmed ({})", fault.description, fault.evidence));
+    pub fn invalid_reasons(&self) -> Vec<InvalidReason> {
+        let unconfirmed = self.faults.iter().filter(|each| !each.is_settled()).map(|each| {
+            let why = format!("{each} was not confirmed ({})", report(self, each).evidence);
+            let has_failed = each.probes().iter().any(|(_, probe)| probe.is_some_and(|it| !it.confirmed));
+            // The tester carries out any other fault, but an action needs the store's cooperation.
+            match each.fault.kind() == FaultKind::Action && has_failed {
+                true => InvalidReason::suspicion(why),
+                false => InvalidReason::shortfall(why),
+            }
+        });
         let missed = self.faults.iter().filter(|each| each.missed_the_load);
         let missed = missed.map(|fault| format!("no request overlapped {fault}"));
         let apart = self.faults.iter().flat_map(|fault| {
@@ -334,17 +341,23 @@ impl Episode {
             })
         });
         let stuck = match &self.ending {
-            Some(Ending::Stuck(why)) => Some(format!("the store did not recover from {}: {why}", list(self))),
-            None => Some(format!("the store was never seen to recover from {}", list(self))),
+            Some(Ending::Stuck(why)) => Some(InvalidReason::suspicion(format!(
+                "the store did not recover from {}: {why}",
+                list(self)
+            ))),
+            None => Some(InvalidReason::shortfall(format!(
+                "the store was never seen to recover from {}",
+                list(self)
+            ))),
             _ => None,
         };
-        unconfirmed.chain(missed).chain(apart).chain(stuck).collect()
+        unconfirmed.chain(missed.chain(apart).map(InvalidReason::shortfall)).chain(stuck).collect()
     }
 
     /// Why the episode does not count, if it does not.
     fn why_void(&self) -> Option<String> {
         match self.ending {
-            Some(Ending::Retried(_)) => Some(self.invalid_reasons().join("; ")),
+            Some(Ending::Retried(_)) => Some(InvalidReason::join(&self.invalid_reasons())),
             Some(Ending::Abandoned(_)) => Some(format!("the nemesis was lost during {}", list(self))),
             Some(Ending::Spoiled(_)) => Some(format!("a machine was out during {}", list(self))),
             Some(Ending::Interrupted(_)) => Some("an incident of the tester interrupted it".to_owned()),

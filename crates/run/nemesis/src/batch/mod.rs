@@ -300,8 +300,8 @@ impl Executor {
     }
 
     pub(crate) fn conclude(&self, episode: &Episode, past: &mut ScheduleState<'_>) {
-        if let Some(why) = episode.invalid_reasons().into_iter().next().filter(|_| episode.stands()) {
-            self.invalid_reason.set(why).ok();
+        if let Some(reason) = episode.invalid_reasons().into_iter().next().filter(|_| episode.stands()) {
+            self.invalid_reason.set(reason.why).ok();
         }
         past.end(episode);
     }

@@ -60,7 +60,7 @@ async fn without_its_event_a_fault_falls_on_no_node_and_only_an_optional_script_
         let journal = run.run_once().await;
         assert_eq!(run.model.facts().victims_of(&Action::Kill), []);
         assert!(run.model.facts().is_healthy());
-        let reasons = journal.journal.invalid_reasons(&run.plan);
+        let reasons = journal.invalid_reasons(&run.plan);
         assert_eq!(reasons.iter().any(|why| why.contains("waited for `sync`")), !optional, "{reasons:?}");
     }
 }
