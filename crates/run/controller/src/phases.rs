@@ -271,8 +271,9 @@ impl Run {
             self.run_spec.on_failure == OnFailure::Stop && self.state().first_violation.is_some();
         let is_hurried = has_its_answer || !self.state().problems.is_empty();
         let failover = if is_hurried { Duration::ZERO } else { ROLE_FAILOVER_TIMEOUT };
+        let request = driver::Stop { is_hurried };
         let stop = |slot| {
-            self.roles.ask(slot, &driver::Stop, plan.workload.timeout * 3 + failover.max(POLL_INTERVAL * 8))
+            self.roles.ask(slot, &request, plan.workload.timeout * 3 + failover.max(POLL_INTERVAL * 8))
         };
         let heal_limit = match (has_its_answer, is_hurried) {
             (true, _) => FAIL_FAST_HEAL_LIMIT,

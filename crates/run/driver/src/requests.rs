@@ -66,9 +66,12 @@ pub struct Undelivered {
     pub oldest: Option<u64>,
 }
 
-/// Ends the load, waits for the operations in flight, and closes every connection to the store.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Stop;
+/// Ends the load, waits for the operations in flight and for late replies, and closes every connection to the store.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Stop {
+    /// Whether the run can no longer pass, and so does not wait for late replies.
+    pub is_hurried: bool,
+}
 
 /// Lets the checkers read the driver's stream up to now, without waiting for its next two clock exchanges.
 #[derive(Debug, Serialize, Deserialize)]

@@ -465,9 +465,14 @@ impl Driver {
         Ok(self.compactions.lock().exchange(oldest))
     }
 
-    async fn stop(self: Arc<Self>, _: Stop) -> anyhow::Result<Progress> {
+    async fn stop(self: Arc<Self>, Stop { is_hurried }: Stop) -> anyhow::Result<Progress> {
         drop(self.stop_load().await);
         self.flush().await?;
+        if is_hurried {
+            self.worker_context.late_replies.give_up();
+        }
+        // An operation on a home key must end before the barrier.
+        self.worker_context.late_replies.settle().await;
         self.barrier().await?;
         Ok(self.progress())
     }
@@ -587,8 +592,12 @@ impl Driver {
             self.wait_log.flush(&self.worker_context).await?;
         }
         self.scoreboard.set_waiting(None);
+        // The adapter reports whatever is still open after that as unanswered.
+        self.worker_context.adapter.await_abandoned().await;
+        self.worker_context.late_replies.give_up();
+        self.worker_context.late_replies.settle().await;
         self.closing.cancel();
-        tokio::join!(self.closed.cancelled(), self.worker_context.adapter.await_abandoned());
+        self.closed.cancelled().await;
         self.worker_context.replies.flush().await;
         self.log.flush().await?;
         Ok(self.progress())
@@ -604,7 +613,6 @@ impl Driver {
         let idle = self.workload.lock().await;
         // A drain or a group's final read is a long chain of requests, each of which waits for a commit.
         self.writer.commit_at_once();
-        self.worker_context.late_replies.end().await;
         idle
     }
 

@@ -37,11 +37,16 @@ fn as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation() {
     one_node("stale-late", Some("patient"), REGISTERS).finish().assert_verdict(Violation);
 }
 
-/// The same, for what a `cas` found.
+/// The same, for what a `cas` found: early in the load, and in the load's last second.
 #[test]
 fn as_root_a_stale_value_that_a_late_cas_found_is_a_violation() {
     let plan = REGISTERS.replace("write = 50", "write = 20, cas = 30");
-    one_node("stale-late-cas", Some("patient"), &plan).finish().assert_verdict(Violation);
+    for store in ["stale-late-cas", "stale-late-cas-at-the-end"] {
+        let setup = one_node(store, Some("patient"), &plan);
+        let (log, outcome) = (setup.path("run/logs/n1.log"), setup.finish());
+        assert!(std::fs::read_to_string(log).unwrap().contains("planted a stale value"), "{store}");
+        outcome.assert_verdict(Violation);
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses", "garbles",
 "exits-and-forgets", "forgets-at-third-exit", "forgets-and-is-unready", "mixes-up-late", "stale-late",
-"stale-late-cas" and "waits-for-new-keys" break a rule.
+"stale-late-cas", "stale-late-cas-at-the-end" and "waits-for-new-keys" break a rule.
 """
 
 import asyncio
@@ -19,6 +19,7 @@ NIL, OK, NO, REDELIVERY = "$-1\r\n", "+OK\r\n", "-BUSY no\r\n", 600 if MODE == "
 registers, queues = {}, collections.defaultdict(dict)
 reads, key_numbers, clients = [], {}, set()
 counts = collections.defaultdict(lambda: itertools.count(1))
+writes = collections.Counter()
 first_asked = collections.defaultdict(time.monotonic)
 first_offset, is_astray = time.time() - BEGAN, False
 
@@ -158,6 +159,13 @@ def compare_and_swap(key, *values):
     return f"*2\r\n:{int(found == expect)}\r\n" + bulk(found)
 
 
+def may_be_stale(verb, key="", *_):
+    """Whether this is a cas of a key whose first value is long gone. The load begins after the first request, so in a
+    load of 6 s the last second's requests come over 5 s after that."""
+    not_before = first_asked["anything"] + (5 if MODE.endswith("at-the-end") else 0)
+    return verb.startswith("CAS") and writes[key] >= 10 and time.monotonic() >= not_before
+
+
 async def serve(reader, writer):
     if MODE == "few-connections" and len(clients) >= 40:
         return writer.close()
@@ -173,10 +181,12 @@ async def serve(reader, writer):
                 words[1] = next(key for key in registers if key != words[1])
             elif MODE.startswith("stale-late") and words[0] == "SET":
                 registers.setdefault("first of " + words[1], words[2])
+                writes[words[1]] += 1
             elif MODE == "stale-late" and words[:2] == ["GET", "k0"] and next(counts["late"]) == 50:
                 await asyncio.sleep(1.5)
                 words[1] = "first of k0"
-            elif MODE == "stale-late-cas" and words[:2] == ["CAS", "k0"] and next(counts["late"]) == 30:
+            elif MODE.startswith("stale-late-cas") and may_be_stale(*words) and next(counts["late"]) == 1:
+                print("planted a stale value", flush=True)
                 await asyncio.sleep(1.5)
                 words[1] = "first of k0"
             elif MODE.startswith("takes-"):

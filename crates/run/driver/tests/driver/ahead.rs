@@ -43,7 +43,7 @@ async fn the_starts_that_a_silent_node_is_never_sent_have_failed_and_are_no_load
     rig.load_until(|progress| progress.counts.issued >= 200).await;
     rig.start_recorders().await;
     rig.load_until(|progress| progress.counts.failed > 0 && progress.counts.ok > 0).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     let (unsent, sent): (Vec<_>, Vec<_>) = rig.record().await.into_iter().partition(|timed| timed.orphan);
     assert!(!unsent.is_empty() && unsent.iter().all(|timed| timed.op.outcome == Outcome::Failed));
     assert_eq!(sent.len() as u64, rig.store.state().requests);

@@ -19,7 +19,7 @@ const NEVER: Option<Duration> = Some(Duration::from_secs(3600));
 async fn loaded(change: impl FnOnce(&mut State)) -> Rig {
     let rig = Rig::start(QUEUES).await;
     rig.load_until(|progress| progress.counts.ok > 300).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     change(&mut rig.store.state());
     rig
 }
@@ -170,7 +170,7 @@ async fn a_backlog_that_answers_empty_nine_times_in_ten_is_drained_without_pause
     )
     .await;
     rig.load_until(|progress| progress.counts.ok > 1000).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     rig.store.state().empty_answers_first = 9;
     let (drained, ()) = tokio::join!(rig.ask(Drain::default()), await_waiting(&rig, "drained so far"));
     assert_eq!(drained, Drained::Yes);

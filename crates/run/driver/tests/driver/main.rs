@@ -2,6 +2,7 @@
 
 mod ahead;
 mod drain;
+mod late;
 mod pause;
 mod rig;
 mod store;
@@ -52,7 +53,7 @@ fn count(record: &[Timed], wanted: impl Fn(&Reply) -> bool) -> usize {
 async fn registers_of_a_correct_store_are_legal_and_every_request_is_recorded() {
     let rig = Rig::start("rate = 0\nmix = { read = 50, write = 30, cas = 17, delete = 3 }").await;
     rig.load_until(|progress| progress.counts.ok > 5000).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     assert_eq!(rig.store.state().clients, 0);
     assert_eq!(rig.ask(read_finally(0..100)).await, [].into());
 
@@ -91,7 +92,7 @@ async fn a_fifo_queue_is_legal_and_drained() {
 async fn a_drain_waits_for_messages_that_lost_replies_have_hidden() {
     let rig = Rig::start(QUEUES).await;
     rig.load_until(|progress| progress.counts.ok > 300).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     rig.store.state().replies_to_lose = 5;
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
 
@@ -232,7 +233,7 @@ async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) ->
             .await;
     rig.store.state().read_only_key = Some(adapters::Key(0));
     rig.load_until(|_| rig.store.state().refused_writes > 0).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     rig.store.state().read_only_key.take_if(|_| recovers);
     let is_served = rig.ask(RetryUnserved).await;
     rig.store.state().read_only_key = None;
@@ -283,7 +284,7 @@ async fn unserved_of_a_lost_driver(workload: &str, limit: &str, read_only: bool)
         &format!("{workload}\nkeys = 40\nworkers = 8"),
     )
     .await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     rig.replace_driver().await;
     rig.store.state().read_only_key = read_only.then_some(adapters::Key(39));
     assert!(rig.ask(RetryUnserved).await);
@@ -308,7 +309,7 @@ fn a_key_that_was_failing_for_a_lost_driver_is_retried_by_its_successor() {
 async fn a_request_for_retries_that_arrives_after_the_drain_has_begun_writes_nothing() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let rig = Rig::with_limit("50s", listener.local_addr().unwrap(), QUEUES).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     rig.ask(HangUp { within: Duration::ZERO, is_early: false }).await;
     assert!(rig.ask(RetryWrites { parts: vec![(0, 0)] }).await);
     assert_eq!(rig.store.state().requests, 0);
@@ -321,7 +322,7 @@ async fn a_groups_second_final_read_ends_with_a_write_too() {
         Rig::start("model = { name = 'transaction', isolation = 'serializable', writes = 'conditional' }")
             .await;
     rig.store.state().rows = Some(Default::default());
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     let mut written = Vec::new();
     for stale_refusals in [0, 0, 12] {
         rig.store.state().stale_refusals = stale_refusals;
@@ -347,7 +348,7 @@ fn a_queue_that_is_full_as_the_load_ends_is_given_room_for_its_retry() {
             let rig = Rig::with_limit("10s", listener.local_addr().unwrap(), &workload).await;
             rig.store.state().capacity = Some(20);
             rig.load_until(|_| rig.store.state().refused_writes > 50).await;
-            rig.ask(Stop).await;
+            rig.ask(Stop::default()).await;
             assert!(rig.ask(RetryUnserved).await, "{name}");
             assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
             let mut record = rig.record().await;
@@ -364,7 +365,7 @@ async fn a_key_that_is_refused_after_the_load_is_retried_at_once() {
     let rig = Rig::with_limit("20s", listener.local_addr().unwrap(), "keys = 2\nworkers = 8").await;
     rig.store.state().read_only_key = Some(adapters::Key(0));
     rig.load_until(|_| rig.store.state().refused_writes > 0).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     {
         let mut store = rig.store.state();
         (store.read_only_key, store.outage) = (None, store.requests..store.requests + 220);
@@ -377,7 +378,7 @@ async fn a_driver_that_reaches_no_node_retries_nothing_after_the_load() {
     let rig = Rig::start("keys = 2").await;
     rig.store.state().read_only_key = Some(adapters::Key(0));
     rig.load_until(|_| rig.store.state().refused_writes > 0).await;
-    let issued = rig.ask(Stop).await.counts.issued;
+    let issued = rig.ask(Stop::default()).await.counts.issued;
     assert!(rig.ask(RetryUnserved).await);
     assert_eq!(rig.ask(Poll).await.counts.issued, issued);
 }
@@ -512,7 +513,7 @@ async fn a_groups_final_call_is_reported_neither_as_service_nor_as_outstanding()
     const PAUSE: Duration = Duration::from_secs(1);
     let rig = Rig::serving("leader", "model = 'lock'").await;
     rig.load_until(|progress| progress.counts.ok > 100).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     sleep(PAUSE).await;
     rig.ask(Begin { since: Time(0) }).await;
     assert_eq!(rig.ask(read_finally(500_000..500_001)).await, [].into());
@@ -535,7 +536,7 @@ async fn weak_reads_sessions(switch: impl Fn(&mut store::State)) -> Vec<Vec<bool
     let rig = Rig::start("model = { name = 'weak-reads' }\nworkers = 16\nrate = 0\ntimeout = '30s'").await;
     switch(&mut rig.store.state());
     rig.load_until(|progress| progress.counts.ok > 2000).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     let (mut record, mut sessions) = (rig.record().await, BTreeMap::<_, Vec<bool>>::new());
     record.sort_by_key(|timed| timed.op.id.seq);
     for Timed { op, .. } in record {
@@ -560,7 +561,7 @@ async fn a_weak_reads_session_is_probed_on_a_key_that_the_load_does_not_write() 
     let rig = Rig::start(&format!("{model}\nworkers = 16\nrate = 0\ntimeout = '30s'")).await;
     rig.store.state().outage = 300..360;
     rig.load_until(|progress| progress.counts.ok > 2000).await;
-    rig.ask(Stop).await;
+    rig.ask(Stop::default()).await;
     let mut record = rig.record().await;
     record.sort_by_key(|timed| std::cmp::Reverse(timed.op.id.seq));
 

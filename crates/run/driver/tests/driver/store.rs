@@ -6,9 +6,13 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use adapters::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, value_of_key};
+use adapters::{
+    Adapter, Client, Failure, Key, Late, LateResponse, Request, Response, Shard, Target, async_trait,
+    value_of_key,
+};
 use bytes::Bytes;
-use history::{GroupCall, GroupReply, Model, NodeId, Value, lock, transaction};
+use history::{GroupCall, GroupReply, Model, NodeId, Revisions, Value, lock, transaction};
+use tokio::sync::oneshot;
 
 #[derive(Clone)]
 pub struct Store {
@@ -60,6 +64,9 @@ pub struct State {
     pub empty_answers_first: usize,
     /// So many deliveries are made, and their replies lost.
     pub replies_to_lose: usize,
+    /// So many requests take effect at once, and are answered only by [`Store::release_replies`].
+    pub replies_to_withhold: usize,
+    withheld: Vec<(oneshot::Sender<Late>, Late)>,
     /// In place of the plan's.
     pub redelivery: Option<Duration>,
     /// The newest so many messages of a queue are not delivered until more arrive.
@@ -99,6 +106,17 @@ impl Store {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
+    }
+
+    pub fn release_replies(&self) {
+        self.state().withheld.drain(..).for_each(|(sender, late)| drop(sender.send(late)));
+    }
+
+    fn withhold(&self, response: Response) -> LateResponse {
+        let ((sender, receiver), mut state) = (oneshot::channel(), self.state());
+        state.replies_to_withhold -= 1;
+        state.withheld.push((sender, Late::Response(response, Revisions::NONE)));
+        receiver
     }
 
     fn apply(&self, request: Request<'_>) -> Result<Response, Failure> {
@@ -193,6 +211,7 @@ impl Adapter for Store {
             node,
             delivery: None,
             unanswered: false,
+            late_response: None,
             opened_at,
             may_be_dead: false,
         }))
@@ -215,6 +234,7 @@ struct Connection {
     node: NodeId,
     delivery: Option<(Key, Bytes)>,
     unanswered: bool,
+    late_response: Option<LateResponse>,
     opened_at: u64,
     /// As for a program's session, but with no second of grace.
     may_be_dead: bool,
@@ -248,6 +268,10 @@ impl Client for Connection {
         let panics = self.store.state().panics;
         assert!(!panics, "a length that the client library did not expect");
         let response = self.store.apply(request)?;
+        if self.store.state().replies_to_withhold > 0 {
+            self.late_response = Some(self.store.withhold(response));
+            return pending().await;
+        }
         if let Response::Delivered(message) = &response {
             self.delivery = Some((request.key(), message.clone()));
         }
@@ -293,6 +317,10 @@ impl Client for Connection {
         }
         let is_read = *call == GroupCall::Lock(lock::Call::Read);
         Ok(if is_read { lock::Reply::Resource(None) } else { lock::Reply::Busy }.into())
+    }
+
+    fn late_response(&mut self) -> Option<LateResponse> {
+        self.late_response.take()
     }
 
     fn is_open(&mut self) -> bool {
