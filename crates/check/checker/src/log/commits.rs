@@ -83,6 +83,15 @@ pub(super) fn corrupt_commit(log: &Log) -> Option<Violation> {
     })
 }
 
+/// The first read to return `offset`, if only one commit explains that. That commit had taken effect by the read's end.
+fn first_sole_observer(log: &Log, group: Group, partition: Partition, offset: Offset) -> Option<u32> {
+    let reads =
+        log.reads.iter().filter(|read| read.group == group && read.offsets.contains(&(partition, offset)));
+    let sole =
+        reads.filter(|read| log.commits.sources(group, partition, offset, log.span(read.op).end).len() == 1);
+    sole.map(|read| read.op).min_by_key(|&op| log.span(op).end)
+}
+
 /// Rule 9, for the reads that keep rule 8.
 pub(super) fn lost_commit(log: &Log, confirmations: &Confirmations) -> Option<Violation> {
     log.reads.iter().filter(|read| read.is_final && unexplained(log, read).is_none()).find_map(|read| {
@@ -91,12 +100,16 @@ pub(super) fn lost_commit(log: &Log, confirmations: &Confirmations) -> Option<Vi
             let span = log.span(read.op);
             let returned = read.offsets.iter().find(|it| it.0 == partition).map(|it| it.1);
             let sources = returned.map_or(&[][..], |it| log.commits.sources(group, partition, it, span.end));
-            let sources_end = sources.iter().map(|source| source.span.end).max().unwrap_or(BEGINNING);
-            let later = commits.iter().filter(|it| Some(it.offset) > returned && sources_end < it.span.start);
+            let last_end = |sources: &[Commit]| sources.iter().map(|it| it.span.end).max().unwrap_or(BEGINNING);
+            let sources_end = last_end(sources);
+            let observer = returned.and_then(|offset| first_sole_observer(log, group, partition, offset));
+            let applied = observer.map_or(sources_end, |op| log.span(op).end.max(last_end(&sources[1..])).min(sources_end));
+            let later = commits.iter().filter(|it| Some(it.offset) > returned && applied < it.span.start);
+            let needed = |commit: &Commit| observer.filter(|_| commit.span.start <= sources_end);
             let (commit, confirmer) = later
                 .filter_map(|commit| Some((commit, confirmations.of(commit.op)?)))
                 .filter(|&(_, confirmer)| log.span(confirmer).precedes(span))
-                .min_by_key(|&(commit, confirmer)| commit.op != confirmer)?;
+                .min_by_key(|&(commit, confirmer)| (commit.op != confirmer, needed(commit)))?;
             let returned = returned.map_or("no offset".into(), |offset| format!("offset {offset}"));
             let text = format!(
                 "{} committed offset {} for group {group} and partition {partition}, but afterwards {} returned {returned}",
@@ -104,7 +117,7 @@ pub(super) fn lost_commit(log: &Log, confirmations: &Confirmations) -> Option<Vi
                 commit.offset,
                 log.named(read.op),
             );
-            Some(Violation::new(Anomaly::LostCommit, [commit.op, confirmer, read.op], text))
+            Some(Violation::new(Anomaly::LostCommit, [commit.op, confirmer, read.op].into_iter().chain(needed(commit)), text))
         });
         lost.min_by_key(|violation| violation.witness.len())
     })

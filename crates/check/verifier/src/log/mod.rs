@@ -50,11 +50,19 @@ struct Check<'a> {
     tables: BTreeMap<Partition, Vec<Entry>>,
     /// When each unknown transaction was first confirmed.
     confirmed: FxHashMap<OpId, Moment>,
+    /// When each commit was first the only source of a read of a partition.
+    applied: FxHashMap<(OpId, Partition), Moment>,
 }
 
 fn check(settings: &Settings, shown: &Index, whole: &Index) -> Result<(), BrokenRule> {
-    let mut check =
-        Check { settings, shown, whole, tables: BTreeMap::new(), confirmed: FxHashMap::default() };
+    let mut check = Check {
+        settings,
+        shown,
+        whole,
+        tables: BTreeMap::new(),
+        confirmed: FxHashMap::default(),
+        applied: FxHashMap::default(),
+    };
     check.offsets_increase()?;
     for (partition, placements) in &shown.placements {
         check.build_table(*partition, placements)?;
@@ -180,6 +188,8 @@ impl Check<'_> {
                 let source = sources.next().ok_or(BrokenRule(8, op.id))?;
                 if sources.all(|other| other.id == source.id) {
                     self.confirm(source, op.latest());
+                    let first = self.applied.entry((source.id, partition)).or_insert(Moment::NEVER);
+                    *first = op.latest().min(*first);
                 }
             }
         }
@@ -204,8 +214,13 @@ impl Check<'_> {
                 for commit in commits {
                     let confirmed = self.confirmed.get(&commit.id).copied().unwrap_or(commit.latest());
                     let sources = |offset| self.whole.sources(read, (group, partition, offset));
-                    let follows_sources =
-                        returned.into_iter().flat_map(sources).all(|one| one.precedes(commit));
+                    let follows_sources = returned.into_iter().flat_map(sources).all(|one| {
+                        one.precedes(commit)
+                            || self
+                                .applied
+                                .get(&(one.id, partition))
+                                .is_some_and(|&by| by < commit.earliest())
+                    });
                     require(!(confirmed < read.earliest() && follows_sources), 9, read)?;
                 }
             }

@@ -77,6 +77,18 @@ impl World<'_> {
         self.writes.iter().filter_map(move |write| Some((write, committed_by(write.op, group, partition)?)))
     }
 
+    /// A commit was written by its own end, and by the end of each read that no other commit explains.
+    fn written_by(&self, commit: &Op, group: Group, partition: Partition, offset: Offset) -> Moment {
+        let needs_it = |read: &&Op| {
+            let is_another = |(other, its): (&Write, Offset)| {
+                its == offset && other.op.id != commit.id && !read.precedes(other.op)
+            };
+            matches!(parts(read), (Some(&Call::Committed { group: of, .. }), Some(Reply::Committed { offsets })) if of == group && offsets.contains(&(partition, offset)))
+                && !self.commits(group, partition).any(is_another)
+        };
+        self.ops.iter().filter(needs_it).map(Op::latest).fold(commit.latest(), Moment::min)
+    }
+
     fn explains_committed_offsets(&self) -> bool {
         self.ops.iter().all(|read| {
             let (Some(&Call::Committed { group, is_final }), Some(Reply::Committed { offsets })) =
@@ -95,7 +107,9 @@ impl World<'_> {
                         })
                 };
                 let is_source = |(write, offset): (&Write, Offset)| {
-                    Some(offset) == returned && !read.precedes(write.op) && survives(write.op.latest())
+                    Some(offset) == returned
+                        && !read.precedes(write.op)
+                        && survives(self.written_by(write.op, group, partition, offset))
                 };
                 returned.is_none() && survives(Moment::BEGINNING)
                     || self.commits(group, partition).any(is_source)

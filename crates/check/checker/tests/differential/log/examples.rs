@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use history::log::{Call, Offset, Partition, Poll, Reply, Send, Settings, Transaction};
+use history::log::{Call, Commit, Offset, Partition, Poll, Reply, Send, Settings, Transaction};
 use history::{Anomaly, Op, OpId, Outcome, Skew, Time};
 
 use super::{Agreement, check_and_verify};
@@ -80,4 +80,17 @@ fn an_idempotent_producers_unknown_batch_is_stored_in_order() {
 fn a_message_that_only_an_earlier_final_poll_returned_is_lost() {
     let steps = [send(0, 1, 0), poll(0, &[(0, 1)]), send(0, 2, 1), poll(0, &[(1, 2)])];
     assert_eq!(judge(None, true, &steps), Agreement::Illegal(Anomaly::LostWrite));
+}
+
+#[test]
+fn a_commit_that_timed_out_and_was_read_cannot_replace_a_later_one() {
+    let commit = |offset, reply| (Call::Commit(Commit { group: 0, offsets: vec![(0, offset)] }), reply);
+    let read =
+        |is_final| (Call::Committed { group: 0, is_final }, Some(Reply::Committed { offsets: vec![(0, 1)] }));
+    let after = |earlier: &[Step]| {
+        judge(None, true, &[earlier, &[commit(2, Some(Reply::Done)), read(true)]].concat())
+    };
+    assert_eq!(after(&[commit(1, None)]), Agreement::Legal);
+    assert_eq!(after(&[commit(1, None), read(false)]), Agreement::Illegal(Anomaly::LostCommit));
+    assert_eq!(after(&[commit(1, None), read(false), commit(1, None)]), Agreement::Legal);
 }
