@@ -162,6 +162,13 @@ impl Default for Settings {
     }
 }
 
+impl Settings {
+    /// The key that a final read writes after the last heal, to tell when a node has caught up.
+    pub fn marker_key(&self) -> i64 {
+        i64::from(self.group_keys) + 1
+    }
+}
+
 impl Operations for Settings {
     type Call = Call;
     type Reply = Reply;

@@ -30,7 +30,8 @@ pub(super) fn count(settings: &Settings, transactions: &[Transaction], counts: &
     };
     counts.add(CONTENDED_COMMITS, (0..by_start.len()).filter(is_contended).count() as u64);
     if !settings.isolation.respects_real_time() {
-        counts.add(MISSING_WRITES, missing_writes(&by_start));
+        let missing = final_reads(settings, &by_start).map(|read| missing_writes(read, &by_start));
+        counts.add(MISSING_WRITES, missing.max().unwrap_or(0));
     }
 }
 
@@ -76,9 +77,23 @@ fn conflict(txn: &Transaction, other: &Transaction) -> bool {
     txn.steps.iter().filter_map(Step::written).any(|(key, _)| other.steps.iter().any(|step| step.uses(key)))
 }
 
-/// The writes that were acknowledged before the last transaction began, and come after what it read.
-fn missing_writes(by_start: &[&Transaction]) -> u64 {
-    let Some((last, reply)) = by_start.iter().rev().find_map(|txn| Some((txn, txn.reply?))) else { return 0 };
+/// The last transaction, and each node's last read that shows the marker. A read takes another path than a write does.
+fn final_reads<'t, 'a>(
+    settings: &Settings,
+    by_start: &[&'t Transaction<'a>],
+) -> impl Iterator<Item = &'t Transaction<'a>> {
+    let marker = Step::Read { key: settings.marker_key().into() };
+    let shows_marker = |txn: &&&Transaction| {
+        let mut results = txn.steps.iter().zip(txn.reply.iter().flat_map(|reply| &reply.results));
+        results.any(|(step, result)| *step == marker && *result != StepResult::List(Vec::new()))
+    };
+    let by_node = FxHashMap::from_iter(by_start.iter().filter(shows_marker).map(|&txn| (txn.node, txn)));
+    by_node.into_values().chain(by_start.iter().copied().rfind(|txn| txn.reply.is_some()))
+}
+
+/// The writes that were acknowledged before `last` began, and come after what it read.
+fn missing_writes(last: &Transaction, by_start: &[&Transaction]) -> u64 {
+    let Some(reply) = last.reply else { return 0 };
     let mut lists: FxHashMap<&Value, &[Value]> = FxHashMap::default();
     for pair in last.steps.iter().zip(&reply.results) {
         if let (Step::Read { key }, StepResult::List(list)) = pair {

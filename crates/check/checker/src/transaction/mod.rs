@@ -21,7 +21,7 @@ mod versions;
 mod writes;
 
 use history::transaction::{Isolation, Reply, Settings, Step};
-use history::{Anomaly, Counts, InvalidReason, KeyHistory, Moment, Op, OpId, Outcome};
+use history::{Anomaly, Counts, InvalidReason, KeyHistory, Moment, NodeId, Op, OpId, Outcome};
 use rustc_hash::FxHashSet;
 
 use self::bad_read::BadRead;
@@ -47,6 +47,7 @@ const BYTES_PER_STEP: usize = 160;
 #[derive(Clone, Copy)]
 struct Transaction<'a> {
     id: OpId,
+    node: Option<NodeId>,
     steps: &'a [Step],
     reply: Option<&'a Reply>,
     /// Whether the transaction neither failed nor was refused.
@@ -124,6 +125,7 @@ impl Transaction<'_> {
         };
         Some(Transaction {
             id: op.id,
+            node: op.node,
             steps: call.steps(),
             reply,
             may_have_committed,

@@ -150,6 +150,22 @@ fn a_legal_run_is_invalid_if_it_lost_writes_or_committed_nothing_that_could_conf
 }
 
 #[test]
+fn a_write_that_one_nodes_final_read_lacks_is_missing() {
+    let marker = Settings::default().marker_key();
+    let is_missing = |reads_at_n1: &[&str]| {
+        let mut steps = vec![":ok [:append 1 1]".to_owned(), format!(":ok [:r 1 [1]] [:append {marker} 2]")];
+        steps.extend(reads_at_n1.iter().map(|list| format!(":ok [:r 1 {list}] [:r {marker} [2]]")));
+        steps.push(format!(":ok [:r 1 [1]] [:r {marker} [2]]"));
+        let mut ops = in_sequence(&Vec::from_iter(steps.iter().map(String::as_str)));
+        ops[2..2 + reads_at_n1.len()].iter_mut().for_each(|op| op.node = Some(history::NodeId(0)));
+        assert!(matches!(check(Isolation::ReadCommitted, &ops), CheckResult::Legal { .. }));
+        invalid_reasons(Isolation::ReadCommitted, &[ops]).contains("final reads did not show 1 ")
+    };
+    assert!(is_missing(&["[]"]));
+    assert!(!is_missing(&["[]", "[1]"]));
+}
+
+#[test]
 fn an_empty_entry_of_a_range_read_is_the_same_as_none() {
     let mut ops = in_sequence(&[":ok [:r 2 []] [:append 1 1]", ":info [:append 2 2]", ":ok [:r 1 []]"]);
     let reader = ops.iter_mut().max_by_key(|op| op.start.0).unwrap();

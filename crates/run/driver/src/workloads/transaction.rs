@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use adapters::{Key, async_trait};
 use anyhow::Result;
-use history::transaction::{Call, Mix, Reply, Settings, Step, StepResult, Writes};
+use history::transaction::{Call, Isolation, Mix, Reply, Settings, Step, StepResult, Writes};
 use history::{NodeId, Value};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -198,19 +198,32 @@ impl SessionWorkload for Transactions {
             (0..written).map(|key| Step::Read { key: key.into() }).chain([last]).collect::<Vec<_>>()
         };
         // What was written before the last heal can't serve as a marker after it, so each has a key of its own.
-        let (marker, last) = (keys + 1, if session.is_healed() { keys + 2 } else { keys });
+        let (marker, last) = (self.settings.marker_key(), if session.is_healed() { keys + 2 } else { keys });
         let nodes = session.nodes_to_read(group);
         let may_lag = session.is_healed() && !self.settings.isolation.respects_real_time();
+        let mut current = Vec::new();
         if may_lag {
             let write = self.write(session, group, marker.into(), &LastSeen::default());
-            if session.call(To::Any, group, Call::Txn { steps: reads_and(write) }).await?.ok().is_none() {
+            let Some(reply) = session.call(To::Any, group, Call::Txn { steps: reads_and(write) }).await?.ok()
+            else {
                 return Ok(false);
+            };
+            // With no snapshots, a node may show the marker before it has caught up on the other keys.
+            if self.settings.isolation == Isolation::ReadCommitted {
+                current = reply.results;
             }
         }
         let leader = (may_lag && nodes.is_empty()).then_some(None);
         let reads = reads_and(Step::Read { key: marker.into() });
+        let has_caught_up = |results: &[StepResult]| {
+            let is_same =
+                |(due, seen): (&StepResult, &StepResult)| !matches!(due, StepResult::List(_)) || due == seen;
+            !may_lag
+                || results.last() != Some(&StepResult::List(Vec::new()))
+                    && current.iter().zip(results).all(is_same)
+        };
         for node in nodes.into_iter().map(Some).chain(leader) {
-            if !read_at(session, node, group, &reads, may_lag).await? {
+            if !read_at(session, node, group, &reads, has_caught_up).await? {
                 return Ok(false);
             }
         }
@@ -246,25 +259,28 @@ impl SessionWorkload for Transactions {
     }
 }
 
-/// Whether `node`, or else any node, answers the `reads`. If it `needs_marker`, the last of them must soon show a value.
+/// Repeats the `reads` at `node`, or else at any node, until it `has_caught_up`. Returns whether it did, or at least
+/// showed the marker, in which case the checker counts what it lacks.
 async fn read_at(
     session: &mut TransactionSession,
     node: Option<NodeId>,
     group: Key,
     reads: &[Step],
-    needs_marker: bool,
+    has_caught_up: impl Fn(&[StepResult]) -> bool,
 ) -> Result<bool> {
+    let mut has_marker = false;
     for _ in 0..MARKER_READS {
         let call = Call::Txn { steps: reads.to_vec() };
         let Some(reply) = session.call(node.map_or(To::Any, To::Node), group, call).await?.ok() else {
-            break;
+            return Ok(false);
         };
-        if !needs_marker || reply.results.last() != Some(&StepResult::List(Vec::new())) {
+        if has_caught_up(&reply.results) {
             return Ok(true);
         }
+        has_marker = reply.results.last() != Some(&StepResult::List(Vec::new()));
         session.sleep(MARKER_INTERVAL).await?;
     }
-    Ok(false)
+    Ok(has_marker)
 }
 
 #[cfg(test)]
