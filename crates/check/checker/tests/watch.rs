@@ -289,6 +289,43 @@ fn a_read_of_keys_holds_every_update_up_to_the_newest_that_it_shows() {
 }
 
 #[test]
+fn an_unknown_update_that_a_read_shows_owes_its_events() {
+    let (keys, marker) = (Keys(0, 2), Update { value: Value::Int(9), puts: vec![1], deletes: Vec::new() });
+    let unknown = Update { value: Value::Int(2), puts: vec![0], deletes: Vec::new() };
+    let poll = |from, events: Vec<Event>, progress| {
+        let call = Call::Poll(Poll { keys, from, from_now: false, ask_progress: false });
+        (call, Some(Reply::Batch(Batch { events, progress: Some(progress), compacted: None })))
+    };
+    for (is_shown, polls, expected) in [
+        (true, vec![poll(1, events_of(&unknown, 2).collect(), 3)], None),
+        (true, vec![poll(1, vec![], 1), poll(3, vec![], 3)], None),
+        (false, vec![poll(1, vec![], 3)], None),
+        (true, vec![poll(1, vec![], 3)], Some(Anomaly::MissedEvent)),
+        (true, vec![poll(1, vec![], 1), poll(1, vec![], 2), poll(3, vec![], 3)], Some(Anomaly::MissedEvent)),
+    ] {
+        let calls = [
+            (Call::Update(unknown.clone()), None),
+            (
+                Call::Read { keys },
+                Some(Reply::Entries(Vec::from_iter(is_shown.then_some((0, Value::Int(2)))))),
+            ),
+            (Call::Update(marker.clone()), Some(Reply::Revision(4))),
+        ];
+        let ops = (0..).zip(calls.into_iter().chain(polls)).map(|(seq, (call, reply))| Op {
+            id: OpId { worker: seq, seq: 0 },
+            call: call.into(),
+            start: Time(100 * seq),
+            outcome: reply
+                .map_or(Outcome::Unknown, |reply| Outcome::Ok { end: Time(100 * seq), reply: reply.into() }),
+            ..case(0, 0).remove(0)
+        });
+        let ops = Vec::from_iter(ops);
+        assert_eq!(check_and_verify(&ops), Ok(expected));
+        assert_eq!(verifier::confirm_order(history(&ops), &[]).is_ok(), expected.is_none());
+    }
+}
+
+#[test]
 fn a_watch_may_begin_at_a_revision_only_once_its_update_has_begun() {
     for seed in 0..2000 {
         let mut ops = case(seed, 0);

@@ -5,6 +5,7 @@
 
 mod reads;
 mod rules;
+mod unplaced;
 mod updates;
 
 use std::ops::ControlFlow::{Break, Continue};

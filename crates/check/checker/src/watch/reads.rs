@@ -2,7 +2,7 @@
 //!
 //! Only this shows the loss of an update whose events the store has compacted.
 
-use std::ops::ControlFlow::{Break, Continue};
+use std::ops::ControlFlow::Continue;
 
 use history::watch::{Call, Event, Key, Keys, Reply, Settings};
 use history::{Anomaly, Op, Outcome, Value};
@@ -22,10 +22,15 @@ impl Rules<'_> {
         for &index in subset {
             let Some((keys, entries)) = as_read(self.op(index)) else { continue };
             self.budget.check_time()?;
-            let checked = match self.sources(index, keys, entries, subset) {
-                Continue(shown) => self.check_state(index, keys, &shown, revisions, &places),
-                Break(violation) => Break(violation),
+            let check = || {
+                let shown = self.sources(index, keys, entries, subset)?;
+                self.check_state(index, keys, &shown, revisions, &places)?;
+                let mut unknown = shown
+                    .into_values()
+                    .filter(|it| !self.op(*it).is_ok() && subset.binary_search(it).is_ok());
+                unknown.try_for_each(|update| self.check_shown_update(update, index, subset, revisions))
             };
+            let checked = check();
             if checked.is_break() {
                 return Ok(checked);
             }

@@ -5,6 +5,7 @@
 //! witness, it would find in the whole history, and no operation that is left out can excuse it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use history::watch::{Batch, Call, Event, Key, Keys, Poll, Reply, Revision, Settings, Update};
 use history::{Moment, OpId, Value};
@@ -83,13 +84,30 @@ fn check(ops: &[WatchOp], shown: &Updates, whole: &Updates) -> Result<(), Broken
         last_begun = last_begun.max(entry.op.earliest());
         last_begun_up_to.insert(*revision, last_begun);
     }
-    for (op, revision) in watches {
+    for &(op, revision) in &watches {
         let last_begun = last_begun_up_to.range(..=revision).next_back();
         require(last_begun.is_none_or(|(_, begun)| *begun <= op.latest()), 7, op)?;
     }
     for op in ops {
         if let (Call::Read { keys }, Some(Reply::Entries(entries))) = (op.call, op.reply) {
             check_read(op, *keys, entries, &table, shown, whole)?;
+            for (key, value) in entries {
+                let event = Event { revision: 0, key: *key, value: Some(value.clone()) };
+                let Some((unknown, update)) = shown.find(&event).filter(|(it, _)| !it.is_ok()) else {
+                    continue;
+                };
+                let Some(possible) = table.revisions_left_for(unknown, op, &watches) else { continue };
+                for key in self::keys(update) {
+                    let of_key = polls.iter().filter(|(_, poll, ..)| poll.keys.contains(key));
+                    let mut covers =
+                        Vec::from_iter(of_key.filter_map(|(_, poll, batch, _)| cover(poll, batch)));
+                    covers.sort_unstable();
+                    let uncovered = covers.iter().fold(possible.start, |next, &(first, last)| {
+                        if first <= next { next.max(last.saturating_add(1)) } else { next }
+                    });
+                    require(uncovered < possible.end, 10, op)?;
+                }
+            }
         }
     }
     // By the rules so far, a poll's events are distinct and each is one that it owes, so counting them is enough.
@@ -143,6 +161,12 @@ fn check_response(op: &WatchOp, poll: &Poll, batch: &Batch) -> Result<(), Broken
     require(progress.is_none_or(|progress| progress >= reached), 5, op)
 }
 
+/// The first and the last revision that a poll covers.
+fn cover(poll: &Poll, batch: &Batch) -> Option<(Revision, Revision)> {
+    let first = batch.events.first().map_or(poll.from, |event| event.revision.min(poll.from));
+    Some((first, batch.events.last().map(|event| event.revision).max(batch.progress)?))
+}
+
 fn are_distinct(mut keys: impl Iterator<Item = Key> + Clone) -> bool {
     let mut seen = FxHashSet::default();
     keys.clone().is_sorted_by(|one, next| one < next) || keys.all(|key| seen.insert(key))
@@ -192,11 +216,25 @@ impl<'a> Table<'a> {
         require(entry.op.id == op.id && *self.revisions.entry(op.id).or_insert(revision) == revision, 6, by)
     }
 
+    /// Rule 10. The revisions that an `update` which `read` showed can have, if they end and it is placed at none of them.
+    fn revisions_left_for(
+        &self,
+        update: &WatchOp,
+        read: &WatchOp,
+        watches: &[(&WatchOp, Revision)],
+    ) -> Option<Range<Revision>> {
+        let (&end, _) = self.entries.iter().find(|(_, entry)| read.precedes(entry.op))?;
+        let placed =
+            self.entries.iter().filter(|(_, entry)| entry.placed < update.earliest()).map(|(at, _)| *at);
+        let watched = watches.iter().filter(|(watch, _)| watch.precedes(update)).map(|(_, at)| *at);
+        let start = placed.chain(watched).max().unwrap_or(0).saturating_add(1);
+        self.revisions.get(&update.id).is_none_or(|&at| at > end).then_some(start..end)
+    }
+
     /// How many events there are for a poll's keys, at the revisions that it covers.
     fn owed(&self, poll: &Poll, batch: &Batch) -> usize {
-        let first = batch.events.first().map_or(poll.from, |event| event.revision.min(poll.from));
-        let last = batch.events.last().map(|event| event.revision).max(batch.progress);
-        let covered = self.entries.range(first..).take_while(|(revision, _)| Some(**revision) <= last);
+        let Some((first, last)) = cover(poll, batch) else { return 0 };
+        let covered = self.entries.range(first..).take_while(|(revision, _)| **revision <= last);
         covered.flat_map(|(_, entry)| keys(entry.update)).filter(|key| poll.keys.contains(*key)).count()
     }
 }
