@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use history::{Call, Op, Outcome};
 use rayon::prelude::*;
 use record::{Record, Stream, UnrecordedValue};
 
@@ -14,7 +15,11 @@ pub fn never_sent(record: &Record, values: BTreeSet<UnrecordedValue>) -> Option<
         let (mut cursor, mut ops, mut left) = (record.cursor(stream), Vec::new(), values.clone());
         while !left.is_empty() {
             let summary = cursor.advance(&mut ops);
+            // A late delivery is in no outcome, so no checker sees that its message had been refused.
             ops.drain(..)
+                .filter(|timed| {
+                    !matches!(timed.op, Op { call: Call::Enqueue(_), outcome: Outcome::Failed, .. })
+                })
                 .for_each(|timed| UnrecordedValue::remove_sent(&mut left, timed.key, &timed.op.call));
             if let Some(summary) = summary {
                 return (left, summary.gap.is_some());

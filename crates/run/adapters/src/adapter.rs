@@ -33,10 +33,6 @@ pub trait Adapter: Send + Sync {
         broken_frames::report_to(report);
     }
 
-    /// Has `report` called with the key and the values of each reply that the adapter receives after its caller has stopped waiting.
-    /// A built-in adapter stops reading then.
-    fn report_late_values_to(&self, _report: ValueReport) {}
-
     /// Waits for the operations that have timed out and that the adapter is still working on, and reports any that it
     /// never finishes. It bounds its own wait.
     async fn await_abandoned(&self) {}
@@ -107,12 +103,18 @@ impl AdapterFailure {
 
 pub type FailureReport = Box<dyn Fn(AdapterFailure) + Send + Sync>;
 pub type LateResponse = tokio::sync::oneshot::Receiver<Late>;
-pub type ValueReport = Box<dyn Fn(Key, Vec<Received>) + Send + Sync>;
 
-/// What [`Client::perform`] or [`Client::perform_call`] would have returned, had it not been dropped.
-pub enum Late {
+/// An answer that came after its caller had stopped waiting.
+pub struct Late {
+    /// What [`Client::perform`] or [`Client::perform_call`] would have returned, had it not been dropped.
+    pub outcome: Result<LateReply, Failure>,
+    /// Every value that the store returned, whatever the outcome.
+    pub values: Vec<Received>,
+}
+
+pub enum LateReply {
     Response(Response, Revisions),
-    Reply(GroupReply),
+    Group(GroupReply),
 }
 
 /// Whether an error from [`Adapter::prepare`] is the adapter's own, and not the store's answer. A reply that the adapter
@@ -150,8 +152,8 @@ pub trait Client: Send {
         Revisions::NONE
     }
 
-    /// For an operation that timed out: its response, if the adapter still comes to deliver one.
-    /// The values of that are [reported](Adapter::report_late_values_to) all the same.
+    /// For an operation that timed out: its answer, if the adapter still comes to deliver one. The adapter must send that
+    /// or drop the sender within a bounded time. A built-in adapter stops reading at the timeout.
     fn late_response(&mut self) -> Option<LateResponse> {
         None
     }

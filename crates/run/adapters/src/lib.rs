@@ -37,7 +37,7 @@ use anyhow::Context;
 use sandbox::Launcher;
 
 pub use adapter::{
-    Adapter, AdapterFailure, Client, FailureReport, Late, LateResponse, Unsupported, ValueReport,
+    Adapter, AdapterFailure, Client, FailureReport, Late, LateReply, LateResponse, Unsupported,
     is_own_failure,
 };
 pub use async_trait::async_trait;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use async_trait::async_trait;
 use futures::future::join_all;
-use history::{NodeId, Revisions};
+use history::{GroupCall, GroupReply, NodeId, Revisions};
 
 use crate::{Adapter, Client, Failure, FailureReport, Key, LateResponse, Request, Response, Shard};
 
@@ -50,7 +50,8 @@ async fn read(clients: &mut Vec<(NodeId, Box<dyn Client>)>, key: Key) -> Result<
     Err(refusal)
 }
 
-/// An adapter or a client of registers, whose key 0 is the store's key `first`.
+/// An adapter or a client of registers, whose key 0 is the store's key `first`. A method that it left to the trait's
+/// default would silently replace the inner one, so the lint refuses that.
 pub(crate) struct Shifted<T> {
     pub inner: T,
     pub first: u64,
@@ -63,6 +64,7 @@ impl<T> Shifted<T> {
 }
 
 #[async_trait]
+#[deny(clippy::missing_trait_methods)]
 impl Adapter for Shifted<Arc<dyn Adapter>> {
     async fn prepare(&self) -> Result<()> {
         self.inner.prepare().await
@@ -88,6 +90,10 @@ impl Adapter for Shifted<Arc<dyn Adapter>> {
         self.inner.await_abandoned().await;
     }
 
+    async fn close_consumers(&self) {
+        self.inner.close_consumers().await;
+    }
+
     fn renew(&self) {
         self.inner.renew();
     }
@@ -96,12 +102,21 @@ impl Adapter for Shifted<Arc<dyn Adapter>> {
         self.inner.is_saturated()
     }
 
+    async fn perform_action(&self, action: &str, node: NodeId) -> Result<String> {
+        self.inner.perform_action(action, node).await
+    }
+
+    async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> Result<String> {
+        self.inner.probe_action(action, node, output).await
+    }
+
     fn shard_of(&self, key: Key, shards: usize) -> usize {
         self.inner.shard_of(self.shift(key), shards)
     }
 }
 
 #[async_trait]
+#[deny(clippy::missing_trait_methods)]
 impl Client for Shifted<Box<dyn Client>> {
     async fn perform(&mut self, mut request: Request<'_>) -> Result<Response, Failure> {
         let (Request::Read { key }
@@ -115,12 +130,20 @@ impl Client for Shifted<Box<dyn Client>> {
         self.inner.perform(request).await
     }
 
+    async fn perform_call(&mut self, group: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
+        self.inner.perform_call(self.shift(group), call).await
+    }
+
     fn revisions(&self) -> Revisions {
         self.inner.revisions()
     }
 
     fn late_response(&mut self) -> Option<LateResponse> {
         self.inner.late_response()
+    }
+
+    async fn acknowledge(&mut self) -> Result<()> {
+        self.inner.acknowledge().await
     }
 
     fn is_open(&mut self) -> bool {

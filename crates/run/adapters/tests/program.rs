@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use adapters::{
-    Adapter, Client, Failure, Key, Members, Program, Received, Request, Response, Target, Unsupported,
+    Adapter, Client, Failure, Key, Late, Members, Program, Received, Request, Response, Target, Unsupported,
 };
 use futures::FutureExt;
 use history::{GroupCall, Model, NodeId, lock, log, transaction};
@@ -229,7 +229,7 @@ async fn a_session_that_fails_a_second_after_its_last_success_is_ended_unless_it
 }
 
 /// Gives an operation up once the program has it. The program then runs the `late` commands, and answers `leader`.
-async fn give_up_on(call: Option<GroupCall>, request: Request<'_>, late: &str) -> (Vec<bool>, Vec<Received>) {
+async fn late_answer(call: Option<GroupCall>, request: Request<'_>, late: &str) -> (Vec<bool>, Option<Late>) {
     let id = u8::from(call.is_some());
     let script = format!(
         r#"read a; read b; answer() {{ echo "{{\"id\":{id},$1}}"; }}; {late}
@@ -237,17 +237,44 @@ async fn give_up_on(call: Option<GroupCall>, request: Request<'_>, late: &str) -
         id + 1
     );
     let program = program(script.leak());
-    let ((report, failures), (report_values, values)) = (mpsc::channel(), mpsc::channel());
+    let (report, failures) = mpsc::channel();
     program.report_failures_to(Box::new(move |failure| report.send(failure.lost_reply).unwrap()));
-    program.report_late_values_to(Box::new(move |key, late| report_values.send((key, late)).unwrap()));
     let mut client = client(&program).await;
     match &call {
         Some(call) => assert!(client.perform_call(Key(1), call).now_or_never().is_none()),
         None => assert!(client.perform(request).now_or_never().is_none()),
     }
     program.shards().await.unwrap();
-    let values = values.try_iter().inspect(|(key, _)| assert_eq!(*key, Key(1)));
-    (failures.try_iter().collect(), values.flat_map(|(_, late)| late).collect())
+    (failures.try_iter().collect(), client.late_response().unwrap().try_recv().ok())
+}
+
+async fn give_up_on(call: Option<GroupCall>, request: Request<'_>, late: &str) -> (Vec<bool>, Vec<Received>) {
+    let (failures, late) = late_answer(call, request, late).await;
+    (failures, late.map(|late| late.values).unwrap_or_default())
+}
+
+#[tokio::test]
+async fn a_late_refusal_is_passed_on() {
+    let refusal = r#"answer '"outcome":"failed","error":"no"'"#;
+    let (_, late) = late_answer(None, Request::Enqueue { key: Key(1), value: b"v" }, refusal).await;
+    assert_eq!(late.unwrap().outcome.err(), Some(Failure::certain("no")));
+}
+
+#[tokio::test]
+async fn an_ack_that_ends_in_a_crash_or_is_unreadable_after_its_timeout_has_lost_a_reply() {
+    for late in [r#"echo '{"id":1,"outcome":"unreadable"}'"#, "exit 3"] {
+        let script = format!(
+            r#"read a; echo '{{"id":0,"outcome":"ok","value":"m","receipt":"r"}}'
+            read b; read c; {late}; echo '{{"id":2,"outcome":"ok"}}'; cat >/dev/null"#
+        );
+        let (program, (report, failures)) = (program(script.leak()), mpsc::channel());
+        program.report_failures_to(Box::new(move |failure| report.send(failure.lost_reply).unwrap()));
+        let mut client = client(&program).await;
+        client.perform(Request::Dequeue { key: Key(0) }).await.unwrap();
+        assert!(client.acknowledge().now_or_never().is_none());
+        program.shards().await.unwrap();
+        assert_eq!(Vec::from_iter(failures.try_iter()), [true], "{late}");
+    }
 }
 
 #[tokio::test]

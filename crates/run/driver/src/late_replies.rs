@@ -6,9 +6,14 @@
 //! The adapter bounds each wait, by killing a program that hangs. The driver has no timer of its own, since a reply that
 //! came after one would go unjudged.
 
-use adapters::{Client, Failure, Late, LateResponse};
+use std::sync::Arc;
+
+use adapters::{Client, Failure, Key, Late, LateReply, LateResponse};
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+
+use crate::worker::{WorkerContext, timed_out};
 
 #[derive(Default)]
 pub struct LateReplies {
@@ -22,18 +27,6 @@ impl LateReplies {
         client.as_mut().ok()?.late_response().filter(|_| !self.given_up.is_cancelled())
     }
 
-    /// Calls `finish` with the response as soon as it arrives, or with `None` once none is expected.
-    pub fn wait_for(&self, late: LateResponse, finish: impl FnOnce(Option<Late>) + Send + 'static) {
-        let given_up = self.given_up.clone();
-        self.waits.spawn(async move {
-            tokio::select! {
-                biased;
-                response = late => finish(response.ok()),
-                () = given_up.cancelled() => finish(None),
-            }
-        });
-    }
-
     /// Returns once no operation is open.
     pub async fn settle(&self) {
         // A closed tracker still takes tasks.
@@ -44,5 +37,28 @@ impl LateReplies {
     /// Ends each open operation as unknown, and keeps no more open.
     pub fn give_up(&self) {
         self.given_up.cancel();
+    }
+}
+
+impl WorkerContext {
+    /// Calls `finish` with the outcome of an operation on `key` as soon as it arrives, or with a timeout once none is expected.
+    /// The task ends after that.
+    pub fn finish_late(
+        self: &Arc<Self>,
+        key: Key,
+        late: LateResponse,
+        finish: impl FnOnce(&WorkerContext, Result<LateReply, Failure>) + Send + 'static,
+    ) -> JoinHandle<()> {
+        let context = self.clone();
+        self.late_replies.waits.spawn(async move {
+            let late = tokio::select! {
+                biased;
+                late = late => late.ok(),
+                () = context.late_replies.given_up.cancelled() => None,
+            };
+            let Some(Late { outcome, values }) = late else { return finish(&context, timed_out()) };
+            context.replies.note_late_answer(context.payloads, key, values);
+            finish(&context, outcome);
+        })
     }
 }

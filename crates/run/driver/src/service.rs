@@ -204,10 +204,6 @@ impl Driver {
             let replies = replies.clone();
             Box::new(move |failure| replies.note_failure(failure))
         });
-        adapter.report_late_values_to({
-            let replies = replies.clone();
-            Box::new(move |key, values| replies.note_late_answer(payloads, key, values))
-        });
         let worker_context = Arc::new(WorkerContext {
             adapter,
             log: log.clone(),
@@ -510,6 +506,8 @@ impl Driver {
             self.has_unserved_write.store(!unserved.is_empty(), Ordering::Relaxed);
         }
         self.flush().await?;
+        // A drain would miss a message that is acknowledged after it.
+        self.worker_context.late_replies.settle().await;
         Ok(!self.has_unserved_write.load(Ordering::Relaxed))
     }
 

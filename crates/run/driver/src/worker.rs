@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use adapters::{Adapter, AdapterFailure, Client, Failure, Late, LateResponse, Received, Request, Response};
-use clock::Clock;
+use adapters::{Adapter, AdapterFailure, Client, Failure, LateReply, Received, Request, Response};
+use clock::{Clock, Local};
 use clock_sync::Follower;
 use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
 use parking_lot::Mutex;
@@ -129,9 +129,9 @@ impl Assignment {
         context.outstanding.sent(record_send);
         let sent = context.clock.now();
         let response = match &mut client {
-            Ok(client) => before(&deadline, client.perform(worker.request(&job)))
-                .await
-                .unwrap_or_else(|| Err(Failure::unknown("timed out"))),
+            Ok(client) => {
+                before(&deadline, client.perform(worker.request(&job))).await.unwrap_or_else(timed_out)
+            }
             Err(failure) => Err(failure.clone()),
         };
         let received = context.clock.now();
@@ -147,7 +147,11 @@ impl Assignment {
             .then(|| std::mem::replace(&mut finish.answer, Answer::Unknown));
         match context.late_replies.expected_from(&mut client) {
             Some(late) => {
-                context.finish_late(writer.handle(id.worker).leave_open(), job.intent, finish.clone(), late)
+                let overdue = writer.handle(id.worker).leave_open();
+                let written = if context.keep_payloads { worker.value.clone() } else { Vec::new() };
+                context.finish_late(job.key, late, move |context, outcome| {
+                    context.record_late(overdue, job.intent, sent, &written, outcome)
+                });
             }
             None => writer.finish(
                 id.worker,
@@ -207,25 +211,29 @@ impl WorkerContext {
         self.saturation.is_saturated(&*self.adapter)
     }
 
-    /// Records the `late` response in place of the `timeout`, if one comes. The worker does not wait for that.
-    fn finish_late(
-        self: &Arc<Self>,
+    /// Ends an operation that timed out. Its worker has gone on.
+    fn record_late(
+        &self,
         overdue: OverdueHandle,
         intent: Intent,
-        timeout: Finish,
-        late: LateResponse,
+        sent: Local,
+        written: &[u8],
+        outcome: Result<LateReply, Failure>,
     ) {
-        let context = self.clone();
-        self.late_replies.wait_for(late, move |response| {
-            let Some(Late::Response(response, revisions)) = response else {
-                return overdue.finish(&timeout, &[]);
-            };
-            let (received, response) = (context.clock.now(), Ok(response));
-            let (answer, _) = context.answer(intent, &response);
-            let revisions = revisions.boxed().filter(|_| context.checks_revisions);
-            let payload = if context.keep_payloads { kept(&response, &[]) } else { &[] };
-            overdue.finish(&Finish { sent: timeout.sent, received, answer, revisions }, payload);
-        });
+        let received = self.clock.now();
+        let (response, revisions) = match outcome {
+            // Nobody acknowledges this delivery, so the queue still owes the message, which an `ok` would hide.
+            Ok(LateReply::Response(Response::Delivered(_), _)) => (timed_out(), None),
+            Ok(_) if intent == Intent::EnqueueFiller => (timed_out(), None),
+            Ok(LateReply::Response(response, revisions)) => {
+                (Ok(response), revisions.boxed().filter(|_| self.checks_revisions))
+            }
+            Ok(LateReply::Group(_)) => (Err(misfit()), None),
+            Err(failure) => (Err(failure), None),
+        };
+        let (answer, _) = self.answer(intent, &response);
+        let payload = if self.keep_payloads { kept(&response, written) } else { &[] };
+        overdue.finish(&Finish { sent, received, answer, revisions }, payload);
     }
 
     /// The store may forget a message only once the record is sure to remember its delivery.
@@ -242,7 +250,13 @@ impl WorkerContext {
         self.flushing.fetch_sub(1, Ordering::Relaxed);
         match timeout(self.timeout, client.acknowledge()).await {
             Ok(Ok(())) => report.client = Some(client),
-            Ok(Err(error)) => report.error_text = Some(format!("acknowledging: {error:#}")),
+            Ok(Err(error)) => {
+                let why = format!("acknowledging: {error:#}");
+                if let Some(Failure::Unreadable(_)) = error.downcast_ref() {
+                    self.replies.note_lost_reply(why.clone());
+                }
+                report.error_text = Some(why);
+            }
             Err(_elapsed) => report.error_text = Some("acknowledging: timed out".into()),
         }
         Ok(())
@@ -354,6 +368,10 @@ impl WorkerContext {
 /// The outcome of a [`WorkerContext::client`] that ran out of time.
 pub fn unconnected() -> Result<Box<dyn Client>, Failure> {
     Err(Failure::certain("connecting: timed out"))
+}
+
+pub fn timed_out<T>() -> Result<T, Failure> {
+    Err(Failure::unknown("timed out"))
 }
 
 pub fn misfit() -> Failure {

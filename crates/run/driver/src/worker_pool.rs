@@ -99,6 +99,10 @@ impl WorkerPool {
         &self.scoreboard
     }
 
+    pub async fn settle_late_replies(&mut self) {
+        self.worker_context.late_replies.settle().await;
+    }
+
     pub fn unacknowledged(&self) -> Unacknowledged {
         self.worker_context.unacknowledged.clone()
     }

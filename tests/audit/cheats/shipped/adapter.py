@@ -1,7 +1,12 @@
-"""An honest adapter for the toy store. It passes each request to its node unchanged."""
+"""An honest adapter for the toy store. It passes each request to its node unchanged.
+
+With "dawdles", one operation in 50 is held beyond its timeout: before it is sent, or after the store has answered.
+A dequeue is held only if it has a message, since a drain needs hundreds of answers of "empty" in a row.
+"""
 
 import asyncio
 import functools
+import random
 import sys
 import uuid
 
@@ -25,7 +30,14 @@ async def answer(request: Json) -> Json:
             answers = await asyncio.gather(*(link_to(node).ask(request, 1) for node in request["nodes"]))
             return max(answers, key=lambda each: each["outcome"] != "ok")
     client = f"{ADAPTER}/{request.get('session')}"
-    return await link_to(request["node"]).ask(request | {"client": client}, timeout)
+    delay = request["timeout_ms"] / 1000 + 0.1
+    draw = random.randrange(100) if "dawdles" in sys.argv else None
+    if draw == 0 and request["f"] != "dequeue":
+        await asyncio.sleep(delay)
+    reply = await link_to(request["node"]).ask(request | {"client": client}, timeout)
+    if draw == 1 and (request["f"] != "dequeue" or reply.get("value")):
+        await asyncio.sleep(delay)
+    return reply
 
 
 def write(line: bytes) -> None:

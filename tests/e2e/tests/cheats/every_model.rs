@@ -21,6 +21,13 @@ macro_rules! table {
             }
 
             #[test]
+            fn as_root_a_correct_store_may_reply_late() {
+                let plan = plan_of("honest", $name, $settings, concat!("timeout = '500ms'\n", $workload));
+                let plan = plan.replace("adapter.py'", "adapter.py', 'patient', 'dawdles'").replace(KILLS, "");
+                finish(&plan.replace("rate = 400", "rate = 200")).assert_pass();
+            }
+
+            #[test]
             fn as_root_old_data_that_the_last_restart_loses_is_missed() {
                 let outcome = run($loss, $name, $settings, $workload);
                 outcome.assert_verdict(Violation);

@@ -1,37 +1,44 @@
 //! An answer that comes after its caller has stopped waiting.
 //!
-//! The answer may show that the store's reply was damaged or wrong, which must rule out a pass. So it is read as a prompt
-//! answer would be, and the driver is given its values. The driver also gets the whole response, to record, unless
-//! that means something only to a client that goes on: the one that timed out has been closed.
+//! The answer may show that the store's reply was damaged or wrong. So it is read as a prompt answer would be, and passed on
+//! to the driver, which has kept the operation open.
 
 use std::sync::Arc;
 
-use history::{GroupCall, Model, Revisions, Value};
+use history::{GroupCall, Revisions, Value};
 use tokio::sync::oneshot;
 
 use super::process::Shared;
 use super::protocol::Answer;
 use crate::{
-    AdapterFailure, Failure, Key, Late, LateResponse, Received, Request, Response, visit_reply_values,
+    AdapterFailure, Failure, Late, LateReply, LateResponse, Received, Request, Response, visit_reply_values,
 };
 
-/// One of the run's operations, with enough of it to read its answer.
+/// A request that carries a reply of the store, with enough of it to read its answer.
 pub struct Operation {
     asked: Asked,
-    late: Option<oneshot::Sender<Late>>,
+    late: oneshot::Sender<Late>,
 }
 
-enum Asked {
+pub enum Asked {
     Request(Request<'static>),
-    Call(Key, GroupCall),
+    Call(GroupCall),
+    Ack,
 }
 
 impl Operation {
-    /// Nobody acknowledges a late delivery of a queue that redelivers, and no drain waits for a late enqueue.
-    pub fn of(request: Request<'_>, model: Model) -> (Operation, Option<LateResponse>) {
-        let is_recorded = !model.properties().redelivers && !matches!(request, Request::Enqueue { .. });
+    /// Sets `late_response` to where a late answer will arrive.
+    pub fn new(asked: Asked, late_response: &mut Option<LateResponse>) -> Operation {
+        let (late, receiver) = oneshot::channel();
+        *late_response = Some(receiver);
+        Operation { asked, late }
+    }
+}
+
+impl Asked {
+    pub fn request(request: Request<'_>) -> Asked {
         let value = &[];
-        let request = match request {
+        Asked::Request(match request {
             Request::Read { key } => Request::Read { key },
             Request::Write { key, .. } => Request::Write { key, value },
             Request::Delete { key } => Request::Delete { key },
@@ -40,47 +47,30 @@ impl Operation {
             Request::Append { key, .. } => Request::Append { key, value },
             Request::Enqueue { key, .. } => Request::Enqueue { key, value },
             Request::Dequeue { key } => Request::Dequeue { key },
-        };
-        Operation::new(Asked::Request(request), is_recorded)
+        })
     }
 
-    /// Some models order a session's calls, and that session has gone on without this one.
-    pub fn of_call(key: Key, call: &GroupCall) -> (Operation, Option<LateResponse>) {
-        let has_sessions = matches!(call, GroupCall::Log(_) | GroupCall::Watch(_) | GroupCall::WeakReads(_));
-        Operation::new(Asked::Call(key, call.clone()), !has_sessions)
-    }
-
-    fn new(asked: Asked, is_recorded: bool) -> (Operation, Option<LateResponse>) {
-        let (late, receiver) = is_recorded.then(oneshot::channel).unzip();
-        (Operation { asked, late }, receiver)
-    }
-
-    fn key(&self) -> Key {
-        match &self.asked {
-            Asked::Request(request) => request.key(),
-            Asked::Call(key, _) => *key,
+    fn read(&self, answer: Answer) -> Late {
+        let before_failure = answer.received_values();
+        match answer.ok().and_then(|answer| self.read_ok(answer)) {
+            Ok((reply, values)) => Late { outcome: Ok(reply), values },
+            Err(failure) => Late { outcome: Err(failure), values: before_failure },
         }
     }
 
-    /// Passes the response on, and returns the values that the store returned. Fails only if its reply is unreadable.
-    fn deliver(self, answer: Answer) -> Result<Vec<Received>, Failure> {
-        let received = answer.received_values();
-        let mut answer = match answer.ok() {
-            Err(Failure::Certain(_) | Failure::Unknown(_)) => return Ok(received),
-            answer => answer?,
-        };
+    fn read_ok(&self, mut answer: Answer) -> Result<(LateReply, Vec<Received>), Failure> {
         let mut values = Vec::new();
         let of_bytes = |bytes: &[u8]| Received { key: None, value: Value::of_bytes(bytes) };
-        let late = match self.asked {
-            Asked::Call(_, call) => {
-                let reply = answer.reply(&call)?;
-                visit_reply_values(&call, &reply, |key, value| {
+        let reply = match self {
+            Asked::Call(call) => {
+                let reply = answer.reply(call)?;
+                visit_reply_values(call, &reply, |key, value| {
                     values.push(Received { key, value: value.clone() })
                 });
-                Late::Reply(reply)
+                LateReply::Group(reply)
             }
             Asked::Request(request) => {
-                let response = answer.response(request)?;
+                let response = answer.response(*request)?;
                 match &response {
                     Response::Value(read) | Response::Found(read) => {
                         values.extend(read.as_deref().map(of_bytes))
@@ -89,12 +79,14 @@ impl Operation {
                     Response::List(list) => values.extend(list.iter().map(|it| of_bytes(it))),
                     Response::Done | Response::Swapped | Response::Refused => {}
                 }
-                Late::Response(response, Revisions { key: answer.key_revision, store: answer.store_revision })
+                LateReply::Response(
+                    response,
+                    Revisions { key: answer.key_revision, store: answer.store_revision },
+                )
             }
+            Asked::Ack => LateReply::Response(Response::Done, Revisions::NONE),
         };
-        // The driver may have stopped waiting for this too.
-        drop(self.late.map(|sender| sender.send(late)));
-        Ok(values)
+        Ok((reply, values))
     }
 }
 
@@ -118,10 +110,11 @@ impl Delivery {
 impl Drop for Delivery {
     fn drop(&mut self) {
         let Some((answer, operation)) = self.answer.take().zip(self.operation.take()) else { return };
-        let key = operation.key();
-        match operation.deliver(answer) {
-            Ok(values) => self.shared.report_late_values(key, values),
-            Err(why) => self.shared.report(AdapterFailure::lost_reply(format!("after the timeout: {why}"))),
+        let late = operation.asked.read(answer);
+        // No driver waits for the late answer to an `ack`, so damage is reported from here.
+        if let Err(Failure::Unreadable(why)) = &late.outcome {
+            self.shared.report(AdapterFailure::lost_reply(format!("after the timeout: {why}")));
         }
+        drop(operation.late.send(late));
     }
 }

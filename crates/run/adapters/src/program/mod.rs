@@ -27,12 +27,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use self::instances::Instances;
-use self::late::Operation;
+use self::late::{Asked, Operation};
 use self::process::{Process, Shared};
 use self::protocol::Question;
 use crate::{
     Adapter, AdapterFailure, Client, Failure, FailureReport, Key, Request, Response, Shard, Target,
-    Unsupported, ValueReport, async_trait,
+    Unsupported, async_trait,
 };
 
 pub use child::Child;
@@ -119,10 +119,6 @@ impl Adapter for Program {
 
     fn report_failures_to(&self, report: FailureReport) {
         assert!(self.shared.report.set(report).is_ok(), "an adapter has one driver");
-    }
-
-    fn report_late_values_to(&self, report: ValueReport) {
-        assert!(self.shared.late_values.set(report).is_ok(), "an adapter has one driver");
     }
 
     fn is_saturated(&self) -> bool {
@@ -217,9 +213,9 @@ impl Drop for Channel {
 #[async_trait]
 impl Client for Channel {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
-        let operation;
-        (operation, self.late_response) = Operation::of(request, self.model);
-        let answer = self.process.perform(Question::about(request, self.node)?, operation).await;
+        let question = Question::about(request, self.node)?;
+        let operation = Operation::new(Asked::request(request), &mut self.late_response);
+        let answer = self.process.perform(question, operation).await;
         self.late_response = None;
         let mut answer = answer?;
         self.instances.lock().note_success(&self.process);
@@ -237,8 +233,7 @@ impl Client for Channel {
             .settings
             .get_or_insert_with(|| self.model.group().map(|model| model.for_adapters()).unwrap_or_default());
         let question = Question::Call { f, node: self.node, key, session, args, settings };
-        let operation;
-        (operation, self.late_response) = Operation::of_call(key, call);
+        let operation = Operation::new(Asked::Call(call.clone()), &mut self.late_response);
         let answer = self.process.perform(question, operation).await;
         self.late_response = None;
         self.has_consumer |= matches!(call, GroupCall::Log(Consume { .. }));
@@ -260,7 +255,8 @@ impl Client for Channel {
 
     async fn acknowledge(&mut self) -> anyhow::Result<()> {
         let (key, receipt) = self.receipt.take().context("nothing was delivered")?;
-        self.process.ask(Question::Ack { node: self.node, key, receipt: &receipt }).await?;
+        let question = Question::Ack { node: self.node, key, receipt: &receipt };
+        self.process.perform(question, Operation::new(Asked::Ack, &mut None)).await?;
         Ok(())
     }
 

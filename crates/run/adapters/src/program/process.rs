@@ -21,7 +21,7 @@ use super::child::{Child, Exit};
 use super::late::{Delivery, Operation};
 use super::log::Log;
 use super::protocol::{Answer, Line, Question};
-use crate::{AdapterFailure, Failure, FailureReport, Key, Received, ValueReport};
+use crate::{AdapterFailure, Failure, FailureReport};
 
 /// How long after its timeout a request may stay unanswered before the program counts as hung.
 const GRACE: Duration = Duration::from_secs(10);
@@ -44,7 +44,6 @@ type Reply = oneshot::Sender<Result<Delivery, Failure>>;
 #[derive(Default)]
 pub struct Shared {
     pub report: OnceLock<FailureReport>,
-    pub late_values: OnceLock<ValueReport>,
     log: Log,
 }
 
@@ -52,12 +51,6 @@ impl Shared {
     pub fn report(&self, failure: AdapterFailure) {
         if let Some(report) = self.report.get() {
             report(failure);
-        }
-    }
-
-    pub fn report_late_values(&self, key: Key, values: Vec<Received>) {
-        if let Some(report) = self.late_values.get() {
-            report(key, values);
         }
     }
 }

@@ -153,14 +153,21 @@ impl Probes {
     async fn enqueue(&mut self, drain: &mut Drain<'_>, intent: Intent, keys: Vec<Key>) -> anyhow::Result<()> {
         let (mut to_send, mut last_accepted, limit) = (keys.into(), Instant::now(), drain.limit);
         loop {
-            let (accepted, since) = (Vec::new(), Instant::now());
-            let mut source = Enqueues { intent, to_send, in_flight: 0, accepted, since, patience: limit };
+            let ((accepted, in_doubt), since) = (Default::default(), Instant::now());
+            let mut source =
+                Enqueues { intent, to_send, in_flight: 0, accepted, in_doubt, since, patience: limit };
             run(drain.worker_pool, &mut source, drain.resumed.as_ref()).await?;
             for &(key, value) in &source.accepted {
                 self.expect(key, intent, value, &mut drain.deliveries);
                 last_accepted = source.since;
             }
             to_send = source.to_send;
+            // A probe that is acknowledged after its timeout is owed like any message, so a marker must follow it.
+            drain.worker_pool.settle_late_replies().await;
+            if (self.kind, intent) == (Kind::Marker, Intent::Enqueue) {
+                to_send.iter().for_each(|key| _ = source.in_doubt.remove(key));
+                to_send.extend(source.in_doubt);
+            }
             let Some(key) = to_send.front() else { return Ok(()) };
             if last_accepted.elapsed() > limit {
                 return Err(NotDrained(format!("{key} did not accept a new message within {limit:?}")).into());
@@ -192,6 +199,8 @@ struct Enqueues {
     to_send: VecDeque<Key>,
     in_flight: usize,
     accepted: Vec<(Key, i64)>,
+    /// The queues that have had an enqueue with an unknown outcome.
+    in_doubt: FxHashSet<Key>,
     /// When this source began, or last had a message accepted.
     since: Instant,
     /// How long after that it gives up.
@@ -216,6 +225,7 @@ impl Source for Enqueues {
             self.since = now;
         } else {
             self.to_send.push_back(job.key);
+            self.in_doubt.extend((*answer == Answer::Unknown).then_some(job.key));
             self.patience = self.patience.min(SWEEP_AFTER);
         }
     }

@@ -15,7 +15,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Client, Failure, Key, Late, LateResponse, Received, with_received_values};
+use adapters::{Client, Failure, Key, LateReply, Received, with_received_values};
 use anyhow::Result;
 use history::{Call, GroupCall, GroupReply, Listed, NodeId, OpId, Reply, Time, Value};
 use parking_lot::Mutex;
@@ -23,9 +23,10 @@ use plan::Serves;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use record::{Finish, Start, UnrecordedValue};
-use recorder::{OverdueHandle, WorkerHandle};
+use recorder::WorkerHandle;
 use results::event_log::Arrival;
 use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -39,7 +40,7 @@ use crate::pause::Deadline;
 use crate::progress::Scoreboard;
 use crate::wait_time::WaitTime;
 use crate::waits::{FinalRequest, Kind, Retry, Subject};
-use crate::worker::{WorkerContext, misfit, unconnected};
+use crate::worker::{WorkerContext, misfit, timed_out, unconnected};
 
 pub use crate::waits::Part;
 pub use groups::{ActiveGroups, Member};
@@ -130,6 +131,15 @@ pub enum Answer<R> {
     Unknown,
 }
 
+/// A call that has been answered, or has timed out.
+struct Sent {
+    answer: record::Answer,
+    /// The client, if it can be reused.
+    client: Option<Box<dyn Client>>,
+    /// Ends with the operation, if that has been left open for a late reply. The workload never learns of the reply.
+    open: Option<JoinHandle<()>>,
+}
+
 impl<M: Listed> Session<M> {
     /// Waits for its turn, and makes the call. Fails if the record does or the phase is over; pass that on with `?`.
     pub async fn call(&mut self, to: To<'_>, group: Key, call: M::Call) -> Result<Answer<M::Reply>> {
@@ -143,7 +153,7 @@ impl<M: Listed> Session<M> {
         to: To<'_>,
         group: Key,
         call: M::Call,
-        annotate: impl FnOnce(&mut GroupReply),
+        annotate: impl Fn(&mut GroupReply) + Send + 'static,
     ) -> Result<Answer<M::Reply>> {
         self.perform(to, group, M::wrap_call(call), false, annotate).await
     }
@@ -260,7 +270,7 @@ impl<M: Listed> Session<M> {
         group: Key,
         call: GroupCall,
         is_final: bool,
-        annotate: impl FnOnce(&mut GroupReply),
+        annotate: impl Fn(&mut GroupReply) + Send + 'static,
     ) -> Result<Answer<M::Reply>> {
         self.take_turn().await?;
         self.has_turn = false;
@@ -278,10 +288,15 @@ impl<M: Listed> Session<M> {
         shared.note_issue(&subjects, final_request, permit.lane.node, permit.granted);
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
-        let (answer, client) = self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
+        let Sent { answer, client, open } =
+            self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
         shared.settle(permit, &start, &answer, client.is_none());
         shared.note_answer(&subjects, final_request, permit.granted, &start.call, &answer);
         if !observes {
+            // A final read must cover every acknowledged write, its own among them.
+            if let Some(open) = open.filter(|_| self.phase.writes.is_none()) {
+                self.phase.over.run_until_cancelled(open).await;
+            }
             self.last_write = Instant::now();
         }
         match to {
@@ -297,14 +312,13 @@ impl<M: Listed> Session<M> {
         })
     }
 
-    /// Sends the request. Also returns the client, if it can be reused.
     async fn send(
         &mut self,
         start: &Start,
         lent: Option<Box<dyn Client>>,
         has_state: bool,
-        annotate: impl FnOnce(&mut GroupReply),
-    ) -> Result<(record::Answer, Option<Box<dyn Client>>)> {
+        annotate: impl Fn(&mut GroupReply) + Send + 'static,
+    ) -> Result<Sent> {
         let Shared { worker_context, scoreboard, awaiting_record, .. } = &*self.shared;
         let Call::Group(call) = &start.call else { unreachable!("a session makes only group calls") };
         let mut request = GroupCall::clone(call);
@@ -337,7 +351,7 @@ impl<M: Listed> Session<M> {
         let (mut reply, mut values) = with_received_values(async {
             let call =
                 client.as_mut().map_err(|failure| failure.clone())?.perform_call(Key(start.key), &request);
-            deadline.run(call).await.unwrap_or_else(|| Err(Failure::unknown("timed out")))
+            deadline.run(call).await.unwrap_or_else(timed_out)
         })
         .await;
         let received = worker_context.clock.now();
@@ -351,10 +365,7 @@ impl<M: Listed> Session<M> {
             Ok(_) if start.is_final => self.shared.offers.lock().close(Key(start.key)),
             _ => {}
         }
-        let reply = reply.and_then(|reply| require_known_nodes(reply, self.shared.nodes));
-        let reply = reply.map(|reply| without_lost_replicas(reply, &self.shared.lanes));
-
-        let (answer, error_text) = answer(worker_context, call, reply, annotate);
+        let (answer, error_text) = self.shared.answer(call, reply, &annotate);
         outstanding.inspect(|outstanding| outstanding.answered(record_send..Instant::now(), &answer));
         scoreboard.settled(&answer, error_text);
         let finish = Finish { sent, received, answer, revisions: None };
@@ -363,45 +374,24 @@ impl<M: Listed> Session<M> {
             let _recording = awaiting_record.enter();
             worker_context.replies.flush().await;
         }
-        match worker_context.late_replies.expected_from(&mut client) {
-            Some(late) => {
-                finish_late(worker_context, self.handle.leave_open(), call.clone(), finish.clone(), late)
-            }
-            None => self.handle.finish(&finish, &[]),
+        let open = worker_context.late_replies.expected_from(&mut client).map(|late| {
+            let (overdue, shared, call) = (self.handle.leave_open(), self.shared.clone(), call.clone());
+            worker_context.finish_late(Key(start.key), late, move |context, outcome| {
+                let received = context.clock.now();
+                let reply = outcome.and_then(|reply| match reply {
+                    LateReply::Group(reply) => Ok(reply),
+                    LateReply::Response(..) => Err(misfit()),
+                });
+                let (answer, _) = shared.answer(&call, reply, annotate);
+                overdue.finish(&Finish { sent, received, answer, revisions: None }, &[]);
+            })
+        });
+        if open.is_none() {
+            self.handle.finish(&finish, &[]);
         }
         let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
-        Ok((finish.answer, client))
+        Ok(Sent { answer: finish.answer, client, open })
     }
-}
-
-/// Records the `late` reply in place of the `timeout`, if one comes. The workload never learns of it.
-fn finish_late(
-    worker_context: &Arc<WorkerContext>,
-    overdue: OverdueHandle,
-    call: Arc<GroupCall>,
-    timeout: Finish,
-    late: LateResponse,
-) {
-    let context = worker_context.clone();
-    worker_context.late_replies.wait_for(late, move |reply| {
-        let Some(Late::Reply(reply)) = reply else { return overdue.finish(&timeout, &[]) };
-        let (received, (answer, _)) = (context.clock.now(), answer(&context, &call, Ok(reply), |_| {}));
-        overdue.finish(&Finish { received, answer, ..timeout }, &[]);
-    });
-}
-
-fn answer(
-    worker_context: &WorkerContext,
-    call: &GroupCall,
-    reply: Result<GroupReply, Failure>,
-    annotate: impl FnOnce(&mut GroupReply),
-) -> (record::Answer, Option<String>) {
-    worker_context.outcome(reply.and_then(|mut reply| {
-        call.fits(&reply).then_some(()).ok_or_else(misfit)?;
-        reply.visit_values(&mut |value| worker_context.payloads.decode(value));
-        annotate(&mut reply);
-        Ok(Reply::Group(Arc::new(reply)))
-    }))
 }
 
 /// The workload sends requests to the nodes that a reply names.
@@ -426,6 +416,22 @@ fn without_lost_replicas(mut reply: GroupReply, lanes: &Mutex<Lanes>) -> GroupRe
 }
 
 impl Shared {
+    /// What to record of a reply, prompt or late, and the error's text.
+    fn answer(
+        &self,
+        call: &GroupCall,
+        reply: Result<GroupReply, Failure>,
+        annotate: impl Fn(&mut GroupReply),
+    ) -> (record::Answer, Option<String>) {
+        self.worker_context.outcome(reply.and_then(|reply| {
+            let mut reply = without_lost_replicas(require_known_nodes(reply, self.nodes)?, &self.lanes);
+            call.fits(&reply).then_some(()).ok_or_else(misfit)?;
+            reply.visit_values(&mut |value| self.worker_context.payloads.decode(value));
+            annotate(&mut reply);
+            Ok(Reply::Group(Arc::new(reply)))
+        }))
+    }
+
     /// Rules out a pass if a call that failed had `received` a value that was never sent to its key. Once the store
     /// `is_healed`, another driver may write to the group, so only the whole record can tell. Then this logs the
     /// values, and returns whether there were any.

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use driver::{Poll, Stop};
+use history::{Call, Outcome, Reply};
 use tokio::time::sleep;
 
-use crate::read_finally;
 use crate::rig::Rig;
+use crate::{QUEUES, read_finally};
 
 /// Has the store withhold its next reply, and returns once that operation has timed out.
 async fn withhold_a_reply(rig: &Rig) {
@@ -43,4 +44,38 @@ async fn a_hurried_stop_waits_for_no_late_reply() {
     withhold_a_reply(&rig).await;
     rig.ask(Stop { is_hurried: true }).await;
     assert!(rig.record().await.iter().any(|timed| timed.is_late && !timed.op.is_ok()));
+}
+
+#[tokio::test]
+async fn a_late_refusal_is_recorded_as_failed() {
+    let rig = Rig::start("keys = 1\nrate = 200\ntimeout = '200ms'\nmix = { write = 1 }\nvary = false").await;
+    rig.store.state().read_only_key = Some(adapters::Key(0));
+    rig.store.state().replies_to_withhold = 20;
+    rig.load_until(|progress| progress.counts.unknown == 20).await;
+    release_during(&rig, rig.ask(Stop::default())).await;
+    assert!(rig.record().await.iter().any(|timed| timed.is_late && timed.op.outcome == Outcome::Failed));
+}
+
+#[tokio::test]
+async fn a_queues_late_replies_are_recorded_except_for_deliveries_that_await_an_acknowledgement() {
+    let rig = Rig::start(QUEUES).await;
+    rig.load_until(|progress| progress.counts.ok > 200).await;
+    rig.store.state().replies_to_withhold = 100;
+    rig.load_until(|progress| progress.counts.unknown >= 100).await;
+    release_during(&rig, rig.ask(Stop::default())).await;
+
+    let late = rig.record().await.into_iter().filter(|timed| timed.is_late).map(|timed| timed.op);
+    let (dequeues, enqueues): (Vec<_>, Vec<_>) = late.partition(|op| op.call == Call::Dequeue);
+    assert!(!enqueues.is_empty() && enqueues.iter().all(|op| op.is_ok()));
+    assert!(
+        !dequeues.is_empty() && dequeues.iter().all(|op| !matches!(op.reply(), Some(Reply::Saw(Some(_)))))
+    );
+}
+
+#[tokio::test]
+async fn an_unreadable_answer_to_an_acknowledgement_is_a_lost_reply() {
+    let rig = Rig::start(QUEUES).await;
+    rig.store.state().garbles_acknowledgements = true;
+    rig.load_until(|_| rig.store.state().acknowledgements > 0).await;
+    assert_eq!(rig.lost_reply().await, "acknowledging: a bad checksum");
 }

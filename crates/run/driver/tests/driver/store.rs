@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use adapters::{
-    Adapter, Client, Failure, Key, Late, LateResponse, Request, Response, Shard, Target, async_trait,
-    value_of_key,
+    Adapter, Client, Failure, Key, Late, LateReply, LateResponse, Request, Response, Shard, Target,
+    async_trait, value_of_key,
 };
 use bytes::Bytes;
 use history::{GroupCall, GroupReply, Model, NodeId, Revisions, Value, lock, transaction};
@@ -86,6 +86,7 @@ pub struct State {
     pub cut_at: Option<u64>,
     pub requests: u64,
     pub acknowledgements: u64,
+    pub garbles_acknowledgements: bool,
     pub clients: usize,
     /// Requests that the frozen node has taken: in all, now, and at most at once.
     pub swallowed: u64,
@@ -112,10 +113,11 @@ impl Store {
         self.state().withheld.drain(..).for_each(|(sender, late)| drop(sender.send(late)));
     }
 
-    fn withhold(&self, response: Response) -> LateResponse {
+    fn withhold(&self, response: Result<Response, Failure>) -> LateResponse {
         let ((sender, receiver), mut state) = (oneshot::channel(), self.state());
         state.replies_to_withhold -= 1;
-        state.withheld.push((sender, Late::Response(response, Revisions::NONE)));
+        let outcome = response.map(|response| LateReply::Response(response, Revisions::NONE));
+        state.withheld.push((sender, Late { outcome, values: Vec::new() }));
         receiver
     }
 
@@ -267,11 +269,12 @@ impl Client for Connection {
         }
         let panics = self.store.state().panics;
         assert!(!panics, "a length that the client library did not expect");
-        let response = self.store.apply(request)?;
+        let response = self.store.apply(request);
         if self.store.state().replies_to_withhold > 0 {
             self.late_response = Some(self.store.withhold(response));
             return pending().await;
         }
+        let response = response?;
         if let Response::Delivered(message) = &response {
             self.delivery = Some((request.key(), message.clone()));
         }
@@ -335,6 +338,7 @@ impl Client for Connection {
         let (key, message) = self.delivery.take().expect("only a delivery is acknowledged");
         let mut state = self.store.state();
         state.acknowledgements += 1;
+        anyhow::ensure!(!state.garbles_acknowledgements, Failure::unreadable("a bad checksum"));
         state.values.entry(key).or_default().retain(|entry| entry.value != message);
         Ok(())
     }

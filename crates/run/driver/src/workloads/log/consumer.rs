@@ -50,26 +50,31 @@ impl Membership {
     /// Returns whether it received a message. After `None` its position is in doubt, so it must not be used again.
     pub async fn consume(&mut self, session: &mut LogSession) -> Result<Option<bool>> {
         let Membership { topic, group, connection, positions, uncommitted } = self;
-        let mut has_received = false;
-        let note_positions = |reply: &mut GroupReply| {
+        let before = positions.clone();
+        let add_positions = move |reply: &mut GroupReply| {
             let GroupReply::Log(Reply::Consumed { assigned, batches }) = reply else { return };
-            for partition in assigned {
-                positions.remove(partition);
-                uncommitted.remove(partition);
-            }
             for batch in batches {
-                batch.from = positions.get(&batch.partition).copied();
-                if let Some((last, _)) = batch.messages.last() {
-                    positions.insert(batch.partition, last + 1);
-                    uncommitted.insert(batch.partition, last + 1);
-                    has_received = true;
-                }
+                batch.from =
+                    before.get(&batch.partition).copied().filter(|_| !assigned.contains(&batch.partition));
             }
         };
         let consume = Call::Consume { group: *group };
         let answer =
-            session.call_annotated(To::Connection(connection), *topic, consume, note_positions).await?;
-        Ok(answer.ok().filter(|_| connection.is_open()).map(|_| has_received))
+            session.call_annotated(To::Connection(connection), *topic, consume, add_positions).await?;
+        let Some(Reply::Consumed { assigned, batches }) = answer.ok() else { return Ok(None) };
+        for partition in &assigned {
+            positions.remove(partition);
+            uncommitted.remove(partition);
+        }
+        let mut has_received = false;
+        for batch in batches {
+            if let Some((last, _)) = batch.messages.last() {
+                positions.insert(batch.partition, last + 1);
+                uncommitted.insert(batch.partition, last + 1);
+                has_received = true;
+            }
+        }
+        Ok(connection.is_open().then_some(has_received))
     }
 
     pub fn is_open(&mut self) -> bool {
