@@ -20,7 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-/// The least time between two batches of events, unless a flush or a value is waiting.
+/// The least time between two batches of events, unless a flush, a value or a reason against a pass is waiting.
 const RESOLUTION: Duration = Duration::from_secs(1);
 /// The most distinct values that one driver logs, which take about 50 MB. Any more rule out a pass.
 const MAX_VALUES: usize = 1 << 21;
@@ -35,6 +35,7 @@ pub struct Replies(Arc<watch::Sender<State>>);
 struct State {
     batch: Batch,
     seen: FxHashSet<UnrecordedValue>,
+    has_ruled_out_a_pass: bool,
     /// How many times the batch has been added to, and how many of those are wanted at once, and are durable.
     noted: u64,
     wanted: u64,
@@ -72,8 +73,18 @@ impl Replies {
 
     fn note(&self, during: Range<Instant>, event: ReplyEvent) {
         self.0.send_modify(|state| {
+            // The driver may be lost at any time, so what may decide the verdict does not wait for its batch.
+            let is_urgent = match event {
+                ReplyEvent::Unreadable { .. } | ReplyEvent::BrokenModel { .. } => {
+                    !std::mem::replace(&mut state.has_ruled_out_a_pass, true)
+                }
+                _ => matches!(event, ReplyEvent::Unanswered { .. }),
+            };
             state.batch.add_failure(during, event);
             state.noted += 1;
+            if is_urgent {
+                state.wanted = state.noted;
+            }
         });
     }
 
@@ -227,6 +238,15 @@ mod tests {
             }
             assert!(logged.iter().copied().eq((0..range.end as i64).map(|value| (value, None))), "{range:?}");
         }
+    }
+
+    #[test]
+    fn the_first_lost_reply_does_not_wait_for_its_batch() {
+        let replies = Replies::default();
+        replies.note_failure(AdapterFailure::own("no port".into()));
+        assert_eq!(replies.0.borrow().wanted, 0);
+        (0..3).for_each(|_| replies.note_lost_reply("garbage".into()));
+        assert_eq!(replies.0.borrow().wanted, 2);
     }
 
     #[test]
