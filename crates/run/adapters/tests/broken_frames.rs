@@ -14,12 +14,8 @@ use tracing_subscriber::prelude::*;
 /// A process has one place to report to.
 static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
 
-/// Whether the adapter loses a reply when `serve` answers its one operation, and then closes the connection.
-async fn loses_reply(adapter: &str, model: Model, serve: impl AsyncFn(&mut BufReader<TcpStream>)) -> bool {
-    let _alone = ONE_AT_A_TIME.lock().await;
-    tracing_subscriber::registry().with(broken_frame_layer()).try_init().ok();
-    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let target = Target {
+fn target(server: &TcpListener, model: Model) -> Target {
+    Target {
         revisions: false,
         nodes: vec![server.local_addr().unwrap()],
         members: Members::new([NodeId(0)]),
@@ -28,7 +24,15 @@ async fn loses_reply(adapter: &str, model: Model, serve: impl AsyncFn(&mut BufRe
         timeout: Duration::from_secs(30),
         redelivery: Duration::from_secs(60),
         speed: 1,
-    };
+    }
+}
+
+/// Whether the adapter loses a reply when `serve` answers its one operation, and then closes the connection.
+async fn loses_reply(adapter: &str, model: Model, serve: impl AsyncFn(&mut BufReader<TcpStream>)) -> bool {
+    let _alone = ONE_AT_A_TIME.lock().await;
+    tracing_subscriber::registry().with(broken_frame_layer()).try_init().ok();
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let target = target(&server, model);
     let adapter =
         open(&serde_json::from_str(&format!(r#"{{"kind": "{adapter}"}}"#)).unwrap(), target, None).unwrap();
     let (report, reports) = std::sync::mpsc::channel();
@@ -381,5 +385,23 @@ async fn etcd_with_two_pairs_for_one_key() {
     for model in [Model::Register, lock::Settings::default().into()] {
         assert!(etcd_loses(model, &[two]).await, "{model}");
         assert!(!etcd_loses(model, &[one]).await, "{model}");
+    }
+}
+
+#[tokio::test]
+async fn the_reference_stores_bytes_are_reported_although_no_request_is_waiting() {
+    let _alone = ONE_AT_A_TIME.lock().await;
+    for multiplex in [true, false] {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let adapter =
+            open(&plan::Adapter::Refstore { multiplex }, target(&server, Model::Register), None).unwrap();
+        let (report, reports) = std::sync::mpsc::channel();
+        adapter.report_failures_to(Box::new(move |failure| drop(report.send(failure))));
+        let mut client = adapter.connect(NodeId(0)).await.unwrap();
+        server.accept().await.unwrap().0.write_all(b":0\r\n+garbage\r\n").await.unwrap();
+        while client.is_open() {
+            sleep(Duration::from_millis(5)).await;
+        }
+        assert!(reports.try_iter().any(|failure| failure.lost_reply), "multiplex = {multiplex}");
     }
 }

@@ -23,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Frame;
 use super::frames::number;
 use super::transport::{connect, decode, encode};
-use crate::Failure;
+use crate::{Failure, broken_frames};
 
 /// Well under TCP's shortest retransmission timeout, 200 ms.
 const MAX_SILENCE: Duration = Duration::from_millis(50);
@@ -82,6 +82,10 @@ impl Link {
         let shared = Arc::new(Shared { state: Mutex::new(state), has_requests: Notify::new() });
         let carry = async |shared: Arc<Shared>| {
             let Err(failure) = tokio::try_join!(shared.keep_sending(writer), shared.keep_receiving(reader));
+            // No request may be waiting to pass it on.
+            if let Failure::Unreadable(why) = &failure {
+                broken_frames::report(why);
+            }
             let mut state = shared.state.lock();
             state.failure = Some(failure);
             state.waiting.clear();

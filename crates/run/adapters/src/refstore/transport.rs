@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 
 use super::Frame;
 use super::multiplex::Link;
-use crate::Failure;
+use crate::{Failure, broken_frames};
 
 /// A reply that does not fit is parsed again after each read, so the room doubles.
 const READ_SIZE: usize = 4096;
@@ -53,7 +53,11 @@ impl Transport {
     pub fn is_open(&mut self) -> bool {
         match self {
             Transport::Dedicated { socket, .. } => {
-                socket.try_read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+                let read = socket.try_read(&mut [0]);
+                if matches!(read, Ok(1)) {
+                    broken_frames::report("a reply to no request");
+                }
+                read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
             }
             Transport::Shared(link) => link.is_open(),
         }
