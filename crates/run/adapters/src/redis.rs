@@ -2,7 +2,7 @@
 //!
 //! A client asks the Sentinel on its own node who the primary is, as an application on that machine
 //! would. Clients on the small side of a partition therefore keep writing to a deposed primary,
-//! which is where Redis loses writes.
+//! which is where Redis loses writes. Only a settled read goes to the node itself, since it is about every replica.
 //!
 //! Only the refusals in [`REFUSALS`] are certain: Redis makes those checks before it runs a command.
 
@@ -10,14 +10,17 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use history::{GroupCall, GroupReply, Model, NodeId};
+use history::eventual::Call::SettledRead;
+use history::{GroupCall, GroupReply, Model, NodeId, ttl};
 use redis::aio::MultiplexedConnection;
 use redis::{AsyncConnectionConfig, Cmd, ErrorKind, InfoDict, RedisError, Value, cmd};
 use tokio::net::TcpStream;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::redis_commands::{self, Resp};
-use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, eventual};
+use crate::{
+    Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, eventual, received,
+};
 
 const REFUSALS: [&str; 5] = ["READONLY", "NOREPLICAS", "LOADING", "MASTERDOWN", "MISCONF"];
 
@@ -95,7 +98,8 @@ impl Adapter for RedisSentinel {
         // A Sentinel can lag, and reading from a replica is not what Redis promises.
         let role: Vec<Value> = cmd("ROLE").query_async(&mut connection).await?;
         ensure!(role.first() == Some(&Value::BulkString(b"master".into())), "the Sentinel named a replica");
-        Ok(Box::new(Primary { connection, socket_task, deposed: false, model: self.target.model }))
+        let (model, node) = (self.target.model, self.target.address(node));
+        Ok(Box::new(Primary { connection, socket_task, deposed: false, model, node, to_node: None }))
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
@@ -111,9 +115,23 @@ struct Primary {
     socket_task: AbortOnDropHandle<()>,
     deposed: bool,
     model: Model,
+    /// The node whose Sentinel was asked, and a connection to it from the first settled read on.
+    node: SocketAddr,
+    to_node: Option<MultiplexedConnection>,
 }
 
 impl Primary {
+    async fn read_own_copy(&mut self, key: Key) -> Result<history::eventual::Reply, Failure> {
+        let mut connection = match self.to_node.take() {
+            Some(connection) => connection,
+            None => dial(self.node).await.map_err(|error| Failure::certain(error.context("connecting")))?,
+        };
+        let reply = command(Request::Read { key }).query_async(&mut connection).await;
+        let value = optional(reply.map_err(|error| classify(&error))?)?;
+        self.to_node = Some(connection);
+        Ok(history::eventual::Reply::Value(value.as_deref().map(received::value)))
+    }
+
     async fn send(&mut self, command: &Cmd) -> Result<Value, Failure> {
         command.query_async(&mut self.connection).await.map_err(|error| {
             self.deposed |= error.code() == Some("READONLY");
@@ -129,8 +147,13 @@ impl Client for Primary {
     }
 
     async fn perform_call(&mut self, group: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
-        if let GroupCall::Eventual(call) = call {
-            return eventual::perform(self, group, call).await;
+        match call {
+            GroupCall::Eventual(SettledRead) => return Ok(self.read_own_copy(group).await?.into()),
+            GroupCall::Ttl(ttl::Call(SettledRead)) => {
+                return Ok(ttl::Reply(self.read_own_copy(group).await?).into());
+            }
+            GroupCall::Eventual(call) => return eventual::perform(self, group, call).await,
+            _ => {}
         }
         let ((name, words), mut command) = (redis_commands::command(self.model, group, call)?, Cmd::new());
         match name {

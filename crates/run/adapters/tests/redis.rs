@@ -1,9 +1,10 @@
 //! The Redis adapter, seen by a server that is its own Sentinel and gives fixed answers to a read.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use adapters::{Client, Failure, Key, Members, Request, Response, Target, open};
-use history::{Model, NodeId};
+use history::{GroupCall, Model, NodeId, eventual, ttl};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -25,7 +26,7 @@ async fn serve(mut client: TcpStream, port: u16, read: &str) -> std::io::Result<
     Ok(())
 }
 
-async fn read(reply: &'static str) -> (Box<dyn Client>, Result<Response, Failure>) {
+async fn start_server(reply: &'static str) -> SocketAddr {
     let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = server.local_addr().unwrap();
     tokio::spawn(async move {
@@ -33,6 +34,11 @@ async fn read(reply: &'static str) -> (Box<dyn Client>, Result<Response, Failure
             tokio::spawn(serve(client, address.port(), reply));
         }
     });
+    address
+}
+
+/// A client of the node at `address`, whose Sentinel names the `primary`.
+async fn connect(address: SocketAddr, primary: SocketAddr) -> Box<dyn Client> {
     let target = Target {
         revisions: false,
         nodes: vec![address],
@@ -43,8 +49,13 @@ async fn read(reply: &'static str) -> (Box<dyn Client>, Result<Response, Failure
         redelivery: Duration::ZERO,
         speed: 1,
     };
-    let choice = plan::Adapter::RedisSentinel { primary: "main".into(), sentinel_port: address.port() };
-    let mut client = open(&choice, target, None).unwrap().connect(NodeId(0)).await.unwrap();
+    let choice = plan::Adapter::RedisSentinel { primary: "main".into(), sentinel_port: primary.port() };
+    open(&choice, target, None).unwrap().connect(NodeId(0)).await.unwrap()
+}
+
+async fn read(reply: &'static str) -> (Box<dyn Client>, Result<Response, Failure>) {
+    let address = start_server(reply).await;
+    let mut client = connect(address, address).await;
     assert!(client.is_open());
     let answer = client.perform(Request::Read { key: Key(0) }).await;
     (client, answer)
@@ -74,5 +85,17 @@ async fn a_malformed_reply_is_unreadable_and_one_that_was_cut_short_is_only_unkn
     {
         let answer = read(cut_short).await.1;
         assert!(matches!(answer, Err(Failure::Unknown(_))), "{cut_short:?}: {answer:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_settled_read_shows_the_replicas_own_copy() {
+    let (replica, primary) = (start_server("$-1\r\n").await, start_server("$1\r\nv\r\n").await);
+    let (read, absent) = (eventual::Call::SettledRead, eventual::Reply::Value(None));
+    for (call, reply) in [
+        (GroupCall::Eventual(read.clone()), absent.clone().into()),
+        (GroupCall::Ttl(ttl::Call(read)), ttl::Reply(absent).into()),
+    ] {
+        assert_eq!(connect(replica, primary).await.perform_call(Key(0), &call).await, Ok(reply));
     }
 }
