@@ -11,11 +11,16 @@ import (
 // ackLimit is how long a delivery may go unacknowledged before its client is closed, so that the store redelivers.
 const ackLimit = 30 * time.Second
 
+// deadPoolFailures is how many of a node's idle clients in a row may fail, without waiting for their timeout, before the
+// rest are closed untried. A restart of the node leaves them all dead, and each would cost a request its outcome.
+const deadPoolFailures = 2
+
 // pool holds the clients that are not serving a request.
 type pool struct {
 	Adapter
 	lock           sync.Mutex
 	idle           map[string][]Client
+	failures       map[string]int
 	unacknowledged map[string]delivery
 	// nextReceipt starts from the time, so that a receipt from before a restart of this program matches nothing.
 	nextReceipt int64
@@ -31,6 +36,7 @@ func newPool(a Adapter) *pool {
 	return &pool{
 		Adapter:        a,
 		idle:           map[string][]Client{},
+		failures:       map[string]int{},
 		unacknowledged: map[string]delivery{},
 		nextReceipt:    time.Now().UnixNano(),
 	}
@@ -51,16 +57,38 @@ func (p *pool) key(node string) string {
 	return node
 }
 
-func (p *pool) take(ctx context.Context, node string) (Client, error) {
+// take also returns a function to which the caller reports the outcome of its request.
+func (p *pool) take(ctx context.Context, node string) (Client, func(error), error) {
 	p.lock.Lock()
 	idle := p.idle[p.key(node)]
 	if len(idle) == 0 {
 		p.lock.Unlock()
-		return p.connect(ctx, node)
+		client, err := p.connect(ctx, node)
+		return client, func(error) {}, err
 	}
 	defer p.lock.Unlock()
 	p.idle[p.key(node)] = idle[:len(idle)-1]
-	return idle[len(idle)-1], nil
+	deadline, _ := ctx.Deadline()
+	halfway := deadline.Add(-time.Until(deadline) / 2)
+	return idle[len(idle)-1], func(outcome error) {
+		// Timeouts leave the pool alone, since a node that is cut off may serve reads only to the clients that it has.
+		if outcome == nil || time.Now().Before(halfway) {
+			p.noteReuse(p.key(node), outcome)
+		}
+	}, nil
+}
+
+func (p *pool) noteReuse(key string, outcome error) {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	if outcome == nil {
+		delete(p.failures, key)
+	} else if p.failures[key]++; p.failures[key] >= deadPoolFailures {
+		for _, untried := range p.idle[key] {
+			go untried.Close()
+		}
+		delete(p.idle, key)
+	}
 }
 
 // release keeps only a client that succeeded, so a late reply is never taken for another's.

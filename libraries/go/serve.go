@@ -164,12 +164,13 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 		p.closeAll()
 		return nil, nil
 	}
-	client, err := p.take(ctx, r.Node)
+	client, report, err := p.take(ctx, r.Node)
 	if err != nil {
 		return nil, err
 	}
 	if queue, ok := client.(Queue); ok && r.F == "dequeue" {
 		message, err := queue.Dequeue(ctx, r.Key)
+		report(err)
 		if err == nil && message != nil && message.Ack != nil {
 			return fields{"value": message.Value, "receipt": p.awaitAck(client, message)}, nil
 		}
@@ -181,6 +182,7 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 		return found, err
 	}
 	found, err := operate(ctx, client, r)
+	report(err)
 	if c, ok := client.(Revisioner); ok && err == nil {
 		if found == nil {
 			found = fields{}
@@ -282,12 +284,13 @@ func (p *pool) leaders(ctx context.Context, r request) []*string {
 }
 
 func (p *pool) leadersKnownTo(ctx context.Context, node string, nodes []string) (names []string) {
-	client, err := p.take(ctx, node)
+	client, report, err := p.take(ctx, node)
 	if err != nil {
 		return nil
 	}
 	if finder, ok := client.(LeaderFinder); ok {
 		names, err = finder.Leaders(ctx, nodes)
+		report(err)
 		names = append([]string{}, names...)
 	}
 	p.release(node, client, err)

@@ -38,6 +38,10 @@ ACK_LIMIT = 30
 # The first two are an OSError only since Python 3.11.
 TIMEOUTS = (asyncio.TimeoutError, concurrent.futures.TimeoutError, subprocess.TimeoutExpired)
 IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError, *TIMEOUTS)
+# A client library may cancel its requests when their connection closes.
+CANCELLATIONS = (asyncio.CancelledError, concurrent.futures.CancelledError)
+# A pool is emptied once so many of its clients in a row have failed without waiting for their timeout.
+DEAD_POOL_FAILURES = 2
 IMMUTABLE = frozenset((str, bytes, int, bool, type(None)))
 ENCODER = json.JSONEncoder(default=lambda data: data.decode("latin-1"))
 # Above this many requests a second, the threads share one core.
@@ -227,11 +231,30 @@ class Session:
         self.is_closed = False
 
 
+class Pool(list):
+    """One node's idle clients. A restart of the node leaves them all dead, and each would cost a request its outcome."""
+
+    failures = 0
+
+    def take_all(self) -> list[Any]:
+        """Other threads may be taking clients too."""
+        taken = []
+        with contextlib.suppress(IndexError):
+            while self:
+                taken.append(self.pop())
+        return taken
+
+    def note_failure(self) -> list[Any]:
+        """Returns the clients that are to be closed untried."""
+        self.failures += 1
+        return self.take_all() if self.failures >= DEAD_POOL_FAILURES else []
+
+
 class Adapter:
     def __init__(self, client_class):
         self.client_class = client_class
         self.runtime = Tasks() if inspect.iscoroutinefunction(getattr(client_class, "ready", None)) else Threads()
-        self.idle = collections.defaultdict(list)
+        self.idle = collections.defaultdict(Pool)
         self.unacknowledged = {}
         self.sessions = collections.defaultdict(lambda: Session(self.runtime.Lock()))
         # The kinds of request that read to the end of a connection even when they succeed, as in HTTP/1.0.
@@ -258,22 +281,34 @@ class Adapter:
             if connection.has_received and connection.has_ended:
                 self.read_to_the_end.add(request["f"])
             return encode({**head, "outcome": "ok", **fields})
-        except Failed as error:
-            outcome, why = "failed", str(error)
-        except (Exception, SystemExit) as error:
-            outcome, why = "unreadable", f"{type(error).__name__}: {error}"
-            if not is_damage(error):
-                # An error in `unknown_errors` leaves the run valid; no gain was measured. Empty by default, since any
-                # other error may come from a damaged reply, which `unknown` would hide. List the store's own errors,
-                # and never a library's base class. See journal/bugs/C-2-undecodable-value.md.
-                unknown_errors = getattr(self.client_class, "unknown_errors", ())
-                # Any error is how `ready` says no.
-                if request["f"] == "prepare" or self.was_cut_off(request) or is_explained(error, unknown_errors):
-                    outcome = "unknown"
-                else:
-                    why += " (if this is no damaged reply, raise Unknown, or list the class in Client.unknown_errors)"
+        except BaseException as error:
+            try:
+                outcome, why = self.classify(request, error)
+            except Exception as own:
+                outcome, why = "unreadable", f"can't classify a {type(error).__name__}: {own!r}"
         values = {"received": connection.received} if connection.received else {}
         return encode({**head, "outcome": outcome, "error": why, **values})
+
+    def classify(self, request: dict, error: BaseException) -> tuple[str, str]:
+        """The outcome of a request that raised `error`, and the error's text."""
+        if isinstance(error, Failed):
+            return "failed", str(error)
+        # Python replaces either with a plain RuntimeError as it leaves a coroutine or a generator.
+        if type(error) is RuntimeError and isinstance(error.__cause__, (StopIteration, StopAsyncIteration)):
+            error = error.__cause__
+        why = f"{type(error).__name__}: {error}"
+        if is_damage(error):
+            return "unreadable", why
+        # An error in `unknown_errors` leaves the run valid; no gain was measured. Empty by default, since any other
+        # error may come from a damaged reply, which `unknown` would hide. List the store's own errors, and never a
+        # library's base class. See journal/bugs/C-2-undecodable-value.md.
+        listed = getattr(self.client_class, "unknown_errors", ())
+        unknown_errors = tuple(listed) if isinstance(listed, Iterable) else listed
+        # Any error is how `ready` says no.
+        if request["f"] == "prepare" or self.was_cut_off(request) or is_explained(error, unknown_errors):
+            return "unknown", why
+        hint = "if this is no damaged reply, raise Unknown, or list the class in Client.unknown_errors"
+        return "unreadable", f"{why} ({hint})"
 
     def was_cut_off(self, request):
         connection = current.get()
@@ -333,7 +368,7 @@ class Adapter:
         """Asks all the nodes at once, since any may be down or frozen, and takes the first name for each shard."""
 
         async def ask(node):
-            with contextlib.suppress(Exception):
+            with contextlib.suppress(BaseException):
                 answer = await self.call("leader", node, timeout, nodes=nodes)
                 return answer.get("leaders") or [answer["leader"]]
             return []
@@ -354,35 +389,40 @@ class Adapter:
             raise Failed("the consumer has been closed") from None
         try:
             await self.runtime.result(client.ack(key=key, receipt=own_receipt))
-        except Exception:
+        except BaseException:
             self.discard(client)
             raise
         self.pool(node).append(client)
 
     async def close(self, timeout):
         closing = [self.abandon(receipt) for receipt in list(self.unacknowledged)]
-        for clients in list(self.idle.values()):
-            with contextlib.suppress(IndexError):
-                while True:
-                    closing.append(self.discard(clients.pop()))
+        for pool in list(self.idle.values()):
+            closing.extend(map(self.discard, pool.take_all()))
         await self.runtime.wait(set(closing) - {None}, timeout=timeout)
 
     async def call(self, method, node, timeout, **fields):
         """Only a client that succeeded is used again, so a late reply is never taken for another's."""
+        pool, began = self.pool(node), time.monotonic()
         try:
-            client = self.pool(node).pop()
+            client, was_idle = pool.pop(), True
         except IndexError:
-            client = await self.connect(node, timeout)
+            client, was_idle = await self.connect(node, timeout), False
         try:
             answer = await self.runtime.result(getattr(client, method)(**fields))
             receipt = answer.get("receipt") if method == "dequeue" else None
             answer = detach(answer if receipt is None else {**answer, "receipt": None})
-        except Exception:
+        except BaseException:
             self.discard(client)
+            # Timeouts leave the pool alone, since a node that is cut off may serve reads only to the clients that it has.
+            if was_idle and time.monotonic() - began < timeout / 2:
+                for untried in pool.note_failure():
+                    self.discard(untried)
             raise
+        if was_idle:
+            pool.failures = 0
         if receipt is not None:
             return {**answer, "receipt": self.await_ack(client, receipt)}
-        self.pool(node).append(client)
+        pool.append(client)
         return answer
 
     def await_ack(self, client, own_receipt):
@@ -400,7 +440,7 @@ class Adapter:
         return self.runtime.spawn(self.close_client(client))
 
     async def close_client(self, client: Any) -> None:
-        with contextlib.suppress(Exception):
+        with contextlib.suppress(BaseException):
             await self.runtime.result(client.close())
 
     def pool(self, node):
@@ -417,7 +457,7 @@ class Adapter:
             if isinstance(self.runtime, Tasks) and hasattr(client, "connect"):
                 await self.runtime.result(client.connect())
             return client
-        except Exception as error:
+        except (Exception, asyncio.CancelledError) as error:
             raise Failed(f"connecting: {error}") from error
 
 
@@ -436,7 +476,7 @@ def is_explained(error, unknown_errors):
 
     A plain RuntimeError is raised on purpose, and so is the same as Unknown. Client libraries wrap their I/O errors.
     """
-    if type(error) is RuntimeError or isinstance(error, json.JSONDecodeError):
+    if type(error) is RuntimeError or isinstance(error, (json.JSONDecodeError, *CANCELLATIONS)):
         return True
     causes = [error]
     while len(causes) < 10 and (cause := causes[-1].__cause__ or causes[-1].__context__):

@@ -94,6 +94,31 @@ class Test(unittest.TestCase):
         outcomes = [self.ask("read", node="a:1", key=key)["outcome"] for key in ("refused", "slow")]
         self.assertEqual((outcomes, len(self.clients)), (["failed", "unknown"], 2))
 
+    def test_every_request_is_answered_whatever_its_client_raises(self):
+        class Unprintable(Exception):
+            def __str__(self):
+                raise ValueError
+
+        self.adapter.client_class.read = lambda _, key: throw(key)
+        self.adapter.client_class.unknown_errors = [KeyError]
+        for error in StopIteration(), StopAsyncIteration(), KeyboardInterrupt(), GeneratorExit(), Unprintable():
+            self.assertEqual(self.ask("read", node="a:1", key=error)["outcome"], "unreadable", type(error))
+        for error in asyncio.CancelledError(), concurrent.futures.CancelledError(), KeyError(), TimeoutError():
+            self.assertEqual(self.ask("read", node="a:1", key=error)["outcome"], "unknown", type(error))
+
+    def test_a_pool_of_dead_clients_costs_two_requests_and_timeouts_close_no_other_client(self):
+        def fill_the_pool(_, key, value):
+            return key and self.ask("write", node="a:1", key=key - 1, value=value) and None
+
+        self.adapter.client_class.write = fill_the_pool
+        self.ask("write", node="a:1", key=19, value="v")
+        dead = list(self.clients)
+        self.adapter.client_class.read = lambda client, key: throw(key) if client in dead else {"value": None}
+        for _ in range(5):
+            self.assertEqual(self.ask("read", node="a:1", key=TimeoutError(), timeout_ms=0)["outcome"], "unknown")
+        outcomes = [self.ask("read", node="a:1", key=ConnectionResetError())["outcome"] for _ in range(3)]
+        self.assertEqual(outcomes, ["unknown", "unknown", "ok"])
+
     def test_a_value_that_the_client_cannot_decode_is_not_merely_unknown(self):
         for read in (lambda _, key: {"value": b"\xff".decode()}, lambda _, key: {"value": object()}):
             self.adapter.client_class.read = read

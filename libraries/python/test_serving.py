@@ -21,6 +21,11 @@ class Client:
         await asyncio.sleep(float(key))
         return {"value": str(self.calls)}
 
+    async def delete(self, key):
+        reply = asyncio.Future()
+        asyncio.get_running_loop().call_soon(reply.cancel)
+        await reply
+
     async def dequeue(self, key):
         return {"value": "m", "receipt": self}
 
@@ -101,6 +106,12 @@ class Threads(unittest.TestCase):
 
 class Tasks(Threads):
     source = PROGRAM
+
+    def test_a_request_that_the_clients_library_cancels_is_unknown(self):
+        self.send("delete", id=1, node="a:1", key="k")
+        self.send("read", id=2, node="a:1", key="1")
+        self.send("read", id=3, node="a:1", key="1")
+        self.assertEqual(self.answers(2)[0], {"id": 1, "outcome": "unknown", "error": "CancelledError: "})
 
     def test_a_reply_that_was_cut_off_excuses_no_other_requests_error(self):
         for number, reply in enumerate(["damaged\n", "cut", "damaged\n"]):
