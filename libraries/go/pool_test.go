@@ -25,3 +25,14 @@ func TestAPoolOfDeadClientsCostsTwoRequestsAndTimeoutsCloseNoOtherClient(t *test
 		expect(t, want, r.ask(enqueue)["outcome"])
 	}
 }
+
+func (*dead) Call(context.Context, Call) (any, error) { return nil, Failed(io.EOF) }
+
+func TestOnlyASessionWithStateKeepsItsClientAfterAFailure(t *testing.T) {
+	p := newPool(Adapter{Connect: func(context.Context, string) (Client, error) { return &dead{}, nil }})
+	for f, want := range map[string]string{"transaction-txn": "[false]", "log-commit": "[true]"} {
+		s := &session{}
+		p.answer(request{F: f, TimeoutMs: 60_000, session: s})
+		expect(t, want, s.client != nil)
+	}
+}

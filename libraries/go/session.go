@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 )
 
@@ -48,10 +49,25 @@ func (s *session) call(ctx context.Context, p *pool, r request) (found fields, e
 	}
 	reply, err := caller.Call(ctx, Call{r.F, r.Key, r.Args, r.Settings})
 	if err != nil {
+		// The client may have left a transaction open, which its next call would commit.
+		if !hasState(r.F) {
+			go s.client.Close()
+			s.client = nil
+		}
 		return nil, err
 	}
 	found = fields{"reply": reply}
 	return found, detach(found)
+}
+
+// hasState reports whether the sessions of a call's model have state, such as a consumer, that must outlive an error.
+func hasState(f string) bool {
+	for _, model := range []string{"lock-", "log-", "watch-", "weak-reads-"} {
+		if strings.HasPrefix(f, model) {
+			return true
+		}
+	}
+	return false
 }
 
 // close waits for the session's last call.

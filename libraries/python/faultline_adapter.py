@@ -33,6 +33,8 @@ from pathlib import Path
 from typing import Any
 
 OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequeue")
+# The models whose sessions have state, such as a consumer, and so keep their client after an error.
+STATEFUL_MODELS = ("lock_", "log_", "watch_", "weak_reads_")
 # A client whose delivery is not acknowledged within this many seconds is closed, so that the store redelivers.
 ACK_LIMIT = 30
 # The first two are an OSError only since Python 3.11.
@@ -337,12 +339,18 @@ class Adapter:
         return {"models": list(getattr(self.client_class, "models", []))}
 
     async def call_in_session(self, method, session, node, key, args, settings, timeout):
-        """The client outlives a certain failure, since it may hold a consumer or a transaction."""
         async with self.runtime.holding(session.lock):
             if session.is_closed:
                 raise Failed("the session has been closed")
             session.client = session.client or await self.connect(node, timeout)
-            return detach(await self.runtime.result(getattr(session.client, method)(key, args, settings)))
+            try:
+                return detach(await self.runtime.result(getattr(session.client, method)(key, args, settings)))
+            except BaseException:
+                # The client may have left a transaction open, which its next call would commit.
+                if not method.startswith(STATEFUL_MODELS):
+                    self.discard(session.client)
+                    session.client = None
+                raise
 
     async def disconnect(self, session, timeout):
         """It does not wait, since the session's last call may still be under way."""
@@ -500,6 +508,12 @@ def is_io_error(error):
     return isinstance(error, (EOFError, OSError)) and current.get().is_lost
 
 
+def asks_for_nothing(*arguments: Any) -> bool:
+    """Whether a read with these arguments is of 0 bytes, and so returns none although its connection is open."""
+    buffers = [memoryview(it).nbytes for it in arguments if not isinstance(it, (int, type(None)))]
+    return next(iter(buffers or arguments), None) == 0
+
+
 def watch_sockets():
     """Notes the end of each connection, since a simple client fails at that with any error, such as an IndexError."""
 
@@ -515,7 +529,8 @@ def watch_sockets():
                 if not isinstance(error, (BlockingIOError, ssl.SSLWantReadError)):
                     connection.is_lost = True
                 raise
-            connection.note_read(bool(received), not received)
+            if received or not asks_for_nothing(*arguments[1:], *options.values()):
+                connection.note_read(bool(received), not received)
             return received
 
         return wrapper
@@ -531,7 +546,7 @@ def watch_streams() -> None:
     def watched(receive: Callable, found_the_end: Callable[[bytes], bool]) -> Callable:
         async def wrapper(stream: asyncio.StreamReader, *arguments: Any, **options: Any) -> bytes:
             received = await receive(stream, *arguments, **options)
-            if connection := current.get():
+            if (connection := current.get()) and (received or not asks_for_nothing(*arguments, *options.values())):
                 connection.note_read(bool(received), found_the_end(received) and stream.at_eof())
             return received
 

@@ -119,6 +119,19 @@ class Test(unittest.TestCase):
         outcomes = [self.ask("read", node="a:1", key=ConnectionResetError())["outcome"] for _ in range(3)]
         self.assertEqual(outcomes, ["unknown", "unknown", "ok"])
 
+    def test_a_read_of_no_bytes_is_not_the_end_of_a_connection(self):
+        ours, theirs = socket.socketpair()
+        self.adapter.client_class.read = lambda _, key: key() or throw(IndexError())
+        with ours, theirs:
+            for read in lambda: ours.recv(0, socket.MSG_WAITALL), lambda: ours.recv_into(bytearray()):
+                self.assertEqual(self.ask("read", node="a:1", key=read)["outcome"], "unreadable")
+
+    def test_a_client_whose_transaction_failed_gets_no_other(self):
+        self.adapter.client_class.transaction_txn = lambda *_: throw(Failed("no"))
+        for _ in range(2):
+            self.ask("transaction-txn", node="a:1", key="k", session=1, args={}, settings={})
+        self.assertEqual(len(self.clients), 2)
+
     def test_a_value_that_the_client_cannot_decode_is_not_merely_unknown(self):
         for read in (lambda _, key: {"value": b"\xff".decode()}, lambda _, key: {"value": object()}):
             self.adapter.client_class.read = read
