@@ -72,9 +72,19 @@ class Client:
         return "done"
 
     def scan_list(self, key: str, args: dict, settings: dict) -> dict:
-        listing = self.request("GET", "", {"list-type": 2, "prefix": f"{key}/"})[1]
-        names = (int(name.removeprefix(f"{key}/")) for name in texts(listing, "Key"))
+        names = (int(name.removeprefix(f"{key}/")) for name in self.list_objects(f"{key}/"))
         return {"names": [name for name in names if args["from"] <= name < args["to"]]}
+
+    def list_objects(self, prefix: str) -> list[str]:
+        """S3 may end a page anywhere, so only `IsTruncated` shows that a listing is whole."""
+        names: list[str] = []
+        query = {"list-type": "2", "prefix": prefix}
+        while True:
+            page = self.request("GET", "", query)[1]
+            names += texts(page, "Key")
+            if texts(page, "IsTruncated") != ["true"]:
+                return names
+            (query["continuation-token"],) = texts(page, "NextContinuationToken")
 
     def request(self, method: str, key: str, query: dict | None = None, body: bytes = b"") -> tuple[str, bytes]:
         """Returns the reply's ETag and its body."""

@@ -23,6 +23,7 @@ class Client:
         copies = int(write_concern) if write_concern.isdigit() else write_concern
         self.server = connect(f"{host}:{port}", timeout, w=copies, readConcernLevel=read_concern)
         self.documents = self.server.test.documents
+        self.is_linearizable = read_concern == "linearizable"
         try:
             self.server.admin.command("ping")
         except Exception:
@@ -44,6 +45,9 @@ class Client:
         return {"leader": self.server.admin.command("hello").get("primary")}
 
     def read(self, key: str) -> dict:
+        # Over a direct connection, a secondary answers any read that is not linearizable.
+        if not self.is_linearizable and not self.server.is_primary:
+            raise Failed("not the primary")
         try:
             document = self.documents.find_one(key)
         except errors.NotMasterError as error:

@@ -13,6 +13,8 @@ from faultline_adapter import Failed, Unknown, serve
 MAX_REDIRECTIONS = 4
 # The load is skewed, so these keys' slots are the ones worth moving.
 BUSY_KEYS = 4
+# After 4.3, redis-py gives each of these errors a class, and cuts the code off its text.
+CODES = {"MovedError": "MOVED", "AskError": "ASK", "TryAgainError": "TRYAGAIN", "ClusterDownError": "CLUSTERDOWN"}
 SWAP = """local found = redis.call('GET', KEYS[1])
 if (found or '') ~= ARGV[1] then return {0, found} end
 redis.call('SET', KEYS[1], ARGV[2])
@@ -93,12 +95,13 @@ class Client:
             try:
                 return self.ask(node, *command)
             except redis.ResponseError as error:
-                code, *details = str(error).split()
+                words = str(error).split()
+                code = CODES.get(type(error).__name__) or words[0]
                 if code in ("CLUSTERDOWN", "TRYAGAIN"):
                     raise Failed(code) from error
                 if code not in ("MOVED", "ASK"):
                     raise
-            node = details[1]
+            node = words[-1]
             if code == "ASK":
                 self.ask(node, "ASKING")
         raise Failed("too many redirections")

@@ -1,4 +1,4 @@
-"""How the example clients for SQL stores classify errors. Their libraries are stubs, so none has to be installed."""
+"""How the example clients read replies and errors. Their libraries are stubs, so none has to be installed."""
 
 import json
 import runpy
@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 from unittest import mock
 
-from faultline_adapter import Adapter
+from faultline_adapter import Adapter, Failed
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "examples"
 
@@ -37,6 +37,11 @@ def outcomes(example, error, method="execute"):
     return [json.loads(adapter.answer(request))["outcome"] for request in requests]
 
 
+def client_class(example, **libraries):
+    with mock.patch.dict(sys.modules, libraries):
+        return runpy.run_path(str(EXAMPLES / example / "client.py"))["Client"]
+
+
 class Test(unittest.TestCase):
     def test_patroni_calls_only_the_servers_errors_and_a_lost_connection_unknown(self):
         for text in 'insufficient data in "D" message', 'lost synchronization with server: got message type "d"':
@@ -53,3 +58,26 @@ class Test(unittest.TestCase):
         for number in 1213, 1927, 2006, 2013, 4025:
             self.assertEqual(outcomes("galera", Error(number, "why")), ["unknown"] * 2, number)
         self.assertEqual(outcomes("galera", Error(1047, "not ready")), ["failed"] * 2)
+
+    def test_valkey_follows_a_redirection_whose_code_is_in_its_text_or_in_its_class(self):
+        library = mock.MagicMock(ResponseError=Error)
+        for error in Error("MOVED 7 b:2"), type("MovedError", (Error,), {})("7 b:2"):
+            library.Connection().read_response.side_effect = [error, b"v"]
+            self.assertEqual(client_class("valkey", redis=library)("a", 1, 1).read("k"), {"value": b"v"})
+            library.Connection.assert_called_with("b", 2, socket_timeout=1)
+
+    def test_mongodb_makes_no_local_read_at_a_secondary(self):
+        library = mock.MagicMock()
+        library.MongoClient().is_primary = False
+        with mock.patch.object(sys, "argv", ["client.py", "serve", "1", "local"]), self.assertRaises(Failed):
+            client_class("mongodb", pymongo=library)("a", 1, 1).read("k")
+
+    def test_garage_reads_every_page_of_a_listing(self):
+        pages = {
+            None: "<Key>k/1</Key><IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>",
+            "t": "<Key>k/2</Key><IsTruncated>false</IsTruncated>",
+        }
+        with mock.patch("http.client.HTTPConnection"):
+            client = client_class("garage")("a", 1, 1)
+        client.request = lambda _, key, query: ("", f"<List>{pages[query.get('continuation-token')]}</List>".encode())
+        self.assertEqual(client.scan_list("k", {"from": 0, "to": 9}, {}), {"names": [1, 2]})
