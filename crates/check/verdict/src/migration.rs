@@ -133,7 +133,7 @@ fn take_conclusions(old: &mut Value) -> Result<Vec<LoggedEvent>> {
     for (source, ClientFailure { what: detail, during, lost_reply, unanswered }) in client_failures {
         let event = match (lost_reply, unanswered) {
             (true, _) => ReplyEvent::Unreadable { detail },
-            (false, true) => ReplyEvent::Unanswered { detail },
+            (false, true) => ReplyEvent::Unanswered { detail, node: None },
             (false, false) => ReplyEvent::ClientFailed { detail },
         };
         events.push(LoggedEvent { source, during, event: RunEvent::Reply(event) });

@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use history::{Interval, NodeId, Time};
-use plan::{Overrides, Plan};
+use plan::{Fault, Overrides, Plan};
 use results::event_log::{Arrival, LoggedEvent, ReplyEvent, RunEvent, ServiceEvent};
-use results::journal::{Ending, Episode};
+use results::journal::{Ending, Episode, Injection};
 use results::{DriverProgress, StoreFailure, StoreFailureKind};
 use verdict::{Analysis, CheckConfig, Facts, Load, RunResult, Verdict, conclude, questions};
 
@@ -89,33 +89,40 @@ fn a_missed_recovery_is_not_the_stores_if_a_client_hung_in_one_operation_through
             let failure = StoreFailure::new(StoreFailureKind::NoRecovery, [], waited, "no write of k1");
             miss(facts, failure);
             let during = Interval { from: at(from), until: at(until) };
-            log(facts, during, ReplyEvent::Unanswered { detail: "no answer".into() });
+            log(facts, during, ReplyEvent::Unanswered { detail: "no answer".into(), node: Some(NodeId(0)) });
         });
         assert_eq!(!result.store_failures.is_empty(), is_the_stores, "{from} to {until}");
     }
 }
 
-/// The operation is sent at 20 s, times out at 21 s, and is still unanswered at 32 s.
+/// The operation is sent to n1 at 20 s, times out at 21 s, and is still unanswered at 32 s. Each pause has its node's index.
 #[test]
-fn an_operation_that_is_never_answered_rules_out_a_pass_unless_one_episode_spans_half_of_its_wait() {
+fn an_operation_that_is_never_answered_rules_out_a_pass_unless_one_fault_at_its_node_spans_half_of_its_wait()
+{
+    let pause = |&(node, from, until): &(u16, u64, u64)| Injection {
+        begun: Some(at(from)),
+        window: Some(Interval { from: at(from), until: at(until) }),
+        ..Injection::intended(Fault::Pause([NodeId(node)].into()), Default::default())
+    };
     for (episodes, is_explained) in [
         (vec![], false),
-        (vec![(19, 27)], true),
-        (vec![(19, 23)], false),
-        (vec![(24, 40)], false),
-        (vec![(19, 23), (24, 40)], false),
+        (vec![vec![(0, 19, 27)]], true),
+        (vec![vec![(0, 19, 23)]], false),
+        (vec![vec![(0, 24, 40)]], false),
+        (vec![vec![(0, 19, 23)], vec![(0, 24, 40)]], false),
+        (vec![vec![(2, 19, 40)]], false),
+        (vec![vec![(0, 19, 23), (2, 19, 40)]], false),
+        (vec![vec![(2, 19, 40), (0, 24, 40)]], false),
     ] {
         let result = result(|facts| {
-            facts.journal.episodes.extend(episodes.iter().map(|&(began, recovered)| {
-                let episode =
-                    serde_json::json!({ "turn": 0, "name": "pause", "began": at(began), "faults": [] });
-                Episode {
-                    ending: Some(Ending::Recovered(at(recovered))),
-                    ..serde_json::from_value(episode).unwrap()
-                }
+            facts.journal.episodes.extend(episodes.iter().map(|pauses| Episode {
+                began: at(pauses[0].1),
+                faults: pauses.iter().map(pause).collect(),
+                ending: pauses.last().map(|last| Ending::Recovered(at(last.2))),
+                ..Episode::default()
             }));
             let during = Interval { from: at(20), until: at(32) };
-            log(facts, during, ReplyEvent::Unanswered { detail: "no answer".into() });
+            log(facts, during, ReplyEvent::Unanswered { detail: "no answer".into(), node: Some(NodeId(0)) });
         });
         let reasons = result.run_verdict.reasons();
         assert_eq!(

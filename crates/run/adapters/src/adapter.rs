@@ -83,9 +83,9 @@ pub struct AdapterFailure {
     pub lasted: Duration,
     /// Whether a reply of the store may have caused the failure, and was then never passed on.
     pub lost_reply: bool,
-    /// Whether the failure is one operation that has had no answer for `lasted`. The client may be stuck at a damaged
+    /// If the failure is one operation that has had no answer for `lasted`, its node. The client may be stuck at a damaged
     /// reply, or may lack a timeout.
-    pub unanswered: bool,
+    pub unanswered: Option<NodeId>,
     /// Whether the host ended the adapter's program.
     pub by_host: bool,
 }
@@ -93,7 +93,7 @@ pub struct AdapterFailure {
 impl AdapterFailure {
     /// A failure that no reply of the store has caused.
     pub fn own(what: String) -> AdapterFailure {
-        AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false, unanswered: false, by_host: false }
+        AdapterFailure { what, lasted: Duration::ZERO, lost_reply: false, unanswered: None, by_host: false }
     }
 
     pub fn lost_reply(what: String) -> AdapterFailure {

@@ -198,7 +198,7 @@ async fn an_operation_that_is_never_answered_is_reported_at_the_end() {
         .await
         .unwrap_err();
     program.await_abandoned().await;
-    assert!(failures.try_iter().any(|failure| failure.unanswered));
+    assert!(failures.try_iter().any(|failure| failure.unanswered == Some(NodeId(0))));
 }
 
 /// A library keeps a session's client after `failed`, even if its connection is closed for good.

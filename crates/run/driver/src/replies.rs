@@ -60,9 +60,9 @@ impl Replies {
         let (now, detail) = (Instant::now(), format!("{what:.LONGEST_TEXT$}"));
         let event = match (lost_reply, unanswered) {
             (true, _) => ReplyEvent::Unreadable { detail },
-            (false, true) => ReplyEvent::Unanswered { detail },
-            (false, false) if by_host => ReplyEvent::AdapterKilled { detail },
-            (false, false) => ReplyEvent::ClientFailed { detail },
+            (false, Some(_)) => ReplyEvent::Unanswered { detail, node: unanswered },
+            (false, None) if by_host => ReplyEvent::AdapterKilled { detail },
+            (false, None) => ReplyEvent::ClientFailed { detail },
         };
         self.note(now - lasted..now, event);
     }
@@ -267,8 +267,10 @@ mod tests {
             replies.note_failure(AdapterFailure::own("no port".into()));
             replies.note_lost_reply("garbage".into());
             if round < 2 {
-                replies
-                    .note_failure(AdapterFailure { unanswered: true, ..AdapterFailure::own("hung".into()) });
+                replies.note_failure(AdapterFailure {
+                    unanswered: Some(history::NodeId(0)),
+                    ..AdapterFailure::own("hung".into())
+                });
             }
         }
         let lasted = |(during, event): &(Interval, ReplyEvent)| {

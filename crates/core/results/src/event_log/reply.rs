@@ -3,6 +3,7 @@
 //! An adapter that crashes, a reply that can't be parsed and a reply that comes too late all leave only unknown outcomes,
 //! which are legal whatever the store said. Each `detail` is a sentence that names its subject.
 
+use history::NodeId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,7 +16,8 @@ pub enum ReplyEvent {
     /// The host ended the adapter's program, so no reply is to blame. That is an incident.
     AdapterKilled { detail: String },
     /// The adapter left one operation unanswered throughout the event's interval. It may be stuck at a damaged reply.
-    Unanswered { detail: String },
+    /// An earlier run's event does not name the operation's node.
+    Unanswered { detail: String, node: Option<NodeId> },
     /// Intact values that calls on `group` received, and that their outcomes lack. A transaction's value has its key.
     Received { when: Arrival, group: u64, values: Vec<(i64, Option<i64>)> },
     /// The file of a team's own model failed to draw a call, which rules out a pass.
@@ -38,7 +40,7 @@ impl ReplyEvent {
             | ReplyEvent::AdapterKilled { detail }
             | ReplyEvent::Unreadable { detail }
             | ReplyEvent::BrokenModel { detail }
-            | ReplyEvent::Unanswered { detail } => Some(detail),
+            | ReplyEvent::Unanswered { detail, .. } => Some(detail),
             ReplyEvent::Received { .. } => None,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use history::{GroupCall, Revisions, Value};
+use history::{GroupCall, NodeId, Revisions, Value};
 use tokio::sync::oneshot;
 
 use super::process::Shared;
@@ -16,6 +16,7 @@ use crate::{
 
 /// A request that carries a reply of the store, with enough of it to read its answer.
 pub struct Operation {
+    pub node: NodeId,
     asked: Asked,
     late: oneshot::Sender<Late>,
 }
@@ -28,10 +29,10 @@ pub enum Asked {
 
 impl Operation {
     /// Sets `late_response` to where a late answer will arrive.
-    pub fn new(asked: Asked, late_response: &mut Option<LateResponse>) -> Operation {
+    pub fn new(node: NodeId, asked: Asked, late_response: &mut Option<LateResponse>) -> Operation {
         let (late, receiver) = oneshot::channel();
         *late_response = Some(receiver);
-        Operation { asked, late }
+        Operation { node, asked, late }
     }
 }
 

@@ -132,12 +132,12 @@ impl Adapter for Program {
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
         let process = self.instances.lock().for_a_client(|| self.start_process())?;
-        let (node, model) = (self.target.address(node), self.target.model);
         Ok(Box::new(Channel {
             process,
             instances: self.instances.clone(),
-            node,
-            model,
+            node_id: node,
+            node: self.target.address(node),
+            model: self.target.model,
             settings: None,
             receipt: None,
             late_response: None,
@@ -186,6 +186,7 @@ impl Adapter for Program {
 struct Channel {
     process: Process,
     instances: Arc<Mutex<Instances>>,
+    node_id: NodeId,
     node: SocketAddr,
     model: Model,
     settings: Option<serde_json::Value>,
@@ -214,7 +215,7 @@ impl Drop for Channel {
 impl Client for Channel {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
         let question = Question::about(request, self.node)?;
-        let operation = Operation::new(Asked::request(request), &mut self.late_response);
+        let operation = Operation::new(self.node_id, Asked::request(request), &mut self.late_response);
         let answer = self.process.perform(question, operation).await;
         self.late_response = None;
         let mut answer = answer?;
@@ -233,7 +234,7 @@ impl Client for Channel {
             .settings
             .get_or_insert_with(|| self.model.group().map(|model| model.for_adapters()).unwrap_or_default());
         let question = Question::Call { f, node: self.node, key, session, args, settings };
-        let operation = Operation::new(Asked::Call(call.clone()), &mut self.late_response);
+        let operation = Operation::new(self.node_id, Asked::Call(call.clone()), &mut self.late_response);
         let answer = self.process.perform(question, operation).await;
         self.late_response = None;
         self.has_consumer |= matches!(call, GroupCall::Log(Consume { .. }));
@@ -256,7 +257,7 @@ impl Client for Channel {
     async fn acknowledge(&mut self) -> anyhow::Result<()> {
         let (key, receipt) = self.receipt.take().context("nothing was delivered")?;
         let question = Question::Ack { node: self.node, key, receipt: &receipt };
-        self.process.perform(question, Operation::new(Asked::Ack, &mut None)).await?;
+        self.process.perform(question, Operation::new(self.node_id, Asked::Ack, &mut None)).await?;
         Ok(())
     }
 

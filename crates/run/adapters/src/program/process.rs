@@ -1,6 +1,6 @@
 //! One incarnation of an adapter's program, which is killed at its first protocol error.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -184,10 +184,18 @@ impl Pending {
         self.requests.values().find(|sent| sent.operation.is_some()).map(|sent| sent.at.elapsed())
     }
 
+    /// A fault that explains one wait may not explain another, so this reports one for each node and second.
     fn report_overdue(&self, limit: Duration, shared: &Shared) {
-        if let Some(lasted) = self.oldest_operation().filter(|age| *age >= limit + OVERDUE) {
-            let what = format!("the adapter's program left an operation unanswered for {lasted:.0?}");
-            shared.report(AdapterFailure { lasted, unanswered: true, ..AdapterFailure::own(what) });
+        let mut reported = BTreeSet::new();
+        let waits = self
+            .requests
+            .values()
+            .filter_map(|sent| Some((sent.operation.as_ref()?.node, sent.at.elapsed())));
+        for (node, lasted) in waits.filter(|(_, lasted)| *lasted >= limit + OVERDUE) {
+            if reported.insert((node, lasted.as_secs())) {
+                let what = format!("the adapter's program left an operation unanswered for {lasted:.0?}");
+                shared.report(AdapterFailure { lasted, unanswered: Some(node), ..AdapterFailure::own(what) });
+            }
         }
     }
 
@@ -234,7 +242,7 @@ async fn supervise(
         what: why.clone(),
         lasted: pending.silence(),
         lost_reply,
-        unanswered: false,
+        unanswered: None,
         by_host,
     });
     unsent.close();
