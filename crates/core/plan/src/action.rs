@@ -6,7 +6,7 @@ use history::NodeId;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeGroup, Store, Template};
+use crate::{FaultKind, NodeGroup, Store, Template};
 
 pub const ADD_MEMBER: &str = "add-member";
 pub const REMOVE_MEMBER: &str = "remove-member";
@@ -95,6 +95,24 @@ impl Store {
                 || self.groups().iter().any(|group| self.spec(group).actions.contains_key(name))
         };
         self.action_names().into_iter().filter(is_declared).collect()
+    }
+
+    /// The groups in each of which a [required action](Self::required_actions) must be carried out. Each has its own
+    /// commands and builds, so one shows nothing of another's.
+    pub fn groups_owed_action(&self, name: &str) -> Vec<NodeGroup> {
+        let is_owed = |group: &NodeGroup| {
+            let spec = self.spec(group);
+            self.can_carry_out(name, group)
+                && (spec.actions.contains_key(name) || !self.adapter.actions().contains(&name))
+                && !spec.exempt.contains(&FaultKind::Action)
+        };
+        self.groups().into_iter().filter(is_owed).collect()
+    }
+
+    /// Whether `group` has the action, and what that needs.
+    pub fn can_carry_out(&self, name: &str, group: &NodeGroup) -> bool {
+        self.actions_of(group).contains(name)
+            && (ActionKind::of(name) != ActionKind::Downgrade || self.spec(group).builds.len() > 1)
     }
 
     /// The names of every group's actions.

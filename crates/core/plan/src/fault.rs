@@ -51,7 +51,7 @@ pub enum Fault<Nodes> {
     /// A kill, after which the disk is emptied.
     Wipe(Nodes),
     /// A kill, after which bits are flipped in one of the node's files: one that matches a pattern of `files`, as in
-    /// `wal/*.log`, if any does.
+    /// `wal/*.log`. Where none does, a script that is `optional` takes any.
     BitFlip {
         nodes: Nodes,
         bits: u32,

@@ -116,6 +116,16 @@ impl Fault<BTreeSet<NodeId>> {
         }
     }
 
+    /// Whether some cut or hold has no two nodes to come between.
+    pub fn lacks_a_link(&self) -> bool {
+        let is_loop = |from: &BTreeSet<NodeId>, to| from.len() == 1 && from == to;
+        match self {
+            Fault::Partition(cuts) => cuts.iter().any(|cut| is_loop(&cut.from, &cut.to)),
+            Fault::LinkHold { from, to, .. } => is_loop(from, to),
+            _ => false,
+        }
+    }
+
     /// Whether the two faults can't both be in force and be confirmed.
     pub fn clashes_with(&self, other: &Self) -> bool {
         let shares_a_node =

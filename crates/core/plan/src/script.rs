@@ -168,6 +168,13 @@ impl Script {
         false
     }
 
+    /// Whether an injection, a heal or the wait for an event counts from the start of `step`.
+    pub fn awaits_start_of(&self, step: &Step) -> bool {
+        let of_steps = self.steps.iter().flat_map(|step| [&step.at, &step.until]);
+        let mut cues = of_steps.chain(self.events.values().map(|event| &event.from));
+        cues.any(|cue| matches!(&cue.after, Anchor::Start(name) if step.name.as_ref() == Some(name)))
+    }
+
     /// Whether the step's `until` comes no later than its `at`, however long the waits take.
     pub fn is_reversed(&self, step: &Step) -> bool {
         self.lead(&step.until, &step.at.plus(Duration::from_nanos(1))).is_some()

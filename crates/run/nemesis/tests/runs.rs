@@ -1,6 +1,7 @@
 //! The nemesis against a model cluster and the embedded coordination store, on a paused clock.
 
 mod actions;
+mod as_written;
 mod checks;
 mod concurrent_reports;
 mod drivers;

@@ -9,6 +9,7 @@ mod coverage;
 mod reach;
 mod replay;
 mod restores;
+mod scripts;
 mod summary;
 mod upgrades;
 
@@ -111,8 +112,8 @@ pub enum Ending {
     /// A node's machine was unreachable during the episode. The store had recovered by this time, and the episode was
     /// retried.
     Spoiled(Time),
-    /// The store had recovered by this time, but one of the faults was unconfirmed, overlapped no request, or missed a step
-    /// that it was to overlap. The episode was retried.
+    /// The store had recovered by this time, but one of the faults was unconfirmed, overlapped no request, missed a step
+    /// that it was to overlap, or deviated from its script. The episode was retried.
     Retried(Time),
     /// An incident of the tester overlapped the episode, or the wait for the store to serve after it. The store had
     /// recovered by this time, and the episode was retried.
@@ -153,6 +154,9 @@ pub struct Injection {
     /// The steps that a script of the plan lays over this one, and that had not had half of that overlap by its heal.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed_steps: Vec<usize>,
+    /// For a step of a required script, how it differed from the plan in its nodes or its order, if it did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deviation: Option<String>,
     #[serde(default)]
     pub covers: Covers,
     /// For an operator action, how many times it has stopped a node and started it again.
@@ -213,12 +217,14 @@ impl Episode {
         self.faults.iter_mut().filter(|_| self.script.optional).for_each(|fault| fault.forgo(why));
     }
 
-    /// An operator action that was not seen to be undone is not retried: that may be the store's doing.
+    /// An operator action that was not seen to be undone is not retried: that may be the store's doing. Nor is a deviation
+    /// in a script that will repeat anyway.
     pub fn needs_retry(&self) -> bool {
         let misfired = |fault: &Injection| {
             !(fault.took_effect() || fault.not_reached)
                 || fault.missed_the_load
                 || !fault.missed_steps.is_empty()
+                || fault.deviation.is_some() && !self.script.repeat
         };
         let mut unhealed = self.faults.iter().filter(|fault| fault.has_unconfirmed_heal());
         matches!(self.ending, Some(Ending::Recovered(_)))
@@ -287,6 +293,7 @@ impl Injection {
             missed_the_load: false,
             is_forgone: false,
             missed_steps: Vec::new(),
+            deviation: None,
             covers,
             restarts: 0,
         }

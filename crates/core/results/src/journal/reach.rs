@@ -1,9 +1,9 @@
 //! Which nodes a fault reached, and whether those are the ones that the plan asks for.
 //!
-//! A disk fault, a crash point or a reset is put in place on all of its nodes, and confirmed once any of them meets it.
-//! Coverage is judged by the nodes that did.
+//! A fault is put in place on all of its nodes, and confirmed once any of them meets it. The others may never use their
+//! disks, or be kept down by another fault. Coverage is judged by the nodes that met it.
 
-use plan::{FaultKind, NodeGroup, Plan, Store};
+use plan::{Fault, FaultKind, NodeGroup, Plan, Store};
 
 use crate::journal::{Injection, Journal, Nodes, names};
 
@@ -19,24 +19,30 @@ impl Injection {
 
     /// Why the fault does not stand for the target or the step that it was injected for, if too few of its nodes met it.
     ///
-    /// Over half are enough, since a store that has lost its quorum may never touch the other disks. Nodes that serve
-    /// no client count only if the fault has no others.
+    /// All must, unless the fault waits for the store. Then over half are enough, since a store that has lost its quorum
+    /// may never touch the other disks, and nodes that serve no client count only if the fault has no others. An action
+    /// passes over the nodes that lack it.
     pub fn shortfall(&self, store: &Store) -> Option<String> {
-        if !self.is_confirmed() || !waits_for_the_store(self.fault.kind()) {
+        let (kind, armed, affected) = (self.fault.kind(), self.armed(), self.affected());
+        if !self.is_confirmed() || kind == FaultKind::Action {
             return None;
         }
-        let armed = self.armed();
-        let serving: Nodes = armed.iter().copied().filter(|node| store.group_of(*node).serves).collect();
-        let (wanted, affected) = (if serving.is_empty() { armed } else { serving }, self.affected());
-        (2 * wanted.intersection(&affected).count() <= wanted.len()).then(|| {
+        let (share, least, wanted) = if waits_for_the_store(kind) {
+            let serving: Nodes = armed.iter().copied().filter(|node| store.group_of(*node).serves).collect();
+            let wanted = if serving.is_empty() { armed } else { serving };
+            ("over half", wanted.len() / 2 + 1, wanted)
+        } else {
+            ("all", armed.len(), armed)
+        };
+        (wanted.intersection(&affected).count() < least).then(|| {
             let [affected, wanted] = [affected, wanted].map(|nodes| names(&nodes).join(" "));
-            format!("only {affected} met it, and over half of {wanted} must; aim it at the nodes that can")
+            format!("only {affected} met it, and {share} of {wanted} must; aim it at the nodes that can")
         })
     }
 
     fn armed(&self) -> Nodes {
         match self.fault.kind() {
-            FaultKind::LinkHold => self.nodes(),
+            FaultKind::Partition | FaultKind::LinkHold => self.nodes(),
             _ => self.fault.groups().into_iter().flatten().copied().collect(),
         }
     }
@@ -73,6 +79,27 @@ impl Journal {
             .filter(|(kind, group)| self.is_left_out(plan, *kind, group))
             .map(|(kind, group)| (kind, format!("no node of the group {} reached it", group.name)))
             .collect()
+    }
+
+    /// The actions that the plan declares and draws, and that were never confirmed, or not in each group that has them.
+    pub(super) fn missing_actions(&self, plan: &Plan) -> Vec<String> {
+        let is_drawn = plan.faults.kinds.contains(&FaultKind::Action);
+        let mut reasons = Vec::new();
+        for wanted in plan.store.required_actions().into_iter().filter(|_| is_drawn) {
+            let is_such = |each: &&Injection| {
+                each.is_confirmed() && matches!(&each.fault, Fault::Action { name, .. } if *name == wanted)
+            };
+            let confirmed = Vec::from_iter(self.injections().filter(is_such));
+            let missing = format!("the declared action {wanted} was never carried out");
+            if confirmed.is_empty() {
+                reasons.push(missing);
+                continue;
+            }
+            let owed = plan.store.groups_owed_action(&wanted).into_iter();
+            let missed = owed.filter(|group| !confirmed.iter().any(|each| each.has_reached(group)));
+            reasons.extend(missed.map(|group| format!("{missing} in the group {}", group.name)));
+        }
+        reasons
     }
 
     pub(super) fn missing_groups(&self, plan: &Plan) -> Vec<String> {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use history::{Interval, InvalidReason, Time, count};
-use plan::{Fault, FaultKind, Plan};
+use plan::{FaultKind, Plan};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -198,60 +198,10 @@ impl Journal {
             .chain(self.missing_groups(plan))
             .chain(self.missing_actions(plan))
             .chain(missing_scripts)
-            .chain(self.steps_never_reached(plan))
+            .chain(self.scripts_not_met(plan))
             .chain(self.missed_by_upgrades(plan));
         let given_up = self.given_up.iter().map(InvalidReason::suspicion);
         given_up.chain(of_episodes).chain(missing.map(InvalidReason::shortfall)).collect()
-    }
-
-    /// The actions that the plan declares and draws, and that were never confirmed.
-    fn missing_actions(&self, plan: &Plan) -> Vec<String> {
-        let is_missing = |wanted: &String| {
-            let mut confirmed = self.injections().filter(|injection| injection.is_confirmed());
-            !confirmed
-                .any(|injection| matches!(&injection.fault, Fault::Action { name, .. } if name == wanted))
-        };
-        let is_drawn = plan.faults.kinds.contains(&FaultKind::Action);
-        let missing = plan.store.required_actions().into_iter().filter(|name| is_drawn && is_missing(name));
-        missing.map(|name| format!("the declared action {name} was never carried out")).collect()
-    }
-
-    /// The events and steps of the plan's own scripts that the store reached in no run of the script.
-    fn steps_never_reached(&self, plan: &Plan) -> Vec<String> {
-        let mut reasons = Vec::new();
-        for (turn, script) in plan.faults.scripts.iter().enumerate().filter(|(_, script)| !script.optional) {
-            // Two scripts may share a name.
-            let is_run =
-                |episode: &&Episode| episode.turn == turn || script.repeat && episode.script == *script;
-            let runs: Vec<&Episode> = self.standing().filter(is_run).collect();
-            for event in script.events.keys() {
-                let mut waits =
-                    runs.iter().flat_map(|episode| &episode.waits).filter(|wait| wait.event == *event);
-                if let Some(last) = waits.clone().next_back().filter(|_| waits.all(|wait| !wait.occurred)) {
-                    reasons.push(format!(
-                        "the script \"{}\" waited for `{event}`, and {}",
-                        script.name, last.what
-                    ));
-                }
-            }
-            for step in 0..script.steps.len() {
-                let mut tries = runs.iter().filter_map(|episode| Some((*episode, episode.faults.get(step)?)));
-                if let Some((episode, last)) = tries.clone().next_back()
-                    && tries.all(|(_, injection)| injection.is_unused())
-                {
-                    let evidence = report(episode, last).evidence;
-                    reasons.push(format!(
-                        "the store never reached {last} in the script \"{}\" ({evidence})",
-                        script.name
-                    ));
-                }
-                let tries = runs.iter().filter_map(|episode| episode.faults.get(step));
-                if let Some((kind, why)) = shortfall_of_all(plan, tries.filter(|each| !each.is_unused())) {
-                    reasons.push(format!("the {kind} in the script \"{}\" fell short: {why}", script.name));
-                }
-            }
-        }
-        reasons
     }
 
     /// The targets and shapes that the plan names for `kind`, and that no fault had. Empty if the kind itself is missing.
@@ -261,7 +211,7 @@ impl Journal {
         let covered: Vec<Covers> = of_kind.iter().map(|injection| injection.covers).collect();
         let fell_short = plan.faults.named_targets(kind).iter().filter_map(|target| {
             let tries = of_kind.iter().copied().filter(|each| each.covers.target == Some(*target));
-            let (_, why) = shortfall_of_all(plan, tries)?;
+            let why = tries.map(|each| each.shortfall(&plan.store)).collect::<Option<Vec<_>>>()?.pop()?;
             Some(format!("the planned {kind} with the target \"{target}\" fell short: {why}"))
         });
         let targets = (plan.faults.named_targets(kind).iter())
@@ -313,7 +263,7 @@ impl Journal {
         })
     }
 
-    fn standing(&self) -> impl Iterator<Item = &Episode> {
+    pub(super) fn standing(&self) -> impl Iterator<Item = &Episode> {
         self.episodes.iter().filter(|episode| episode.stands())
     }
 }
@@ -357,7 +307,11 @@ impl Episode {
     /// Why the episode does not count, if it does not.
     fn why_void(&self) -> Option<String> {
         match self.ending {
-            Some(Ending::Retried(_)) => Some(InvalidReason::join(&self.invalid_reasons())),
+            Some(Ending::Retried(_)) => {
+                let deviations = self.faults.iter().filter_map(|fault| self.describe_deviation(fault));
+                let reasons = self.invalid_reasons().into_iter().map(|reason| reason.why);
+                Some(Vec::from_iter(reasons.chain(deviations)).join("; "))
+            }
             Some(Ending::Abandoned(_)) => Some(format!("the nemesis was lost during {}", list(self))),
             Some(Ending::Spoiled(_)) => Some(format!("a machine was out during {}", list(self))),
             Some(Ending::Interrupted(_)) => Some("an incident of the tester interrupted it".to_owned()),
@@ -367,12 +321,12 @@ impl Episode {
 }
 
 impl Injection {
-    fn is_unused(&self) -> bool {
+    pub(super) fn is_unused(&self) -> bool {
         self.not_reached && self.is_settled()
     }
 }
 
-fn report(episode: &Episode, injection: &Injection) -> FaultReport {
+pub(super) fn report(episode: &Episode, injection: &Injection) -> FaultReport {
     let probes = injection.probes().map(|(stage, evidence)| match evidence {
         Some(evidence) if evidence.confirmed => format!("{stage}: {}", evidence.detail),
         Some(evidence) => format!("NOT {stage}: {}", evidence.detail),
@@ -396,15 +350,6 @@ fn report(episode: &Episode, injection: &Injection) -> FaultReport {
         window: injection.window,
         earlier_attempts: Vec::new(),
     }
-}
-
-/// The last try's kind and shortfall, if every try fell short.
-fn shortfall_of_all<'a>(
-    plan: &Plan,
-    tries: impl Iterator<Item = &'a Injection>,
-) -> Option<(FaultKind, String)> {
-    let shortfalls = tries.map(|each| Some((each.fault.kind(), each.shortfall(&plan.store)?)));
-    shortfalls.collect::<Option<Vec<_>>>()?.pop()
 }
 
 fn attempt(episode: &Episode, step: usize) -> Option<Attempt> {

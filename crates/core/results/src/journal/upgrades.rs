@@ -38,13 +38,15 @@ fn is(injection: &Injection, kind: ActionKind) -> bool {
 }
 
 /// A fault that `script` lays over its step of this `index`, and that did not take effect in time in this `attempt`.
+/// Or else any that deviated from the script.
 fn missed<'a>(script: &Script, attempt: &'a Episode, index: usize) -> Option<&'a Injection> {
     let is_missed = |(other, fault): &(usize, &Injection)| {
-        *other != index
-            && script.overlap(&script.steps[index], &script.steps[*other]).is_some()
-            && (!fault.took_effect()
-                || fault.missed_steps.contains(&index)
-                || attempt.faults[index].missed_steps.contains(other))
+        fault.deviation.is_some()
+            || *other != index
+                && script.overlap(&script.steps[index], &script.steps[*other]).is_some()
+                && (!fault.took_effect()
+                    || fault.missed_steps.contains(&index)
+                    || attempt.faults[index].missed_steps.contains(other))
     };
     attempt.faults.iter().enumerate().find(is_missed).map(|(_, fault)| fault)
 }

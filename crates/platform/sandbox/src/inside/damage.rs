@@ -29,15 +29,16 @@ const END_BYTES: u64 = 256;
 /// For each byte that is flipped, this many are drawn, and those that are not zero are preferred.
 const CANDIDATES: u64 = 8;
 
-/// Those of the `files` that hold data and whose masked paths end in one of the `patterns`, or else all.
-pub fn preferring(files: Vec<PathBuf>, patterns: &[String]) -> Vec<PathBuf> {
-    let is_wanted = |path: &&PathBuf| {
-        let masked = mask(&path.to_string_lossy());
-        patterns.iter().any(|pattern| matches(&format!("*/{}", pattern.trim_start_matches('/')), &masked))
-            && used_length(path).is_ok_and(|used| used > 0)
+/// Those of the `files` whose paths, masked or not, end in one of the `patterns`. With no pattern, all.
+pub fn matching(mut files: Vec<PathBuf>, patterns: &[String]) -> Vec<PathBuf> {
+    let is_named = |path: &str| {
+        patterns.iter().any(|pattern| matches(&format!("*/{}", pattern.trim_start_matches('/')), path))
     };
-    let wanted: Vec<PathBuf> = files.iter().filter(is_wanted).cloned().collect();
-    if wanted.is_empty() { files } else { wanted }
+    files.retain(|path| {
+        let path = path.to_string_lossy();
+        patterns.is_empty() || is_named(&path) || is_named(&mask(&path))
+    });
+    files
 }
 
 pub fn flip_bits(files: &[PathBuf], bits: u32, seed: u64) -> Result<Evidence> {
@@ -179,12 +180,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pattern_picks_its_files_unless_none_of_them_holds_data() {
+    fn only_a_file_that_a_pattern_names_is_damaged() {
         let folder = tempfile::tempdir().unwrap();
         let files = Vec::from(["log-17", "catalog-17", "snapshot-3"].map(|name| folder.path().join(name)));
         files.iter().zip(["x", "x", ""]).for_each(|(file, data)| fs::write(file, data).unwrap());
-        assert_eq!(preferring(files.clone(), &["log-#".into()]), files[..1]);
-        assert_eq!(preferring(files.clone(), &["snapshot-*".into()]), files);
+        assert_eq!(matching(files.clone(), &[]), files);
+        assert_eq!(matching(files.clone(), &["log-#".into()]), files[..1]);
+        assert_eq!(matching(files.clone(), &["log-17".into()]), files[..1]);
+        for empty_or_absent in ["snapshot-*", "wal-#"] {
+            let named = matching(files.clone(), &[empty_or_absent.into()]);
+            assert_eq!(flip_bits(&named, 1, 1).unwrap(), Evidence::unconfirmed(NOTHING_TO_DAMAGE));
+            assert_eq!(truncate(&named, 1, 1).unwrap(), Evidence::unconfirmed(NOTHING_TO_DAMAGE));
+        }
     }
 
     /// A log that is mostly holes and is followed by space allocated ahead, beside a vote of 16 bytes.

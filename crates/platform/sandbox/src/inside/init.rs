@@ -357,12 +357,10 @@ impl Init {
                 }
                 Ok(wiped)
             }
-            Action::FlipBits { bits, files, seed } => self.while_dead(|disk| {
-                damage::flip_bits(&damage::preferring(disk.written()?, &files), bits, seed)
-            }),
-            Action::Truncate { bytes, files, seed } => self.while_dead(|disk| {
-                damage::truncate(&damage::preferring(disk.written()?, &files), bytes, seed)
-            }),
+            Action::FlipBits { bits, files, seed } => self
+                .while_dead(|disk| damage::flip_bits(&damage::matching(disk.written()?, &files), bits, seed)),
+            Action::Truncate { bytes, files, seed } => self
+                .while_dead(|disk| damage::truncate(&damage::matching(disk.written()?, &files), bytes, seed)),
             Action::LoseWrite { is_misdirected, seed } => self.while_dead(|disk| {
                 let fuse = disk.fuse().context("only a FUSE disk can lose a write")?;
                 damage::lose_write(fuse.daemon.ask(Command::DrawLostWrite { is_misdirected, seed })?)

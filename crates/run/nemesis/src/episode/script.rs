@@ -43,8 +43,8 @@ struct ScriptRun<'a> {
     turn: &'a Turn,
     shard: usize,
     nodes: Nodes,
-    /// Whether the episode counts only with the script's overlaps. The plan asks for none in a script that was drawn.
-    owes_overlaps: bool,
+    /// Whether the episode counts only with the script's nodes, order and overlaps. The plan asks for none in a drawn script.
+    is_owed: bool,
     is_retry: bool,
     began: Time,
     roles: Mutex<BTreeMap<String, NodeId>>,
@@ -89,7 +89,7 @@ impl Executor {
             turn,
             shard: binding.shard,
             nodes: binding.nodes,
-            owes_overlaps: !turn.script.optional && self.plan.faults.scripts.contains(&turn.script),
+            is_owed: !turn.script.optional && self.plan.faults.scripts.contains(&turn.script),
             is_retry,
             began: self.cluster.now().latest,
             roles: Mutex::new(binding.roles),
@@ -200,8 +200,7 @@ impl ScriptRun<'_> {
     /// action may need that heal, so only a retry waits for a step that follows one.
     async fn await_overlaps(&self, index: usize) {
         for (other, planned) in self.overlaps_of(index) {
-            if self.owes_overlaps && self.is_retry || !self.follows_an_action(&self.turn.script.steps[other])
-            {
+            if self.is_owed && self.is_retry || !self.follows_an_action(&self.turn.script.steps[other]) {
                 self.await_half_of(planned, other).await;
             }
         }
@@ -214,7 +213,7 @@ impl ScriptRun<'_> {
             None => true,
         };
         let missed: Vec<usize> = self.overlaps_of(index).filter(is_missed).map(|(other, _)| other).collect();
-        if self.owes_overlaps && !missed.is_empty() {
+        if self.is_owed && !missed.is_empty() {
             self.note(|episode| episode.faults[index].missed_steps = missed);
         }
     }
@@ -342,6 +341,11 @@ impl ScriptRun<'_> {
         };
         self.note(|episode| episode.faults[index].fault = fault.clone());
 
+        if fault.lacks_a_link() {
+            let why = "the current leader was the node on the other side; name more nodes there, or `rest`";
+            self.note_deviation(index, Some(why.to_owned()));
+            return self.forgo(index, why);
+        }
         if self.deadline_of(&step.deadline).now_or_never().is_some() {
             return self.forgo(index, "the step's deadline had passed");
         }
@@ -373,12 +377,13 @@ impl ScriptRun<'_> {
                 injection.window.is_some() && !injection.not_reached || injection.healed.is_some()
             };
             let mut running = self.running.episode.subscribe();
-            tokio::select! {
+            let is_in_time = tokio::select! {
                 biased;
-                _ = timeout(step.wait_limit(), running.wait_for(has_started).map(drop)) => {}
-                () = self.deadline_of(&step.deadline) => {}
-            }
+                started = timeout(step.wait_limit(), running.wait_for(has_started).map(drop)) => started.is_ok(),
+                () = self.deadline_of(&step.deadline) => false,
+            };
             self.reach(step.name.clone().map(Anchor::Start));
+            is_in_time
         };
         let injection = async {
             // An action may be unable to finish until another step has been healed.
@@ -394,7 +399,29 @@ impl ScriptRun<'_> {
             }
             self.note_injection(index, Some(Instant::now()));
         };
-        tokio::join!(run, start, injection);
+        let ((), is_in_time, ()) = tokio::join!(run, start, injection);
+        self.note_deviation(index, self.deviation_of(index, is_in_time));
+    }
+
+    /// How the healed step of this index differed from the script. Unless it started `in_time`, whatever waited for its
+    /// start went ahead without it.
+    fn deviation_of(&self, index: usize, in_time: bool) -> Option<String> {
+        let (script, injection) = (&self.turn.script, &self.running.episode.borrow().faults[index]);
+        let step = &script.steps[index];
+        let late = (!in_time && injection.is_confirmed() && script.awaits_start_of(step)).then(|| {
+            format!(
+                "the step took effect only after its `within` of {:?} or its deadline, so what counts from its start \
+                 came too early; give the step longer",
+                step.wait_limit()
+            )
+        });
+        late.or_else(|| injection.shortfall(&self.executor.plan.store))
+    }
+
+    fn note_deviation(&self, index: usize, deviation: Option<String>) {
+        if self.is_owed && deviation.is_some() {
+            self.note(|episode| episode.faults[index].deviation = deviation);
+        }
     }
 
     /// An upper bound on the length of any step, with room for slow injections and heals.

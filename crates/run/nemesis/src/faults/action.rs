@@ -48,11 +48,7 @@ impl Action {
         let (executor, store) = (step.executor, &step.executor.plan.store);
         let is_safe = (self.kind == ActionKind::Command || executor.pending_change().is_none())
             && !(self.kind.changes_membership() && executor.failures.has_damage());
-        let has_it = |node: &NodeId| {
-            let group = store.group_of(*node);
-            store.actions_of(&group).contains(&self.name)
-                && (self.kind != ActionKind::Downgrade || store.spec(&group).builds.len() > 1)
-        };
+        let has_it = |node: &NodeId| store.can_carry_out(&self.name, &store.group_of(*node));
         // One restore covers all the nodes.
         let most = match self.kind {
             ActionKind::Restore => usize::from(self.nodes == executor.all()),
@@ -231,7 +227,12 @@ impl Mechanism for Action {
         let mut seen = Vec::new();
         for node in nodes {
             match self.carry_out(step, node, seen.is_empty()).await.map_err(|error| format!("{error:#}")) {
-                Ok(effect) => seen.push(effect),
+                Ok(effect) => {
+                    let met =
+                        if self.kind == ActionKind::Restore { self.nodes.clone() } else { [node].into() };
+                    step.note(|injection| injection.met.extend(met));
+                    seen.push(effect);
+                }
                 Err(why) if optional_limit(step).is_none() => {
                     return Outcome::Unconfirmed(format!("{why:.400}"));
                 }

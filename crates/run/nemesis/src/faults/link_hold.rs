@@ -8,11 +8,11 @@ use adapters::async_trait;
 use plan::{Fault, HoldScope};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use results::journal::Nodes;
+use results::journal::{Injection, Nodes};
 use sandbox::{Action, Condition, Effect, Evidence, HoldState, Resets, Rule};
 
 use super::network::LinkRules;
-use super::{Drawing, Kind, Mechanism, Outcome, act, probe_met};
+use super::{Drawing, Kind, Mechanism, Outcome, act, note_met, probe_met};
 use crate::cluster::network::parties;
 use crate::cluster::{evidence_at, together};
 use crate::executor::StepContext;
@@ -54,6 +54,11 @@ impl LinkHold {
         Condition::Hold { id: self.id, state }
     }
 
+    /// Held packets are counted by sender, so only then do the counts show which victims met the hold.
+    fn are_victims_the_senders(&self, step: &StepContext<'_>) -> bool {
+        step.read(Injection::nodes) == self.senders
+    }
+
     /// A hold that the store has `met` is confirmed only if nothing gets round it. One that it has not met is probed every
     /// few milliseconds, which is too often for a survey.
     async fn confirm(&self, step: &StepContext<'_>, met: Outcome) -> Outcome {
@@ -76,6 +81,9 @@ impl Mechanism for LinkHold {
 
     async fn probe(&self, step: &StepContext<'_>) -> Outcome {
         let answer = step.cluster().probe(&self.senders, self.condition(HoldState::HasPackets)).await;
+        if self.are_victims_the_senders(step) {
+            note_met(step, &self.senders, &answer);
+        }
         self.confirm(step, Outcome::at(&self.senders, answer, |_| true)).await
     }
 

@@ -6,7 +6,7 @@ use plan::Fault;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, Evidence, State};
 
-use super::{Kind, Mechanism, Outcome};
+use super::{Kind, Mechanism, Outcome, note_met};
 use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
 
@@ -43,6 +43,7 @@ impl Pause {
                 step.holds().take(step.index, Hold::Down, &Nodes::from([node]));
             }
         }
+        note_met(step, &self.0, &answer);
         Outcome::at(&self.0, answer, |node| step.holds().of(step.index, node) == Some(Hold::Down))
     }
 }

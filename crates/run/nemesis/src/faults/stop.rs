@@ -1,5 +1,6 @@
 //! The faults that stop nodes at once, and keep them down until the heal.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use adapters::async_trait;
@@ -9,7 +10,7 @@ use plan::Fault;
 use rand::Rng;
 use results::event_log::Hazard;
 use results::journal::Nodes;
-use sandbox::{Action, Condition, NOTHING_TO_DAMAGE};
+use sandbox::{Action, Condition, Evidence, NOTHING_TO_DAMAGE};
 
 use super::{Kind, Mechanism, Outcome, note_met, saying};
 use crate::cluster::evidence_at;
@@ -106,13 +107,29 @@ impl Stop {
         Ok(step.executor.failures.expose(hazard, &self.nodes).await?)
     }
 
+    /// The search names files that a node may have yet to make. So where none fits, an optional script takes any.
+    async fn inflict(&self, step: &StepContext<'_>, action: &Action) -> Result<Vec<Evidence>> {
+        let answer = step.cluster().act(&self.nodes, action).await;
+        let mut on_any_file = action.clone();
+        if let Action::FlipBits { files, .. } | Action::Truncate { files, .. } = &mut on_any_file {
+            files.clear();
+        }
+        let lacking = saying(&self.nodes, &answer, NOTHING_TO_DAMAGE);
+        if lacking.is_empty() || on_any_file == *action || !step.running.episode.borrow().script.optional {
+            return answer;
+        }
+        let mut pieces = BTreeMap::from_iter(self.nodes.iter().zip(answer?));
+        pieces.extend(lacking.iter().zip(step.cluster().act(&lacking, &on_any_file).await?));
+        Ok(pieces.into_values().collect())
+    }
+
     async fn damage(&self, step: &StepContext<'_>, action: &Action) -> Outcome {
         if self.kills
             && let Err(error) = self.excuse_later_exits(step, action).await
         {
             return Outcome::Unconfirmed(format!("the fault could not be recorded first: {error}"));
         }
-        let answer = step.cluster().act(&self.nodes, action).await;
+        let answer = self.inflict(step, action).await;
         note_met(step, &self.nodes, &answer);
         let empty = saying(&self.nodes, &answer, NOTHING_TO_DAMAGE);
         Outcome::at(&self.nodes, answer, |node| empty.contains(&node))

@@ -3,20 +3,28 @@
 //! Every target, shape and operator action that the plan names is required: it comes in the first round, and a run
 //! without it is invalid. After that, targets and shapes are shuffled independently, so every pair of them occurs.
 
-use plan::{FaultKind, Plan, Shape, Target};
+use plan::{FaultKind, NodeGroup, Plan, Shape, Target};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 /// The shapes that treat the target's nodes differently from all the others.
 const TARGETED_SHAPES: [Shape; 2] = [Shape::Isolate, Shape::OneWay];
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Aim {
     pub target: Target,
     /// The shape of a partition. Other kinds ignore it.
     pub shape: Shape,
-    /// For an operator action, its index among those that the plan requires. `None` for any.
-    pub action: Option<usize>,
+    /// For an operator action, its name. `None` for any.
+    pub action: Option<String>,
+    /// The group that the action must reach, which comes before its target.
+    pub group: Option<NodeGroup>,
+}
+
+impl Aim {
+    fn at(target: Target, shape: Shape) -> Aim {
+        Aim { target, shape, action: None, group: None }
+    }
 }
 
 /// The endless sequence of aims for one kind of fault.
@@ -45,18 +53,11 @@ impl Aims {
         }
         let pairs = first_targets.iter().cycle().zip(targeted.iter().cycle());
         let mut required: Vec<Aim> = (pairs.take(first_targets.len().max(targeted.len())))
-            .map(|(&target, &shape)| Aim { target, shape, action: None })
+            .map(|(&target, &shape)| Aim::at(target, shape))
             .collect();
-        required.extend(
-            others
-                .iter()
-                .filter_map(|&shape| Some(Aim { target: *targets.choose(rng)?, shape, action: None })),
-        );
+        required.extend(others.iter().filter_map(|&shape| Some(Aim::at(*targets.choose(rng)?, shape))));
         if kind == FaultKind::Action {
-            let aims = required.clone().into_iter().cycle();
-            let actions = plan.store.required_actions().len();
-            let aim = |(index, aim)| Aim { action: (index < actions).then_some(index), ..aim };
-            required = aims.take(actions.max(required.len())).enumerate().map(aim).collect();
+            required = for_each_action(plan, &required);
         }
         required.shuffle(rng);
         Aims {
@@ -73,12 +74,29 @@ impl Aims {
 
     pub fn next(&mut self, rng: &mut impl Rng) -> Aim {
         let required = self.required.pop();
-        required.unwrap_or_else(|| Aim {
-            target: self.targets.next(rng),
-            shape: self.shapes.next(rng),
-            action: None,
-        })
+        required.unwrap_or_else(|| Aim::at(self.targets.next(rng), self.shapes.next(rng)))
     }
+}
+
+/// Spreads the required actions over the `aims`. One that several groups have gets an aim for each group that is owed it.
+fn for_each_action(plan: &Plan, aims: &[Aim]) -> Vec<Aim> {
+    let (store, mut anywhere, mut by_group) = (&plan.store, Vec::new(), Vec::new());
+    for name in store.required_actions() {
+        let is_shared =
+            store.groups().iter().filter(|group| store.actions_of(group).contains(&name)).count() > 1;
+        match store.groups_owed_action(&name) {
+            // One restore reaches every group.
+            owed if is_shared && !owed.is_empty() && name != plan::RESTORE => {
+                by_group.extend(owed.into_iter().map(|group| (Some(name.clone()), Some(group))));
+            }
+            _ => anywhere.push((Some(name), None)),
+        }
+    }
+    if by_group.is_empty() || !plan.faults.named_targets(FaultKind::Action).is_empty() {
+        anywhere.resize(anywhere.len().max(aims.len()), (None, None));
+    }
+    let actions = anywhere.into_iter().chain(by_group).zip(aims.iter().cycle());
+    actions.map(|((action, group), aim)| Aim { action, group, ..*aim }).collect()
 }
 
 /// Yields each item once, in a random order, before it repeats any.

@@ -18,7 +18,7 @@ use crate::faults;
 pub(crate) struct Draw {
     pub kind: FaultKind,
     pub target: Target,
-    /// The group that a minority or a majority is of, if the store has several.
+    /// The group that an action is for, or that a minority or a majority is of, if the store has several.
     pub group: Option<String>,
     pub covers: Covers,
     pub fault: Fault<Nodes>,
@@ -29,11 +29,15 @@ impl Draw {
     pub fn new(
         plan: &Plan,
         kind: FaultKind,
-        Aim { target, shape, action }: Aim,
+        Aim { target, shape, action, group: owed }: Aim,
         within: Option<&NodeGroup>,
         rng: &mut impl Rng,
     ) -> Draw {
+        // A location may have no node of the group.
+        let target = if owed.is_some() && target.is_location() { Target::One } else { target };
+        let is_on_target = owed.is_none() && plan.faults.named_targets(kind).contains(&target);
         let group = match target {
+            _ if owed.is_some() => owed,
             Target::Minority | Target::Majority if plan.store.groups.len() > 1 => {
                 within.cloned().or_else(|| plan.quorums().choose(rng).cloned())
             }
@@ -44,13 +48,13 @@ impl Draw {
             None => slots(0..plan.victims(kind, target, group.as_ref())),
         };
         let fault = match action {
-            Some(index) => faults::action(plan, plan.store.required_actions().swap_remove(index), victims),
+            Some(name) => faults::action(plan, name, victims),
             None => fault(plan, kind, victims, shape, rng),
         };
         let fault =
             if within.is_some() && !target.is_location() { with_slot_0_as_a_victim(fault) } else { fault };
         let covers = Covers {
-            target: plan.faults.named_targets(kind).contains(&target).then_some(target),
+            target: is_on_target.then_some(target),
             shape: plan.faults.named_shapes(kind).contains(&shape).then_some(shape),
         };
         Draw { kind, target, group: group.map(|group| group.name), covers, fault }
@@ -93,13 +97,16 @@ pub(crate) fn needs_named_roles(plan: &Plan, kind: FaultKind) -> bool {
     plan.faults.named_targets(kind).iter().any(by_role)
 }
 
-/// Whether the plan aims this kind at a minority or a majority of one of several groups, or at a region or a zone.
+/// Whether the plan aims this kind at a minority or a majority of one of several groups, or at a region or a zone. Each
+/// group's own actions are aimed at it too.
 pub(crate) fn needs_a_group(plan: &Plan, kind: FaultKind) -> bool {
     let by_group = |target: &Target| matches!(target, Target::Minority | Target::Majority);
-    plan.faults
-        .named_targets(kind)
-        .iter()
-        .any(|it| it.is_location() || plan.store.groups.len() > 1 && by_group(it))
+    kind == FaultKind::Action && plan.store.groups.len() > 1
+        || plan
+            .faults
+            .named_targets(kind)
+            .iter()
+            .any(|it| it.is_location() || plan.store.groups.len() > 1 && by_group(it))
 }
 
 fn slots(range: Range<u16>) -> Nodes {

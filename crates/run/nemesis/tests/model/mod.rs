@@ -56,6 +56,8 @@ pub struct Facts {
     pub leaves_its_disk_alone: bool,
     /// These nodes never do. The others watch their free space, even if they leave their disks alone.
     pub diskless: Nodes,
+    /// No pattern matches a file of these nodes.
+    pub lack_named_files: Nodes,
     pub exits_on_disk_errors: bool,
     /// The status of an exit that is under way at the next kill. Init dates such an exit by that kill.
     pub exiting: Option<ExitStatus>,
@@ -168,7 +170,7 @@ impl Facts {
         self.actions_done.iter().filter(|(done, _)| done == action).map(|(_, nodes)| nodes.clone()).collect()
     }
 
-    fn use_disks(&mut self) {
+    pub fn use_disks(&mut self) {
         let running: Nodes =
             self.states.keys().copied().filter(|node| self.states[node] == State::Running).collect();
         let running = &running - &self.diskless;
@@ -273,7 +275,7 @@ impl Facts {
             }
             Action::SetClock(clock) => {
                 self.clocks.insert(node, *clock);
-                (State::Running, State::Running)
+                if *clock == Clock::True { unchanged } else { (State::Running, State::Running) }
             }
         };
         let state = self.states.get_mut(&node).unwrap();
@@ -296,7 +298,12 @@ impl Cluster for Model {
         self.await_order().await;
         let mut facts = self.facts();
         facts.actions_done.push((action.clone(), nodes.clone()));
-        let evidence = nodes.iter().map(|node| evidence(facts.act(*node, action))).collect();
+        let names_files = matches!(action, Action::FlipBits { files, .. } | Action::Truncate { files, .. } if !files.is_empty());
+        let act = |node: &NodeId| match names_files && facts.lack_named_files.contains(node) {
+            true => Evidence::unconfirmed(sandbox::NOTHING_TO_DAMAGE),
+            false => evidence(facts.act(*node, action)),
+        };
+        let evidence = nodes.iter().map(act).collect();
         facts.use_disks();
         Ok(evidence)
     }

@@ -232,3 +232,23 @@ async fn every_kind_reaches_a_group_that_serves_no_client_unless_it_is_exempt() 
         assert_eq!(reasons.contains("no node of the group second met"), exempt.is_empty(), "{reasons}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_action_is_owed_to_each_group_that_has_it() {
+    let group = |nodes: u16| {
+        format!(
+            "nodes = {nodes}, builds = ['v1', 'v2'], env.V = '{{{{ node.build }}}}', actions.restart = {{}}"
+        )
+    };
+    let tunings = ["", "scheduler = 'rounds'\noverlap = 0.7", "tune.action.targets = ['follower']"];
+    for (seed, tuning) in (0..12).zip(tunings.into_iter().cycle()) {
+        let faults = format!("kinds = ['action', 'delay']\n{tuning}\n[store.actions]\nrestart = {{}}");
+        let run = with_groups(&group(4), &group(1), &faults, seed).await;
+        let mut judged = run.run_once().await;
+        run.assert_valid(&judged);
+        let upgrade = Fault::Action { name: "upgrade".into(), nodes: Nodes::from([NodeId(4)]) };
+        assert!(judged.injections().any(|each| each.fault == upgrade), "seed {seed}");
+        judged.journal.episodes.retain(|episode| episode.faults.iter().all(|each| each.fault != upgrade));
+        run.assert_invalid(&judged, "the declared action upgrade was never carried out in the group second");
+    }
+}
