@@ -57,7 +57,7 @@ A night of ten minutes with the same number of incidents costs 36 times less, an
 
 - The next segment's search begins again, with the same seed.
 - The last segment's report has charts only of its own time.
-- An earlier segment's folder is on one machine until the standby has copied it.
+- An earlier segment's folder was on one machine until the standby had copied it ([W-36](bugs/W-36-segment-on-one-machine.md)).
 
 ## A fault that outlasted its segment
 

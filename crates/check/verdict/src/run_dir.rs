@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::circumstances::keep_longer;
 use crate::migration::{self, Version};
 use crate::rules::hidden_messages;
+use crate::segments::MAX_SEGMENTS;
 use crate::{
     Analysis, Circumstances, Facts, RunResult, Series, Violation, log_excerpt, signatures, store_failures,
 };
@@ -39,6 +40,9 @@ pub struct RunDir {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ConfirmedSoFar {
     pub version: Version,
+    /// How many of the run's segments had ended. `None` if the copy does not say.
+    #[serde(default)]
+    pub segments_ended: Option<usize>,
     pub confirmed: Vec<Violation>,
     pub clocks_are_suspect: bool,
     /// As they were when the last of the violations had been confirmed, or later.
@@ -47,8 +51,11 @@ pub struct ConfirmedSoFar {
 }
 
 impl ConfirmedSoFar {
-    /// Violations are only ever added, so the longer list is the later.
+    /// Violations are only ever added, so the longer list is the later. Another segment's copy adds nothing.
     pub fn add_to(self, facts: &mut Facts) {
+        if self.segments_ended.is_some_and(|ended| ended != facts.earlier.len()) {
+            return;
+        }
         facts.clocks_are_suspect |= self.clocks_are_suspect;
         keep_longer(&mut facts.confirmed, self.confirmed);
         self.circumstances.add_to(facts);
@@ -61,6 +68,7 @@ impl ConfirmedSoFar {
             clocks_are_suspect: facts.clocks_are_suspect,
             circumstances,
             version: facts.version,
+            segments_ended: Some(facts.earlier.len()),
         }
     }
 }
@@ -68,6 +76,8 @@ impl ConfirmedSoFar {
 impl RunDir {
     /// The files that [`facts`](Self::facts) reads.
     pub const FACT_FILES: [&str; 2] = [FACTS, CONFIRMED];
+    /// A run has this file only from its first failure until its result.
+    pub const CONFIRMED_FILE: &str = CONFIRMED;
     /// What each segment has of its own, besides its logs.
     pub const SEGMENT_FILES: [&str; 8] = [
         crate::RESULT_FILE,
@@ -86,7 +96,14 @@ impl RunDir {
 
     /// Whether a run has been, or was being, written there.
     pub fn exists(&self) -> bool {
-        self.folder.join(FACTS).is_file()
+        self.holder_of_facts().is_some()
+    }
+
+    /// The folder with the latest `facts.json`. That file is moved aside with its segment, and the next saves its own only
+    /// at its end.
+    fn holder_of_facts(&self) -> Option<RunDir> {
+        let segments = (1..MAX_SEGMENTS).rev().map(|number| self.segment(number));
+        [self.clone()].into_iter().chain(segments).find(|holder| holder.folder.join(FACTS).is_file())
     }
 
     pub fn folder(&self) -> &Path {
@@ -126,12 +143,18 @@ impl RunDir {
         self.folder.join(history::evidence::FOLDER)
     }
 
+    /// The facts of the run's last segment, with all the earlier ones, whether the run finished or died.
     pub fn facts(&self) -> Result<Facts> {
-        let mut facts = self.read_with(FACTS, migration::read_facts)?;
+        let mut facts =
+            self.with_ended_segments(self.holder_of_facts().as_ref().unwrap_or(self).saved_facts()?);
         facts.log.clone_from(&facts.unrecorded);
         self.confirmed().add_to(&mut facts);
         self.read_events(&mut facts)?;
         Ok(facts)
+    }
+
+    pub(crate) fn saved_facts(&self) -> Result<Facts> {
+        self.read_with(FACTS, migration::read_facts)
     }
 
     /// Adds the events of the folder's record to `facts`. A record that can't be listed is left to its check, which

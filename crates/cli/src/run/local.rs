@@ -12,7 +12,7 @@ use verdict::{Facts, HostProblem, RunDir, RunResult};
 
 use super::interrupts::Interrupts;
 use super::runner::Options;
-use super::salvage::{agreed_facts, salvage, save_manifest, seal};
+use super::salvage::{agreed_facts, latest_facts, salvage, save_manifest, seal};
 use super::watch::{Ending, watch};
 
 /// The agent of one run on this machine. A hunter has no privileges, so the machine's agent starts that for it.
@@ -83,7 +83,7 @@ async fn conduct(
 
         let ending = tokio::select! {
             biased;
-            never = follow_violations(&store, &access.dialer, &so_far, Some(run_dir)) => match never {},
+            never = follow_violations(&store, &access.dialer, &so_far) => match never {},
             ending = watch(&store, &plan, Some(&mut interrupts), options) => ending,
         };
         if let Ok(ending @ (Ending::Broken(_) | Ending::Leaderless(_))) = &ending {
@@ -109,8 +109,8 @@ async fn conduct(
             run_dir.result()
         }
         Ending::Broken(why) | Ending::Leaderless(why) => {
-            facts = agreed.unwrap_or_else(|| run_dir.facts().unwrap_or(facts));
-            so_far.borrow().clone().add_to(&mut facts);
+            facts =
+                latest_facts(run_dir, agreed, so_far.borrow().clone(), || Some(facts)).expect("one is given");
             facts.problems.push(why);
             for Report { problem, .. } in health.check() {
                 facts.hosts.record(Local::MACHINE, HostProblem { problem, after: None, until: None });

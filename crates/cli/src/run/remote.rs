@@ -156,7 +156,7 @@ async fn follow(
 
     let ending = tokio::select! {
         biased;
-        never = follow_violations(&store, &access.dialer, &seen, None) => match never {},
+        never = follow_violations(&store, &access.dialer, &seen) => match never {},
         ending = watch(&store, &run_spec.plan, interrupts.as_deref_mut(), options) => ending.with_context(later)?,
     };
     let conclude = async {

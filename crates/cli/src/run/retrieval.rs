@@ -11,7 +11,7 @@ use record::Manifest;
 use tracing::warn;
 use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult, Verdict};
 
-use super::salvage::{agreed_facts, salvage};
+use super::salvage::{agreed_facts, latest_facts, salvage};
 use crate::exit::usage;
 
 /// A run's folder on this machine, with all that the fleet could give.
@@ -56,17 +56,23 @@ impl Retrieved {
         (!is_from_archive || missing.is_empty()) && !report::html::holds_result(self.run_dir.folder())
     }
 
-    /// The facts of a verdict that an earlier fetch reached, if the controllers' `copies` have more. Their machines were
-    /// away then.
+    /// The facts of the folder's verdict, if the folder has more than that verdict. An earlier fetch may have reached it
+    /// while some machines were away. Or it is one segment's alone, if the run died before it could set that one aside.
     fn outdated_facts(&self, copies: &[RunDir]) -> Option<Facts> {
-        let facts = self.run_dir.facts().ok().filter(|_| self.run_dir.was_decided_by_fetch())?;
+        let (run_dir, result) = (&self.run_dir, self.run_dir.result().ok());
+        let lacks_a_segment = result.as_ref().is_some_and(|result| run_dir.has_segment_unknown_to(result));
+        let facts = (lacks_a_segment || run_dir.was_decided_by_fetch()).then(|| run_dir.facts().ok())??;
         let mut all = facts.clone();
         copies.iter().for_each(|copy| copy.confirmed().add_to(&mut all));
         self.add_superseded_violations(&mut all);
+        let has_more = lacks_a_segment
+            || result.as_ref().is_some_and(|result| run_dir.has_failure_unknown_to(result))
+            || copies.iter().any(|copy| copy.confirmed().segments_ended > Some(facts.earlier.len()))
+            || ConfirmedSoFar::of(&all) != ConfirmedSoFar::of(&facts);
         // With less of the record, a new verdict might lack violations that the old one has.
-        let loses_nothing = self.retrieval.missing.is_empty() && self.run_dir.record().exists()
-            || self.run_dir.result().is_ok_and(|result| result.run_verdict.keys().violated == 0);
-        (loses_nothing && ConfirmedSoFar::of(&all) != ConfirmedSoFar::of(&facts)).then_some(facts)
+        let loses_nothing = self.retrieval.missing.is_empty() && run_dir.record().exists()
+            || result.is_some_and(|result| result.run_verdict.keys().violated == 0);
+        (loses_nothing && has_more).then_some(facts)
     }
 
     /// Adds the violations of the results that are not final. Only a run's last analysis may have found them, and a
@@ -104,12 +110,9 @@ impl Retrieved {
             None => None,
         };
         let is_all_read = agreed.is_some() || run_spec.is_none();
-        let saved = || [&run_dir].into_iter().chain(&copies).find_map(|folder| folder.facts().ok());
-        let Some(mut facts) = agreed.or_else(saved).or_else(|| Some(run_spec?.first_facts(id))) else {
+        let Some(mut facts) = latest_facts(&run_dir, agreed, seen, || Some(run_spec?.first_facts(id))) else {
             return Ok(None);
         };
-        // etcd has fewer violations if it was restored from a backup.
-        copies.iter().map(RunDir::confirmed).chain([seen]).for_each(|so_far| so_far.add_to(&mut facts));
         self.add_superseded_violations(&mut facts);
         facts.problems.retain(|problem| *problem != why);
         facts.problems.push(why);

@@ -1,5 +1,6 @@
 //! The verdict of a run that has lost both its controllers, or its machines.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -8,7 +9,7 @@ use coordination::{Access, Coordinator, RunId};
 use record::Manifest;
 use tokio::time::timeout;
 use tracing::warn;
-use verdict::{Analysis, CheckConfig, Facts, RunDir, RunResult};
+use verdict::{Analysis, CheckConfig, ConfirmedSoFar, Facts, RunDir, RunResult};
 
 use super::watch::Ending;
 
@@ -18,6 +19,24 @@ const FACTS_TIMEOUT: Duration = Duration::from_secs(5);
 pub async fn agreed_facts(id: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Option<Facts> {
     let read = async { timeout(FACTS_TIMEOUT, controller::last_known(id, run_spec, store)).await? };
     read.await.inspect_err(|error| warn!("can't tell how far the run had come: {error:#}")).ok()
+}
+
+/// All that is known of a run that died: the `agreed` facts, what its folder and its controllers' copies there hold, and
+/// what this command has `seen`. Each may be of another segment, since the coordination store may have been restored from a
+/// backup. The `first` facts are the last resort.
+pub fn latest_facts(
+    run_dir: &RunDir,
+    agreed: Option<Facts>,
+    seen: ConfirmedSoFar,
+    first: impl FnOnce() -> Option<Facts>,
+) -> Option<Facts> {
+    let folders = [vec![run_dir.clone()], controller::fallback_copies(run_dir)].concat();
+    let all = agreed.into_iter().chain(folders.iter().flat_map(RunDir::facts));
+    let latest =
+        all.map(|facts| run_dir.with_ended_segments(facts)).min_by_key(|it| Reverse(it.earlier.len()));
+    let mut facts = latest.or_else(first)?;
+    folders.iter().map(RunDir::confirmed).chain([seen]).for_each(|so_far| so_far.add_to(&mut facts));
+    Some(facts)
 }
 
 /// The manifest of a run whose `ending` has left its recorders running, if it has recorded anything.

@@ -1,6 +1,5 @@
 //! Following a run until it ends.
 
-use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -61,7 +60,6 @@ pub async fn watch(
         done = show_progress(store, plan, view, options) => done.map(|()| Ending::Done),
         ending = interrupted => ending,
         ending = leaderless(store) => ending,
-        Err(error) = show_first_violation(store, plan, &notices) => Err(error),
         never = super::silence::explain(store, &notices) => match never {},
     };
     // The run may have ended between the interrupt and the store's answer.
@@ -77,11 +75,15 @@ async fn show_progress(
     mut view: View,
     options: &Options,
 ) -> Result<(), coordination::Error> {
-    let mut changes = store.watch(&controller::STATUS);
+    let (mut changes, mut awaits_violation) = (store.watch(&controller::STATUS), options.progress.is_none());
     loop {
         let status = changes.next().await?.map(|entry| entry.value).unwrap_or_default();
         if let Some(metrics) = &options.metrics {
             metrics.show(&plan.name, &status);
+        }
+        // A violation is committed at once, but a status counts it only when it is saved.
+        if awaits_violation && (status.violated_keys > 0 || status.phase == Phase::Done) {
+            awaits_violation = !show_first_violation(store, plan, &view.notices()).await?;
         }
         if status.phase == Phase::Done {
             // A run that fails fast may end before any other status has said why.
@@ -97,20 +99,18 @@ async fn show_progress(
     }
 }
 
+/// Returns whether the present segment has one.
 async fn show_first_violation(
     store: &Coordinator,
     plan: &Plan,
     notices: &Notices,
-) -> Result<Infallible, coordination::Error> {
-    let mut changes = store.watch_dir(&Confirmed::ALL);
-    let violation = loop {
-        if let Some(first) = Confirmed::merge(changes.next().await?).into_iter().next() {
-            break first;
-        }
+) -> Result<bool, coordination::Error> {
+    let Some(violation) = Confirmed::merge(store.list(&Confirmed::ALL).await?).into_iter().next() else {
+        return Ok(false);
     };
     let what = if plan.store.is_at_speed() { "lead" } else { "violation" };
     notices.say(&format!("{what}: {} on {}. {}", violation.kind, violation.key, violation.explanation));
-    std::future::pending().await
+    Ok(true)
 }
 
 async fn leaderless(store: &Coordinator) -> Result<Ending, coordination::Error> {

@@ -57,7 +57,10 @@ impl Run {
             attempts += 1;
             self.note_event(format!("checking was restarted: {error:#}")).await?;
         }
-        if self.state().ended.is_some() {
+        if let Some(ended) = self.state().ended {
+            if is_on_fleet {
+                self.await_second_copy(ended).await?;
+            }
             return Ok(Phase::Replacing);
         }
         if is_on_fleet {

@@ -2,25 +2,30 @@
 //! failures, and whatever may excuse the store for those.
 //!
 //! On a fleet, both controllers keep a copy in their own folders, which a fetch brings with the rest of a run that
-//! died. The user's command keeps one too.
+//! died. A local run's leader keeps it at the top of the run's folder. The user's command keeps one in memory.
 
 use std::convert::Infallible;
 use std::fs;
 use std::time::Duration;
 
-use anyhow::Result;
-use coordination::{Coordinator, RoleContext};
+use anyhow::{Context, Result, ensure};
+use coordination::{Coordinator, Dir, Key, MachineName, Revision, RoleContext};
 use live_check::Confirmed;
-use recorder::RecordedLog;
 use results::event_log::{EventLog, LoggedEvent, RunEvent};
-use tokio::sync::watch;
-use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
 use tracing::warn;
 use verdict::{ConfirmedSoFar, RunDir};
 
+use crate::replacement::ENDED;
 use crate::run::read_circumstances;
-use crate::{Mode, RunSpec, STATUS, WORK};
+use crate::world::on_other_thread;
+use crate::{LEADER_KEY, Mode, RunSpec, WORK};
+
+/// The leader rewrites this key to have every copy refreshed and saved at once.
+pub(crate) const COPY_REQUEST: Key<()> = Key::new("copy-request");
+/// By machine, the latest request that its copy has answered.
+const COPY_RECEIPTS: Dir<Revision> = Dir::new("copies/failures");
 
 /// An excuse may be journalled after the violation that it explains, so the copy is refreshed this often.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,20 +34,57 @@ const PAUSE_PER_READ: u32 = 10;
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const EVENTS_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Keeps this controller's copy, whether or not it leads. Never returns.
-pub(crate) async fn keep_copy(context: &RoleContext) -> Infallible {
-    let run_spec = match RunSpec::load(&context.store).await {
-        Ok(Some(run_spec)) if run_spec.mode == Mode::Fleet => run_spec,
-        // A local run's command keeps the copy, and a controller that can't read the spec can't lead.
-        _ => return std::future::pending().await,
-    };
-    let (own, facts) = (RunDir::at(&context.folder), run_spec.first_facts(&context.run));
-    let run_dir = own.clone();
-    if let Ok(Err(error)) = spawn_blocking(move || run_dir.save_facts(&facts)).await {
-        warn!("{error:#}");
+/// A copy on this machine's disk.
+pub(crate) struct SavedCopy<'a> {
+    run_dir: RunDir,
+    machine: &'a MachineName,
+    saved: ConfirmedSoFar,
+    answered: Option<Revision>,
+}
+
+/// The folder of this controller's copy, once it is to keep one. Two controllers of a local run would overwrite each
+/// other's file, so there only the leader does.
+pub(crate) async fn await_own_folder(context: &RoleContext, mode: Mode) -> Result<RunDir> {
+    if mode == Mode::Fleet {
+        return Ok(RunDir::at(&context.folder));
     }
-    let log = RecordedLog::reader(&context.store, &context.dialer);
-    remember_violations(&context.store, &log, &watch::Sender::default(), Some(&own)).await
+    let mut leaders = context.store.watch(&LEADER_KEY);
+    while leaders.next().await?.is_none_or(|leader| leader.value != context.name) {}
+    Ok(RunDir::at(&context.run_folder))
+}
+
+/// Keeps this controller's copy for the segment of that `run_spec`. Never returns.
+pub(crate) async fn keep_copy(
+    context: &RoleContext,
+    run_spec: &RunSpec,
+    log: &dyn EventLog,
+    run_dir: RunDir,
+) -> Infallible {
+    // A local run's folder has the plan already.
+    if run_spec.mode == Mode::Fleet {
+        let (own, facts) = (run_dir.clone(), run_spec.first_facts(&context.run));
+        if let Err(error) = on_other_thread(move || own.save_facts(&facts)).await {
+            warn!("{error:#}");
+        }
+    }
+    let segments_ended = Some(run_spec.past.segments.len());
+    // A predecessor may have saved events that the recorders have since lost.
+    let so_far = Some(run_dir.confirmed()).filter(|earlier| earlier.segments_ended == segments_ended);
+    let so_far = watch::Sender::new(ConfirmedSoFar { segments_ended, ..so_far.unwrap_or_default() });
+    let copy = SavedCopy { run_dir, machine: &context.machine, saved: Default::default(), answered: None };
+    remember_violations(&context.store, log, &so_far, Some(copy)).await
+}
+
+/// Asks every controller to save what the coordination store and the recorders now have. `store` is the leader's.
+pub(crate) async fn request_copies(store: &Coordinator) -> Result<Revision> {
+    store.transaction().put(&COPY_REQUEST, &()).commit().await?.context("the request was not committed")
+}
+
+/// Returns once so many `machines` have answered the `request`.
+pub(crate) async fn await_copies(store: &Coordinator, request: Revision, machines: usize) -> Result<()> {
+    let mut receipts = store.watch_dir(&COPY_RECEIPTS);
+    while receipts.next().await?.values().filter(|receipt| receipt.value >= request).count() < machines {}
+    Ok(())
 }
 
 /// The controllers' copies in a folder that was gathered from a run's machines.
@@ -51,53 +93,77 @@ pub fn fallback_copies(run_dir: &RunDir) -> Vec<RunDir> {
     folders.map(|role| RunDir::at(role.path())).collect()
 }
 
-/// Keeps `so_far` up to date. The `copy` gets the same, since this process may be killed too. Both have
-/// the events that may excuse the store, in case the record is lost. Never returns.
-pub async fn remember_violations(
+/// Keeps `so_far` up to date, from its segment's first failure on. The `copy` gets the same, since this process may be
+/// killed too. Both have the events that may excuse the store, in case the record is lost. Never returns.
+pub(crate) async fn remember_violations(
     store: &Coordinator,
     log: &dyn EventLog,
     so_far: &watch::Sender<ConfirmedSoFar>,
-    copy: Option<&RunDir>,
+    mut copy: Option<SavedCopy<'_>>,
 ) -> Infallible {
-    let mut unsaved = so_far.subscribe();
+    let due = Notify::new();
+    let requests = async {
+        let mut changes = store.watch(&COPY_REQUEST);
+        while let Ok(request) = changes.next().await {
+            request.iter().for_each(|_| due.notify_one());
+        }
+    };
     let violations = async {
         tokio::select! {
-            () = first_violation(store) => {}
-            () = first_failure(store) => {}
+            biased;
+            () = due.notified() => {}
+            Ok(()) = first_violation(store) => {}
         }
         loop {
             let began = Instant::now();
+            let update = async {
+                let request = store.get(&COPY_REQUEST).await?.map(|request| request.revision);
+                refresh(store, log, so_far).await.map(|()| request)
+            };
             // The run ends by itself if the coordination store stays unreachable.
-            refresh(store, log, so_far).await.ok();
-            sleep((began.elapsed() * PAUSE_PER_READ).clamp(REFRESH_INTERVAL, LONGEST_PAUSE)).await;
+            let answered = update.await.unwrap_or_default();
+            let pause = (began.elapsed() * PAUSE_PER_READ).clamp(REFRESH_INTERVAL, LONGEST_PAUSE);
+            if let Some(copy) = &mut copy {
+                let so_far = so_far.borrow().clone();
+                copy.save(store, so_far, answered).await.unwrap_or_else(|error| warn!("{error:#}"));
+            }
+            timeout(pause, due.notified()).await.ok();
         }
     };
     let clocks = async {
         if store.wait_for(&Confirmed::CLOCKS_ARE_SUSPECT).await.is_ok() {
             so_far.send_modify(|so_far| so_far.clocks_are_suspect = true);
+            due.notify_waiters();
         }
     };
-    let saving = async {
-        let Some(run_dir) = copy else { return };
-        while unsaved.changed().await.is_ok() {
-            let (so_far, run_dir) = (unsaved.borrow_and_update().clone(), run_dir.clone());
-            if let Ok(Err(error)) = spawn_blocking(move || run_dir.save_confirmed(&so_far)).await {
-                warn!("{error:#}");
-            }
-        }
-    };
-    tokio::join!(clocks, violations, saving);
-    std::future::pending().await
+    let ((), (), never) = tokio::join!(clocks, requests, violations);
+    never
 }
 
-async fn first_violation(store: &Coordinator) {
+impl SavedCopy<'_> {
+    /// `so_far` was read after the `request` was made.
+    async fn save(
+        &mut self,
+        store: &Coordinator,
+        so_far: ConfirmedSoFar,
+        request: Option<Revision>,
+    ) -> Result<()> {
+        if so_far != self.saved {
+            let run_dir = self.run_dir.clone();
+            self.saved = on_other_thread(move || run_dir.save_confirmed(&so_far).map(|()| so_far)).await?;
+        }
+        if let Some(request) = request.filter(|_| request != self.answered) {
+            store.put(&COPY_RECEIPTS.key(self.machine), &request).await?;
+            self.answered = Some(request);
+        }
+        Ok(())
+    }
+}
+
+async fn first_violation(store: &Coordinator) -> Result<()> {
     let mut changes = store.watch_dir(&Confirmed::ALL);
-    while changes.next().await.is_ok_and(|shares| shares.is_empty()) {}
-}
-
-async fn first_failure(store: &Coordinator) {
-    let mut changes = store.watch(&STATUS);
-    while changes.next().await.is_ok_and(|status| status.is_none_or(|it| it.value.store_failures == 0)) {}
+    while changes.next().await?.is_empty() {}
+    Ok(())
 }
 
 /// Takes violations only together with circumstances that were read after them.
@@ -114,6 +180,8 @@ async fn refresh(
     }
     // A store that was restored from a backup has fewer, and that may have happened between the two reads.
     let left = Confirmed::merge(store.list(&Confirmed::ALL).await?).len();
+    let (ended, own) = (store.value(&ENDED).await?, so_far.borrow().segments_ended);
+    ensure!(ended.unwrap_or(0) == own.unwrap_or(0), "the coordination store has another segment's keys");
     so_far.send_if_modified(|so_far| {
         let has_more = (so_far.confirmed.len() + 1..=left).contains(&confirmed.len());
         circumstances.add(so_far.circumstances.clone());
@@ -145,6 +213,7 @@ mod tests {
     use analysis::streaming::Share;
     use history::{Anomaly, Interval, NodeId, Time};
     use results::event_log::{MemoryLog, ProcessEvent};
+    use tokio::time::sleep;
     use verdict::Violation;
 
     use super::*;

@@ -15,6 +15,7 @@
 
 mod abandoned;
 mod abilities;
+mod announcements;
 mod availability;
 mod checking;
 mod disk_room;
@@ -109,6 +110,7 @@ async fn lead(run: Run) -> Result<()> {
         Err(error) = run.evict_silent_roles() => Err(error),
         Err(error) = run.world.maintain_record() => Err(error),
         Err(error) = run.publish_statuses() => Err(error),
+        never = run.announce_failures() => match never {},
         Err(error) = run.date_logs() => Err(error),
         Err(error) = run.watch_health() => Err(error),
         never = run.watch_availability() => match never {},

@@ -23,8 +23,8 @@ use crate::Mode;
 use crate::run::Run;
 
 const HEALTH_INTERVAL: Duration = Duration::from_secs(1);
-/// A failure counts only once its machine has been checked after it. The controller's own last check covers every one, so
-/// these matter only if that is lost.
+/// A failure counts only once its machine has been checked after it. Each is followed by a check, and so is the run,
+/// so these matter only if the machine was silent then and the run has died since.
 const CHECK_LOGGING_INTERVAL: Duration = Duration::from_secs(30);
 /// How long the verdict waits for a machine's last report.
 const LAST_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -76,11 +76,22 @@ impl Run {
 
     /// The health of every machine, checked once more.
     pub(crate) async fn final_health(&self) -> Result<Hosts> {
+        self.check_once(self.run_spec.machines.iter().map(|machine| &machine.name)).await?;
+        Ok(self.with_checks(self.state().hosts))
+    }
+
+    /// Checks the machines that have nodes, and commits that they were checked.
+    pub(crate) async fn commit_health_of_nodes(&self) -> Result<()> {
+        let layout = self.machines.layout();
+        let places = layout.places.iter().filter(|place| !place.nodes.is_empty());
+        self.check_once(places.map(|place| &place.machine.name)).await?;
+        self.update_state(|state| state.hosts = self.with_checks(std::mem::take(&mut state.hosts))).await
+    }
+
+    async fn check_once(&self, machines: impl Iterator<Item = &MachineName>) -> Result<()> {
         let check =
             async |machine| timeout(LAST_CHECK_TIMEOUT, self.check_health(machine)).await.unwrap_or(Ok(()));
-        let checks = join_all(self.run_spec.machines.iter().map(|machine| check(&machine.name))).await;
-        checks.into_iter().collect::<Result<()>>()?;
-        Ok(self.with_checks(self.state().hosts))
+        join_all(machines.map(check)).await.into_iter().collect()
     }
 
     /// Commits each driver's crash that an agent knows of. The agent commits it too, but may have failed to, or not yet

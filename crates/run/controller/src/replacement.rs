@@ -19,9 +19,11 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 use verdict::Event;
 
+use crate::fallback::COPY_REQUEST;
 use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::provision::set_up_machine;
 use crate::run::{COUNTS, STATE, State};
+use crate::segment_files::ENDING;
 use crate::{RunSpec, STATUS};
 
 /// Where the nemesis and the recorders keep their keys.
@@ -248,6 +250,8 @@ impl<'a> Replacement<'a> {
             .delete(&Confirmed::CLOCKS_ARE_SUSPECT)
             .delete_all(&Role::CRASHES))
         .delete(&COUNTS)
+        .delete(&COPY_REQUEST)
+        .delete(&ENDING)
         .delete(&TOPOLOGY)
         .delete(&LOST_NODES)
         .put(&Layout::KEY, layout)

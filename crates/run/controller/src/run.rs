@@ -13,16 +13,17 @@ use parking_lot::{Mutex, MutexGuard};
 use results::event_log::EventLog;
 use results::{Counts, Harm, Phase, Status};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tracing::{info, warn};
 use verdict::segments::EarlierSegment;
 use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
-use crate::RunSpec;
+use crate::announcements::FailureCounts;
 use crate::machines::Machines;
 use crate::placement::RoleInstance;
 use crate::roles::Roles;
 use crate::world::World;
+use crate::{RunSpec, STATUS};
 
 pub(crate) const STATE: Key<State> = Key::new("state");
 /// Each driver's counts, by its name. The verdict needs them, and a lost driver can't be asked again.
@@ -161,6 +162,8 @@ pub(crate) struct Run {
     /// Held from reading the state until its update is committed.
     updating: tokio::sync::Mutex<()>,
     reports: Mutex<Reports>,
+    /// Notified each time that the roles have been polled for the status.
+    pub polled: Notify,
     pub known_incidents: Mutex<KnownIncidents>,
 }
 
@@ -179,15 +182,21 @@ impl Run {
         run_spec: RunSpec,
         world: Box<dyn World>,
     ) -> Result<Run> {
+        let machines = Machines::open(&context, &store).await?;
+        let state = store.value(&STATE).await?.unwrap_or_default();
+        let status = store.value(&STATUS).await?.unwrap_or_default();
+        let announced = FailureCounts::shown_by(&status, &state.earlier_status);
+        let reports = Reports { drivers: committed_progress(&store).await?, announced, ..Default::default() };
         Ok(Run {
-            machines: Machines::open(&context, &store).await?,
+            machines,
             roles: Roles { active_time: context.active_time().clone(), ..Roles::default() },
             known_incidents: Mutex::default(),
             log: world.log(),
             run_dir: RunDir::at(&context.run_folder),
-            state: watch::Sender::new(store.value(&STATE).await?.unwrap_or_default()),
+            state: watch::Sender::new(state),
             updating: Default::default(),
-            reports: Mutex::new(Reports { drivers: committed_progress(&store).await?, ..Default::default() }),
+            reports: Mutex::new(reports),
+            polled: Notify::new(),
             context,
             store,
             run_spec,
@@ -318,6 +327,9 @@ pub(crate) struct Reports {
     pub store_failures: nemesis::FailureSummary,
     /// The recovery limits that the store has missed. The nemesis counts only its crashes.
     pub missed: Vec<results::StoreFailure>,
+    /// The failures that the status may show, and whether any of them is shown although it could not be saved.
+    pub announced: FailureCounts,
+    pub has_unsaved_failures: bool,
     pub headline: Option<String>,
     pub waiting: Option<String>,
     /// When the last health check that each machine answered was sent.

@@ -7,13 +7,13 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use coordination::{Coordinator, RoleContext};
+use coordination::{Coordinator, Revision, RoleContext};
 use recorder::RecordedLog;
 use results::{Evidence, Status};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use verdict::segments::{EarlierSegment, MAX_SEGMENTS, SegmentReport, time_lost};
-use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult, WAS_CANCELLED};
+use verdict::{ConfirmedSoFar, Facts, RunResult, WAS_CANCELLED};
 
 use crate::replacement::{ENDED, Replacement};
 use crate::run::{Run, shorten};
@@ -134,41 +134,60 @@ impl Run {
 
 /// Keeps what this controller would need if the other's machine, or the coordination store, were lost. Never returns.
 pub(crate) async fn keep_copies(context: &RoleContext) -> Infallible {
-    loop {
+    let keep_for_one_segment = async || {
+        let since = ended_revision(&context.store).await?;
+        let run_spec = RunSpec::load(&context.store).await?.context("the run has no spec")?;
+        let own = fallback::await_own_folder(context, run_spec.mode).await?;
+        let log = RecordedLog::reader(&context.store, &context.dialer);
         tokio::select! {
             biased;
-            () = end_of_segment(&context.store) => RunDir::at(&context.folder).remove_confirmed(),
-            (never, ()) = futures::future::join(fallback::keep_copy(context), segment_files::keep_copy(context)) => return never,
+            () = end_of_segment(&context.store, since) => own.remove_confirmed(),
+            never = fallback::keep_copy(context, &run_spec, &log, own.clone()) => match never {},
+            never = segment_files::keep_copies(context) => match never {},
+        }
+        anyhow::Ok(())
+    };
+    loop {
+        if keep_for_one_segment().await.is_err() {
+            sleep(RETRY_PAUSE).await;
         }
     }
 }
 
-/// Keeps `so_far` up to date with the violations of the run's present segment, and what may excuse them. The `copy` gets the
-/// same. `store` is the run's. Never returns.
+/// Keeps `so_far` up to date with the violations of the run's present segment, and what may excuse them. `store` is the
+/// run's. Never returns.
 pub async fn follow_violations(
     store: &Coordinator,
     dialer: &rpc::Dialer,
     so_far: &watch::Sender<ConfirmedSoFar>,
-    copy: Option<&RunDir>,
 ) -> Infallible {
     loop {
+        let Ok(ended) = store.get(&ENDED).await else {
+            sleep(RETRY_PAUSE).await;
+            continue;
+        };
+        let (segments, since) = ended.map_or((0, None), |ended| (ended.value, Some(ended.revision)));
+        so_far.send_replace(ConfirmedSoFar { segments_ended: Some(segments), ..Default::default() });
         let log = RecordedLog::reader(store, dialer);
         tokio::select! {
             biased;
-            () = end_of_segment(store) => {}
-            never = fallback::remember_violations(store, &log, so_far, copy) => return never,
+            () = end_of_segment(store, since) => {}
+            never = fallback::remember_violations(store, &log, so_far, None) => return never,
         }
-        so_far.send_replace(ConfirmedSoFar::default());
-        copy.into_iter().for_each(RunDir::remove_confirmed);
     }
 }
 
-async fn end_of_segment(store: &Coordinator) {
-    let (mut changes, mut first) = (store.watch(&ENDED), None);
+async fn ended_revision(store: &Coordinator) -> Result<Option<Revision>> {
+    Ok(store.get(&ENDED).await?.map(|ended| ended.revision))
+}
+
+/// Returns once [`ENDED`] is newer than the revision `since`.
+async fn end_of_segment(store: &Coordinator, since: Option<Revision>) {
+    let mut changes = store.watch(&ENDED);
     loop {
         match changes.next().await.map(|ended| ended.map(|ended| ended.revision)) {
             // A run that has been pruned has no such key either.
-            Ok(ended) if ended > *first.get_or_insert(ended) => return,
+            Ok(ended) if ended > since => return,
             Ok(_) => {}
             Err(_) => sleep(RETRY_PAUSE).await,
         }

@@ -11,6 +11,7 @@ use results::{Phase, Status};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
+use crate::announcements::FailureCounts;
 use crate::run::{Run, shorten};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,9 +28,10 @@ impl Run {
         let mut published = (Instant::now(), None);
         loop {
             self.poll_roles().await?;
-            let is_due = published.0.elapsed() >= PUBLISH_INTERVAL || published.1 != Some(self.phase());
-            if is_due {
-                published = (Instant::now(), Some(self.phase()));
+            self.polled.notify_one();
+            let news = Some((self.phase(), self.reports().announced));
+            if published.0.elapsed() >= PUBLISH_INTERVAL || published.1 != news {
+                published = (Instant::now(), news);
                 self.commit_counts().await?;
                 // This status only serves the live view, so its loss must not end the controller.
                 if !self.is_catching_up()
@@ -95,8 +97,9 @@ impl Run {
         let gap = has_gap.then(|| "the record has a gap".to_owned());
         let is_skewed = reports.drivers.values().any(|driver| driver.is_skew_over_limit);
         let skew = is_skewed.then(|| "the skew bound stays over tester.skew_limit".to_owned());
-        let store_failure =
-            reports.store_failures.first.as_ref().or(reports.missed.first()).map(|it| it.evidence.clone());
+        let FailureCounts { violated_keys, store_failures } = reports.failures_to_show(state.phase);
+        let store_failure = reports.store_failures.first.as_ref().or(reports.missed.first());
+        let store_failure = store_failure.filter(|_| store_failures > 0).map(|it| it.evidence.clone());
         let is_at_speed = self.run_spec.plan.store.is_at_speed();
         let mut status = Status {
             phase: state.phase,
@@ -109,8 +112,8 @@ impl Run {
             acknowledged: self.world.record_health().acknowledged,
             faults_in_force: reports.faults_in_force.clone(),
             checking_lag: slowest.and_then(|watermark| since(watermark, now?)),
-            violated_keys: reports.checkers.values().map(|checker| checker.violated_keys).sum(),
-            store_failures: reports.store_failures.count + reports.missed.len() as u64,
+            violated_keys,
+            store_failures,
             is_at_speed,
             cannot_pass: is_at_speed
                 .then(|| "its clocks run at speed, and whatever it finds is only a lead".to_owned())
@@ -123,8 +126,9 @@ impl Run {
                 .or(skew)
                 .or(verdict::too_many_incidents(&self.run_spec.plan, uncounted))
                 .map(shorten),
-            waiting_for: self
-                .awaited_roles()
+            waiting_for: (reports.has_unsaved_failures && state.phase <= Phase::Saving)
+                .then(|| self.awaited_copies().to_owned())
+                .or_else(|| self.awaited_roles())
                 .or(reports.waiting.clone())
                 .or_else(|| self.roles.waits.longest())
                 .map(shorten),

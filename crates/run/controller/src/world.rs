@@ -141,3 +141,13 @@ pub(crate) fn blocking<T>(work: impl FnOnce() -> T) -> T {
         _ => tokio::task::block_in_place(work),
     }
 }
+
+/// As [`blocking`], and the caller's task goes on meanwhile too. The simulation has one thread, and must keep its order.
+pub(crate) async fn on_other_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::CurrentThread => work(),
+        _ => tokio::task::spawn_blocking(work).await?,
+    }
+}

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use e2e::{HostDisk, Run, Setup, check};
+use e2e::{HostDisk, Run, Setup, check, require_root};
 use nix::sys::signal::Signal;
 use verdict::{RunDir, Verdict};
 
@@ -82,4 +82,22 @@ fn as_root_a_run_whose_disk_stays_full_keeps_its_violation() {
     disk.fill();
     let run_verdict = run.finish().result.run_verdict;
     assert!(run_verdict.keys().violated > 0, "{:#?}", run_verdict.reasons());
+}
+
+#[test]
+fn as_root_a_crash_is_the_stores_failure_although_the_run_dies_as_soon_as_it_has_said_so() {
+    require_root();
+    let mut run = Setup::new("faults.kinds = []\nworkload.duration = '10m'").under_load();
+    run.store("n2").signal(Signal::SIGABRT);
+    let agent = run.agent();
+    run.await_progress("n2 crashed");
+    run.command.kill();
+    run.end();
+    agent.await_end();
+    let checked = check(&run.folder());
+    assert!(
+        checked.reasons().iter().any(|it| it.verdict == Verdict::StoreFailure),
+        "{:#?}",
+        checked.reasons()
+    );
 }

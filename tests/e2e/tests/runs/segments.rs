@@ -117,6 +117,26 @@ fn as_root_violations_before_and_after_an_incident_both_stand() {
     assert!(fs::read_to_string(outcome.folder().join("report.html")).unwrap().contains("segments/1"));
 }
 
+/// The first segment's first facts stand for those of an etcd that was restored from a backup.
+#[test]
+fn as_root_a_run_that_dies_on_a_fresh_cluster_keeps_the_violations_of_both() {
+    require_root();
+    let mut run = Setup::new(&NO_KILLS.replace("4s", "10m")).under_load();
+    let first_facts = fs::read(run.folder().join("facts.json")).unwrap();
+    plant_a_value(&run);
+    run.process("n1").kill();
+    await_load_of_segment(&run, 2);
+    plant_a_value(&run);
+    let agent = run.agent();
+    run.command.kill();
+    run.end();
+    agent.await_end();
+    let keys = || Vec::from_iter(check(&run.folder()).violations().iter().map(|it| it.key.clone()));
+    assert_eq!(keys(), ["s1/k0", "k0"]);
+    fs::write(run.folder().join("facts.json"), first_facts).unwrap();
+    assert_eq!(keys(), ["s1/k0", "k0"]);
+}
+
 fn await_load_of_segment(run: &Run, number: usize) {
     let earlier = run.folder().join(format!("segments/{}", number - 1));
     let bytes = || {

@@ -6,6 +6,7 @@
 //! cut short (`harmed`). The run's last segment carries out the whole plan for the time that is left, and its result takes
 //! on every reason of the earlier ones that is no shortfall ([`join`]).
 
+mod ended;
 mod harmed;
 mod join;
 

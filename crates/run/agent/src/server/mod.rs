@@ -6,6 +6,7 @@ mod cache;
 mod config;
 mod disks;
 mod fence;
+mod findings;
 pub(crate) mod folder;
 mod health;
 mod host;

@@ -1,25 +1,19 @@
 //! Keeps a directory archive within the age and size that the operator has set.
 //!
 //! No run is deleted. One is trimmed: its folders go (the record, evidence, logs and disks), and the files at
-//! its top stay, the result among them. A run that found a violation or a store failure is never trimmed, nor is one
-//! whose result can't be read.
+//! its top stay, the result among them. A run that [may hold a finding](may_hold_a_finding) is never trimmed.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
 use tracing::{info, warn};
-use verdict::{KeyCounts, Verdict};
-use walkdir::WalkDir;
+use verdict::Verdict;
 
+use super::findings::{Outcome, may_hold_a_finding};
 use super::folder::{self, size_of};
-use crate::archive::{
-    ATTEMPT_PREFIX, MANIFEST, MAX_MANIFEST_BYTES, SUPERSEDED, TRIMMED, TRIMMED_NOTE, has_folders, parse,
-    read_limited, replace,
-};
+use crate::archive::{ATTEMPT_PREFIX, MANIFEST, TRIMMED, TRIMMED_NOTE, has_folders, replace};
 
 /// Does nothing unless one of the limits is set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,15 +28,6 @@ struct Candidate {
     folder: PathBuf,
     is_pass: bool,
     age: Duration,
-}
-
-/// The few fields of a result that retention needs, so that other builds' results can be read.
-#[derive(Deserialize)]
-struct Outcome {
-    verdict: Verdict,
-    keys: KeyCounts,
-    #[serde(default)]
-    store_failures: Vec<IgnoredAny>,
 }
 
 impl Retention {
@@ -75,22 +60,8 @@ impl Candidate {
     fn at(folder: PathBuf) -> Option<Candidate> {
         let age = fs::metadata(folder.join(MANIFEST)).ok()?.modified().ok()?.elapsed().ok()?;
         has_folders(&folder).then_some(())?;
-        let outcome: Outcome = read(&folder.join(verdict::RESULT_FILE)).ok()?;
-        // A superseded attempt may have superseded results of its own.
-        let superseded = WalkDir::new(folder.join(SUPERSEDED)).into_iter().flatten();
-        let mut earlier = superseded.filter(|entry| entry.file_name() == verdict::RESULT_FILE);
-        let is_kept = outcome.found_a_bug()
-            || earlier.any(|entry| read::<Outcome>(entry.path()).ok().is_none_or(|it| it.found_a_bug()));
-        (!is_kept).then_some(Candidate { folder, is_pass: outcome.verdict == Verdict::Pass, age })
-    }
-}
-
-impl Outcome {
-    /// A gap in the record takes precedence in the verdict, so the verdict alone does not show a violation.
-    fn found_a_bug(&self) -> bool {
-        self.keys.violated > 0
-            || !self.store_failures.is_empty()
-            || matches!(self.verdict, Verdict::Violation | Verdict::StoreFailure)
+        let is_pass = Outcome::read(&folder.join(verdict::RESULT_FILE)).ok()?.verdict == Verdict::Pass;
+        (!may_hold_a_finding(&folder)).then_some(Candidate { folder, is_pass, age })
     }
 }
 
@@ -116,10 +87,6 @@ pub(crate) fn trim(copy: &Path) -> Result<()> {
         }
     }
     noted.or_else(|_| note())
-}
-
-fn read<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T> {
-    parse(&read_limited(path, MAX_MANIFEST_BYTES)?)
 }
 
 #[cfg(test)]
@@ -190,13 +157,15 @@ mod tests {
     }
 
     #[test]
-    fn a_run_is_not_trimmed_if_a_replaced_result_is_unreadable_or_was_replaced_twice() {
+    fn a_run_is_not_trimmed_if_any_other_result_in_its_folder_has_a_failure_or_is_unreadable() {
         let keys = json!({"total": 1, "passed": 1, "violated": 0, "unknown": 0});
         let result = |verdict| json!({"verdict": verdict, "keys": keys}).to_string();
         for (place, verdict, is_trimmed) in [
             ("superseded/attempt-1/superseded/m1", "pass", true),
             ("superseded/attempt-1/superseded/m1", "violation", false),
             ("superseded/attempt-1", "unheard-of", false),
+            ("segments/1", "invalid", true),
+            ("segments/1", "violation", false),
         ] {
             let copy = tempfile::tempdir().unwrap();
             fs::create_dir_all(copy.path().join(place)).unwrap();

@@ -62,6 +62,7 @@ pub enum Scenario {
     /// A node crashes, and another's machine reboots at once.
     CrashBeforeReplacement,
     Overlap(super::recoveries::Overlap),
+    Copies(super::copies::Case),
     /// A load of so many seconds, with a [night's incidents](super::nights).
     Night {
         seconds: u64,
@@ -128,6 +129,7 @@ impl Injector {
         let network = &self.fleet.network;
         match scenario {
             Scenario::NoFailures => {}
+            Scenario::Copies(case) => self.test_copies(case).await,
             Scenario::Overlap(overlap) => self.inflict_overlap(overlap).await,
             Scenario::Night { seconds, has_bug } => {
                 self.inflict_a_night(Duration::from_secs(seconds), has_bug, scenario.is_long()).await

@@ -318,11 +318,9 @@ impl Fleet {
             }
             "ListFiles" => {
                 let folder: agent::RelativePath = from_value(request)?;
-                let is_a_segments = folder.parts().count() == 2;
-                let entries =
-                    fs::read_dir(folder.under(&self.run_folder(index))).into_iter().flatten().flatten();
-                let file = |entry: fs::DirEntry| json!({ "path": format!("{folder}/{}", entry.file_name().display()), "bytes": 1 });
-                entries.filter(|entry| is_a_segments && entry.path().is_file()).map(file).collect()
+                let is_modelled = !["logs", agent::WORK, record::Record::FOLDER].contains(&folder.as_str());
+                let files = super::copies::list(&self.run_folder(index), folder);
+                to_value(if is_modelled { files } else { Vec::new() })?
             }
             "Connect" | "Install" | "DateLogs" | "SaveDisk" => Value::Null,
             "Renew" => {

@@ -7,6 +7,7 @@
 //! log, and replays with `SEEDS=17..18 cargo test -p controller simulation`. That needs every `select!` in the code
 //! under test to be `biased`, and no two tasks to wait on one `watch` channel, since tokio orders both at random.
 
+mod copies;
 mod failures;
 mod fleet;
 mod network;

@@ -211,7 +211,7 @@ impl Oracle {
         for write in &batch.writes {
             let Write::Put { key, json, .. } = write else { continue };
             let key = key.split_once("/runs/run/").expect("a role writes only within its run").1;
-            if ["receipts/", "roles/", "heartbeats/", "exit-errors/", "violations/"]
+            if ["receipts/", "roles/", "heartbeats/", "exit-errors/", "violations/", "copies/"]
                 .iter()
                 .any(|own| key.starts_with(own))
             {

@@ -35,7 +35,7 @@ use verdict::{Analysis, Attempts, CheckConfig, Questions, RunDir, Violation};
 use super::failures::Flaw;
 use super::fleet::{CREDENTIALS, Fleet, NODES, address};
 use super::network::{Endpoint, Link, broken, read};
-use crate::segment_files;
+use crate::{RunSpec, fallback, segment_files};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
@@ -57,6 +57,8 @@ pub struct Record {
     /// How often a driver has replaced its clients.
     pub reconnects: u32,
     pub has_gap: bool,
+    /// What each checker reports.
+    pub violated_keys: u64,
     pub is_sealed: bool,
     pub flaw: Option<Flaw>,
     /// The records of the run's earlier segments.
@@ -139,7 +141,7 @@ impl Process {
             RoleKind::Controller => tokio::select! {
                 biased;
                 ended = crate::serve_in(context.clone(), |_, _| Ok(self.in_present_segment())) => ended,
-                never = self.copy_segments(&context) => match never {},
+                never = self.keep_copies(&context) => match never {},
             },
             RoleKind::Nemesis => {
                 nemesis::serve_in(&context, |_, _| Ok(self.clone()), async |router| self.listen(router).await)
@@ -167,16 +169,40 @@ impl Process {
         }
     }
 
-    async fn copy_segments(&self, context: &RoleContext) -> Infallible {
+    /// Each copy is kept only once the leader has asked for one, so that it adds no message to the other runs.
+    async fn keep_copies(&self, context: &RoleContext) -> Infallible {
         let download =
             |agent, path, to: PathBuf| async move { crate::World::download(self, &agent, &path, &to).await };
-        let mut copied = None;
-        loop {
-            let ended = read(&self.fleet.store, &crate::replacement::ENDED);
-            if std::mem::replace(&mut copied, ended) != ended {
-                segment_files::keep_copy_by(context, download).await;
+        let (copier, store) = (segment_files::Copier { context, download }, &self.fleet.store);
+        let earlier = async {
+            let mut copied = None;
+            loop {
+                let ended = read(store, &crate::replacement::ENDED);
+                if std::mem::replace(&mut copied, ended) != ended {
+                    copier.copy_earlier_segments().await;
+                }
+                sleep(Duration::from_secs(1)).await;
             }
-            sleep(Duration::from_secs(1)).await;
+        };
+        let ending = async {
+            while read(store, &segment_files::ENDING).is_none() {
+                sleep(Duration::from_secs(1)).await;
+            }
+            copier.copy_ending_segments().await
+        };
+        let failures = async {
+            while read(store, &fallback::COPY_REQUEST).is_none() {
+                sleep(Duration::from_secs(1)).await;
+            }
+            let (run_spec, own) = (read(store, &RunSpec::KEY).unwrap(), RunDir::at(&context.folder));
+            let log = self.fleet.log.lock().open("reader");
+            fallback::keep_copy(context, &run_spec, &log, own).await
+        };
+        tokio::select! {
+            biased;
+            never = earlier => never,
+            never = ending => never,
+            never = failures => never,
         }
     }
 
@@ -251,7 +277,8 @@ impl Process {
         let router = Router::new(Arc::new(self.clone()))
             .on(|checker, _: live_check::Poll| async move {
                 let (watermark, has_gap) = (checker.now().exact(), checker.record.lock().has_gap);
-                Ok(live_check::Progress { operations: 0, watermark, has_gap, violated_keys: 0, first: None })
+                let violated_keys = checker.record.lock().violated_keys;
+                Ok(live_check::Progress { operations: 0, watermark, has_gap, violated_keys, first: None })
             })
             .on(|checker, live_check::Unread { healed, from, .. }| async move {
                 checker.reach(RoleKind::Recorder).await;

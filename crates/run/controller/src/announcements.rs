@@ -1,0 +1,122 @@
+//! Has each failure saved before the run's status shows it.
+//!
+//! Whoever reads of a failure may kill the run at once, and the coordination store may be lost at any time. So the leader
+//! first commits all that the failure's verdict needs, and then waits until the [`fallback`] copies have it. That wait is
+//! bounded: a failure that can't be saved is still shown, and the status says what it waits for.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::Result;
+use coordination::{Revision, RoleKind};
+use futures::future::OptionFuture;
+use results::{Phase, Status};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tracing::warn;
+
+use crate::run::{Reports, Run};
+use crate::{Mode, fallback};
+
+/// How long the nemesis may take to make its events durable, and then the copies to be saved.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A broken store may fail all the time, and each save reads the run's whole journal.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A failure is dated late by up to twice its clock's skew bound, and a check of health early by as much.
+const SKEW_BOUNDS_BEFORE_CHECK: u32 = 4;
+const MAX_WAIT_BEFORE_CHECK: Duration = Duration::from_secs(1);
+
+/// The failures of one segment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct FailureCounts {
+    pub violated_keys: u64,
+    pub store_failures: u64,
+}
+
+impl FailureCounts {
+    /// Those that a predecessor's last `status` showed. The `earlier` status is the previous segment's.
+    pub fn shown_by(status: &Status, earlier: &Status) -> FailureCounts {
+        FailureCounts {
+            violated_keys: status.violated_keys.saturating_sub(earlier.violated_keys),
+            store_failures: status.store_failures.saturating_sub(earlier.store_failures),
+        }
+    }
+}
+
+impl Reports {
+    pub fn failures_seen(&self) -> FailureCounts {
+        FailureCounts {
+            violated_keys: self.checkers.values().map(|checker| checker.violated_keys).sum(),
+            store_failures: self.store_failures.count + self.missed.len() as u64,
+        }
+    }
+
+    /// After the saving phase, the segment's result has them all.
+    pub fn failures_to_show(&self, phase: Phase) -> FailureCounts {
+        if phase > Phase::Saving { self.failures_seen() } else { self.announced }
+    }
+}
+
+impl Run {
+    /// Keeps [`Reports::announced`] up with the failures that the roles report.
+    pub(crate) async fn announce_failures(&self) -> Infallible {
+        let (mut handled, mut unanswered) = (FailureCounts::default(), None);
+        loop {
+            let late_copies = OptionFuture::from(unanswered.map(|request| self.await_copies(request)));
+            let seen = tokio::select! {
+                biased;
+                seen = self.failures_other_than(handled) => seen,
+                Some(Ok(())) = late_copies => {
+                    (unanswered, self.reports().has_unsaved_failures) = (None, false);
+                    continue;
+                }
+            };
+            let next_save = Instant::now() + MIN_SAVE_INTERVAL;
+            match self.request_copies(seen.store_failures > handled.store_failures).await {
+                Ok(request) => {
+                    let is_saved =
+                        matches!(timeout(SAVE_TIMEOUT, self.await_copies(request)).await, Ok(Ok(())));
+                    (handled, unanswered) = (seen, (!is_saved).then_some(request));
+                    let reports = &mut *self.reports();
+                    (reports.announced, reports.has_unsaved_failures) = (seen, !is_saved);
+                }
+                // No status can be published either.
+                Err(error) => warn!("can't save the run's failures yet: {error:#}"),
+            }
+            sleep_until(next_save).await;
+        }
+    }
+
+    /// What the status waits for, if it shows a failure that is not saved.
+    pub(crate) fn awaited_copies(&self) -> &'static str {
+        match self.run_spec.mode {
+            Mode::Local => "the failures to be saved in the run's folder",
+            Mode::Fleet => "the failures to be saved on two machines",
+        }
+    }
+
+    async fn failures_other_than(&self, handled: FailureCounts) -> FailureCounts {
+        loop {
+            let seen = self.reports().failures_seen();
+            if seen != handled {
+                return seen;
+            }
+            self.polled.notified().await;
+        }
+    }
+
+    /// The store is blamed for a failure only if its machines were found healthy afterwards.
+    async fn request_copies(&self, has_new_store_failure: bool) -> Result<Revision> {
+        if has_new_store_failure {
+            let skew = self.run_spec.plan.tester.skew_limit.saturating_mul(SKEW_BOUNDS_BEFORE_CHECK);
+            let flush = self.roles.poll(RoleKind::Nemesis, &nemesis::FlushEvents, SAVE_TIMEOUT);
+            _ = tokio::join!(flush, sleep(skew.min(MAX_WAIT_BEFORE_CHECK)));
+            self.commit_health_of_nodes().await?;
+        }
+        fallback::request_copies(&self.store).await
+    }
+
+    async fn await_copies(&self, request: Revision) -> Result<()> {
+        let machines = if self.run_spec.mode == Mode::Fleet { 2 } else { 1 };
+        fallback::await_copies(&self.store, request, machines).await
+    }
+}

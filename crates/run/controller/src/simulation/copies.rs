@@ -1,0 +1,101 @@
+//! What is left of a run's failures and segments, if it loses a machine or dies at the worst moment.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use agent::{FileInfo, RelativePath, SurvivingState};
+use analysis::streaming::Share;
+use coordination::RoleKind;
+use coordination::timeouts::AGENT_LEASE_TTL;
+use history::Anomaly;
+use live_check::Confirmed;
+use results::Phase;
+use tokio::time::sleep;
+use verdict::{CheckConfig, RunDir, Violation};
+
+use super::failures::{Failure, Injector, Scenario};
+use super::fleet::MACHINES;
+use super::network::{at_once, read};
+use super::{few_seeds, passed, simulate_all};
+use crate::{STATUS, fallback_copies};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Case {
+    /// The copies are read as soon as a status shows the failure.
+    AnnouncedCrash,
+    AnnouncedViolation,
+    /// The leader's machine is lost for good just as the leader has ended a segment.
+    LeaderLostWithSegment,
+}
+
+impl Injector {
+    pub(super) async fn test_copies(self: Arc<Self>, case: Case) {
+        let (fleet, network) = (&self.fleet, &self.fleet.network);
+        self.await_phase(Phase::Loading).await;
+        sleep(self.up_to(8)).await;
+        match case {
+            Case::AnnouncedCrash => self.crash_once(1).await,
+            Case::AnnouncedViolation => {
+                let (key, explanation) = ("k0".to_owned(), "a write is missing".to_owned());
+                let violation = Violation { key, kind: Anomaly::LostWrite, explanation, witness: Vec::new() };
+                at_once(Confirmed::commit(&fleet.store, Share { index: 0, of: 1 }, |_| [violation.clone()]));
+                self.record.lock().violated_keys = 1;
+            }
+            Case::LeaderLostWithSegment => {
+                tokio::spawn(self.clone().inflict(Failure::Reboot(
+                    0,
+                    AGENT_LEASE_TTL,
+                    SurvivingState::Nothing,
+                )));
+                while fleet.oracle.phase() < Phase::Replacing {
+                    network.after_messages(1).await;
+                }
+                let leader = fleet.oracle.leader(RoleKind::Controller).unwrap();
+                let machine = network.state().processes[&leader].machine;
+                return self.clone().inflict(Failure::Lose(machine)).await;
+            }
+        }
+        while read(&fleet.store, &STATUS).is_none_or(|it| it.store_failures + it.violated_keys == 0) {
+            network.after_messages(1).await;
+        }
+        let copies_on = |machine| fallback_copies(&RunDir::at(fleet.run_folder(machine)));
+        let holders =
+            (0..MACHINES).filter(|machine| copies_on(*machine).iter().any(blames_the_store)).count();
+        network.log(format!("{holders} machines have the failure"));
+    }
+}
+
+/// Whether the copy does so by itself, with no record and no coordination store.
+fn blames_the_store(copy: &RunDir) -> bool {
+    copy.facts().is_ok_and(|facts| {
+        let (result, _) = analysis::check_run(copy, &facts, &CheckConfig::after(&facts), None).unwrap();
+        !result.failures.is_empty()
+    })
+}
+
+/// The files at or under `path`, as an agent lists them.
+pub fn list(top: &Path, path: RelativePath) -> Vec<FileInfo> {
+    if let Some(file) = path.under(top).metadata().ok().filter(|it| it.is_file()) {
+        return vec![FileInfo { path, bytes: file.len() }];
+    }
+    let entries = path.under(top).read_dir().into_iter().flatten().flatten();
+    let mut names = Vec::from_iter(entries.map(|entry| entry.file_name().into_string().unwrap()));
+    names.retain(|name| !name.starts_with('.'));
+    names.sort();
+    names.iter().flat_map(|name| list(top, path.join(&name.parse().unwrap()))).collect()
+}
+
+#[test]
+fn a_failure_can_be_judged_on_two_machines_before_any_status_shows_it() {
+    for case in [Case::AnnouncedCrash, Case::AnnouncedViolation] {
+        simulate_all(Scenario::Copies(case), few_seeds(), |outcome| {
+            outcome.log.iter().any(|line| line.contains("2 machines have the failure"))
+        });
+    }
+}
+
+#[test]
+fn an_ended_segment_outlives_the_machine_that_ended_it() {
+    let scenario = Scenario::Copies(Case::LeaderLostWithSegment);
+    simulate_all(scenario, few_seeds(), |outcome| passed(outcome) && outcome.segments == 1);
+}
