@@ -7,7 +7,7 @@ use std::time::Duration;
 use agent::Local;
 use anyhow::Result;
 use history::count;
-use hunt::{Directive, Hunt, Ledger, RunState};
+use hunt::{Directive, Hunt, Ledger, RunState, Saved};
 use plan::{Overrides, Plan};
 use report::summary::Member;
 use tokio::task::JoinSet;
@@ -111,7 +111,7 @@ impl LocalHunt<'_> {
                 self.progress.line.say(&problem);
                 RunState::NoVerdict(problem)
             };
-            states.push((run.tag.number, run.state(self.clock, true).unwrap_or_else(no_verdict)));
+            states.push((run.tag.number, run.state(self.clock, Saved::Yes).unwrap_or_else(no_verdict)));
         }
         for (number, directive) in self.hunt.receive(Local::MACHINE, states) {
             match (directive, finished.take_if(|run| run.tag.number == number)) {

@@ -179,6 +179,7 @@ impl Ended {
             archived: self
                 .id
                 .as_ref()
+                .filter(|_| !tally.unarchived.contains(&found.run.number))
                 .map(|hunt| super::fleet::id_of_run(hunt, found.run.number).to_string()),
             seed: found.run.seed,
             vars: found.vars.clone(),

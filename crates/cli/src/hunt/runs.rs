@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use controller::OnFailure;
-use hunt::{Lead, Order, RunState, SATURATED, Summary};
+use hunt::{Lead, Order, RunState, SATURATED, Saved, Summary};
 use plan::Plan;
 use tokio::time::Instant;
 use verdict::{RunDir, RunResult};
@@ -78,13 +78,13 @@ impl Running<Started> {
 
 impl Finished<Started> {
     /// A run that was cancelled counts only if it had found something. The error is that of a run with no verdict.
-    pub fn state(&self, clock: HuntClock, is_saved: bool) -> Result<RunState, &anyhow::Error> {
+    pub fn state(&self, clock: HuntClock, saved: Saved) -> Result<RunState, &anyhow::Error> {
         let finished = |result: &RunResult| {
             let (seen, is_saturated) =
                 (clock.age + (self.seen_at - clock.at), self.tag.cpu.busy_since() > SATURATED);
             let facts = result.leads.first().and_then(|_| RunDir::at(&self.folder).facts().ok());
             let leads = Lead::all_of(result, facts.as_ref());
-            RunState::Finished { summary: Box::new(Summary::of(result, leads, seen, is_saturated)), is_saved }
+            RunState::Finished { summary: Box::new(Summary::of(result, leads, seen, is_saturated)), saved }
         };
         match &self.result {
             Ok(result) if self.was_cancelled && result.failures.is_empty() => Ok(RunState::Cancelled),

@@ -37,17 +37,30 @@ impl Retrieved {
         run_dir: &RunDir,
         left_out: &[&str],
     ) -> Result<Retrieved> {
+        Retrieved::bring_if_any(&Archive::of(access, id)?, id, run_spec, run_dir, left_out).await?.ok_or_else(
+            || {
+                usage(format!(
+                    "no machine has anything of run {id}; `faultline fleet runs` lists your team's"
+                ))
+            },
+        )
+    }
+
+    /// As [`bring`](Self::bring). `None` if nothing is known of the run.
+    pub async fn bring_if_any(
+        archive: &Archive,
+        id: &RunId,
+        run_spec: Option<&RunSpec>,
+        run_dir: &RunDir,
+        left_out: &[&str],
+    ) -> Result<Option<Retrieved>> {
         let machines = run_spec.map(RunSpec::machine_names);
-        let retrieval =
-            Archive::of(access, id)?.retrieve(machines.as_deref(), run_dir.folder(), left_out).await?;
+        let retrieval = archive.retrieve(machines.as_deref(), run_dir.folder(), left_out).await?;
         let is_empty =
             run_dir.folder().read_dir().is_ok_and(|mut files| files.all(|file| file.is_ok_and(is_hidden)));
-        if run_spec.is_none() && retrieval.archived.is_none() && retrieval.missing.is_empty() && is_empty {
-            return Err(usage(format!(
-                "no machine has anything of run {id}; `faultline fleet runs` lists your team's"
-            )));
-        }
-        Ok(Retrieved { id: id.clone(), run_dir: run_dir.clone(), retrieval })
+        let is_unknown =
+            run_spec.is_none() && retrieval.archived.is_none() && retrieval.missing.is_empty() && is_empty;
+        Ok((!is_unknown).then(|| Retrieved { id: id.clone(), run_dir: run_dir.clone(), retrieval }))
     }
 
     /// Whether no controller's final result is to be had. One that the archive has lost is not made up for.

@@ -47,6 +47,9 @@ pub struct Share {
     pub machines: Vec<Machine>,
     /// The other machines that are alive and not sick. One that has moved here was preempted, and not lost.
     pub others: BTreeSet<MachineName>,
+    /// When an agent last found that the coordination store had lost a write.
+    #[serde(default)]
+    pub last_restore: Option<Revision>,
 }
 
 /// An operator's limit on the machines of all a team's hunts.
@@ -137,6 +140,8 @@ impl Loan {
         Ok(Share {
             machines: machines.iter().filter_map(named).map(|it| it.machine.clone()).collect(),
             others,
+            // This agent has just written, so it has noticed any loss of its own writes.
+            last_restore: store.get(&crate::store::LAST_RESTORE).await?.map(|mark| mark.revision),
         })
     }
 

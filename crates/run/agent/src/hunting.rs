@@ -4,7 +4,7 @@
 //! would. For each run the agent starts a local agent, with its own authority and its own embedded coordination store.
 //! So a hunt's runs put no load on etcd, and none of their processes holds a key of the fleet.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io::BufRead;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -57,6 +57,19 @@ pub(crate) struct CloseCluster {
     pub deletes_run: bool,
 }
 
+/// Ends the runs of these numbers, and keeps those that may hold a finding among the machine's other runs. The reply is those.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HandIn(pub BTreeSet<u64>);
+
+/// The reply is the numbers of the hunt's runs that this machine has kept or archived.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListRuns {
+    pub in_bucket: bool,
+}
+
+/// How every hunt's id begins.
+pub const ID_PREFIX: &str = "hunt-";
+
 /// Only a hunter's own agent is asked, but its machine may be saturated.
 const SLOW: Duration = Duration::from_secs(90);
 
@@ -68,6 +81,21 @@ rpc::requests! {
     OpenCluster => (Location, Credentials), within SLOW;
     ClusterEnding => Option<String>, within SLOW;
     CloseCluster => (), within SLOW;
+    HandIn => BTreeSet<u64>, within Duration::from_secs(15);
+    ListRuns => BTreeSet<u64>, within Duration::from_secs(10);
+}
+
+/// The id under which a run of the hunt is kept and archived.
+pub fn id_of_run(hunt: &RunId, number: u64) -> Result<RunId> {
+    Ok(format!("{}{number}", prefix_of_runs(hunt)).parse()?)
+}
+
+pub(crate) fn prefix_of_runs(hunt: &RunId) -> String {
+    format!("h{:.12}-", hunt.as_str().trim_start_matches(ID_PREFIX))
+}
+
+pub(crate) fn number_of_run(hunt: &RunId, run: &RunId) -> Option<u64> {
+    run.as_str().strip_prefix(&prefix_of_runs(hunt))?.parse().ok()
 }
 
 /// What an agent tells its hunter, as one line on its standard input.
@@ -153,5 +181,16 @@ impl Agent {
     /// As [`close_cluster`](Self::close_cluster), and deletes the run's folder.
     pub async fn discard_cluster(&self, number: u64) -> Result<()> {
         self.ask(CloseCluster { number, deletes_run: true }).await
+    }
+
+    /// Ends these runs, and returns those that the machine has kept for `faultline fleet fetch`, since they may hold a finding.
+    /// Fails if the machine is not lent to the hunt.
+    pub async fn hand_in(&self, numbers: BTreeSet<u64>) -> Result<BTreeSet<u64>> {
+        self.ask(HandIn(numbers)).await
+    }
+
+    /// The numbers of the runs that the machine has kept or has in its directory archive, and those `in_bucket`.
+    pub async fn runs_of_hunt(&self, in_bucket: bool) -> Result<BTreeSet<u64>> {
+        self.ask(ListRuns { in_bucket }).await
     }
 }

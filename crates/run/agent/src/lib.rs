@@ -7,7 +7,7 @@
 
 pub mod archive;
 mod client;
-mod hunting;
+pub mod hunting;
 mod layout;
 mod local;
 mod log_span;

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::fs;
 use std::time::Duration;
 
+use agent::archive::SUPERSEDED;
 use anyhow::{Context, Result, ensure};
 use coordination::{Coordinator, Dir, Key, MachineName, Revision, RoleContext};
 use live_check::Confirmed;
@@ -87,10 +88,13 @@ pub(crate) async fn await_copies(store: &Coordinator, request: Revision, machine
     Ok(())
 }
 
-/// The controllers' copies in a folder that was gathered from a run's machines.
+/// The controllers' copies in a folder that was gathered from a run's machines. A hunt's run is a local one, and a fetch that
+/// finds no result puts the files from the top of its folder under `superseded/`.
 pub fn fallback_copies(run_dir: &RunDir) -> Vec<RunDir> {
-    let folders = fs::read_dir(run_dir.folder().join(WORK)).into_iter().flatten().flatten();
-    folders.map(|role| RunDir::at(role.path())).collect()
+    let within =
+        |top| fs::read_dir(run_dir.folder().join(top)).into_iter().flatten().flatten().map(|it| it.path());
+    let of_local_run = within(SUPERSEDED).filter(|folder| folder.join(RunDir::CONFIRMED_FILE).exists());
+    within(WORK).chain(of_local_run).map(RunDir::at).collect()
 }
 
 /// Keeps `so_far` up to date, from its segment's first failure on. The `copy` gets the same, since this process may be

@@ -1,6 +1,6 @@
 //! Takes in what machines report of their runs.
 //!
-//! A finding is counted only once its run's files are saved, which on a fleet means on two machines. A thousand runs
+//! A finding is counted only once its run's files are [saved](Saved), which on a fleet means on two machines. A thousand runs
 //! may show one failure at the same moment, so only a few are saved, and the others wait until one of those is counted.
 
 use std::collections::BTreeSet;
@@ -18,7 +18,7 @@ use crate::{KeptRun, Ledger, RunName, Settings, Summary};
 const MAX_FALSE_STARTS: u32 = 3;
 /// A seed whose runs are lost or starved this often may be the cause, so it ends the hunt's chance of a pass.
 const MAX_SETBACKS: u8 = 3;
-const MAX_GIVEN_UP: usize = 1024;
+pub(crate) const MAX_GIVEN_UP: usize = 1024;
 
 pub struct Hunt {
     pub(crate) settings: Settings,
@@ -38,8 +38,7 @@ pub enum RunState {
     },
     Finished {
         summary: Box<Summary>,
-        /// Whether the run's files are as safe as the hunt's result will be.
-        is_saved: bool,
+        saved: Saved,
     },
     /// The run was ended early, and had found nothing.
     Cancelled,
@@ -47,6 +46,16 @@ pub enum RunState {
     Lost(String),
     /// The run reached no verdict, and there is no other machine to try.
     NoVerdict(String),
+}
+
+/// How safe a finished run's files are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Saved {
+    No,
+    /// No archive would take them, so their machine keeps them until one does.
+    OnItsMachine,
+    /// As safe as the hunt's result will be.
+    Yes,
 }
 
 /// What a machine must do with one of its runs. With no directive, it reports the run again.
@@ -110,6 +119,12 @@ impl Hunt {
         }
     }
 
+    /// Cancels every run, since the ledger may be an old one. It may lack a failure, and the numbers of runs that were made.
+    pub fn end_for_lost_ledger(&mut self) {
+        (self.ledger.is_cancelling, self.settings.shrink) = (true, None);
+        self.stop("etcd lost data during the hunt, as in a restore from a backup; hunt again");
+    }
+
     /// Ends the search, and then the hunt, once they have nothing left to do at `now`.
     pub fn advance(&mut self, now: Duration) {
         self.note_time(now);
@@ -143,7 +158,8 @@ impl Hunt {
             .collect()
     }
 
-    pub(crate) fn stop(&mut self, why: &str) {
+    /// Begins no more runs, and rules out a pass.
+    pub fn stop(&mut self, why: &str) {
         self.ledger.is_closed = true;
         self.ledger.tally.note_problem(why);
     }
@@ -174,7 +190,7 @@ impl Hunt {
         };
         match state {
             RunState::Running { .. } => return (!is_wanted).then_some(Directive::Cancel),
-            RunState::Finished { summary, is_saved } => return self.finish(number, *summary, is_saved),
+            RunState::Finished { summary, saved } => return self.finish(number, *summary, saved),
             RunState::Cancelled if !is_wanted => drop(self.remove(number)),
             RunState::Cancelled => {
                 self.give_up(number, &Loss::Lost(format!("machine {machine} ended the run")))
@@ -190,8 +206,8 @@ impl Hunt {
         Some(Directive::Discard)
     }
 
-    fn finish(&mut self, number: u64, mut summary: Summary, is_saved: bool) -> Option<Directive> {
-        let attempt = self.ledger.under_way[&number].attempt;
+    fn finish(&mut self, number: u64, mut summary: Summary, saved: Saved) -> Option<Directive> {
+        let (attempt, is_saved) = (self.ledger.under_way[&number].attempt, saved != Saved::No);
         match attempt {
             None => {
                 self.observe_trial(number, &summary);
@@ -241,6 +257,7 @@ impl Hunt {
         self.remove(number);
         let is_kept = self.ledger.tally.add_failures(name, &summary, is_saved) || is_kept;
         if is_kept {
+            self.ledger.tally.unarchived.extend((saved == Saved::OnItsMachine).then_some(number));
             let reason = summary.reason.clone().filter(|_| is_rare && summary.failures.is_empty());
             self.ledger
                 .tally

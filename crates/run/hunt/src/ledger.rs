@@ -1,6 +1,6 @@
 //! A hunt's durable state. Every list in it is bounded, so that it fits in one value of etcd however long the hunt.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
@@ -102,6 +102,9 @@ pub struct Tally {
     pub problems: Vec<String>,
     /// The runs that keep their record and logs.
     pub kept: Vec<KeptRun>,
+    /// The numbers of those that are only on their own machine.
+    #[serde(default)]
+    pub unarchived: BTreeSet<u64>,
     /// The result of shrinking each run, by its number.
     pub reductions: BTreeMap<u64, Reduction>,
     /// The kinds of fault that every run left out.
@@ -149,6 +152,28 @@ pub struct KeptRun {
 impl Ledger {
     pub fn runs_under_way(&self) -> usize {
         self.under_way.len()
+    }
+
+    /// The number of the latest run that was begun.
+    pub fn last_run(&self) -> u64 {
+        self.started
+    }
+
+    /// The numbers of the latest runs that were lost or preempted.
+    pub fn runs_given_up(&self) -> BTreeSet<u64> {
+        self.given_up.keys().copied().collect()
+    }
+
+    /// Whether this ledger lacks anything that an `earlier` read of it had, and that a hunt never takes back.
+    pub fn has_forgotten(&self, earlier: &Ledger) -> bool {
+        let (now, then) = (&self.tally, &earlier.tally);
+        let has = |it: &Finding| now.findings.iter().any(|own| own.failure.signature == it.failure.signature);
+        self.started < earlier.started
+            || now.runs() < then.runs()
+            || now.unsaved_failure < then.unsaved_failure
+            || !then.findings.iter().all(has)
+            || !now.kept.starts_with(&then.kept)
+            || !now.problems.starts_with(&then.problems)
     }
 }
 

@@ -13,6 +13,7 @@
 mod conclusion;
 mod confidence;
 mod hunt;
+mod late_runs;
 mod leads;
 mod ledger;
 mod orders;
@@ -25,7 +26,7 @@ mod summary;
 
 pub use conclusion::{Conclusion, Confirmation, Gone};
 pub use confidence::FailureRate;
-pub use hunt::{Directive, Hunt, Loss, RunState};
+pub use hunt::{Directive, Hunt, Loss, RunState, Saved};
 pub use leads::Lead;
 pub use ledger::{Finding, KeptRun, Ledger, RunName, Tally};
 pub use orders::{Order, Plans};

@@ -194,6 +194,9 @@ impl World {
         self.committed = serde_json::to_string(ledger).unwrap();
         self.given_up.extend(ledger.given_up.keys());
         assert!(ledger.tally.findings.len() >= before.tally.findings.len(), "a finding was withdrawn");
+        assert!(!ledger.has_forgotten(before), "the ledger went backwards");
+        let has_new_finding = ledger.tally.findings.len() > before.tally.findings.len();
+        assert!(!has_new_finding || before.has_forgotten(ledger), "a restore would lose a finding unnoticed");
         let named =
             ledger.tally.findings.iter().map(|it| it.run).chain(ledger.tally.kept.iter().map(|it| it.name));
         named.for_each(|run| {
@@ -270,7 +273,8 @@ impl Run {
             _ if self.is_cancelled => RunState::Cancelled,
             _ if now_s < self.ends_s => RunState::Running { has_failed: self.has_failed(now_s) },
             fate => {
-                RunState::Finished { summary: Box::new(self.summary(fate)), is_saved: self.is_saved(now_s) }
+                let saved = if self.is_saved(now_s) { Saved::Yes } else { Saved::No };
+                RunState::Finished { summary: Box::new(self.summary(fate)), saved }
             }
         }
     }
@@ -512,5 +516,21 @@ fn a_seed_is_given_up_after_three_losses_of_its_run_but_not_of_its_order() {
             hunt.receive("a", Vec::new());
         }
         assert_eq!(hunt.ledger().tally.problems.len(), usize::from(has_begun));
+    }
+}
+
+#[test]
+fn a_failure_stands_although_its_run_turns_up_only_after_the_hunt_has_passed() {
+    for (fate, verdict) in [(Fate::Passes, Verdict::Pass), (Fate::Fails, Verdict::Violation)] {
+        let mut world = World::new(0, settings(100), 2, 0.0);
+        let order = world.hunt.assign(Duration::ZERO, "cut-off", 1, &world.plans).remove(0);
+        world.hunt.lose("cut-off", &Loss::Lost("it was silent".into()));
+        let (World { mut hunt, settings, .. }, before, conclusion) = world.run(|_, _| Fate::Passes);
+        assert_eq!(conclusion.verdict, Verdict::Pass);
+
+        let run = Run { order, fate, ends_s: 20, is_cancelled: false, saved_s: None };
+        assert_eq!(hunt.add_late_run(run.order.name(), run.summary(fate)), fate != Fate::Passes);
+        let after = &hunt.ledger().tally;
+        assert_eq!((after.conclude(&settings).verdict, &after.coverage), (verdict, &before.coverage));
     }
 }

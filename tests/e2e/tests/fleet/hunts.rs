@@ -17,11 +17,12 @@ const CORRUPTS: &str = "--var=bug=wrong-key:1/40";
 
 /// A fleet whose folder has `plan.toml`, with a load of 2 s.
 fn fleet(machines: usize, etcd_members: usize) -> Fleet {
-    let fleet = Fleet::up_with(
-        machines,
-        etcd_members,
-        &[("FAULTLINE_CORES", "1"), ("AWS_SECRET_ACCESS_KEY", "the-key")],
-    );
+    fleet_with(machines, etcd_members, &[])
+}
+
+fn fleet_with(machines: usize, etcd_members: usize, variables: &[(&str, &str)]) -> Fleet {
+    let usual = [("FAULTLINE_CORES", "1"), ("AWS_SECRET_ACCESS_KEY", "the-key")];
+    let fleet = Fleet::up_with(machines, etcd_members, &[&usual, variables].concat());
     let workload = "duration = '2s'\nmix = { read = 1, write = 1 }\ndistribution = 'uniform'\nvary = false";
     let plan = SMALL_PLAN.replace("duration = \"5s\"", workload).replace("keys = 20", "keys = 200");
     fs::write(fleet.folder.path("plan.toml"), plan).unwrap();
@@ -165,4 +166,50 @@ async fn as_root_a_hunt_tracks_a_finding_from_build_to_build_and_keeps_it_on_two
             .command("team-red", &["fleet", "fetch", finding["archived"].as_str().unwrap(), "--out=again"]),
     );
     output(std::process::Command::new(program("faultline-verify")).arg(fleet.folder.path("again")));
+}
+
+/// Deleting the ledger stands for a restore of etcd that no agent notices.
+#[tokio::test]
+async fn as_root_a_hunts_finding_outlives_its_ledger() {
+    let fleet = fleet(2, 1);
+    let arguments = format!("hunt plan.toml --for=1h --jobs=1 {CORRUPTS}");
+    let mut command = fleet.command("team-red", &Vec::from_iter(arguments.split(' ')));
+    let said = fs::File::create(fleet.folder.path("said")).unwrap();
+    let user = command.stdout(Stdio::piped()).stderr(said).spawn().unwrap();
+    let red = fleet.access("team-red");
+    let Loan { hunt, .. } = loan_of(&red).await;
+    eventually("a finding is announced", async || fleet.folder.read("said").contains("found register/"))
+        .await;
+    let (store, key) = (red.run(&hunt).unwrap(), Key::<Value>::new);
+    store.transaction().delete(&key("ledger")).delete(&key("coordinator")).commit().await.unwrap();
+
+    for result in [result(user), result(spawn(&fleet, "team-red", &format!("fleet attach {hunt}")))] {
+        assert!(result["verdict"] == "violation" && result["findings"] != json!([]), "{result:#}");
+    }
+}
+
+/// No archive has room, so a hunter tries for 10 s to save its failed run. The second hunt loses its machine meanwhile.
+#[tokio::test]
+async fn as_root_a_hunt_keeps_a_violation_that_it_cannot_archive() {
+    let fleet = fleet_with(2, 1, &[("FAULTLINE_RESERVE", "1PB")]);
+    let red = fleet.access("team-red");
+    for loses_its_machines in [false, true] {
+        let user = spawn(&fleet, "team-red", &format!("hunt plan.toml --for=1s --jobs=1 {CORRUPTS}"));
+        if loses_its_machines {
+            let Loan { hunt, .. } = loan_of(&red).await;
+            let is_saving = async || ledger(&red, &hunt).await["under_way"]["1"]["saving"].is_array();
+            eventually("the run is being saved", is_saving).await;
+            output(&mut fleet.command("operator", &["fleet", "quota", "red", "0"]));
+            hunters(&hunt).iter().for_each(|hunter| _ = hunter.try_signal(Signal::SIGKILL));
+        }
+        let result = result(user);
+        let finding = &result["findings"][0];
+        assert_eq!(
+            (&result["verdict"], &finding["archived"]),
+            (&json!("violation"), &json!(null)),
+            "{result:#}"
+        );
+        assert_eq!(e2e::verify(&fleet.folder.path(finding["run"].as_str().unwrap())), 0);
+        eventually("the loan has ended", async || Survey::take(&red).await.unwrap().loans.is_empty()).await;
+    }
 }

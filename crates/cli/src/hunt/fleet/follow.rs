@@ -7,16 +7,17 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use agent::{Agent, Borrower, Shipment, StartHunter};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use coordination::{Access, CANCELLED, Demand, Machine, RunId, cancellation};
+use coordination::{Access, CANCELLED, Coordinator, Demand, Machine, Revision, RunId, cancellation};
 use futures::{StreamExt, stream};
-use hunt::{KeptRun, Ledger, Loss};
+use hunt::{Hunt, KeptRun, Ledger, Loss};
 use report::summary::Member;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 use verdict::RunDir;
 
+use super::late_runs::runs_on_fleet;
 use super::leadership::Leadership;
 use super::{COORDINATOR, LEDGER, SHRUNK_PLANS, SPEC, Spec, TRANSITIONS, id_of_run};
 use crate::ci::CiFlags;
@@ -64,13 +65,18 @@ pub async fn attach(
     };
     let clock = HuntClock::at(spec.began.elapsed().unwrap_or_default());
     let follower = Follower { access, id, spec, shipments: &[], clock };
-    let ledger = follower.follow(Progress::new(&spec.name, spec.settings.time, None), None).await?;
+    let ledger = follower.follow(Progress::new(&spec.name, spec.settings.time, None), None, folder).await?;
     follower.fetch(ledger, limit, folder).await?.announce(ci, output).await
 }
 
 impl Follower<'_> {
     /// Returns the final ledger. The first interrupt cancels the hunt, and the second stops waiting for that.
-    pub async fn follow(&self, mut progress: Progress, interrupts: Option<Interrupts>) -> Result<Ledger> {
+    pub async fn follow(
+        &self,
+        mut progress: Progress,
+        interrupts: Option<Interrupts>,
+        folder: &Path,
+    ) -> Result<Ledger> {
         let (id, store) = (self.id, self.access.run(self.id)?);
         let later = || format!("`faultline fleet attach {id}` follows it");
         let interrupted = async {
@@ -82,31 +88,64 @@ impl Follower<'_> {
                 () = interrupts.next() => bail!("interrupted while {id} was ending; {}", later()),
             }
         };
+        let mut latest = Ledger::default();
         let watch = async {
             let mut reached = Instant::now();
             loop {
-                match store.value(&LEDGER).await {
+                // A new handle, since a restore also takes away the receipts of an old one's writes.
+                match read_ledger(&self.access.run(id)?, &latest).await {
                     Err(coordination::Error::Unavailable(_)) if reached.elapsed() < OUTAGE_LIMIT => {}
                     read => {
                         let ledger =
                             read.with_context(|| format!("{id} may still be running; {}", later()))?;
-                        let ledger = ledger.unwrap_or_default();
-                        let place = |run: hunt::RunName| format!("run {}", id_of_run(id, run.number));
-                        progress.show(&ledger, self.clock.now(), Vec::new(), place);
+                        ensure!(!ledger.has_forgotten(&latest), Forgotten);
+                        self.show(&mut progress, &ledger);
                         if ledger.is_over {
                             return Ok(ledger);
                         }
-                        reached = Instant::now();
+                        (latest, reached) = (ledger, Instant::now());
                     }
                 }
                 sleep(POLL).await;
             }
         };
-        tokio::select! {
+        let ended = tokio::select! {
             ended = watch => ended,
             ended = interrupted => ended,
             Err(error) = self.keep_alive() => Err(error),
+        };
+        let ledger = match ended {
+            Err(error) if error.is::<Forgotten>() && latest.last_run() > 0 => self.end_with(latest).await,
+            ended => ended,
+        };
+        let ledger = self.add_late_runs(ledger?, folder).await?;
+        self.show(&mut progress, &ledger);
+        Ok(ledger)
+    }
+
+    fn show(&self, progress: &mut Progress, ledger: &Ledger) {
+        let place = |run: hunt::RunName| match id_of_run(self.id, run.number) {
+            id if ledger.tally.unarchived.contains(&run.number) => {
+                format!(
+                    "run {id}, which could not be archived; `faultline fleet fetch --archive {id}` tries again"
+                )
+            }
+            id => format!("run {id}"),
+        };
+        progress.show(ledger, self.clock.now(), Vec::new(), place);
+    }
+
+    /// Ends the hunt with the `latest` ledger that this command has seen, since etcd has an older one or none.
+    async fn end_with(&self, latest: Ledger) -> Result<Ledger> {
+        let store = self.access.run(self.id)?;
+        // Whoever resumes the hunt from the older ledger must not pass it either.
+        if store.get(&SPEC).await?.is_some() {
+            cancellation::request(&store).await?;
         }
+        let mut hunt = Hunt::new(self.spec.settings.clone(), latest);
+        hunt.end_for_lost_ledger();
+        hunt.abandon(self.clock.now(), &Loss::Preempted);
+        Ok(hunt.ledger().clone())
     }
 
     /// Starts a hunter whenever the hunt has no coordinator, and ends a hunt whose time is up without one.
@@ -136,14 +175,16 @@ impl Follower<'_> {
             *starts = 0;
             return Ok(true);
         }
-        store.get(&SPEC).await?.context(Forgotten)?;
+        let submitted = store.get(&SPEC).await?.context(Forgotten)?.revision;
         if store.value(&LEDGER).await?.is_some_and(|ledger| ledger.is_over) {
             return Ok(false);
         }
         let mut borrower = Borrower::new(access, id, &spec.needs);
         let share = borrower.take_share(&Demand { needs: spec.needs.clone(), ..Demand::default() }).await?;
+        let is_outdated = share.last_restore > Some(submitted)
+            || !share.machines.is_empty() && self.has_run_beyond_ledger().await?;
         let mut loss = Loss::Preempted;
-        for machine in share.machines.iter().take(MACHINES_TRIED) {
+        for machine in share.machines.iter().take(if is_outdated { 0 } else { MACHINES_TRIED }) {
             match self.start_coordinator(machine).await {
                 Ok(()) => return Ok(true),
                 Err(error) => loss = Loss::Lost(format!("{error:#}")),
@@ -154,14 +195,23 @@ impl Follower<'_> {
             Loss::Preempted => clock.now() >= spec.settings.time,
             Loss::Lost(_) => *starts >= MAX_STARTS,
         };
-        if (is_hopeless || store.get(&CANCELLED).await?.is_some())
+        if (is_outdated || is_hopeless || store.get(&CANCELLED).await?.is_some())
             && let Some((mut leadership, mut hunt)) = Leadership::bid(access, id, spec, None).await?
         {
             borrower.release().await?;
+            if is_outdated {
+                hunt.end_for_lost_ledger();
+            }
             hunt.abandon(clock.now(), &loss);
             leadership.commit(&mut hunt).await?;
         }
         Ok(false)
+    }
+
+    /// No agent notices a restore of etcd if all of them were restarted too. The hunt would then use its runs' ids again.
+    async fn has_run_beyond_ledger(&self) -> Result<bool> {
+        let last = runs_on_fleet(self.access, self.id, &Default::default()).await?.numbers.pop_last();
+        Ok(last > Some(self.access.run(self.id)?.value(&LEDGER).await?.unwrap_or_default().last_run()))
     }
 
     async fn start_coordinator(&self, machine: &Machine) -> Result<()> {
@@ -215,6 +265,17 @@ impl Follower<'_> {
             transitions: access.run(id)?.value(&TRANSITIONS).await.ok().flatten().unwrap_or_default(),
         })
     }
+}
+
+/// One read of etcd may be stale, which a write never is. So a ledger that is older than the `latest` is believed only once a
+/// write has found it too.
+async fn read_ledger(store: &Coordinator, latest: &Ledger) -> Result<Ledger, coordination::Error> {
+    let entry = store.get(&LEDGER).await?;
+    let revision = entry.as_ref().map_or(Revision::ABSENT, |entry| entry.revision);
+    let ledger = entry.map(|entry| entry.value).unwrap_or_default();
+    let is_stale = ledger.has_forgotten(latest)
+        && store.transaction().require(&LEDGER, revision).commit().await?.is_none();
+    Ok(if is_stale { latest.clone() } else { ledger })
 }
 
 #[derive(Debug, thiserror::Error)]

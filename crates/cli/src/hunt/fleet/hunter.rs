@@ -4,22 +4,23 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use agent::archive::UNARCHIVED;
 use agent::{Agent, Borrower, Bundle, HunterAssignment};
 use anyhow::{Context, Result, bail};
-use coordination::Access;
+use coordination::{Access, Entry, Revision};
 use futures::future::{LocalBoxFuture, OptionFuture};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use hunt::{Directive, Order, RunState};
+use hunt::{Directive, Order, RunState, Saved};
 use nemesis::Learned;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 use verdict::RunDir;
 
-use super::{Answer, COORDINATOR, Report, SPEC, Spec, coordinator, id_of_run};
+use super::{Answer, COORDINATOR, MACHINES, Report, SPEC, Spec, coordinator, id_of_run};
 use crate::hunt::cpu::CpuSample;
 use crate::hunt::runs::{HuntClock, Started};
 use crate::run::{Event, Finished, Group, PrivateAgent, run_on};
@@ -51,6 +52,8 @@ pub struct Hunter {
     pub assignment: HunterAssignment,
     pub access: Access,
     pub spec: Spec,
+    /// The revision at which the spec was written.
+    pub submitted: Revision,
     pub clock: HuntClock,
     agent: Agent,
     /// Notified when the hunt is found to have no coordinator.
@@ -65,9 +68,11 @@ pub fn run() -> Result<ExitCode> {
         let HunterAssignment { hunt, machine, credentials, .. } = &assignment;
         let own = machine.agent.socket;
         let access = Access::new(own.into(), credentials.clone())?.only_to_fleet(own.ip()).await?;
-        let spec = access.run(hunt)?.value(&SPEC).await?.context("the hunt has no spec")?;
+        let Entry { value: spec, revision: submitted, .. } =
+            access.run(hunt)?.get(&SPEC).await?.context("the hunt has no spec")?;
+        access.run(hunt)?.put(&MACHINES.key(&machine.name), machine).await?;
         let agent = Agent::new(&access, hunt, machine);
-        let hunter = &Hunter { assignment, access, spec, clock, agent, vacancy: Notify::new() };
+        let hunter = &Hunter { assignment, access, spec, submitted, clock, agent, vacancy: Notify::new() };
         tokio::select! {
             Err(error) = Worker::new(hunter)?.work() => Err(error),
             never = hunter.stand_by() => match never {},
@@ -112,17 +117,23 @@ impl Hunter {
         Ok((client.call(&report).await?, client))
     }
 
-    /// Puts the run on two machines, or in the fleet's bucket.
-    async fn save(&self, number: u64) -> Result<()> {
+    /// Puts the run on two machines, or in the fleet's bucket. Failing that, this machine keeps a run that has a finding.
+    async fn save(&self, number: u64) -> Result<Saved> {
         let (id, folder) = (id_of_run(&self.assignment.hunt, number), self.assignment.run_folder(number));
-        let attempt = async || agent::archive::save(&self.access, &id, &folder, &[]).await.map(drop);
+        let attempt = async || agent::archive::save(&self.access, &id, &folder, &[]).await;
         for _ in 1..SAVE_ATTEMPTS {
             match attempt().await {
-                Ok(()) => return Ok(()),
+                Ok(_) => return Ok(Saved::Yes),
                 Err(_) => sleep(SAVE_PAUSE).await,
             }
         }
-        attempt().await
+        let Err(error) = attempt().await else { return Ok(Saved::Yes) };
+        if self.agent.hand_in([number].into()).await?.is_empty() {
+            return Err(error);
+        }
+        // The entry only makes `faultline fleet runs` list the run.
+        self.access.team()?.put(&UNARCHIVED.key(&id), &SystemTime::now()).await.ok();
+        Ok(Saved::OnItsMachine)
     }
 }
 
@@ -134,8 +145,10 @@ struct Worker<'a> {
     lessons: BTreeMap<u64, Learned>,
     /// The ended runs that are being saved.
     saving: BTreeMap<u64, RunState>,
-    saves: FuturesUnordered<LocalBoxFuture<'a, (u64, Result<()>)>>,
+    saves: FuturesUnordered<LocalBoxFuture<'a, (u64, Result<Saved>)>>,
     sequence: (u32, u64),
+    /// The [failed runs](Self::failed_runs) as of the last report.
+    reported_failures: Vec<u64>,
     has_had_answer: bool,
     slots: usize,
     /// Since when all the slots have been in use.
@@ -157,6 +170,7 @@ impl<'a> Worker<'a> {
             saving,
             saves,
             sequence: (rand::random(), 0),
+            reported_failures: Vec::new(),
             has_had_answer: false,
             slots,
             sampled,
@@ -196,14 +210,22 @@ impl<'a> Worker<'a> {
                         due = Instant::now();
                     }
                     Event::Interrupted => bail!("the hunter was told to stop"),
+                    // The machine may be lost at any time, so a failure does not wait for the next report.
+                    Event::Tick if self.failed_runs() != self.reported_failures => due = Instant::now(),
                     Event::Tick => {}
                 },
             }
         }
     }
 
+    /// The runs that are under way and have shown a failure.
+    fn failed_runs(&self) -> Vec<u64> {
+        self.group.running().filter(|run| run.has_failed()).map(|run| run.tag.number).collect()
+    }
+
     fn report(&mut self) -> Report {
         self.sequence.1 += 1;
+        self.reported_failures = self.failed_runs();
         let waiting = self.ended.iter().chain(&self.saving).map(|(number, state)| (*number, state.clone()));
         Report {
             machine: self.hunter.assignment.machine.name.clone(),
@@ -256,7 +278,7 @@ impl<'a> Worker<'a> {
     }
 
     fn note_ended(&mut self, run: &Finished<Started>) {
-        let state = match run.state(self.hunter.clock, false) {
+        let state = match run.state(self.hunter.clock, Saved::No) {
             Ok(state) => {
                 self.back_off.1 = FIRST_BACK_OFF;
                 state
@@ -272,11 +294,9 @@ impl<'a> Worker<'a> {
         self.ended.insert(run.tag.number, state);
     }
 
-    fn note_saved(&mut self, number: u64, saved: Result<()>) {
+    fn note_saved(&mut self, number: u64, saved: Result<Saved>) {
         let state = match (self.saving.remove(&number), saved) {
-            (Some(RunState::Finished { summary, .. }), Ok(())) => {
-                RunState::Finished { summary, is_saved: true }
-            }
+            (Some(RunState::Finished { summary, .. }), Ok(saved)) => RunState::Finished { summary, saved },
             (_, saved) => RunState::Lost(saved.err().map(|error| format!("{error:#}")).unwrap_or_default()),
         };
         self.ended.insert(number, state);

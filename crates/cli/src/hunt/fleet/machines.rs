@@ -163,7 +163,10 @@ impl<'a> Machines<'a> {
         Demand { needs: self.hunter.spec.needs.clone(), clusters, coordinator: Some(own.clone()), returned }
     }
 
-    fn take_in(&mut self, Share { machines, others }: Share, hunt: &mut Hunt) {
+    fn take_in(&mut self, Share { machines, others, last_restore }: Share, hunt: &mut Hunt) {
+        if last_restore > Some(self.hunter.submitted) && !hunt.ledger().is_over {
+            hunt.end_for_lost_ledger();
+        }
         let mut before = std::mem::take(&mut self.share);
         for machine in machines {
             let (name, same) =

@@ -8,6 +8,7 @@ use coordination::{Access, Coordinator, Loan, RunId, Team, cancellation};
 use history::count;
 use hunt::Ledger;
 
+use super::late_runs::runs_on_fleet;
 use super::{HUNTS, LEDGER, Listing, SPEC, id_of_run};
 use crate::exit::usage;
 use crate::hunt::progress::describe_runs;
@@ -65,7 +66,7 @@ pub async fn cancel(access: &Access, id: &RunId) -> Result<()> {
     }
 }
 
-/// The archived runs of a hunt that has ended.
+/// The runs that the fleet has of a hunt that has ended.
 pub async fn kept_runs(access: &Access, team: &Team, id: &RunId) -> Result<Vec<RunId>> {
     if Survey::take(access).await?.loans.iter().any(|loan| loan.hunt == *id && loan.team == *team) {
         return Err(usage(format!("{id} has not ended; cancel it first")));
@@ -74,7 +75,10 @@ pub async fn kept_runs(access: &Access, team: &Team, id: &RunId) -> Result<Vec<R
         return Err(usage(format!("team {team} has no {id}; `faultline fleet runs` lists its hunts")));
     }
     let ledger = access.store.of_run(team, id).value(&LEDGER).await?.unwrap_or_default();
-    Ok(ledger.tally.kept.iter().map(|run| id_of_run(id, run.name.number)).collect())
+    // The agents answer only the hunt's team, so the operator gets the ledger's runs alone.
+    let mut numbers = runs_on_fleet(access, id, &Default::default()).await?.numbers;
+    numbers.extend(ledger.tally.kept.iter().map(|run| run.name.number));
+    Ok(numbers.into_iter().map(|number| id_of_run(id, number)).collect())
 }
 
 /// Deletes all that etcd has of the hunt. `store` is the whole store.

@@ -10,6 +10,7 @@
 mod coordinator;
 mod follow;
 pub mod hunter;
+mod late_runs;
 mod leadership;
 mod machines;
 pub mod manage;
@@ -18,6 +19,7 @@ mod submit;
 
 use std::time::SystemTime;
 
+use agent::hunting::ID_PREFIX;
 use coordination::{Dir, Key, RunId};
 use hunt::{Directive, Ledger, Order, RunState};
 use nemesis::Learned;
@@ -30,7 +32,6 @@ use crate::corpus::Corpus;
 pub use self::follow::attach;
 pub(super) use self::submit::hunt;
 
-const ID_PREFIX: &str = "hunt-";
 /// etcd takes 1.5 MiB in one request.
 const MAX_VALUE_BYTES: usize = 1 << 20;
 
@@ -44,6 +45,8 @@ const TRANSITIONS: Key<results::transitions::AllRuns> = Key::new("transitions");
 const SHRUNK_PLANS: Dir<Plan> = Dir::new("shrunk");
 /// Under the coordinator's lease. `None` while a user's command ends a hunt that has no machine.
 const COORDINATOR: Key<Option<rpc::Address>> = Key::new("coordinator");
+/// By name, each machine that has had a hunter. The hunter writes it.
+const MACHINES: Dir<coordination::Machine> = Dir::new("machines");
 /// In a team's part: its hunts, by id.
 const HUNTS: Dir<Listing> = Dir::new("hunts");
 
@@ -82,8 +85,7 @@ pub fn is_hunt(id: &RunId) -> bool {
 
 /// The id under which a run of the hunt is archived.
 pub fn id_of_run(hunt: &RunId, number: u64) -> RunId {
-    let digits: String = hunt.as_str().trim_start_matches(ID_PREFIX).chars().take(12).collect();
-    format!("h{digits}-{number}").parse().expect("a short name")
+    agent::hunting::id_of_run(hunt, number).expect("a short name")
 }
 
 fn size_of(value: &impl Serialize) -> usize {

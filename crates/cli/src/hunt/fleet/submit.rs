@@ -56,7 +56,7 @@ pub(in crate::hunt) async fn hunt(fleet: &Fleet, mut request: Request<'_>) -> Re
         shipments: &shipments,
         clock: HuntClock::at(Duration::ZERO),
     };
-    let ledger = follower.follow(progress, Some(interrupts)).await?;
+    let ledger = follower.follow(progress, Some(interrupts), request.folder).await?;
     let ended = follower.fetch(ledger, fleet.fetch_limit, request.folder).await?;
     for member in &ended.members {
         let overrides = plan::Overrides { seed: Some(member.result.run.seed), ..arguments.plan.overrides() };

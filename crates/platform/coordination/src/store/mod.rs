@@ -29,6 +29,7 @@ use self::key::ROOT;
 use self::transaction::Receipt;
 use crate::{ActiveTime, RunId};
 
+pub(crate) use self::etcd::LAST_RESTORE;
 pub(crate) use backend::Backend;
 pub use backend::Error;
 pub use gateway::{AGENT_SERVICE, Location, resolve};

@@ -77,12 +77,14 @@ pub struct Agents {
     /// The caller, if it is a controller.
     controller: Option<RoleName>,
     known: Mutex<BTreeMap<MachineName, Agent>>,
+    /// Machines that answer although they are not in the fleet.
+    pub former_members: Vec<Machine>,
 }
 
 impl Agents {
     pub fn new(access: &Access, team: &Team, run: &RunId, controller: Option<RoleName>) -> Agents {
         let (access, team, run) = (access.clone(), team.clone(), run.clone());
-        Agents { access, team, run, controller, known: Mutex::default() }
+        Agents { access, team, run, controller, known: Mutex::default(), former_members: Vec::new() }
     }
 
     async fn agent(&self, name: &MachineName) -> Result<Agent> {
@@ -128,7 +130,14 @@ impl Fleet for Agents {
             let is_out = !matches!(member.state(), State::Healthy | State::Degraded | State::Checking);
             (is_out, !is_idle(&member.machine), sort_key(&member.machine))
         });
-        Ok(members.iter().map(|member| self.remember(&member.machine).machine().name.clone()).collect())
+        let members = members.iter().map(|member| &member.machine);
+        let former =
+            self.former_members.iter().filter(|it| members.clone().all(|member| member.name != it.name));
+        Ok(members
+            .clone()
+            .chain(former)
+            .map(|machine| self.remember(machine).machine().name.clone())
+            .collect())
     }
 
     async fn offer(&self, machine: &MachineName, bytes: u64) -> Result<bool> {

@@ -37,7 +37,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use blake3::{Hash, Hasher};
-use coordination::{Access, Coordinator, Entry, MachineName, Revision, RoleContext, RunId, Team};
+use coordination::{Access, Coordinator, Entry, Machine, MachineName, Revision, RoleContext, RunId, Team};
 use futures::{StreamExt, stream};
 
 use self::fleet::{Agents, Fleet};
@@ -89,6 +89,14 @@ impl Archive {
     /// The archive of a run of the caller's team.
     pub fn of(access: &Access, run: &RunId) -> Result<Archive> {
         Ok(Archive::of_team(access, &access.credentials.team()?, run))
+    }
+
+    /// As [`of`](Self::of), and a fetch also asks these machines, which have lost their leases in the fleet.
+    pub fn with_former_members(access: &Access, run: &RunId, machines: &[Machine]) -> Result<Archive> {
+        let team = access.credentials.team()?;
+        let mut agents = Agents::new(access, &team, run, None);
+        agents.former_members = machines.to_vec();
+        Ok(Archive::on(agents, &access.store, &team, run))
     }
 
     pub fn of_team(access: &Access, team: &Team, run: &RunId) -> Archive {

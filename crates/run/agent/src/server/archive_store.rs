@@ -102,6 +102,18 @@ impl ArchiveStore {
         Ok(names.iter().flat_map(|name| name.parse()).collect())
     }
 
+    /// The team's runs whose ids begin with `prefix`. A bucket lists its objects in order, so no other run is read.
+    pub(super) async fn runs_in_bucket(&self, team: &Team, prefix: &str) -> anyhow::Result<BTreeSet<RunId>> {
+        let (top, first) = (Path::from(team.as_str()), Path::from_iter([team.as_str(), prefix]));
+        let (mut objects, mut runs) = (self.objects.list_with_offset(Some(&top), &first), BTreeSet::new());
+        while let Some(object) = objects.try_next().await?
+            && object.location.as_ref().starts_with(first.as_ref())
+        {
+            runs.extend(object.location.parts().nth(1).and_then(|run| run.as_ref().parse::<RunId>().ok()));
+        }
+        Ok(runs)
+    }
+
     pub(super) fn name(team: &Team, run: &RunId, path: &RelativePath) -> Path {
         [team.as_str(), run.as_str()].into_iter().chain(path.parts()).collect()
     }

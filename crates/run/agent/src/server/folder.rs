@@ -82,6 +82,7 @@ impl Folders {
         lock.try_lock().with_context(|| format!("another agent is using {}", root.display()))?;
         if let Self::Fleet(_) = self {
             super::ownership::adopt(self)?;
+            super::hunt_runs::keep_abandoned(self).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
         // An agent whose disk is read-only still joins the fleet, to say so.
         if let Err(error) = remove(&self.scratch()) {

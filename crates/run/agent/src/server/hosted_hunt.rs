@@ -1,9 +1,10 @@
 //! The hunt to which this machine is lent: its hunter, and a local agent for each of its runs.
 //!
-//! All that a hunt has here is in one folder of the agent's scratch space, which is deleted when the loan ends. Only its
-//! `runs` folder is open to the team. The nodes' disks, where a store can make links, lie beside that.
+//! All that a hunt has here is in one folder of the agent's scratch space, which is deleted when the loan ends, but for
+//! [the runs that may hold a finding](hunt_runs). Only its `runs` folder is open to the team. The nodes' disks, where a store
+//! can make links, lie beside that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
@@ -22,7 +23,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 
-use super::{Config, blocking, folder, process};
+use super::{Config, blocking, folder, hunt_runs, process};
 use crate::hunting::{CloseCluster, ClusterEnding, OpenCluster};
 use crate::local::Guest;
 use crate::{Bundle, HunterAssignment, Local, StartHunter};
@@ -161,17 +162,33 @@ impl HostedHunt {
         Ok(())
     }
 
+    /// Ends those of these runs that are here, and returns the ones that were kept for a finding.
+    pub async fn hand_in(&self, numbers: BTreeSet<u64>) -> Result<BTreeSet<u64>> {
+        let mut clusters = self.with_children(|all| all.clusters.clone())?;
+        clusters.retain(|number, _| numbers.contains(number));
+        join_all(clusters.values().map(Child::stop)).await;
+        let mut kept = BTreeSet::new();
+        for number in clusters.into_keys() {
+            let (folders, folder) = (self.config.folders.clone(), self.folder.clone());
+            let is_kept = blocking(move || hunt_runs::keep_if_finding(&folders, &folder, number)).await?;
+            kept.extend(is_kept.then_some(number));
+        }
+        Ok(kept)
+    }
+
     /// Kills all that the hunt has here, and deletes its files.
     pub async fn end(&self) {
         let Some(children) = self.children.lock().take() else { return };
         let (guard, folder, (stopped, has_stopped)) =
             (self.config.archive_guard(), self.folder.clone(), oneshot::channel());
-        let cache = self.config.cache(&self.team);
+        let (cache, folders) = (self.config.cache(&self.team), self.config.folders.clone());
         let removal = tokio::spawn(async move {
             children.stop().await;
             stopped.send(()).ok();
-            let clear =
-                move || guard.remove(&folder).and(guard.check(&cache.folder)).and_then(|()| cache.prune());
+            let clear = move || {
+                hunt_runs::keep_findings(&folders, &folder)?;
+                guard.remove(&folder).and(guard.check(&cache.folder)).and_then(|()| cache.prune())
+            };
             if let Err(error) = blocking(clear).await {
                 warn!("a hunt has left files behind: {error:#}");
             }
@@ -235,9 +252,13 @@ async fn host_hunter(
     stop: CancellationToken,
 ) -> Result<()> {
     let (guard, folder, runs) = (config.archive_guard(), folder.to_owned(), assignment.folder.clone());
+    let (folders, team, hunt) =
+        (config.folders.clone(), assignment.credentials.team()?, assignment.hunt.clone());
     let mut log = blocking(move || {
+        hunt_runs::keep_findings(&folders, &folder)?;
         guard.remove(&folder)?;
         fs::create_dir_all(&runs)?;
+        hunt_runs::note_owner(&folder, &team, &hunt)?;
         sandbox::give_to_roles(&runs)?;
         Ok(File::options().create(true).read(true).append(true).open(folder.join("hunter.log"))?)
     })

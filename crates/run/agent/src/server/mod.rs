@@ -12,6 +12,7 @@ mod health;
 mod host;
 mod hosted_hunt;
 mod hosted_run;
+mod hunt_runs;
 mod memory_quota;
 mod ownership;
 mod process;

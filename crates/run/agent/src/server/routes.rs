@@ -15,8 +15,8 @@ use tokio::fs::File;
 
 use super::host::Host;
 use super::hosted_run::HostedRun;
-use super::{ArchiveStore, blocking, folder, reserve, upkeep};
-use crate::hunting::{Borrow, EndLoan, TakeShare};
+use super::{ArchiveStore, blocking, folder, hunt_runs, reserve, upkeep};
+use crate::hunting::{Borrow, EndLoan, HandIn, ListRuns, TakeShare};
 use crate::request::*;
 use crate::reservation::{Survey, TakeSurvey};
 use crate::transfer::{Keep, Message, Transfer, TransferRequest};
@@ -95,6 +95,12 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         })
         .for_team(|host, team, hunt, it| async move {
             host.hosted_hunt(&team, &hunt).await?.close_cluster(it).await
+        })
+        .for_team(|host, team, hunt, HandIn(numbers)| async move {
+            host.hosted_hunt(&team, &hunt).await?.hand_in(numbers).await
+        })
+        .for_team(|host, team, hunt, ListRuns { in_bucket }| async move {
+            hunt_runs::list(&host.config, &team, &hunt, in_bucket).await
         })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.connect(request).await })
         .for_hosted_run(|hosted_run, request| async move { hosted_run.lacking(request).await })

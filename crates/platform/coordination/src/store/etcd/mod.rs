@@ -33,6 +33,8 @@ const ENDED: &str = "0";
 /// Written by an agent that finds a write lost, and read with the heartbeats. No earlier lease is renewed, and the
 /// sweeper ends them all.
 const RESTORED: &str = "/faultline/leases/restored";
+/// The same key, within the whole coordination store.
+pub(crate) const LAST_RESTORE: super::Key<()> = super::Key::new("leases/restored");
 /// A watch is sent the values that changed, and needs none. A team chooses their size, and may have thousands of watches.
 const MAX_CHANGE_BYTES: usize = 256 << 10;
 const CENTURY_S: i64 = 100 * 365 * 24 * 3600;

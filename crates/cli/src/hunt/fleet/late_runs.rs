@@ -1,0 +1,127 @@
+//! Compares a hunt's final ledger with the runs that the fleet has. A failure in either stands.
+//!
+//! The ledger is not changed, so every command that concludes the hunt does this again, and finds the runs of a machine that
+//! has come back since.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use agent::Agent;
+use agent::archive::Archive;
+use anyhow::{Context, Result};
+use coordination::{Access, Machine, RunId};
+use futures::{StreamExt, stream};
+use hunt::{Hunt, Lead, Ledger, RunName, Summary};
+use tracing::{debug, warn};
+use verdict::RunDir;
+
+use super::follow::Follower;
+use super::{MACHINES, id_of_run};
+use crate::run::Retrieved;
+
+const ASKED_AT_ONCE: usize = 64;
+/// Every machine reaches the same bucket.
+const BUCKET_READERS_TRIED: usize = 2;
+
+impl Follower<'_> {
+    /// `folder` is where the runs are examined.
+    pub(super) async fn add_late_runs(&self, ledger: Ledger, folder: &Path) -> Result<Ledger> {
+        let RunsOnFleet { mut numbers, former_members } =
+            runs_on_fleet(self.access, self.id, &ledger.runs_given_up()).await?;
+        numbers.retain(|number| ledger.tally.kept.iter().all(|kept| kept.name.number != *number));
+        let mut hunt = Hunt::new(self.spec.settings.clone(), ledger);
+        for number in numbers {
+            if let Err(error) = self.add_late_run(&mut hunt, number, &former_members, folder).await {
+                let run = id_of_run(self.id, number);
+                hunt.stop(&format!(
+                    "run {run} may have failed; try `faultline fleet fetch {run}` ({error:#})"
+                ));
+            }
+        }
+        Ok(hunt.ledger().clone())
+    }
+
+    /// A run that adds nothing is deleted, as it would have been had its machine reported it.
+    async fn add_late_run(
+        &self,
+        hunt: &mut Hunt,
+        number: u64,
+        former_members: &[Machine],
+        folder: &Path,
+    ) -> Result<()> {
+        let (access, id) = (self.access, &id_of_run(self.id, number));
+        let (folder, archive) =
+            (tempfile::tempdir_in(folder)?, Archive::with_former_members(access, id, former_members)?);
+        let run_dir = RunDir::at(folder.path());
+        // An attempt to archive a run may have left only a part of a copy, which no fetch brings. If that run had failed,
+        // the ledger says so.
+        let Some(retrieved) = Retrieved::bring_if_any(&archive, id, None, &run_dir, &[]).await? else {
+            return Ok(());
+        };
+        retrieved.decide(access, None, Default::default(), verdict::NO_RESULT.into()).await?;
+        let result = run_dir.result().context("it has no result")?;
+        let leads = Lead::all_of(&result, run_dir.facts().ok().as_ref());
+        let summary = Summary::of(&result, leads, hunt.ledger().searched_for.unwrap_or_default(), false);
+        let is_archived = retrieved.retrieval.archived.is_some();
+        if hunt.add_late_run(RunName { number, seed: result.run.seed }, summary) {
+            let save = archive.save_retrieved(&retrieved.retrieval, run_dir.folder());
+            hunt.note_archived(
+                number,
+                is_archived || save.await.inspect_err(|error| warn!("{error:#}")).is_ok(),
+            );
+        } else {
+            retrieved.ensure_whole()?;
+            if !retrieved.retrieval.is_from_archive
+                && let Err(error) = archive.delete(&[]).await
+            {
+                warn!("run {id} stays on its machine: {error:#}");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The runs of a hunt that are in the archive, or that a machine has kept.
+pub(super) struct RunsOnFleet {
+    pub numbers: BTreeSet<u64>,
+    /// The machines that answered although they are not in the fleet.
+    former_members: Vec<Machine>,
+}
+
+/// A machine that still has any of the runs that were `given_up` hands them in first. One that does not answer counts as lost.
+pub(super) async fn runs_on_fleet(
+    access: &Access,
+    hunt: &RunId,
+    given_up: &BTreeSet<u64>,
+) -> Result<RunsOnFleet> {
+    let (members, mut former_members) = (access.machines().await?, Vec::new());
+    if !given_up.is_empty() {
+        // TCP backs off during a cut, so a machine may be back for as long as it was away before it rejoins the fleet.
+        former_members = access.run(hunt)?.values(&MACHINES).await?;
+        former_members.retain(|machine| members.iter().all(|member| member.name != machine.name));
+    }
+    let ask = async |machine| {
+        let agent = Agent::new(access, hunt, machine);
+        if !given_up.is_empty() {
+            // A machine that is no longer lent refuses, and has kept its runs already.
+            agent.hand_in(given_up.clone()).await.ok();
+        }
+        let numbers = agent.runs_of_hunt(false).await.inspect_err(|error| debug!("{error:#}")).ok()?;
+        Some((agent, numbers))
+    };
+    let machines = stream::iter(members.iter().chain(&former_members));
+    let answers: Vec<_> = machines.map(ask).buffer_unordered(ASKED_AT_ONCE).collect().await;
+    let (agents, numbers): (Vec<_>, Vec<_>) = answers.into_iter().flatten().unzip();
+    let mut numbers = BTreeSet::from_iter(numbers.into_iter().flatten());
+    for agent in agents.iter().take(BUCKET_READERS_TRIED) {
+        match agent.runs_of_hunt(true).await {
+            Ok(in_bucket) => {
+                numbers.extend(in_bucket);
+                break;
+            }
+            Err(error) => warn!("can't list the hunt's archived runs: {error:#}"),
+        }
+    }
+    former_members.retain(|machine| agents.iter().any(|agent| agent.machine() == machine));
+    Ok(RunsOnFleet { numbers, former_members })
+}
