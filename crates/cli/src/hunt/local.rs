@@ -8,7 +8,6 @@ use agent::Local;
 use anyhow::Result;
 use history::count;
 use hunt::{Directive, Hunt, Ledger, RunState, Saved};
-use plan::{Overrides, Plan};
 use report::summary::Member;
 use tokio::task::JoinSet;
 use tracing::warn;
@@ -145,12 +144,7 @@ impl LocalHunt<'_> {
 
     fn start_runs(&mut self) {
         let Request { arguments, corpus, folder, .. } = &self.request;
-        let with_seed = |seed| {
-            Ok(Plan::load(
-                &arguments.plan.file,
-                &Overrides { seed: Some(seed), ..arguments.plan.overrides() },
-            )?)
-        };
+        let with_seed = |seed| arguments.plan_with_seed(seed);
         for order in
             self.hunt.assign(self.clock.now(), Local::MACHINE, self.group.jobs(), &Plans(with_seed, corpus))
         {
@@ -161,18 +155,14 @@ impl LocalHunt<'_> {
 }
 
 /// Shrinks the runs with new failures. The outcome does not change the hunt's verdict.
-async fn shrink_each(
-    ended: &mut Ended,
-    Request { arguments, first, corpus, .. }: &mut Request<'_>,
-    time: Duration,
-) {
+async fn shrink_each(ended: &mut Ended, Request { arguments, corpus, .. }: &mut Request<'_>, time: Duration) {
     for (name, signatures) in ended.ledger.tally.runs_with_new_failures() {
         let (run, signatures) = (&ended.folder_of(name), &signatures);
         match shrink(shrink::Request { run, out: None, signatures, time, jobs: arguments.jobs, fleet: None })
             .await
         {
             Ok(shrunk) => {
-                shrunk.plan.iter().for_each(|file| corpus.add_failure(first, &shrunk.signatures, file));
+                arguments.add_to_corpus(corpus, name.seed, &shrunk);
                 if ended.shrunk.entry(name.number).or_insert(shrunk).interrupted {
                     return;
                 }

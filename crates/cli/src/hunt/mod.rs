@@ -195,3 +195,18 @@ fn confidence(text: &str) -> Result<f64, &'static str> {
         .filter(|it| (0.5..1.0).contains(it))
         .ok_or("give at least 0.5 and less than 1, such as 0.999")
 }
+
+impl Arguments {
+    fn plan_with_seed(&self, seed: u64) -> anyhow::Result<Plan> {
+        Ok(Plan::load(&self.plan.file, &plan::Overrides { seed: Some(seed), ..self.plan.overrides() })?)
+    }
+
+    /// The failure is replayed only in plans with the limits of its own `seed`'s draw.
+    fn add_to_corpus(&self, corpus: &mut Corpus, seed: u64, shrunk: &crate::shrink::Shrunk) {
+        let Some(file) = &shrunk.plan else { return };
+        match self.plan_with_seed(seed) {
+            Ok(plan) => corpus.add_failure(&plan, &shrunk.signatures, file),
+            Err(error) => tracing::warn!("{} was not added to the corpus: {error:#}", file.display()),
+        }
+    }
+}

@@ -55,7 +55,14 @@ impl HuntClock {
 impl Group<Started> {
     pub fn states(&self) -> Vec<(u64, RunState)> {
         self.running()
-            .map(|run| (run.tag.number, RunState::Running { has_failed: run.may_have_new_failure() }))
+            .map(|run| {
+                (
+                    run.tag.number,
+                    RunState::Running {
+                        has_failed: run.may_have_new_failure() || run.status().has_suspicion,
+                    },
+                )
+            })
             .collect()
     }
 
@@ -84,10 +91,16 @@ impl Finished<Started> {
                 (clock.age + (self.seen_at - clock.at), self.tag.cpu.busy_since() > SATURATED);
             let facts = result.leads.first().and_then(|_| RunDir::at(&self.folder).facts().ok());
             let leads = Lead::all_of(result, facts.as_ref());
-            RunState::Finished { summary: Box::new(Summary::of(result, leads, seen, is_saturated)), saved }
+            let summary = Box::new(Summary::of(result, leads, seen, is_saturated));
+            let has_found_nothing =
+                summary.failures.is_empty() && summary.leads.is_empty() && summary.suspicion.is_none();
+            if self.was_cancelled && has_found_nothing {
+                RunState::Cancelled
+            } else {
+                RunState::Finished { summary, saved }
+            }
         };
         match &self.result {
-            Ok(result) if self.was_cancelled && result.failures.is_empty() => Ok(RunState::Cancelled),
             Err(_) if self.was_cancelled && !self.had_failed => Ok(RunState::Cancelled),
             result => result.as_ref().map(finished),
         }

@@ -50,6 +50,9 @@ pub struct Status {
     /// If so, those two count only leads.
     #[serde(default)]
     pub is_at_speed: bool,
+    /// Whether the run has seen anything else that more testing can't make up for, such as an unreadable reply.
+    #[serde(default)]
+    pub has_suspicion: bool,
     /// Why the run can no longer pass, even if it finds no violation.
     pub cannot_pass: Option<String>,
     /// The request to one of the run's processes that has been unanswered for longest, if that is over 5 s.

@@ -30,6 +30,8 @@ const MAX_WAIT_BEFORE_CHECK: Duration = Duration::from_secs(1);
 pub(crate) struct FailureCounts {
     pub violated_keys: u64,
     pub store_failures: u64,
+    /// Whether a reply was lost. An agent keeps a hunt's unfinished run only if that has saved a copy.
+    pub has_lost_reply: bool,
 }
 
 impl FailureCounts {
@@ -38,6 +40,7 @@ impl FailureCounts {
         FailureCounts {
             violated_keys: status.violated_keys.saturating_sub(earlier.violated_keys),
             store_failures: status.store_failures.saturating_sub(earlier.store_failures),
+            has_lost_reply: false,
         }
     }
 }
@@ -47,6 +50,7 @@ impl Reports {
         FailureCounts {
             violated_keys: self.checkers.values().map(|checker| checker.violated_keys).sum(),
             store_failures: self.store_failures.count + self.missed.len() as u64,
+            has_lost_reply: self.lost_reply.is_some() || self.unexplained_hang.is_some(),
         }
     }
 

@@ -13,7 +13,7 @@ use results::{Evidence, Status};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use verdict::segments::{EarlierSegment, MAX_SEGMENTS, SegmentReport, time_lost};
-use verdict::{ConfirmedSoFar, Facts, RunResult, WAS_CANCELLED};
+use verdict::{ConfirmedSoFar, Facts, RunResult, Verdict, WAS_CANCELLED};
 
 use crate::replacement::{ENDED, Replacement};
 use crate::run::{Run, shorten};
@@ -126,6 +126,9 @@ impl Run {
         status.acknowledged += earlier.acknowledged;
         status.violated_keys += earlier.violated_keys;
         status.store_failures += earlier.store_failures;
+        let mut reasons = segments.iter().flat_map(|segment| &segment.reasons);
+        status.has_suspicion |=
+            reasons.any(|it| !matches!(it.verdict, Verdict::Violation | Verdict::StoreFailure));
         let lasting = segments.iter().find_map(|segment| segment.reasons.first());
         status.cannot_pass = lasting.map(|reason| reason.why.clone()).or(status.cannot_pass);
         status

@@ -97,7 +97,7 @@ impl Run {
         let gap = has_gap.then(|| "the record has a gap".to_owned());
         let is_skewed = reports.drivers.values().any(|driver| driver.is_skew_over_limit);
         let skew = is_skewed.then(|| "the skew bound stays over tester.skew_limit".to_owned());
-        let FailureCounts { violated_keys, store_failures } = reports.failures_to_show(state.phase);
+        let FailureCounts { violated_keys, store_failures, .. } = reports.failures_to_show(state.phase);
         let store_failure = reports.store_failures.first.as_ref().or(reports.missed.first());
         let store_failure = store_failure.filter(|_| store_failures > 0).map(|it| it.evidence.clone());
         let is_at_speed = self.run_spec.plan.store.is_at_speed();
@@ -115,6 +115,8 @@ impl Run {
             violated_keys,
             store_failures,
             is_at_speed,
+            has_suspicion: reports.failures_seen().has_lost_reply
+                || state.problems.iter().any(|why| why != verdict::WAS_CANCELLED),
             cannot_pass: is_at_speed
                 .then(|| "its clocks run at speed, and whatever it finds is only a lead".to_owned())
                 .or(gap)

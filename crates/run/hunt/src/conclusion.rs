@@ -49,19 +49,19 @@ pub struct Confirmation {
 impl Tally {
     pub fn conclude(&self, settings: &Settings) -> Conclusion {
         let mut problems = self.problems.clone();
-        let is_clean = self.passed() == self.runs();
+        let is_clean =
+            self.passed() == self.runs() && self.findings.iter().all(|it| it.failure.known.is_some());
         if is_clean && problems.is_empty() {
             problems = self.doubt_from_speed().map_or_else(|| self.shortfalls(settings), |doubt| vec![doubt]);
         }
-        let gravest = |verdicts: &BTreeMap<Verdict, u64>| {
+        let gravest = |verdicts: &BTreeMap<Verdict, u64>, has_known: bool| {
             let cut_short = (!problems.is_empty()).then_some(Verdict::Invalid);
-            let of_findings =
-                self.findings.iter().map(|finding| &finding.failure).filter(|it| it.known.is_none());
-            let all = verdicts.keys().copied().chain(cut_short).chain(of_findings.map(|it| it.verdict));
-            all.min().unwrap_or(Verdict::Invalid)
+            let failures = self.findings.iter().map(|finding| &finding.failure);
+            let of_findings = failures.filter(|it| has_known || it.known.is_none()).map(|it| it.verdict);
+            verdicts.keys().copied().chain(cut_short).chain(of_findings).min().unwrap_or(Verdict::Invalid)
         };
         let (verdict, verdict_of_new_failures) =
-            (gravest(&self.verdicts), gravest(&self.verdicts_of_new_failures));
+            (gravest(&self.verdicts, true), gravest(&self.verdicts_of_new_failures, false));
         let confirmation = settings.fix.as_ref().map(|fix| Confirmation {
             signatures: fix.signatures.clone(),
             before: fix.before,
@@ -83,7 +83,7 @@ impl Tally {
         let cause = self.last_setback.as_ref().map(|why| format!("; the last was given up because {why}"));
         let cause = cause.unwrap_or_default();
         let unsaved = self.unsaved_failure.map(|seed| {
-            format!("a run of seed {seed} had failed, and was lost before its evidence was saved; hunt again")
+            format!("a run of seed {seed} had failed or seen something suspicious, and was lost before its evidence was saved; hunt again")
         });
         if runs == 0 {
             let none = match setbacks + self.preempted {

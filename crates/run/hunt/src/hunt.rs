@@ -33,7 +33,7 @@ pub struct Hunt {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RunState {
     Running {
-        /// Whether the run has shown a failure that may be new.
+        /// Whether the run has shown a failure that may be new, or anything suspicious.
         has_failed: bool,
     },
     Finished {
@@ -131,8 +131,9 @@ impl Hunt {
         let (settings, ledger) = (&self.settings, &mut self.ledger);
         let is_confirmed = settings.fix.as_ref().is_some_and(|fix| ledger.tally.runs() >= fix.runs);
         ledger.is_closed |= ledger.started > 0 && now >= settings.time || is_confirmed;
-        if ledger.is_closed && ledger.under_way.is_empty() && !ledger.is_over {
-            ledger.searched_for.get_or_insert(now);
+        let is_idle = ledger.is_closed && ledger.under_way.is_empty() && !ledger.is_over;
+        if is_idle && self.owed_replays(now).next().is_none() {
+            self.ledger.searched_for.get_or_insert(now);
             self.ledger.is_over = !self.has_more_to_shrink(now);
         }
     }
@@ -143,6 +144,7 @@ impl Hunt {
             .into_iter()
             .for_each(|run| self.give_up(run, loss));
         (self.ledger.is_closed, self.settings.shrink) = (true, None);
+        self.ledger.repeats.clear();
         if let Loss::Lost(why) = loss {
             self.stop(&format!("no machine could go on with the hunt: {why}"));
         }
@@ -167,9 +169,7 @@ impl Hunt {
     fn take_in(&mut self, machine: &str, number: u64, state: RunState) -> Option<Directive> {
         let has_failed = match &state {
             RunState::Running { has_failed } => *has_failed,
-            RunState::Finished { summary, .. } => {
-                summary.failures.iter().any(|it| it.known.is_none()) || !summary.leads.is_empty()
-            }
+            RunState::Finished { summary, .. } => summary.rules_out_a_pass() || !summary.leads.is_empty(),
             _ => false,
         };
         // A run that was given up never counts as a pass, but its failure is as real as any.
@@ -220,20 +220,24 @@ impl Hunt {
                     return Some(Directive::Discard);
                 }
             }
-            Some(attempt) if summary.is_starved && attempt.setbacks + 1 < MAX_SETBACKS => {
-                self.remove(number);
-                self.ledger.tally.starved += 1;
-                self.set_back(attempt, summary.reason.as_deref().unwrap_or_default());
-                return Some(Directive::Discard);
-            }
-            Some(Attempt { seed, .. }) if summary.is_starved => {
+            Some(Attempt { seed, setbacks, .. }) if summary.is_starved && setbacks + 1 >= MAX_SETBACKS => {
                 let advice = "lower the plan's rate, or use larger machines";
                 self.stop(&format!("{MAX_SETBACKS} runs of seed {seed} were lost or starved; {advice}"));
+                summary.is_starved = false;
             }
-            Some(attempt) => summary.counts &= attempt.replay.is_none() || !summary.failures.is_empty(),
+            Some(attempt) if summary.is_starved && summary.failures.is_empty() => {
+                self.remove(number);
+                self.repeat_starved(attempt, &summary);
+                return Some(Directive::Discard);
+            }
+            Some(_) => {}
         }
 
-        let (outcomes, Ledger { tally, under_way, .. }) = (summary.outcomes(), &mut self.ledger);
+        // A starved run, a run at speed and a replay can't help the hunt to pass. What they found still stands.
+        let can_help =
+            !summary.is_starved && !summary.is_at_speed && attempt.is_some_and(|it| it.replay.is_none());
+        let counts = can_help || summary.rules_out_a_pass();
+        let (outcomes, Ledger { tally, under_way, .. }) = (summary.outcomes(counts), &mut self.ledger);
         let being_saved = |outcome: &String| {
             under_way.iter().filter(|(other, run)| **other != number && run.saving.contains(outcome)).count()
         };
@@ -258,18 +262,23 @@ impl Hunt {
         let is_kept = self.ledger.tally.add_failures(name, &summary, is_saved) || is_kept;
         if is_kept {
             self.ledger.tally.unarchived.extend((saved == Saved::OnItsMachine).then_some(number));
-            let reason = summary.reason.clone().filter(|_| is_rare && summary.failures.is_empty());
+            let reason = summary.suspicion.clone().or(summary.reason.clone());
+            let reason = reason.filter(|_| is_rare && summary.failures.is_empty());
             self.ledger
                 .tally
                 .kept
                 .push(KeptRun { name, shortfall: reason.map(|why| (summary.verdict, why)) });
         }
-        if let Some(attempt) = attempt {
-            self.follow_leads(name, attempt.replay, &mut summary);
-            self.note_start(summary.has_begun_load);
-            if summary.counts {
-                self.count(name, summary);
+        match attempt {
+            Some(attempt) if summary.is_starved => self.repeat_starved(attempt, &summary),
+            Some(attempt) => {
+                self.follow_leads(name, attempt.replay, &mut summary);
+                self.note_start(summary.has_begun_load);
+                if counts {
+                    self.count(name, summary);
+                }
             }
+            None => {}
         }
         Some(Directive::Counted { is_kept })
     }
@@ -284,6 +293,11 @@ impl Hunt {
         let is_repeat = summary.failures.iter().all(|failure| tally.runs_with(&failure.signature) > 1);
         tally.repeated_failures += u64::from(is_repeat && !summary.failures.is_empty());
         tally.add_figures(summary);
+    }
+
+    fn repeat_starved(&mut self, attempt: Attempt, summary: &Summary) {
+        self.ledger.tally.starved += 1;
+        self.set_back(attempt, summary.reason.as_deref().unwrap_or_default());
     }
 
     fn note_start(&mut self, has_begun_load: bool) {

@@ -10,13 +10,15 @@ impl Hunt {
     /// Takes in a run that the tally does not have, and returns whether the result refers to its files.
     pub fn add_late_run(&mut self, name: RunName, mut summary: Summary) -> bool {
         let (is_of_search, tally) = (self.may_have_lost(name.number), &mut self.ledger.tally);
-        summary.failures.retain(|it| it.known.is_none() && tally.runs_with(&it.signature) == 0);
+        summary.failures.retain(|it| tally.runs_with(&it.signature) == 0);
         summary
             .leads
             .retain(|it| is_of_search && it.failure.known.is_none() && tally.runs_with(&it.outcome()) == 0);
-        if summary.failures.is_empty() && summary.leads.is_empty() {
+        let suspicion = summary.suspicion.take().filter(|_| is_of_search && summary.failures.is_empty());
+        if summary.failures.is_empty() && summary.leads.is_empty() && suspicion.is_none() {
             return false;
         }
+        suspicion.iter().for_each(|why| tally.note_problem(&format!("in {name}, which was given up, {why}")));
         tally.add_failures(name, &summary, true);
         tally.kept.push(KeptRun { name, shortfall: None });
         self.follow_leads(name, None, &mut summary);

@@ -85,7 +85,7 @@ impl Hunt {
                 self.settings.fix.as_ref().map_or(usize::MAX, |fix| left(fix.runs))
             }
             Some(shrinkings) => shrinkings.demand(),
-            None => 0,
+            None => self.owed_replays(self.settings.time).count(),
         };
         wanted.min(self.settings.jobs)
     }
@@ -108,18 +108,20 @@ impl Hunt {
         let wants_seeds = settings.fix.as_ref().is_none_or(|fix| ledger.seeds < fix.runs);
         let fresh =
             Attempt { seed: settings.first_seed.wrapping_add(ledger.seeds), setbacks: 0, replay: None };
-        let attempt =
-            ledger.repeats.front().copied().or(wants_seeds.then_some(fresh)).filter(|_| !ledger.is_closed)?;
+        let owed = self.owed_replays(now).next();
+        let attempt = ledger.repeats.get(owed.unwrap_or(0)).copied().or(wants_seeds.then_some(fresh));
+        let attempt = attempt.filter(|_| owed.is_some() || !ledger.is_closed)?;
         let plan = plans.with_seed(attempt.seed);
         let mut plan = plan.map_err(|why| self.stop(&format!("with seed {}: {why}", attempt.seed))).ok()?;
 
-        let (left, (shortest, longest)) = (self.settings.time.saturating_sub(now), self.loads(&plan));
+        let (shortest, longest) = self.loads(&plan);
+        let left = if owed.is_some() { longest } else { self.settings.time.saturating_sub(now) };
         if left < shortest && !is_first {
             self.ledger.is_closed = true;
             return None;
         }
         plan.workload.duration = Duration::from_secs(left.as_secs()).clamp(shortest, longest);
-        if self.ledger.repeats.pop_front().is_none() {
+        if self.ledger.repeats.remove(owed.unwrap_or(0)).is_none() {
             self.ledger.seeds += 1;
         }
         self.ledger.first_seeds_at_speed +=

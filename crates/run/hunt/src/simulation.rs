@@ -39,6 +39,18 @@ enum Fate {
     Fails,
     IsInvalid,
     Starves,
+    /// The run is invalid for a suspicion, from 3 s before its end.
+    Garbles,
+    Crashes,
+    /// The run starves, and also has a failure that may be known.
+    StarvesAndFails,
+}
+
+impl Fate {
+    /// At any speed.
+    fn rules_out_a_pass(self) -> bool {
+        matches!(self, Fate::Fails | Fate::Garbles)
+    }
 }
 
 struct Run {
@@ -123,9 +135,11 @@ impl World {
             self.now_s += 1;
         }
         let tally = self.hunt.ledger().tally.clone();
-        let clean_replays =
-            self.counted.iter().filter(|(run, fate)| self.replays.contains(run) && **fate != Fate::Fails);
-        let of_search = (self.counted.len() - clean_replays.count()) as u64 - tally.runs_at_speed;
+        let left_out = self.counted.iter().filter(|(run, fate)| {
+            self.replays.contains(run) && !fate.rules_out_a_pass() && **fate != Fate::Crashes
+                || **fate == Fate::StarvesAndFails
+        });
+        let of_search = (self.counted.len() - left_out.count()) as u64 - tally.runs_at_speed;
         assert_eq!((tally.runs(), tally.coverage.episodes), (of_search, of_search * EPISODES_A_RUN));
         let conclusion = tally.conclude(&self.settings);
         assert!(conclusion.verdict != Verdict::Pass || !self.has_heard_of_failure);
@@ -212,7 +226,7 @@ impl World {
             if let Directive::Counted { .. } = directive {
                 assert!(self.counted.insert(number, run.fate).is_none(), "run {number} was counted twice");
                 assert!(
-                    run.fate == Fate::Fails || !self.given_up.contains(&number),
+                    run.fate.rules_out_a_pass() || !self.given_up.contains(&number),
                     "a lost run was counted"
                 );
             }
@@ -261,7 +275,7 @@ fn kills_in_turn() -> Vec<Script> {
 
 impl Run {
     fn has_failed(&self, now_s: u64) -> bool {
-        self.fate == Fate::Fails && !self.is_cancelled && now_s + 3 >= self.ends_s
+        self.fate.rules_out_a_pass() && !self.is_cancelled && now_s + 3 >= self.ends_s
     }
 
     fn is_saved(&self, now_s: u64) -> bool {
@@ -282,18 +296,20 @@ impl Run {
     fn summary(&self, fate: Fate) -> Summary {
         let verdict = match fate {
             Fate::Passes => Verdict::Pass,
-            Fate::Fails => Verdict::Violation,
-            Fate::IsInvalid | Fate::Starves => Verdict::Invalid,
+            Fate::Fails | Fate::StarvesAndFails => Verdict::Violation,
+            Fate::Crashes => Verdict::StoreFailure,
+            Fate::IsInvalid | Fate::Starves | Fate::Garbles => Verdict::Invalid,
         };
         let known =
             self.order.plan.known_failures.iter().find(|it| it.signature == STALE).map(|it| it.note.clone());
         let is_known = fate == Fate::Fails && known.is_some();
         let failure = Failure { signature: STALE.into(), verdict, count: 1, example: String::new(), known };
         let (counts, failures) =
-            (!self.order.plan.store.is_at_speed(), (fate == Fate::Fails).then_some(failure));
+            (!self.order.plan.store.is_at_speed(), (verdict < Verdict::Invalid).then_some(failure));
         let verdict = if counts { verdict } else { Verdict::Invalid };
         Summary {
-            counts,
+            is_at_speed: !counts,
+            suspicion: (fate == Fate::Garbles).then(|| "a reply was unreadable".into()),
             leads: failures.iter().filter(|_| !counts).map(|it| Lead::after(kills_in_turn(), it)).collect(),
             verdict,
             verdict_of_new_failures: if is_known { Verdict::Pass } else { verdict },
@@ -303,7 +319,7 @@ impl Run {
             seen: Duration::from_secs(self.ends_s),
             has_begun_load: true,
             load: self.order.plan.workload.duration / 2,
-            is_starved: fate == Fate::Starves,
+            is_starved: matches!(fate, Fate::Starves | Fate::StarvesAndFails),
             kinds_left_out: Default::default(),
             operations: Default::default(),
             coverage: Coverage { episodes: EPISODES_A_RUN, ..Coverage::default() },
@@ -521,7 +537,9 @@ fn a_seed_is_given_up_after_three_losses_of_its_run_but_not_of_its_order() {
 
 #[test]
 fn a_failure_stands_although_its_run_turns_up_only_after_the_hunt_has_passed() {
-    for (fate, verdict) in [(Fate::Passes, Verdict::Pass), (Fate::Fails, Verdict::Violation)] {
+    for (fate, verdict) in
+        [(Fate::Passes, Verdict::Pass), (Fate::Fails, Verdict::Violation), (Fate::Garbles, Verdict::Invalid)]
+    {
         let mut world = World::new(0, settings(100), 2, 0.0);
         let order = world.hunt.assign(Duration::ZERO, "cut-off", 1, &world.plans).remove(0);
         world.hunt.lose("cut-off", &Loss::Lost("it was silent".into()));
@@ -533,4 +551,42 @@ fn a_failure_stands_although_its_run_turns_up_only_after_the_hunt_has_passed() {
         let after = &hunt.ledger().tally;
         assert_eq!((after.conclude(&settings).verdict, &after.coverage), (verdict, &before.coverage));
     }
+}
+
+#[test]
+fn a_suspicion_rules_out_a_pass_even_if_its_run_is_lost_or_preempted() {
+    let was_unsaved = |seed| {
+        let world = World::new(seed, settings(100), 4, 0.004);
+        let (_, _, conclusion) = world.run(|_, rng| sometimes(0.03, Fate::Garbles, rng));
+        conclusion.problems.iter().any(|problem| problem.contains("before its evidence was saved"))
+    };
+    assert!((0..4 * SEEDS).filter(|seed| was_unsaved(*seed)).count() > 0);
+}
+
+/// The run of seed 101 passes at true speed, and that of seed 102 crashes at speed as the hunt's time ends.
+#[test]
+fn a_crash_at_speed_is_dropped_only_once_its_replays_have_passed() {
+    fn hunt<const FATE_OF_REPLAYS: usize>() -> (Verdict, u64) {
+        let mut world = World::new(0, Settings { jobs: 1, first_seed: 101, ..settings(40) }, 1, 0.0);
+        world.plans.0 = world.plans.0.at_speed(4).unwrap();
+        let (_, tally, conclusion) = world.run(|plan, _| match plan.seed {
+            101 => Fate::Passes,
+            _ if plan.store.is_at_speed() => Fate::Crashes,
+            _ => [Fate::Passes, Fate::Crashes, Fate::Garbles, Fate::IsInvalid][FATE_OF_REPLAYS],
+        });
+        (conclusion.verdict, tally.runs())
+    }
+    assert_eq!(
+        [hunt::<0>(), hunt::<1>(), hunt::<2>(), hunt::<3>()],
+        [(Verdict::Pass, 1), (Verdict::StoreFailure, 2), (Verdict::Invalid, 4), (Verdict::Invalid, 1)]
+    );
+}
+
+#[test]
+fn a_starved_run_is_made_again_although_it_had_a_known_failure_and_that_failure_stands() {
+    let against = Some(Build { failures: [(STALE.into(), 1)].into(), ..Build::default() });
+    let world = World::new(0, Settings { against, ..settings(200) }, 2, 0.0);
+    let (_, tally, conclusion) = world.run(|_, rng| sometimes(0.1, Fate::StarvesAndFails, rng));
+    assert_eq!((conclusion.verdict, conclusion.verdict_of_new_failures), (Verdict::Violation, Verdict::Pass));
+    assert_eq!(tally.starved, tally.findings[0].runs);
 }

@@ -7,7 +7,7 @@ use plan::{FaultKind, Vars};
 use results::Counts;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use verdict::{Failure, RunResult, Verdict};
+use verdict::{Failure, Reason, RunResult, Verdict};
 
 use crate::Lead;
 
@@ -21,16 +21,17 @@ pub struct Summary {
     pub verdict_of_new_failures: Verdict,
     pub failures: Vec<Failure>,
     pub leads: Vec<Lead>,
-    /// False for a run at speed, and for a replay of a lead that shows no failure.
-    pub counts: bool,
+    pub is_at_speed: bool,
     /// The first reason against a pass.
     pub reason: Option<String>,
+    /// The first one that is no failure, no lead and no shortfall. No other run can make up for it.
+    pub suspicion: Option<String>,
     pub vars: Vars,
     /// How long after the hunt's start the run first showed a failure, or else finished.
     pub seen: Duration,
     pub has_begun_load: bool,
     pub load: Duration,
-    /// Whether the run fell short of its load or its faults on a saturated machine, and nothing else was wrong with it.
+    /// Whether the run fell short of its load or its faults on a saturated machine, and showed nothing but known failures.
     pub is_starved: bool,
     pub kinds_left_out: BTreeMap<FaultKind, String>,
     pub operations: Counts,
@@ -61,20 +62,35 @@ impl Summary {
         }
         let clipped = |failure: &Failure| Failure { example: clip(&failure.example), ..failure.clone() };
         let (issued, ok, failed, unknown) = (run_verdict.operations(), load.ok, load.failed, load.unknown);
+        // A run at speed lists its violated keys as unknown.
+        let has_violated_keys = leads.iter().any(|lead| lead.failure.verdict == Verdict::Violation);
+        let is_suspicion = |reason: &&Reason| match reason.verdict {
+            Verdict::Violation | Verdict::StoreFailure => false,
+            Verdict::Unknown => !has_violated_keys,
+            _ => !reason.is_shortfall(),
+        };
+        let suspicion = run_verdict.reasons().iter().find(is_suspicion).map(|reason| clip(&reason.why));
+        let only_fell_short = match result.failures.as_slice() {
+            [] => result.only_lacks_coverage,
+            failures => {
+                failures.iter().all(|failure| failure.known.is_some())
+                    && suspicion.is_none()
+                    && run_verdict.reasons().iter().any(Reason::is_shortfall)
+            }
+        };
         Summary {
             verdict: run_verdict.verdict(),
             verdict_of_new_failures: result.verdict_of_new_failures(),
             failures: result.failures.iter().map(clipped).collect(),
             leads,
-            counts: !result.run.is_at_speed(),
+            is_at_speed: result.run.is_at_speed(),
+            suspicion,
             reason: run_verdict.reasons().first().map(|reason| clip(&reason.why)),
             vars: result.run.vars.clone(),
             seen,
             has_begun_load: load.start.is_some(),
             load: Duration::try_from_secs_f64(load.seconds).unwrap_or_default(),
-            is_starved: was_saturated
-                && result.only_lacks_coverage
-                && run_verdict.verdict() == Verdict::Invalid,
+            is_starved: was_saturated && only_fell_short,
             kinds_left_out: result.kinds_left_out.clone(),
             operations: Counts { issued, ok, failed, unknown, ..Counts::default() },
             coverage: Coverage {
@@ -88,13 +104,16 @@ impl Summary {
         }
     }
 
-    /// What the run is an example of: each of its signatures, or else its verdict.
-    pub(crate) fn outcomes(&self) -> Vec<String> {
-        match self.failures.as_slice() {
-            [] if !self.counts => self.leads.iter().map(Lead::outcome).collect(),
-            [] => vec![self.verdict.to_string()],
-            failures => failures.iter().map(|failure| failure.signature.clone()).collect(),
-        }
+    /// Whether the run rules out the hunt's pass by itself, even with `--allow-known`.
+    pub(crate) fn rules_out_a_pass(&self) -> bool {
+        self.suspicion.is_some() || self.failures.iter().any(|failure| failure.known.is_none())
+    }
+
+    /// What the run is an example of: each of its signatures, and its verdict if it `counts` and has no failure.
+    pub(crate) fn outcomes(&self, counts: bool) -> Vec<String> {
+        let verdict = (counts && self.failures.is_empty()).then(|| self.verdict.to_string());
+        let failures = self.failures.iter().map(|failure| failure.signature.clone());
+        failures.chain(self.leads.iter().map(Lead::outcome)).chain(verdict).collect()
     }
 }
 

@@ -218,9 +218,13 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// The runs that are under way and have shown a failure.
+    /// The runs that are under way and have shown a failure, or anything suspicious.
     fn failed_runs(&self) -> Vec<u64> {
-        self.group.running().filter(|run| run.has_failed()).map(|run| run.tag.number).collect()
+        self.group
+            .running()
+            .filter(|run| run.has_failed() || run.status().has_suspicion)
+            .map(|run| run.tag.number)
+            .collect()
     }
 
     fn report(&mut self) -> Report {

@@ -60,8 +60,20 @@ impl Follower<'_> {
         };
         retrieved.decide(access, None, Default::default(), verdict::NO_RESULT.into()).await?;
         let result = run_dir.result().context("it has no result")?;
-        let leads = Lead::all_of(&result, run_dir.facts().ok().as_ref());
-        let summary = Summary::of(&result, leads, hunt.ledger().searched_for.unwrap_or_default(), false);
+        let facts = run_dir.facts()?;
+        let leads = Lead::all_of(&result, Some(&facts));
+        let mut summary = Summary::of(&result, leads, hunt.ledger().searched_for.unwrap_or_default(), false);
+        if run_dir.was_decided_by_fetch() {
+            // The reasons of a run that was killed say only that. But its machine kept it for something that it had seen.
+            let is_unexplained = summary.failures.is_empty() && summary.leads.is_empty();
+            let lost_replies = facts.log.iter().filter_map(verdict::rules_out_pass);
+            summary.suspicion = (lost_replies.chain(verdict::unexplained_hangs(&facts)))
+                .chain(
+                    is_unexplained
+                        .then(|| "something had gone wrong that can no longer be judged".to_owned()),
+                )
+                .next();
+        }
         let is_archived = retrieved.retrieval.archived.is_some();
         if hunt.add_late_run(RunName { number, seed: result.run.seed }, summary) {
             let save = archive.save_retrieved(&retrieved.retrieval, run_dir.folder());

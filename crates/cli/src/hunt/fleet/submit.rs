@@ -59,9 +59,9 @@ pub(in crate::hunt) async fn hunt(fleet: &Fleet, mut request: Request<'_>) -> Re
     let ledger = follower.follow(progress, Some(interrupts), request.folder).await?;
     let ended = follower.fetch(ledger, fleet.fetch_limit, request.folder).await?;
     for member in &ended.members {
-        let overrides = plan::Overrides { seed: Some(member.result.run.seed), ..arguments.plan.overrides() };
         // The saved plans find their files by these links, and otherwise say what they lack.
-        plan::Plan::load(&arguments.plan.file, &overrides)
+        arguments
+            .plan_with_seed(member.result.run.seed)
             .map(|plan| plan.store.link_shipped(&member.folder))
             .ok();
     }
@@ -71,8 +71,10 @@ pub(in crate::hunt) async fn hunt(fleet: &Fleet, mut request: Request<'_>) -> Re
         request.corpus.take_learning_of(corpus);
         store.delete(&CORPUS).await.ok();
     }
-    for shrunk in ended.shrunk.values() {
-        shrunk.plan.iter().for_each(|file| request.corpus.add_failure(first, &shrunk.signatures, file));
+    for hunt::KeptRun { name, .. } in &ended.ledger.tally.kept {
+        if let Some(shrunk) = ended.shrunk.get(&name.number) {
+            arguments.add_to_corpus(&mut request.corpus, name.seed, shrunk);
+        }
     }
     Ok(ended)
 }

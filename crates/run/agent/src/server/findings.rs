@@ -1,10 +1,11 @@
-//! The one rule for which runs an agent must not delete or trim by itself.
+//! The one rule for which runs an agent must not delete or trim by itself: those with a failure, a lead or a suspicion.
 //!
 //! A team writes these files, and any build may have. So only a few fields are read, and a run is kept when in doubt.
 
 use std::path::Path;
 
 use anyhow::Result;
+use history::ReasonClass;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use verdict::{KeyCounts, RESULT_FILE, RunDir, Verdict};
@@ -20,6 +21,13 @@ pub(super) struct Outcome {
     store_failures: Vec<IgnoredAny>,
     #[serde(default)]
     leads: Vec<IgnoredAny>,
+    #[serde(default)]
+    reasons: Vec<Reason>,
+}
+
+#[derive(Deserialize)]
+struct Reason {
+    class: Option<ReasonClass>,
 }
 
 impl Outcome {
@@ -32,6 +40,7 @@ impl Outcome {
         self.keys.violated > 0
             || !self.store_failures.is_empty()
             || !self.leads.is_empty()
+            || self.reasons.iter().any(|reason| reason.class == Some(ReasonClass::Suspicion))
             || matches!(self.verdict, Verdict::Violation | Verdict::StoreFailure)
     }
 }

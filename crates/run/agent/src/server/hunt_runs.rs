@@ -109,6 +109,8 @@ mod tests {
         drop(folders.take_over().unwrap());
         let keys = json!({"total": 1, "passed": 1, "violated": 0, "unknown": 0});
         let result = |verdict| json!({"verdict": verdict, "keys": keys}).to_string();
+        let invalid =
+            |class| json!({"verdict": "invalid", "keys": keys, "reasons": [{"class": class}]}).to_string();
         let hunt_folder = folders.scratch().join("hunt-00000000");
         for (file, text) in [
             ("1/result.json", result("pass")),
@@ -117,6 +119,8 @@ mod tests {
             ("4/confirmed.json", String::new()),
             ("5/segments/1/result.json", result("violation")),
             ("6/result.json", "{".into()),
+            ("7/result.json", invalid("shortfall")),
+            ("8/result.json", invalid("suspicion")),
         ] {
             let file = hunt_folder.join(folder::RUNS).join(file);
             fs::create_dir_all(file.parent().unwrap()).unwrap();
@@ -127,7 +131,7 @@ mod tests {
         drop(folders.take_over().unwrap());
         let kept = folder::runs_in(&data.path().join(folder::RUNS)).unwrap();
         let kept = BTreeSet::from_iter(kept.iter().map(|(_, run)| run.as_str()));
-        assert_eq!(kept, ["habc-2", "habc-4", "habc-5", "habc-6"].into());
+        assert_eq!(kept, ["habc-2", "habc-4", "habc-5", "habc-6", "habc-8"].into());
         assert!(!folders.scratch().exists());
     }
 }

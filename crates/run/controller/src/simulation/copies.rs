@@ -2,14 +2,16 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use agent::{FileInfo, RelativePath, SurvivingState};
 use analysis::streaming::Share;
 use coordination::RoleKind;
 use coordination::timeouts::AGENT_LEASE_TTL;
-use history::Anomaly;
+use history::{Anomaly, Interval};
 use live_check::Confirmed;
 use results::Phase;
+use results::event_log::{EventLog, ReplyEvent, RunEvent};
 use tokio::time::sleep;
 use verdict::{CheckConfig, RunDir, Violation};
 
@@ -24,6 +26,8 @@ pub enum Case {
     /// The copies are read as soon as a status shows the failure.
     AnnouncedCrash,
     AnnouncedViolation,
+    /// A driver logs a reply that it could not read.
+    LostReply,
     /// The leader's machine is lost for good just as the leader has ended a segment.
     LeaderLostWithSegment,
 }
@@ -40,6 +44,15 @@ impl Injector {
                 let violation = Violation { key, kind: Anomaly::LostWrite, explanation, witness: Vec::new() };
                 at_once(Confirmed::commit(&fleet.store, Share { index: 0, of: 1 }, |_| [violation.clone()]));
                 self.record.lock().violated_keys = 1;
+            }
+            Case::LostReply => {
+                let (log, now) = (fleet.log.lock().open("driver-9"), network.now());
+                let event = ReplyEvent::Unreadable { detail: "a bad frame".into() };
+                log.append(Interval { from: now, until: now }, RunEvent::Reply(event));
+                log.flush().await.unwrap();
+                sleep(Duration::from_secs(3)).await;
+                return network
+                    .log(format!("has_suspicion: {}", read(&fleet.store, &STATUS).unwrap().has_suspicion));
             }
             Case::LeaderLostWithSegment => {
                 tokio::spawn(self.clone().inflict(Failure::Reboot(
@@ -98,4 +111,11 @@ fn a_failure_can_be_judged_on_two_machines_before_any_status_shows_it() {
 fn an_ended_segment_outlives_the_machine_that_ended_it() {
     let scenario = Scenario::Copies(Case::LeaderLostWithSegment);
     simulate_all(scenario, few_seeds(), |outcome| passed(outcome) && outcome.segments == 1);
+}
+
+#[test]
+fn a_status_shows_a_lost_reply_as_a_suspicion() {
+    simulate_all(Scenario::Copies(Case::LostReply), few_seeds(), |outcome| {
+        outcome.log.iter().any(|line| line.contains("has_suspicion: true"))
+    });
 }
