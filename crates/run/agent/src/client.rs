@@ -258,6 +258,16 @@ impl Agent {
         attempts.with_context(|| format!("machine {}", self.machine.name))
     }
 
+    pub(crate) async fn list_archived_files(
+        &self,
+        team: &Team,
+        attempt: &RelativePath,
+    ) -> anyhow::Result<Vec<RelativePath>> {
+        let files =
+            self.client.call(&ListArchivedFiles(team.clone(), self.run.clone(), attempt.clone())).await;
+        files.with_context(|| format!("machine {}", self.machine.name))
+    }
+
     pub(crate) async fn restore_copy(
         &self,
         team: &Team,

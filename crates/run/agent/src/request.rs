@@ -295,6 +295,7 @@ arguments! {
     OfferArchive(u64);
     DeleteRun(Team, RunId);
     ListAttempts(Team, RunId);
+    ListArchivedFiles(Team, RunId, RelativePath);
     RestoreCopy(Team, RunId, Depth);
 }
 
@@ -345,6 +346,7 @@ rpc::requests! {
     OfferArchive => bool, within CONNECT_TIMEOUT;
     DeleteRun => bool, within SLOW;
     ListAttempts => Vec<RelativePath>, within CONNECT_TIMEOUT;
+    ListArchivedFiles => Vec<RelativePath>, within SLOW;
     RestoreCopy => CopyCondition, within coordination::timeouts::LONG_CALL_TIMEOUT;
 }
 

@@ -59,12 +59,6 @@ pub(super) struct Sources {
     pub manifest: Option<Vec<u8>>,
 }
 
-impl Sources {
-    pub fn is_whole(&self) -> bool {
-        self.manifest.is_some() && !self.copies[0].is_trimmed
-    }
-}
-
 /// What a fetch could not bring.
 #[derive(Default)]
 pub(super) struct Shortfall {

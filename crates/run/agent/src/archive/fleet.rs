@@ -59,6 +59,12 @@ pub trait Fleet: Send + Sync {
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>>;
     /// The attempts of which the machine's archive has files, finished or not.
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>>;
+    /// The files that the machine's archive has of one attempt.
+    async fn archived_files(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+    ) -> Result<Vec<RelativePath>>;
     /// Has the machine [restore](super::Keeper::restore) its copy.
     async fn restore(&self, machine: &MachineName, depth: Depth) -> Result<Condition>;
     /// Deletes all that the machine has of the run, and returns whether it had anything.
@@ -176,6 +182,14 @@ impl Fleet for Agents {
 
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>> {
         self.agent(machine).await?.list_attempts(&self.team).await
+    }
+
+    async fn archived_files(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+    ) -> Result<Vec<RelativePath>> {
+        self.agent(machine).await?.list_archived_files(&self.team, attempt).await
     }
 
     /// Restoring a night's run takes minutes, so a frozen keeper is noticed by another request.

@@ -51,6 +51,8 @@ pub struct Retrieval {
     named_attempt: Option<RelativePath>,
     /// Whether the folder has the files of another attempt, whose copy stays until they are archived.
     frees_a_copy: bool,
+    /// Whether the run's machines gave any file that the archive has lost.
+    has_recovered: bool,
     /// How many of `missing`, at its end, are other attempts. Their keepers keep them, whatever is archived.
     missing_attempts: usize,
 }
@@ -58,7 +60,9 @@ pub struct Retrieval {
 impl Retrieval {
     /// Whether the folder has files that the archive lacks.
     pub fn adds_to_archive(&self) -> bool {
-        self.archived.as_ref().is_none_or(|old| old.coverage != self.coverage || self.frees_a_copy)
+        self.archived
+            .as_ref()
+            .is_none_or(|old| old.coverage != self.coverage || self.frees_a_copy || self.has_recovered)
     }
 }
 
@@ -91,6 +95,7 @@ impl Archive {
             missing: Vec::new(),
             is_unsealed: false,
             frees_a_copy: false,
+            has_recovered: false,
             missing_attempts: 0,
         };
         if is_deleted {
@@ -221,7 +226,9 @@ impl Archive {
                 files.retain(|file| !is_under(&file.path, &[WORK]) || is_new && holds_facts(&file.path));
             }
         }
+        let lost = shortfall.files.len();
         self.recover(&listings, &mut shortfall.files, to).await?;
+        retrieval.has_recovered = shortfall.files.len() < lost;
         if !to.join(verdict::RESULT_FILE).exists() && retrieval.result_machine.is_none() {
             retrieval.result_machine = self.result_machine(&listings, &finished, origin_of, to).await?;
         } else {

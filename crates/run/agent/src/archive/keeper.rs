@@ -49,12 +49,15 @@ pub enum Condition {
     Whole,
     /// Retention has deleted the folders, and the rest is good.
     Trimmed,
+    /// The manifest is good, and some files are lost or damaged.
+    Partial,
+    /// The manifest is lost or damaged.
     Damaged,
 }
 
 impl Condition {
     pub fn is_good(self) -> bool {
-        self != Condition::Damaged
+        matches!(self, Condition::Whole | Condition::Trimmed)
     }
 }
 
@@ -96,7 +99,7 @@ impl Keeper<'_> {
             }
             audit = self.audit(&archived, Depth::Names).await?;
         }
-        if audit.condition().is_good() && !archived.keepers.contains(self.name) {
+        if audit.has_manifest && !archived.keepers.contains(self.name) {
             let join = |now: Option<Archived>| {
                 let mut now = now.filter(|now| now.attempt == archived.attempt)?;
                 now.keepers.retain(|keeper| keeper != self.name);
@@ -143,7 +146,8 @@ impl Keeper<'_> {
         let keepers = &archived.keepers[..archived.keepers.len().min(COPIES)];
         let committed = self.archive.sources_on(keepers, &archived, MAX_MANIFEST_BYTES).await?;
         let (good, whole) = if archived.is_in_bucket() {
-            (committed.is_whole(), committed.is_whole())
+            let is_whole = self.archive.is_whole_in_bucket(keepers, &archived).await?;
+            (is_whole, is_whole)
         } else {
             let conditions = self.archive.conditions(&archived, Depth::Names).await;
             let count =
@@ -250,7 +254,9 @@ impl Keeper<'_> {
         }
         let (mut wanted, json) = blocking(move || Ok((parse::<Manifest>(&json)?, json))).await?;
         wanted.retain(|path, _| is_at_top(path) || !is_trimmed);
-        ensure!(self.pull_files(&copies, wanted, &copy).await?, "some files are good on no keeper");
+        let is_whole = self.pull_files(&copies, wanted, &copy).await?;
+        // With the manifest, a fetch finds the files that did arrive. Only a hash in the entry shows that it is the right one.
+        ensure!(is_whole || archived.manifest.is_some() && copy.exists(), "some files are good on no keeper");
         blocking(move || {
             if is_trimmed {
                 replace(&copy, TRIMMED, TRIMMED_NOTE.as_bytes())?;
@@ -323,7 +329,8 @@ impl Audit {
 
     fn condition(&self) -> Condition {
         match self.is_trimmed {
-            _ if !self.has_manifest || !self.damaged.is_empty() => Condition::Damaged,
+            _ if !self.has_manifest => Condition::Damaged,
+            _ if !self.damaged.is_empty() => Condition::Partial,
             true => Condition::Trimmed,
             false => Condition::Whole,
         }

@@ -1,15 +1,17 @@
 //! Keeping two good copies of an archived run, and deciding when a machine may prune its own files.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use coordination::MachineName;
 use tracing::{info, warn};
 
+use super::fetch::Sources;
 use super::{
     Archive, Archived, COPIES, Condition, Depth, KEEPERS_TRIED, Keeper, MANIFEST, MAX_MANIFEST_BYTES,
-    ask_all, file_of, is_older, origin,
+    Manifest, ask_all, file_of, is_older, origin, parse,
 };
 use crate::server::blocking;
 
@@ -50,7 +52,10 @@ impl Archive {
         if good + awaited >= COPIES {
             return Ok(());
         }
-        ensure!(good > 0, "no keeper has a good copy of run {run}");
+        // What is left of a run that has lost a file for good is worth two copies too.
+        let partial = conditions.iter().filter(|(_, condition)| *condition == Condition::Partial).count();
+        let is_beyond_repair = || anyhow!("no keeper has a good copy of run {run}");
+        ensure!(good > 0 || partial > 0 && partial + awaited < COPIES, is_beyond_repair());
         let mut candidates = self.fleet.machines().await?;
         candidates.retain(|machine| !keepers.contains(machine));
         candidates.truncate(KEEPERS_TRIED);
@@ -62,6 +67,16 @@ impl Archive {
         for machine in candidates {
             match self.fleet.restore(machine, Depth::Contents).await {
                 Ok(condition) if condition.is_good() => good += 1,
+                // The source may not have known of its damage.
+                Ok(Condition::Partial)
+                    if !self
+                        .conditions(&entry.value, Depth::Contents)
+                        .await
+                        .iter()
+                        .any(|(_, it)| it.is_good()) =>
+                {
+                    return Err(is_beyond_repair());
+                }
                 Ok(_) => warn!("{machine} could not make a good copy of run {run}"),
                 Err(error) => warn!("can't make a copy of run {run} on {machine}: {error:#}"),
             }
@@ -102,10 +117,28 @@ impl Archive {
         }
         if archived.is_in_bucket() {
             let readers = [machine.clone(), archived.keepers[0].clone()];
-            return Ok(self.sources_on(&readers, &archived, MAX_MANIFEST_BYTES).await?.is_whole());
+            return self.is_whole_in_bucket(&readers, &archived).await;
         }
         let conditions = self.conditions(&archived, Depth::Names).await;
         Ok(conditions.iter().filter(|(_, condition)| condition.is_good()).count() >= COPIES)
+    }
+
+    /// Whether one of the `readers` finds the manifest in the bucket, and every file that it lists.
+    pub(super) async fn is_whole_in_bucket(
+        &self,
+        readers: &[MachineName],
+        archived: &Archived,
+    ) -> Result<bool> {
+        let Sources { copies, manifest } = self.sources_on(readers, archived, MAX_MANIFEST_BYTES).await?;
+        let Some(json) = manifest.filter(|_| !copies[0].is_trimmed) else { return Ok(false) };
+        let Ok(files) = self.fleet.archived_files(&copies[0].machine, &archived.attempt).await else {
+            return Ok(false);
+        };
+        blocking(move || {
+            let files = BTreeSet::from_iter(files);
+            Ok(parse::<Manifest>(&json)?.paths().all(|path| files.contains(&path)))
+        })
+        .await
     }
 
     /// The condition of each answering keeper's copy, after it has restored what it can.

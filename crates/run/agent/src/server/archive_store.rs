@@ -27,7 +27,7 @@ use tracing::warn;
 use super::blocking;
 use super::folder::{self, Space};
 use crate::RelativePath;
-use crate::archive::{ATTEMPT_PREFIX, MANIFEST, PART_BYTES};
+use crate::archive::{ATTEMPT_PREFIX, MANIFEST, MAX_MANIFEST_BYTES, PART_BYTES};
 use crate::transfer::{Message, NO_SUCH_FILE, Transfer};
 
 /// Runs share this many locks.
@@ -100,6 +100,26 @@ impl ArchiveStore {
         let names = names.filter_map(|name| Some(name.prefix_match(&prefix)?.next()?.as_ref().to_owned()));
         let names: BTreeSet<_> = names.filter(|name| name.starts_with(ATTEMPT_PREFIX)).collect();
         Ok(names.iter().flat_map(|name| name.parse()).collect())
+    }
+
+    /// The files that are here of one attempt, by their paths within it.
+    pub(super) async fn files_of(
+        &self,
+        team: &Team,
+        run: &RunId,
+        attempt: &RelativePath,
+    ) -> anyhow::Result<Vec<RelativePath>> {
+        let prefix = Self::name(team, run, attempt);
+        let (mut objects, mut files, mut bytes) = (self.objects.list(Some(&prefix)), Vec::new(), 0);
+        while let Some(object) = objects.try_next().await? {
+            let name = object.location.as_ref().get(prefix.as_ref().len() + 1..).unwrap_or_default();
+            bytes += name.len() as u64;
+            ensure!(bytes <= MAX_MANIFEST_BYTES, "the attempt has more files than a manifest may list");
+            files.extend(
+                Path::from_url_path(name).ok().and_then(|name| name.as_ref().parse::<RelativePath>().ok()),
+            );
+        }
+        Ok(files)
     }
 
     /// The team's runs whose ids begin with `prefix`. A bucket lists its objects in order, so no other run is read.

@@ -39,11 +39,15 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         may_read_archive(&peer, &team)?;
         host.archive_store()?.attempts(&team, &run).await
     };
+    let files = |host: Arc<Host>, peer, ListArchivedFiles(team, run, attempt)| async move {
+        ensure!(peer == Identity::Agent, "only agents may list an archived run's files");
+        host.archive_store()?.files_of(&team, &run, &attempt).await
+    };
     let restore = |host: Arc<Host>, peer, RestoreCopy(team, run, depth)| async move {
         may_read_archive(&peer, &team)?;
         upkeep::restore(&host, &team, &run, depth).await
     };
-    let router = Router::new(host.clone()).on_from(attempts).on_from(restore);
+    let router = Router::new(host.clone()).on_from(attempts).on_from(files).on_from(restore);
     Routes(host.store().offer(router.on_from(survey).on_from(delete)))
         .for_team(|host, team, _, Describe| async move { host.describe(&team, &sandbox::Ability::ALL).await })
         .for_team(|host, team, _, DescribeFor(needed)| async move { host.describe(&team, &needed).await })

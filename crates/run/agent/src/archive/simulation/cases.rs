@@ -473,3 +473,37 @@ async fn a_lost_copy_is_replaced_in_another_directory_if_any_machine_has_one() {
     folder::remove(&simulation.world.archive_folder(simulation.machine(0))).unwrap();
     assert_eq!(result_of(&simulation).await, "m0");
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_machine_prunes_a_file_that_the_bucket_has_lost_and_a_fetch_puts_it_back() {
+    let simulation = Simulation::new(1, true);
+    let (leader, world) = (simulation.machine(0), &simulation.world);
+    let archived = simulation.control(leader).await.unwrap();
+    folder::remove(&simulation.copy_on(leader, &archived).join("record")).unwrap();
+    simulation.tend_all().await;
+    assert!(world.run_folder(leader).exists());
+
+    simulation.fetch(true).await;
+    simulation.tend_all().await;
+    assert!(!world.run_folder(leader).exists());
+    assert_eq!(result_of(&simulation).await, "m0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_has_lost_one_file_for_good_keeps_two_copies_of_the_rest() {
+    for depth in [Depth::Names, Depth::Contents] {
+        let (simulation, archived) = pruned().await;
+        let ([first, second], world) = ([0, 1].map(|it| simulation.machine(it)), &simulation.world);
+        write(&simulation.copy_on(second, &archived).join("logs/m3.log"), "damaged");
+        simulation.set_down(&[first]);
+        for _ in 0..3 {
+            world.archive().replicate(depth, &|_| true, None).await.unwrap_err();
+        }
+        assert_eq!(world.machines.iter().filter(|it| world.archive_folder(it).exists()).count(), 3);
+
+        simulation.set_down(&[first, second]);
+        let (retrieval, folder) = simulation.peek().await;
+        assert_eq!(retrieval.missing, ["the archive has no good copy of logs/m3.log"]);
+        assert!(["result.json", "record/frames"].iter().all(|name| folder.path().join(name).exists()));
+    }
+}

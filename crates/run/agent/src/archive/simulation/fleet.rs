@@ -184,6 +184,16 @@ impl Fleet for Arc<World> {
         Ok(names.filter(|name| name.starts_with(ATTEMPT_PREFIX)).flat_map(|name| name.parse()).collect())
     }
 
+    async fn archived_files(
+        &self,
+        machine: &MachineName,
+        attempt: &RelativePath,
+    ) -> Result<Vec<RelativePath>> {
+        self.call(machine).await?;
+        let files = folder::list(&attempt.under(&self.archive_folder(machine)), &RelativePath::default())?;
+        Ok(files.into_iter().map(|file| file.path).collect())
+    }
+
     async fn restore(&self, machine: &MachineName, depth: Depth) -> Result<Condition> {
         self.call(machine).await?;
         self.keeper(&self.archive(), machine).restore(depth).await
