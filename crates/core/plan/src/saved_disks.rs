@@ -117,10 +117,5 @@ pub(crate) fn validate(plan: &Plan) -> Checked {
     }
     let has_name = store.start_from.as_ref().is_none_or(|folder| folder.file_name().is_some());
     require!(has_name, FIELD, "give a folder of saved disks, as in \"runs/old/disks/final\"");
-    require!(
-        !plan.tester.save_disks || plan.tester.keep_disks.as_u64() > 0,
-        "tester.save_disks",
-        "tester.keep_disks leaves no room for them; raise it"
-    );
     Ok(())
 }

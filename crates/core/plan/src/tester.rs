@@ -65,7 +65,7 @@ pub struct Tester {
     #[schemars(with = "String")]
     pub keep_disks: ByteSize,
     /// Whether every node's disk is saved at the end, in `disks/final`, for a later run's `store.start_from`.
-    // On, a later release can be tested on this one's data. Off because it keeps up to `keep_disks` for each node of
+    // On, a later release can be tested on this one's data. Off because it keeps up to 4 GiB for each node of
     // every run. Turn it on for a run whose data is wanted. See journal/commands-inside-nodes.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub save_disks: bool,

@@ -73,18 +73,40 @@ impl Beneath {
 
     /// The regular files under `directory`, in no order. What its owner removes or replaces meanwhile is left out.
     pub fn files(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
-        self.walk(directory, |_| {})
+        self.walk(directory, |_| {}, |_| {})
     }
 
     /// The directories under `directory` that hold no regular file and no directory.
     pub(crate) fn empty_directories(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
         let mut empty = Vec::new();
-        self.walk(directory, |path| empty.extend((path != directory).then(|| path.to_owned())))?;
+        self.walk(directory, |_| {}, |path| empty.extend((path != directory).then(|| path.to_owned())))?;
         Ok(empty)
     }
 
+    /// Everything under `directory`, with each directory before what it holds.
+    pub(crate) fn tree(&self, directory: &Path) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        self.walk(directory, |path| paths.push(path.to_owned()), |_| {})?;
+        Ok(paths)
+    }
+
+    /// Opens an entry of any type, for its metadata alone. Of a link, that is the link's own.
+    pub(crate) fn inspect(&self, path: &Path) -> io::Result<File> {
+        Ok(self.resolve(path, OFlags::PATH | OFlags::NOFOLLOW)?.into())
+    }
+
+    pub(crate) fn read_link(&self, path: &Path) -> io::Result<PathBuf> {
+        let target = rustix::fs::readlinkat(self.inspect(path)?, "", Vec::new())?;
+        Ok(OsStr::from_bytes(target.as_bytes()).into())
+    }
+
     /// Returns the regular files.
-    fn walk(&self, directory: &Path, mut visit_empty: impl FnMut(&Path)) -> io::Result<Vec<PathBuf>> {
+    fn walk(
+        &self,
+        directory: &Path,
+        mut visit: impl FnMut(&Path),
+        mut visit_empty: impl FnMut(&Path),
+    ) -> io::Result<Vec<PathBuf>> {
         let (mut files, mut directories) = (Vec::new(), vec![directory.to_owned()]);
         let mut previous: Option<(PathBuf, Beneath)> = None;
         while let Some(path) = directories.pop() {
@@ -99,9 +121,9 @@ impl Beneath {
             };
             let found_before = files.len() + directories.len();
             for entry in directory.entries()? {
-                match entry {
-                    Ok((name, FileType::Directory)) => directories.push(path.join(name)),
-                    Ok((name, FileType::RegularFile)) => files.push(path.join(name)),
+                match entry.map(|(name, kind)| (path.join(name), kind)).inspect(|(path, _)| visit(path)) {
+                    Ok((path, FileType::Directory)) => directories.push(path),
+                    Ok((path, FileType::RegularFile)) => files.push(path),
                     Err(error) if !has_changed(&error) => return Err(error),
                     _ => {}
                 }

@@ -31,6 +31,8 @@ pub enum Request {
     Status,
     /// Answered with a byte stream, a tar archive of at most about this size, and then a reply.
     Snapshot(u64),
+    /// The same for the whole disk of a dead store. The reply is an error if that is larger.
+    SaveDisk(u64),
     Health,
     TakeTrace,
     /// Whether the trigger with this id has fired. Comes with a pipe, which init closes when any trigger next fires.

@@ -130,7 +130,16 @@ impl Node {
 
     /// Writes a tar archive of the store's files, of at most about `limit` bytes.
     pub fn snapshot(&mut self, limit: u64, to: impl Write) -> Result<()> {
-        self.send(&Request::Snapshot(limit))?;
+        self.stream(&Request::Snapshot(limit), to)
+    }
+
+    /// Writes a tar archive of the whole disk, and fails if that exceeds `limit` bytes.
+    pub fn save_disk(&mut self, limit: u64, to: impl Write) -> Result<()> {
+        self.stream(&Request::SaveDisk(limit), to)
+    }
+
+    fn stream(&mut self, request: &Request, to: impl Write) -> Result<()> {
+        self.send(request)?;
         let written = self.channel.receive_stream(to).map_err(|error| self.give_up(error))?;
         self.receive::<()>()?;
         Ok(written?)

@@ -171,6 +171,12 @@ impl Sandbox {
         lock(&*self.node(node)?).snapshot(limit, to)
     }
 
+    /// Writes a tar archive of a stopped node's whole disk, for [`UNPACK_DISK`](crate::UNPACK_DISK). Fails if that exceeds
+    /// `limit` bytes.
+    pub fn save_disk(&self, node: NodeId, limit: u64, to: impl Write) -> Result<()> {
+        lock(&*self.node(node)?).save_disk(limit, to)
+    }
+
     /// Adds the problems of the nodes and of the private network to those that `monitor` reports. Call it
     /// about once a second: an outage is three heartbeats missed, and each call sends one.
     pub fn check_health(&self, monitor: &Monitor) {

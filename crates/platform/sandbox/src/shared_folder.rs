@@ -67,7 +67,7 @@ impl SharedFolder {
         fs::create_dir(&incoming)?;
         hand_over(&incoming)?;
         let give = |path: &Path| path.ancestors().take_while(|it| *it != incoming).try_for_each(hand_over);
-        unpack_plain_entries(BufReader::new(archive), &incoming, |_| Ok(()), give)
+        unpack_plain_entries(BufReader::new(archive), &incoming, give)
             .with_context(|| format!("cannot unpack {SHARED}"))?;
         self.remove(CURRENT)?;
         Ok(fs::rename(&incoming, self.path.join(CURRENT))?)

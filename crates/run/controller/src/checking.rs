@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use agent::archive::{Archived, RESULT_MACHINE, SUPERSEDED, UNFINISHED};
 use agent::{FileInfo, RelativePath};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use coordination::{MachineName, RoleKind, cancellation};
 use futures::future::{join_all, try_join_all};
@@ -130,8 +130,9 @@ impl Run {
             false => facts.earlier.clear(),
         }
         blocking(|| self.run_dir.save_facts(&facts))?;
-        // A local run needs no early headline, since its whole result is ready at once.
-        if self.run_spec.mode == Mode::Fleet && is_last {
+        // A local run needs no early headline, since its whole result is ready at once. Unsaved disks would change it.
+        let saves_disks = self.run_spec.plan.tester.save_disks && is_last;
+        if self.run_spec.mode == Mode::Fleet && is_last && !saves_disks {
             blocking(|| self.unfinished().save_result(&result, &analysis))?;
             self.reports().headline = Some(result.run_verdict.headline().to_owned());
         }
@@ -143,10 +144,12 @@ impl Run {
             }
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
         }
-        if self.run_spec.plan.tester.save_disks
-            && let Err(error) = self.save_final_disks().await
-        {
-            result.run_verdict.note(format!("The disks were not saved: {error:#}."));
+        if saves_disks && let Err(error) = self.save_final_disks().await {
+            facts.problems.push(format!("the disks were not saved for tester.save_disks: {error:#}"));
+            result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
+            blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
+            result = self.whole_result(result, &facts).await;
+            blocking(|| self.run_dir.save_facts(&facts))?;
         }
         // A fetch may take the result from this machine before it is archived. A full disk must not cost the result.
         if self.run_spec.mode == Mode::Fleet
@@ -343,10 +346,17 @@ impl Run {
         }
         for place in &layout.places {
             let agent = self.machines.agent(&place.machine.name)?;
-            let save = |&node| agent.save_final_disk(node, plan.tester.keep_disks.as_u64());
+            let save = |&node| agent.save_final_disk(node, plan::Tester::MAX_KEEP_DISKS.as_u64());
             try_join_all(place.nodes.iter().map(save)).await?;
         }
         self.gather_folders(&[results::SAVED_DISKS]).await;
+        let folder = self.run_dir.folder().join(results::FINAL_DISKS);
+        for node in plan.store.node_ids() {
+            ensure!(
+                folder.join(plan::disk_archive(node)).exists(),
+                "{node}'s was not fetched from its machine"
+            );
+        }
         blocking(|| crate::saved_keys::write(plan, self.run_dir.folder()))
     }
 

@@ -146,6 +146,23 @@ fn a_run_starts_from_saved_disks_and_finds_a_release_that_drops_their_data() {
 }
 
 #[test]
+fn a_saved_disk_is_whole_or_its_run_does_not_pass() {
+    let run = |changes: &str| Setup::new(&format!("workload.duration = '2s'\n{changes}")).finish();
+    let save = |first: &str| {
+        run(&format!(
+            "store.command = ['sh', '-c', '{first}; {STORE}']\ntester.save_disks = true\ntester.keep_disks = '1 MB'"
+        ))
+    };
+    let old = save("truncate -s 2M table; touch -d @1000.5 table; ln -s table current");
+    old.assert_pass();
+    let check = "test $(stat -L -c %s,%.1Y current) = 2097152,1000.5 || exit";
+    let start = format!("store.start_from = {:?}", old.folder().join("disks/final"));
+    run(&format!("{start}\nstore.command = ['sh', '-c', '{check}; {STORE}']")).assert_pass();
+
+    save("truncate -s 5G table").assert_because(Verdict::Invalid, &["disks were not saved", "4096 MiB"]);
+}
+
+#[test]
 fn a_plan_that_cannot_work_is_refused_with_what_to_change() {
     for (changes, remedy) in [
         ("store.actions.restore.run = ['true']", "declare the action backup"),

@@ -1,41 +1,38 @@
-//! Unpacks the tar archives that a team supplies: a saved disk, or a copy of the shared folder.
+//! Unpacks a copy of the shared folder, which is a tar archive that a team supplies.
 //!
 //! Only regular files and directories with plain relative paths are accepted, so no entry can lead a later one elsewhere.
 
-use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use nix::sys::stat::{Mode, umask};
+use anyhow::{Result, bail, ensure};
 use tar::EntryType;
 
-use super::root::writable;
+/// An entry's `name` with no `.` in it. Fails if it is absolute, or has `..`.
+pub fn plain_path(name: &Path) -> Result<PathBuf> {
+    let name: PathBuf = name.components().filter(|part| *part != Component::CurDir).collect();
+    ensure!(
+        name.components().all(|part| matches!(part, Component::Normal(_))),
+        "{name:?} is not a plain path"
+    );
+    Ok(name)
+}
 
-/// A saved disk's list of the files that did not fit.
-pub const OMITTED: &str = "OMITTED.txt";
-
-/// `admit` sees each entry's path under `root` before that is made, and `finish` afterwards.
+/// `finish` sees each entry's path under `root`, once that has been made.
 pub fn unpack_plain_entries(
     archive: impl Read,
     root: &Path,
-    admit: impl Fn(&Path) -> Result<()>,
     finish: impl Fn(&Path) -> Result<()>,
 ) -> Result<()> {
     for entry in tar::Archive::new(archive).entries()? {
         let mut entry = entry?;
-        let name: PathBuf = entry.path()?.components().filter(|part| *part != Component::CurDir).collect();
-        ensure!(
-            name.components().all(|part| matches!(part, Component::Normal(_))),
-            "{name:?} is not a plain path"
-        );
+        let name = plain_path(&entry.path()?)?;
         let path = root.join(&name);
         if name.as_os_str().is_empty() {
             continue;
         }
-        admit(&path)?;
         match entry.header().entry_type() {
             EntryType::Directory => fs::create_dir_all(&path)?,
             EntryType::Regular => {
@@ -60,39 +57,6 @@ pub fn append_directories(archive: &mut tar::Builder<impl Write>, paths: &[PathB
         header.set_size(0);
         archive.append_data(&mut header, path.strip_prefix("/").unwrap_or(path), io::empty())
     })
-}
-
-/// The built-in command [`UNPACK_DISK`](crate::UNPACK_DISK). Call it in a fork that has dropped its privileges. An image
-/// need not have `tar` or `zstd`.
-pub fn unpack_disk_and_exit(archives: &[String]) -> Result<Infallible> {
-    // This closes the error pipe too, which tells init that the command has begun.
-    super::launch::close_descriptors_but(None)?;
-    // A saved disk lacks the modes of its directories, and some stores refuse one that others can read.
-    umask(Mode::S_IRWXG | Mode::S_IRWXO);
-    let outcome = archives
-        .iter()
-        .try_for_each(|path| unpack_disk(path).with_context(|| format!("cannot unpack {path}")));
-    if let Err(error) = &outcome {
-        // Init's second thread may have held the lock of `stderr` at the fork.
-        let _ = nix::unistd::write(io::stderr(), format!("{error:#}\n").as_bytes());
-    }
-    // SAFETY: it only ends the process, before any destructor can undo what the parent owns.
-    unsafe { libc::_exit(outcome.is_err().into()) }
-}
-
-fn unpack_disk(path: &str) -> Result<()> {
-    let admit = |path: &Path| {
-        ensure!(
-            path != Path::new("/").join(OMITTED),
-            "it lacks some files; save it with a larger tester.keep_disks"
-        );
-        ensure!(
-            writable().any(|directory| path.starts_with(directory)),
-            "{path:?} is not on the node's disk"
-        );
-        Ok(())
-    };
-    unpack_plain_entries(zstd::Decoder::new(File::open(path)?)?, Path::new("/"), admit, |_| Ok(()))
 }
 
 #[cfg(test)]
@@ -133,7 +97,7 @@ mod tests {
                 assert!(path.starts_with(&root) && !path.is_symlink() && (path.is_file() || path.is_dir()));
                 Ok(())
             };
-            drop(unpack_plain_entries(archive.as_slice(), &root, |_| Ok(()), is_plain));
+            drop(unpack_plain_entries(archive.as_slice(), &root, is_plain));
             assert!(root.ancestors().skip(1).take(4).all(|above| fs::read_dir(above).unwrap().count() == 1));
         }
     }

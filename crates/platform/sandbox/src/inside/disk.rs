@@ -19,7 +19,7 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::mount::umount;
 use serde::de::DeserializeOwned;
 
-use super::archive::{OMITTED, append_directories};
+use super::archive::append_directories;
 use super::ext4::{self, Ext4};
 use super::fuse::{Daemon, Fuse};
 use super::launch::hand_over;
@@ -27,7 +27,7 @@ use super::pause::Freezer;
 use super::root::{self, DISK, Root, WRITABLE, writable};
 use super::shutdown_marker::{self, Incarnation, exclusively};
 use super::space::SpaceWatch;
-use super::{boot, image, log};
+use super::{boot, image, log, saved_disk};
 use crate::daemon::protocol::Command;
 use crate::health::Report;
 use crate::{Beneath, CONFIG, DATA, Disk, DiskFault, DiskOperation, Evidence, NodeSpec, wait};
@@ -207,6 +207,26 @@ impl NodeDisk {
         let mut files = files()?;
         files.retain(|file| !self.rendered.contains_key(file) && !image::is_unchanged(file));
         Ok(files)
+    }
+
+    /// Archives all that a later node needs to go on from this disk, or fails. The store must be dead.
+    ///
+    /// That node has its own plan's configuration and its own image's files, so this one's are left out.
+    pub fn save_whole(&self, limit: u64, to: impl Write) -> Result<()> {
+        let (root, mut paths) = (Beneath::open("/")?, Vec::new());
+        for directory in writable() {
+            paths.push(directory.to_owned());
+            paths.extend(root.tree(directory)?);
+        }
+        let is_configuration = |path: &Path, text: &String| {
+            let read = |file: File| io::read_to_string(file.take(text.len() as u64 + 1));
+            !path.starts_with(DATA) || root.read(path).and_then(read).is_ok_and(|found| found == *text)
+        };
+        paths.retain(|path| match self.rendered.get(path) {
+            Some(text) => !is_configuration(path, text),
+            None => !image::is_unchanged(path) && !image::has_same_link(path),
+        });
+        saved_disk::pack(&root, &paths, limit, to)
     }
 
     /// A directory has no problems of its own, apart from those of the host's file system.
@@ -436,7 +456,9 @@ pub fn open_files() -> Result<impl Iterator<Item = File>> {
     Ok(files()?.into_iter().filter_map(move |path| root.read(path).ok()))
 }
 
-const TAR_BLOCK: u64 = 512;
+pub const TAR_BLOCK: u64 = 512;
+/// In the archive of a failed node's disk, the list of the files that did not fit.
+pub const OMITTED: &str = "OMITTED.txt";
 
 /// Archives as many of `files` as fit in `limit` bytes, the most recently written first. The store must not be
 /// running, or the archive would be of no one instant.

@@ -184,6 +184,12 @@ pub fn is_unchanged(file: &Path) -> bool {
     compare().unwrap_or(false)
 }
 
+/// As [`is_unchanged`], for a symbolic link.
+pub fn has_same_link(path: &Path) -> bool {
+    let target = |root| Beneath::open(root)?.read_link(path);
+    target(PRISTINE).is_ok_and(|original| target("/").is_ok_and(|found| found == original))
+}
+
 fn original(inside: &Path) -> PathBuf {
     Path::new(PRISTINE).join(inside.strip_prefix("/").unwrap_or(inside))
 }

@@ -179,6 +179,13 @@ impl Init {
                         })?;
                         reply(&mut channel, outcome)?
                     }
+                    Some(Request::SaveDisk(limit)) => {
+                        let outcome = channel.send_stream(|to| {
+                            ensure!(!self.store.is_alive(), "the store is running");
+                            self.disk.save_whole(limit, to)
+                        })?;
+                        reply(&mut channel, outcome)?
+                    }
                 }
                 // A start is an event too.
                 self.triggers.take_hits().into_iter().for_each(|hit| self.react(hit));

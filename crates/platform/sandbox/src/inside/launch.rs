@@ -103,7 +103,7 @@ pub fn exec(program: &Program, error_pipe: Option<RawFd>) -> Result<Infallible> 
     let (name, arguments) = program.command.split_first().context("the command is empty")?;
     SigSet::empty().thread_set_mask()?;
     if name == UNPACK_DISK {
-        return super::archive::unpack_disk_and_exit(arguments);
+        return super::saved_disk::unpack_and_exit(arguments);
     }
     let (_, max_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, max_files, max_files)?;

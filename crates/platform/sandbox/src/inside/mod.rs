@@ -34,6 +34,7 @@ mod orphans;
 mod pause;
 mod processes;
 mod root;
+mod saved_disk;
 pub(crate) mod seccomp;
 mod shared_state;
 #[cfg(target_arch = "x86_64")]

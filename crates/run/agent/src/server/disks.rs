@@ -125,17 +125,28 @@ async fn discard(config: &Config, team: &Team, run: &RunId) -> Result<()> {
 /// The fastest level, because the node waits for the copy.
 const ZSTD_LEVEL: i32 = 1;
 
+/// What a saved disk holds, if the node's files exceed the limit.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Extent {
+    NewestFiles,
+    WholeOrNothing,
+}
+
 /// Does nothing if the node has a copy already: its first failure is the one that explains the rest.
-pub(crate) fn save(sandbox: &Sandbox, node: NodeId, limit: u64, folder: &Path) -> Result<()> {
+pub(crate) fn save(sandbox: &Sandbox, node: NodeId, extent: Extent, limit: u64, folder: &Path) -> Result<()> {
     let path = folder.join(plan::disk_archive(node));
-    if limit == 0 || path.exists() {
+    if limit == 0 && extent == Extent::NewestFiles || path.exists() {
         return Ok(());
     }
     fs::create_dir_all(folder)?;
     let draft = folder.join(format!(".{node}.{:08x}", rand::random::<u32>()));
     let write = || {
         let mut encoder = zstd::Encoder::new(File::create_new(&draft)?, ZSTD_LEVEL)?;
-        sandbox.snapshot(node, limit.min(Tester::MAX_KEEP_DISKS.as_u64()), &mut encoder)?;
+        let limit = limit.min(Tester::MAX_KEEP_DISKS.as_u64());
+        match extent {
+            Extent::NewestFiles => sandbox.snapshot(node, limit, &mut encoder)?,
+            Extent::WholeOrNothing => sandbox.save_disk(node, limit, &mut encoder)?,
+        }
         encoder.finish()?;
         Ok(fs::rename(&draft, &path)?)
     };

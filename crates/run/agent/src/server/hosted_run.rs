@@ -34,6 +34,7 @@ use super::{Config, blocking, folder, reserve};
 use crate::archive::origin;
 use crate::log_span::LogIndexer;
 use crate::request::{IMAGES, *};
+use crate::server::disks::Extent;
 use crate::{Bundle, Layout, SEGMENT};
 
 /// The limit on roles started here, dead ones included. A run that reaches it is crash-looping.
@@ -450,11 +451,11 @@ impl HostedRun {
     }
 
     pub async fn save_disk(&self, SaveDisk(node, limit): SaveDisk) -> anyhow::Result<()> {
-        self.save_disk_in(results::SAVED_DISKS, node, limit).await
+        self.save_disk_in(results::SAVED_DISKS, node, Extent::NewestFiles, limit).await
     }
 
     pub async fn save_final_disk(&self, SaveFinalDisk(node, limit): SaveFinalDisk) -> anyhow::Result<()> {
-        self.save_disk_in(results::FINAL_DISKS, node, limit).await?;
+        self.save_disk_in(results::FINAL_DISKS, node, Extent::WholeOrNothing, limit).await?;
         // The controller adds the list of keys.
         let run = self.folder.clone();
         self.at_sandbox(move |_| folder::open_to_role(&run, run.join(results::FINAL_DISKS))).await
@@ -470,10 +471,17 @@ impl HostedRun {
             .await
     }
 
-    async fn save_disk_in(&self, within: &str, node: NodeId, limit: u64) -> anyhow::Result<()> {
+    async fn save_disk_in(
+        &self,
+        within: &str,
+        node: NodeId,
+        extent: Extent,
+        limit: u64,
+    ) -> anyhow::Result<()> {
         let most = reserve::max_saved_disk_bytes(&self.config, &self.claim.value.team).await?;
         let (folder, limit) = (self.folder.join(within), limit.min(most.unwrap_or(limit)));
-        self.at_sandbox(move |sandbox| crate::server::disks::save(sandbox, node, limit, &folder)).await
+        self.at_sandbox(move |sandbox| crate::server::disks::save(sandbox, node, extent, limit, &folder))
+            .await
     }
 
     pub async fn act(&self, Act(nodes, action): Act) -> anyhow::Result<Vec<Evidence>> {

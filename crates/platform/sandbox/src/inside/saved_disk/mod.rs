@@ -1,0 +1,212 @@
+//! A node's whole disk as a tar archive, from which a later run starts.
+//!
+//! A store may depend on any of its links, modes and times, so an archive has them all or is not written. Sockets are left
+//! out: one is of no use without its process. An archive is unpacked inside the node and with the store's privileges, so a
+//! link in it leads nowhere that the store could not write itself.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::sys::stat::{Mode, umask};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
+use tar::{Entry, EntryType, Header};
+
+use super::archive::plain_path;
+use super::disk::{OMITTED, TAR_BLOCK};
+use super::root::writable;
+use crate::Beneath;
+
+/// The pax record of a file that has holes. Other readers of tar ignore a comment.
+const SPARSE: (&str, &str) = ("comment", "sparse");
+/// The unit in which a sparse file's zeros become holes again.
+const HOLE_BYTES: u64 = 64 << 10;
+
+/// Archives the `paths` under `root`, which have each directory before what it holds. Fails if they exceed `limit` bytes.
+pub fn pack(root: &Beneath, paths: &[PathBuf], limit: u64, to: impl Write) -> Result<()> {
+    let (mut archive, mut room) = (tar::Builder::new(to), limit);
+    let mut first_names = HashMap::new();
+    for path in paths {
+        let (name, metadata) = (path.strip_prefix("/")?, root.inspect(path)?.metadata()?);
+        let first_name = *first_names.entry((metadata.dev(), metadata.ino())).or_insert(name);
+        let size = if metadata.is_file() && first_name == name { metadata.len() } else { 0 };
+        room = room.checked_sub(size + name.as_os_str().len() as u64 + 3 * TAR_BLOCK).with_context(|| {
+            format!("the node's files exceed the {} MiB that can be saved; write less data", limit >> 20)
+        })?;
+        if metadata.file_type().is_socket() {
+            continue;
+        }
+        let modified = format!("{}.{:09}", metadata.mtime(), metadata.mtime_nsec());
+        let sparse = (metadata.blocks() * 512 < size).then_some(SPARSE);
+        let records = [("mtime", modified.as_str())].into_iter().chain(sparse);
+        archive.append_pax_extensions(records.map(|(key, value)| (key, value.as_bytes())))?;
+
+        let mut header = Header::new_gnu();
+        header.set_metadata(&metadata);
+        header.set_size(size);
+        if first_name != name {
+            header.set_entry_type(EntryType::Link);
+            archive.append_link(&mut header, name, first_name)?;
+        } else if metadata.is_symlink() {
+            append_symlink(&mut archive, header, name, &root.read_link(path)?)?;
+        } else if metadata.is_file() {
+            archive.append_data(&mut header, name, root.read(path)?)?;
+        } else {
+            archive.append_data(&mut header, name, io::empty())?;
+        }
+    }
+    Ok(archive.into_inner()?.flush()?)
+}
+
+/// The library would tidy a short `target`, and a store may keep any text in one, as a lock does its owner's name.
+fn append_symlink(
+    archive: &mut tar::Builder<impl Write>,
+    mut header: Header,
+    name: &Path,
+    target: &Path,
+) -> io::Result<()> {
+    match header.set_link_name_literal(target.as_os_str().as_encoded_bytes()) {
+        Ok(()) => archive.append_data(&mut header, name, io::empty()),
+        Err(_) => archive.append_link(&mut header, name, target),
+    }
+}
+
+/// The built-in command [`UNPACK_DISK`](crate::UNPACK_DISK). Call it in a fork that has dropped its privileges. An image
+/// need not have `tar` or `zstd`.
+pub fn unpack_and_exit(archives: &[String]) -> Result<Infallible> {
+    // This closes the error pipe too, which tells init that the command has begun.
+    super::launch::close_descriptors_but(None)?;
+    // An archive need not list its directories, and some stores refuse one that others can read.
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
+    let is_on_disk = |path: &Path| writable().any(|directory| path.starts_with(directory));
+    let unpack = |path| unpack(zstd::Decoder::new(File::open(path)?)?, Path::new("/"), is_on_disk);
+    let outcome =
+        archives.iter().try_for_each(|path| unpack(path).with_context(|| format!("cannot unpack {path}")));
+    if let Err(error) = &outcome {
+        // Init's second thread may have held the lock of `stderr` at the fork.
+        let _ = nix::unistd::write(io::stderr(), format!("{error:#}\n").as_bytes());
+    }
+    // SAFETY: it only ends the process, before any destructor can undo what the parent owns.
+    unsafe { libc::_exit(outcome.is_err().into()) }
+}
+
+fn unpack(archive: impl Read, root: &Path, is_on_disk: impl Fn(&Path) -> bool) -> Result<()> {
+    let (mut directories, mut previous) = (Vec::new(), None);
+    for entry in tar::Archive::new(archive).entries()? {
+        let mut entry = entry?;
+        let name = plain_path(&entry.path()?)?;
+        ensure!(
+            name != Path::new(OMITTED),
+            "the archive lacks some files; save it again with tester.save_disks"
+        );
+        let (path, is_directory) = (root.join(&name), entry.header().entry_type().is_dir());
+        if !is_on_disk(&path) {
+            // Such as the directory above a volume.
+            ensure!(is_directory, "{path:?} is not on the node's disk");
+            continue;
+        }
+        let attributes = Attributes::of(&mut entry, previous)?;
+        previous = attributes.modified;
+        create(&mut entry, root, &path, attributes.is_sparse)
+            .with_context(|| format!("cannot make {name:?}"))?;
+        match is_directory {
+            true => directories.push((path, attributes)),
+            false => attributes.apply_to(&path)?,
+        }
+    }
+    // Each new entry changes its directory's time, and a directory's mode may forbid new entries.
+    directories.iter().rev().try_for_each(|(path, attributes)| attributes.apply_to(path))
+}
+
+fn create(entry: &mut Entry<impl Read>, root: &Path, path: &Path, is_sparse: bool) -> Result<()> {
+    let kind = entry.header().entry_type();
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    // The plan or the image may have put something here.
+    match path.symlink_metadata() {
+        Ok(_) if kind.is_dir() && path.is_dir() => return Ok(()),
+        Ok(existing) if existing.is_dir() => fs::remove_dir_all(path)?,
+        Ok(_) => fs::remove_file(path)?,
+        Err(_) => {}
+    }
+    let target = || entry.link_name()?.context("the link has no target");
+    match kind {
+        EntryType::Directory => fs::create_dir(path)?,
+        EntryType::Symlink => symlink(target()?, path)?,
+        EntryType::Link => fs::hard_link(root.join(plain_path(&target()?)?), path)?,
+        EntryType::Fifo => nix::unistd::mkfifo(path, Mode::S_IRWXU)?,
+        EntryType::Regular => write_file(entry, path, is_sparse)?,
+        _ => bail!("an entry of the type {kind:?} can't be on a node's disk"),
+    }
+    Ok(())
+}
+
+/// The zeros of a file that is not sparse are space that the store has allocated ahead.
+fn write_file(entry: &mut Entry<impl Read>, path: &Path, is_sparse: bool) -> Result<()> {
+    static ZEROS: [u8; HOLE_BYTES as usize] = [0; _];
+    let (file, mut length, mut chunk) = (File::create_new(path)?, 0, Vec::new());
+    while entry.by_ref().take(HOLE_BYTES).read_to_end(&mut chunk)? > 0 {
+        if !is_sparse || !ZEROS.starts_with(&chunk) {
+            file.write_all_at(&chunk, length)?;
+        }
+        length += chunk.len() as u64;
+        chunk.clear();
+    }
+    ensure!(length == entry.size(), "the archive is cut short");
+    Ok(file.set_len(length)?)
+}
+
+struct Attributes {
+    mode: u32,
+    modified: Option<Timespec>,
+    is_sparse: bool,
+}
+
+impl Attributes {
+    /// `previous` is the time of the entry before.
+    fn of(entry: &mut Entry<impl Read>, previous: Option<Timespec>) -> Result<Attributes> {
+        let (mode, seconds) = (entry.header().mode()? & 0o7777, entry.header().mtime().unwrap_or(0));
+        let mut modified = (seconds != 0).then(|| within_second(seconds.cast_signed(), previous));
+        let mut is_sparse = false;
+        for record in entry.pax_extensions()?.into_iter().flatten().flatten() {
+            match (record.key().unwrap_or_default(), record.value().unwrap_or_default()) {
+                ("mtime", text) => modified = Some(parse_time(text).context("an entry's time is malformed")?),
+                record => is_sparse |= record == SPARSE,
+            }
+        }
+        Ok(Attributes { mode, modified, is_sparse })
+    }
+
+    fn apply_to(&self, path: &Path) -> Result<()> {
+        if !path.is_symlink() {
+            fs::set_permissions(path, Permissions::from_mode(self.mode))?;
+        }
+        if let Some(time) = self.modified {
+            let times = Timestamps { last_access: time, last_modification: time };
+            utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?;
+        }
+        Ok(())
+    }
+}
+
+/// A time for an entry that has only whole seconds. [Such archives](super::disk::write) have their newest file first, so
+/// each file is dated just before the `previous` one of the same second.
+fn within_second(tv_sec: i64, previous: Option<Timespec>) -> Timespec {
+    let later = previous.filter(|time| time.tv_sec == tv_sec).map_or(1_000_000_000, |time| time.tv_nsec);
+    // Java and others compare whole milliseconds.
+    let step = if later > 1_000_000 { 1_000_000 } else { 1 };
+    Timespec { tv_sec, tv_nsec: (later - step).max(0) }
+}
+
+/// Seconds, with an optional fraction.
+fn parse_time(text: &str) -> Option<Timespec> {
+    let (seconds, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let nanos: u32 = format!("{fraction:0<9.9}").parse().ok()?;
+    Some(Timespec { tv_sec: seconds.parse().ok()?, tv_nsec: nanos.into() })
+}
