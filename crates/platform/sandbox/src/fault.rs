@@ -13,6 +13,8 @@ use crate::{Exit, Trigger};
 
 /// The evidence of a bit flip, a truncation or a lost write that found no file to damage, as after a wipe.
 pub const NOTHING_TO_DAMAGE: &str = "the store has written nothing to damage";
+/// In the evidence of read errors. Their injection empties the kernel's cache, for which no sync may be held.
+pub const ENDED_A_STALL: &str = "and the injection ended a stalled sync";
 
 /// Part of the evidence of a kill that found the store dead.
 pub const NOTHING_TO_KILL: &str = "there was nothing to kill";

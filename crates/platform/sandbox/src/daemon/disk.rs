@@ -14,7 +14,7 @@ use super::fail;
 use super::faults::{Errors, Faults};
 use super::handles::{Handle, Handles};
 use super::operation::{Namer, Operation};
-use super::protocol::Alert;
+use super::protocol::{Alert, SlowedSyncs};
 use crate::channel::Channel;
 use crate::events::Watch;
 use crate::filesystem::{self, BLOCK, Error, FileSystem, Ino, Seq};
@@ -36,7 +36,7 @@ pub struct Disk {
     sync_latency: [Duration; 2],
     held: Vec<HeldSync>,
     has_power: bool,
-    expedites: bool,
+    expedites: Option<SlowedSyncs>,
     /// When init was last told of an error of the present fault.
     error_alerted: Option<Instant>,
     init: Channel,
@@ -66,7 +66,7 @@ impl Disk {
             sync_latency,
             held,
             has_power: true,
-            expedites: false,
+            expedites: None,
             error_alerted: None,
             init,
         }
@@ -92,7 +92,7 @@ impl Disk {
         offset: u64,
         length: u64,
     ) -> nix::Result<Vec<u8>> {
-        if !self.expedites && self.faults.fails_read(operation, ino, offset..offset + length) {
+        if self.expedites.is_none() && self.faults.fails_read(operation, ino, offset..offset + length) {
             return Err(self.injected_error(operation));
         }
         answer(self.fs.read(ino, offset, length))
@@ -100,7 +100,7 @@ impl Disk {
 
     pub fn write(&mut self, operation: &Operation, ino: Ino, offset: u64, data: &[u8]) -> nix::Result<usize> {
         self.begin(operation)?;
-        if !self.expedites && self.faults.fails(DiskOperation::Write, operation) {
+        if self.expedites.is_none() && self.faults.fails(DiskOperation::Write, operation) {
             return Err(self.injected_error(operation));
         }
         let written = self.within_quota(operation, |fs| fs.write(ino, offset, data))?;
@@ -141,21 +141,19 @@ impl Disk {
             reply(Err(errno));
             return None;
         }
-        let waits = !self.expedites && matches!(operation, Operation::Store(_));
+        let waits = self.expedites.is_none() && matches!(operation, Operation::Store(_));
         let [least, most] = self.sync_latency;
         let usual =
             (waits && !self.fs.is_clean(ino)).then(|| rand::rng().random_range(least..=most.max(least)));
-        let extra = self.faults.extra_latency.filter(|_| waits);
-        if extra.is_some() {
-            self.faults.record(DiskFaultKind::Slow, &operation);
-        }
+        let extra = self.faults.slow_down(&operation);
         let latency = usual.unwrap_or_default().saturating_add(extra.unwrap_or_default()).min(FOREVER);
         let (until, due, is_slowed) = (self.fs.last_seq(), Instant::now() + latency, extra.is_some());
         let sync = HeldSync { operation, ino, handle, until, due, is_slowed, reply: Box::new(reply) };
         if latency.is_zero() {
             self.finish(sync)
         } else {
-            self.held.push(sync)
+            self.held.push(sync);
+            self.release_expedited();
         }
         (!latency.is_zero()).then_some(due)
     }
@@ -166,14 +164,19 @@ impl Disk {
         self.held.iter().map(|sync| sync.due).min()
     }
 
+    /// A disk that is stuck in a sync writes nothing else either.
     pub fn write_back(&mut self, now: Instant) {
-        if self.has_power {
+        if self.has_power && !self.holds_slowed_sync() {
             self.fs.write_back(now).unwrap_or_else(|error| fail(error));
         }
     }
 
     pub fn sync_all(&mut self) -> io::Result<()> {
         if self.has_power { self.fs.sync_all(self.fs.last_seq()) } else { Ok(()) }
+    }
+
+    pub fn holds_slowed_sync(&self) -> bool {
+        self.held.iter().any(|sync| sync.is_slowed)
     }
 
     pub fn has_power(&self) -> bool {
@@ -183,7 +186,7 @@ impl Disk {
     pub fn cut_power(&mut self) {
         self.alert(&Alert::Kill, &[]);
         self.has_power = false;
-        self.expedite(true);
+        self.expedite(Some(SlowedSyncs::Abandon));
     }
 
     pub fn restore_power(&mut self, seed: u64) -> io::Result<String> {
@@ -191,16 +194,22 @@ impl Disk {
         self.fs.lose_power(seed)
     }
 
-    pub fn expedite(&mut self, on: bool) {
-        self.expedites = on;
-        self.finish_syncs(|_| on);
+    pub fn expedite(&mut self, slowed: Option<SlowedSyncs>) {
+        self.expedites = slowed;
+        self.release_expedited();
+    }
+
+    fn release_expedited(&mut self) {
+        if let Some(slowed) = self.expedites {
+            self.finish_syncs(|sync| !sync.is_slowed || slowed != SlowedSyncs::Keep);
+        }
     }
 
     pub fn inject(&mut self, fault: DiskFault) -> io::Result<()> {
         self.heal(fault.kind());
         self.faults.reset_evidence(fault.kind());
         match fault {
-            DiskFault::Slow { latency } => self.faults.extra_latency = Some(latency),
+            DiskFault::Slow { latency } => self.faults.extra_latency = Some(latency.min(FOREVER)),
             DiskFault::Error { operation, count, any_of } => {
                 self.error_alerted = None;
                 self.faults.errors =
@@ -289,7 +298,7 @@ impl Disk {
     /// Returns whether a trigger has killed the store.
     fn observe(&mut self, when: When, operation: &Operation) -> bool {
         let Operation::Store(event) = operation else { return false };
-        if self.expedites || !self.has_power {
+        if self.expedites.is_some() || !self.has_power {
             return false;
         }
         let hits = self.watch.observe(when, &event.kind, &event.text);
@@ -298,7 +307,7 @@ impl Disk {
         self.has_power = !reactions.iter().any(|reaction| matches!(reaction, Reaction::PowerLoss { .. }));
         let is_killed = !self.has_power || reactions.contains(&Reaction::Kill);
         if is_killed {
-            self.expedite(true);
+            self.expedite(Some(SlowedSyncs::Abandon));
         }
         is_killed
     }
@@ -314,13 +323,16 @@ impl Disk {
     fn finish(&mut self, HeldSync { operation, ino, handle, until, is_slowed, reply, .. }: HeldSync) {
         if is_slowed {
             self.faults.record_release();
+            if self.expedites == Some(SlowedSyncs::Abandon) {
+                return reply(Err(Errno::EIO));
+            }
         }
         reply(self.check_power(&operation).and_then(|()| self.save(&operation, ino, handle, until)));
     }
 
     fn save(&mut self, operation: &Operation, ino: Ino, handle: Handle, until: Seq) -> nix::Result<()> {
         let missed_a_failure = self.handles.take_failure(ino, handle);
-        let fails = !self.expedites && self.faults.fails(DiskOperation::Sync, operation);
+        let fails = self.expedites.is_none() && self.faults.fails(DiskOperation::Sync, operation);
         let saved = match operation {
             Operation::Store(_) if fails => {
                 if self.fs.fail_sync(ino, until) {

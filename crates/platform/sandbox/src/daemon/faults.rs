@@ -84,6 +84,13 @@ impl Faults {
         fails
     }
 
+    /// How much longer this sync takes, if the disk is slow.
+    pub fn slow_down(&mut self, operation: &Operation) -> Option<Duration> {
+        let extra = self.extra_latency.filter(|_| matches!(operation, Operation::Store(_)))?;
+        self.record(DiskFaultKind::Slow, operation);
+        Some(extra)
+    }
+
     pub fn record(&mut self, kind: DiskFaultKind, operation: &Operation) {
         if let Operation::Store(event) = operation {
             let first = || Met { requests: 0, first: event.text.clone(), at: Instant::now(), held: None };

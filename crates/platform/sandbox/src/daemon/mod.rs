@@ -27,6 +27,7 @@ use nix::unistd::setsid;
 
 use self::alarm::Alarm;
 use self::disk::Disk;
+use self::operation::Operation;
 pub use self::operation::PROBE;
 use self::protocol::{Alert, Command, Setup};
 use self::refusal::Refusals;
@@ -103,7 +104,10 @@ fn obey(
         Command::TakeIoError => return init.send(&disk.faults.last_io_error.take().map(|at| at.elapsed())),
         Command::EvictFailedSyncs => disk.fs.evict_failed_syncs()?,
         Command::SyncAll => disk.sync_all()?,
-        Command::Expedite(on) => disk.expedite(on),
+        Command::MeetSlowDisk => return init.send(&disk.faults.slow_down(&Operation::sync_all())),
+        Command::HoldsSlowedSync => return init.send(&disk.holds_slowed_sync()),
+        Command::IsSlow => return init.send(&disk.faults.extra_latency.is_some()),
+        Command::Expedite(slowed) => disk.expedite(slowed),
         Command::Arm(id, trigger) => disk.watch.arm(id, trigger),
         Command::Disarm(id) => disk.watch.disarm(id),
         Command::TakeTrace => return init.send(&disk.watch.take_trace()),

@@ -24,6 +24,13 @@ pub enum Operation {
     Probe,
 }
 
+impl Operation {
+    /// The store's `sync` or `syncfs`, which comes through init.
+    pub fn sync_all() -> Operation {
+        Operation::Store(Arc::new(Event { kind: "sync".into(), text: "sync".into() }))
+    }
+}
+
 pub struct Event {
     pub kind: String,
     /// The event's text, with nothing masked.

@@ -36,9 +36,15 @@ pub enum Command {
     EvictFailedSyncs,
     /// Makes everything durable.
     SyncAll,
-    /// A thread that waits for the disk can't be killed or frozen. So while this is set no request is held,
-    /// fires a trigger or gets an injected error.
-    Expedite(bool),
+    /// Answered with how long a slow disk delays the store's `sync` or `syncfs`, if the disk is slow.
+    MeetSlowDisk,
+    /// Answered with a `bool`.
+    IsSlow,
+    /// Answered with a `bool`.
+    HoldsSlowedSync,
+    /// A thread that waits for the disk can't be killed or frozen. So while this is set no request fires a trigger or
+    /// gets an injected error, and none but a slowed sync is held.
+    Expedite(Option<SlowedSyncs>),
     Arm(u64, Trigger),
     Disarm(Option<u64>),
     /// Answered with a list of [`Traced`](crate::Traced) events.
@@ -59,6 +65,16 @@ pub enum Command {
     Problems,
     /// Answered with the daemon's CPU time.
     Cpu,
+}
+
+/// What becomes of the syncs that a slow disk holds, while requests are [expedited](Command::Expedite).
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum SlowedSyncs {
+    Keep,
+    /// They end and save nothing. Only for a store that has been killed, and so sees no result.
+    Abandon,
+    /// They succeed early, for work that needs the inodes which they have locked.
+    Finish,
 }
 
 /// A message from the daemon, which serves nothing until init has answered.

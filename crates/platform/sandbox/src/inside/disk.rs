@@ -28,9 +28,9 @@ use super::root::{self, DISK, Root, WRITABLE, writable};
 use super::shutdown_marker::{self, Incarnation, exclusively};
 use super::space::SpaceWatch;
 use super::{boot, image, log, saved_disk};
-use crate::daemon::protocol::Command;
+use crate::daemon::protocol::{Command, SlowedSyncs};
 use crate::health::Report;
-use crate::{Beneath, CONFIG, DATA, Disk, DiskFault, DiskOperation, Evidence, NodeSpec, wait};
+use crate::{Beneath, CONFIG, DATA, Disk, DiskFault, DiskOperation, ENDED_A_STALL, Evidence, NodeSpec, wait};
 
 /// The file name of a disk image in a persistent folder.
 const IMAGE: &str = "image";
@@ -181,11 +181,14 @@ impl NodeDisk {
     pub fn inject(&self, fault: DiskFault) -> Result<Evidence> {
         let fuse = self.fuse().context("only a FUSE disk can misbehave")?;
         let fails_reads = matches!(fault, DiskFault::Error { operation: DiskOperation::Read, .. });
-        let evidence = fuse.inject(fault)?;
+        let mut evidence = fuse.inject(fault)?;
         if fails_reads {
+            if fuse.daemon.ask(Command::HoldsSlowedSync)? {
+                evidence.detail += &format!(", {ENDED_A_STALL}");
+            }
             // Otherwise the kernel would serve the store's reads from its cache.
             let forget = |file: File| posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);
-            fuse.daemon.expedited(|| Ok(open_files()?.try_for_each(forget)?))?;
+            fuse.daemon.expedited(SlowedSyncs::Finish, || Ok(open_files()?.try_for_each(forget)?))?;
         }
         Ok(evidence)
     }
@@ -380,7 +383,8 @@ impl Drop for HostDirectory {
 pub fn sync_all(daemon: &Daemon) -> Result<()> {
     // Pages that were written through a mapping are still in the kernel. Any error is one that the store has
     // been given.
-    daemon.expedited(|| open_files().map(|files| files.for_each(|file| drop(file.sync_data()))))?;
+    let sync_files = || open_files().map(|files| files.for_each(|file| drop(file.sync_data())));
+    daemon.expedited(SlowedSyncs::Finish, sync_files)?;
     daemon.ask(Command::SyncAll)
 }
 

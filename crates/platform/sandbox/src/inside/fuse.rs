@@ -25,7 +25,7 @@ use super::pause::Freezer;
 use super::root::{DISK, writable};
 use crate::channel::Channel;
 use crate::daemon::PROBE;
-use crate::daemon::protocol::{Command, Setup};
+use crate::daemon::protocol::{Command, Setup, SlowedSyncs};
 use crate::filesystem::BLOCK;
 use crate::health::{ImageHealth, Report};
 use crate::{Beneath, DiskFault, DiskFaultKind, DiskOperation, Evidence, FuseSpec, wait};
@@ -59,11 +59,11 @@ impl Daemon {
         self.exchange(&command, &[])
     }
 
-    /// Does `work` while no request to the disk is held. It is done even if the daemon has ended.
-    pub fn expedited<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let (began, outcome) = (self.ask::<()>(Command::Expedite(true)), work());
+    /// Does `work` while requests are [expedited](Command::Expedite). It is done even if the daemon has ended.
+    pub fn expedited<T>(&self, slowed: SlowedSyncs, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let (began, outcome) = (self.ask::<()>(Command::Expedite(Some(slowed))), work());
         began?;
-        self.ask::<()>(Command::Expedite(false)).and(outcome)
+        self.ask::<()>(Command::Expedite(None)).and(outcome)
     }
 
     pub fn cpu(&self) -> Result<Duration> {
@@ -146,7 +146,8 @@ impl Fuse {
     pub fn flush(&mut self) -> Result<()> {
         self.synced = rand::random();
         own_file(CANARY)?.write_all_at(&self.synced.to_ne_bytes(), 0)?;
-        self.daemon.expedited(|| Ok(own_file(PROBE)?.write_all_at(&[0; BLOCK as usize], 0)?))?;
+        self.daemon
+            .expedited(SlowedSyncs::Keep, || Ok(own_file(PROBE)?.write_all_at(&[0; BLOCK as usize], 0)?))?;
         self.daemon.ask(Command::SyncAll)
     }
 

@@ -41,7 +41,9 @@ use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Report};
 use crate::network::{self, HalfOpen, Outage, Resetter};
-use crate::{Action, Condition, Configuration, Evidence, NodeCommand, Reaction, State, Status};
+use crate::{
+    Action, Condition, Configuration, DiskFaultKind, Evidence, NodeCommand, Reaction, State, Status,
+};
 
 /// A waiter that is dropped early asks again.
 const MAX_FIRING_WAITERS: usize = 64;
@@ -207,6 +209,7 @@ impl Init {
         let alarms = [
             self.traps.clock.as_ref().and_then(NodeClock::next_jump),
             self.traps.next_look().filter(|_| !self.is_store_stopped()),
+            self.traps.next_slowed_sync(),
             self.throttle.next_switch(&self.store.state()),
             self.disk.next_check_at(),
             self.resetter.next_reset(),
@@ -243,6 +246,7 @@ impl Init {
             }
         }
         self.traps.serve_one()?;
+        self.traps.finish_slowed_syncs(|due| due <= Instant::now())?;
         if !self.is_store_stopped() {
             self.traps.look()?;
         }
@@ -399,7 +403,10 @@ impl Init {
             Action::Command(command) => self.command(command),
             Action::InjectDiskFault(fault) => self.disk.inject(fault),
             Action::HealDiskFault(kind) => match self.disk.fuse() {
-                Some(fuse) => fuse.heal(kind),
+                Some(fuse) => {
+                    let healed = fuse.heal(kind)?;
+                    self.traps.finish_slowed_syncs(|_| kind == DiskFaultKind::Slow).map(|()| healed)
+                }
                 None => Ok(Evidence::confirmed("this disk can't misbehave")),
             },
         }

@@ -14,6 +14,7 @@ use super::disk;
 use super::fuse::Daemon;
 use super::processes::{self, Process};
 use super::root::DISK;
+use crate::daemon::protocol::SlowedSyncs;
 
 /// In a persistent folder, a file that is empty unless the disk may lack mapped pages.
 const MARKER: &str = "has-mapped-pages";
@@ -46,8 +47,8 @@ impl Drop for Mappings {
     /// Linux lets a process end while its pages are still on their way to the daemon.
     fn drop(&mut self) {
         let is_store_gone = || processes::list_processes().is_ok_and(|left| left.is_empty());
-        let sync =
-            || self.daemon.expedited(|| Ok(disk::open_files()?.try_for_each(|file| file.sync_data())?));
+        let sync_files = || Ok(disk::open_files()?.try_for_each(|file| file.sync_data())?);
+        let sync = || self.daemon.expedited(SlowedSyncs::Abandon, sync_files);
         if self.is_marked && is_store_gone() && sync().is_ok() {
             self.marker.set_len(0).ok();
         }

@@ -3,7 +3,7 @@
 //! The cgroup freezer is preferred to SIGSTOP because the store gets no signal. Either way, the scheduler's
 //! statistics prove that a pause held: no thread woke, and no CPU was used.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -30,6 +30,9 @@ pub enum Freezer {
 pub struct PauseBaseline {
     since: Instant,
     sleeps: BTreeMap<Pid, u64>,
+    /// The threads that were waiting for a slow disk, where Linux can't stop them. Each wakes when its wait ends, and
+    /// stops before it leaves the kernel.
+    blocked: BTreeSet<Pid>,
     cpu: Duration,
 }
 
@@ -62,15 +65,42 @@ impl Freezer {
     }
 
     /// Waits until everything has stopped, once that has [begun](Self::begin). A thread that waits for its tracer only
-    /// seems to have.
-    pub fn settle(&self) -> Result<PauseBaseline> {
-        match self {
-            Freezer::Freezer(cgroup) => wait::until(|| stays_frozen(cgroup))?,
-            Freezer::Signals => wait::until(|| self.stop_by_signal())?,
-        };
+    /// seems to have. If the disk is slow, threads may stay [blocked](PauseBaseline::blocked) instead.
+    pub fn settle(&self, is_disk_slow: bool) -> Result<PauseBaseline> {
+        let mut blocked = BTreeSet::new();
+        wait::until(|| {
+            let has_stopped = match self {
+                Freezer::Freezer(cgroup) => stays_frozen(cgroup)?,
+                Freezer::Signals => self.stop_by_signal()?,
+            };
+            if is_disk_slow && !has_stopped {
+                blocked = self.only_blocked()?;
+            }
+            Ok(has_stopped || !blocked.is_empty())
+        })?;
         let processes = runners()?;
         let sleeps = threads(&processes).map(|thread| (thread.id, thread.sleeps)).collect();
-        Ok(PauseBaseline { since: Instant::now(), sleeps, cpu: processes.iter().map(Process::cpu).sum() })
+        Ok(PauseBaseline {
+            since: Instant::now(),
+            sleeps,
+            blocked,
+            cpu: processes.iter().map(Process::cpu).sum(),
+        })
+    }
+
+    /// The threads that are blocked in the kernel, once all the others have stopped. Until then, none.
+    fn only_blocked(&self) -> Result<BTreeSet<Pid>> {
+        if let Freezer::Signals = self {
+            runners()?.iter().for_each(stop_each_thread);
+        }
+        let (first, second) = (runners()?, runners()?);
+        let states = |processes| threads(processes).map(|thread| (thread.id, thread.state, thread.sleeps));
+        let blocked = threads(&second).filter(|thread| thread.state == 'D').map(|thread| thread.id).collect();
+        let is_still = !tracer::resume_all()
+            && states(&first).eq(states(&second))
+            && threads(&second).all(|thread| thread.state != 'R')
+            && self.unrestrained(&second, &blocked)?.is_empty();
+        Ok(if is_still { blocked } else { BTreeSet::new() })
     }
 
     pub fn release(&self) -> Result<()> {
@@ -102,22 +132,23 @@ impl Freezer {
                 let members = cgroup.members()?;
                 processes.iter().all(|process| members.contains(&process.pid))
             }
-            Freezer::Freezer(_) => self.unrestrained(&processes)?.is_empty(),
-            Freezer::Signals => self.unrestrained(&processes)?.into_iter().all(waits),
+            Freezer::Freezer(_) => self.unrestrained(&processes, &BTreeSet::new())?.is_empty(),
+            Freezer::Signals => self.unrestrained(&processes, &BTreeSet::new())?.into_iter().all(waits),
         })
     }
 
     pub fn probe(&self, baseline: &PauseBaseline) -> Result<Evidence> {
         let processes = runners()?;
-        let loose = self.unrestrained(&processes)?;
+        let loose = self.unrestrained(&processes, &baseline.blocked)?;
         if !loose.is_empty() {
             return Ok(Evidence::unconfirmed(format!("{} not stopped", processes::describe(loose))));
         }
         let has_woken = |thread: &&Thread| {
-            baseline
-                .sleeps
-                .get(&thread.id)
-                .is_none_or(|&before| thread.sleeps > before + self.stray_sleeps(thread))
+            !baseline.blocked.contains(&thread.id)
+                && baseline
+                    .sleeps
+                    .get(&thread.id)
+                    .is_none_or(|&before| thread.sleeps > before + self.stray_sleeps(thread))
         };
         let woken = threads(&processes).filter(has_woken).count();
         let used = processes.iter().map(Process::cpu).sum::<Duration>().saturating_sub(baseline.cpu);
@@ -148,21 +179,34 @@ impl Freezer {
         let ids = |processes| threads(processes).map(|thread| thread.id);
         Ok(!tracer::resume_all()
             && ids(&first).eq(ids(&second))
-            && self.unrestrained(&first)?.is_empty()
-            && self.unrestrained(&second)?.is_empty())
+            && self.unrestrained(&first, &BTreeSet::new())?.is_empty()
+            && self.unrestrained(&second, &BTreeSet::new())?.is_empty())
     }
 
-    fn unrestrained<'a>(&self, processes: &'a [Process]) -> Result<Vec<&'a Process>> {
+    fn unrestrained<'a>(
+        &self,
+        processes: &'a [Process],
+        blocked: &BTreeSet<Pid>,
+    ) -> Result<Vec<&'a Process>> {
         let frozen = match self {
-            Freezer::Freezer(cgroup) if cgroup.is_frozen()? => cgroup.members()?,
+            Freezer::Freezer(cgroup)
+                if cgroup.is_frozen()? || !blocked.is_empty() && cgroup.is_freezing()? =>
+            {
+                cgroup.members()?
+            }
             _ => Vec::new(),
+        };
+        let is_still_in_kernel = |thread: &Thread| {
+            matches!(self, Freezer::Signals) && blocked.contains(&thread.id) && thread.state != 'S'
         };
         let is_held = |process: &Process| {
             frozen.contains(&process.pid)
-                || process
-                    .threads
-                    .iter()
-                    .all(|thread| thread.is_stopped() || thread.is_in_trace_stop() || thread.awaits_child())
+                || process.threads.iter().all(|thread| {
+                    thread.is_stopped()
+                        || thread.is_in_trace_stop()
+                        || thread.awaits_child()
+                        || is_still_in_kernel(thread)
+                })
         };
         Ok(processes.iter().filter(|process| !is_held(process)).collect())
     }
@@ -176,6 +220,14 @@ fn stays_frozen(cgroup: &Cgroup) -> Result<bool> {
     };
     let is_frozen = cgroup.is_frozen()? && !is_any_runnable()? && cgroup.is_frozen()?;
     Ok(!tracer::resume_all() && is_frozen)
+}
+
+/// Linux gives a process's SIGSTOP to one thread, and if that one is blocked the others go on.
+fn stop_each_thread(process: &Process) {
+    for thread in process.threads.iter().filter(|thread| matches!(thread.state, 'R' | 'S')) {
+        // SAFETY: the call takes only numbers. It fails if the thread has ended.
+        unsafe { libc::syscall(libc::SYS_tgkill, process.pid.as_raw(), thread.id.as_raw(), libc::SIGSTOP) };
+    }
 }
 
 /// Signals every process in the node except init.

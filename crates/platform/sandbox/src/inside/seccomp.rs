@@ -130,6 +130,16 @@ impl Handover {
 }
 
 impl Listener {
+    /// Makes the call of this [`id`](Call::id), which has been left unanswered, return 0.
+    pub fn complete(&self, id: u64) {
+        self.respond(libc::seccomp_notif_resp { id, val: 0, error: 0, flags: 0 });
+    }
+
+    fn respond(&self, response: libc::seccomp_notif_resp) {
+        // SAFETY: the kernel reads one `seccomp_notif_resp`. It fails only if the thread has been killed.
+        unsafe { libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &response) };
+    }
+
     /// Does not wait.
     pub fn next(&self) -> Result<Next<'_>> {
         let mut ready = [PollFd::new(self.as_fd(), PollFlags::POLLIN)];
@@ -178,8 +188,6 @@ impl Call<'_> {
     }
 
     fn respond(self, val: i64, error: i32, flags: u32) {
-        let response = libc::seccomp_notif_resp { id: self.id, val, error, flags };
-        // SAFETY: the kernel reads one `seccomp_notif_resp`. It fails only if the thread has been killed.
-        unsafe { libc::ioctl(self.listener.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &response) };
+        self.listener.respond(libc::seccomp_notif_resp { id: self.id, val, error, flags });
     }
 }

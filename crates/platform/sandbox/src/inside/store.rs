@@ -34,7 +34,7 @@ use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
 use super::traps::Traps;
 use super::{deviations, image, launch, processes, tracer};
-use crate::daemon::protocol::Command;
+use crate::daemon::protocol::{Command, SlowedSyncs};
 use crate::{Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
 
 pub struct Store {
@@ -147,7 +147,7 @@ impl Store {
         let next =
             self.program.build_images.get(index).ok_or_else(|| anyhow!("the node has no image {index}"))?;
         if self.program.image.as_ref().is_some_and(|current| current.root != next.root) {
-            self.expedited(|| image::switch_to(index))?;
+            self.expedited(SlowedSyncs::Finish, || image::switch_to(index))?;
             self.program.image = Some(next.clone());
             log::note("changed the node's image");
         }
@@ -337,7 +337,7 @@ impl Store {
         (self.run_state, self.orphans) = (RunState::Stopped, None);
         signal_all(Signal::SIGKILL)?;
         let mut ends = Vec::from_iter(self.end_after_disk_kill.take());
-        self.expedited(|| wait::until(|| kill_and_reap(&mut ends)))?;
+        self.expedited(SlowedSyncs::Abandon, || wait::until(|| kill_and_reap(&mut ends)))?;
         self.side_command.iter_mut().for_each(|command| command.observe(&ends));
         ends.iter().for_each(|end| self.exceptions.note_reaped(*end));
         if has_server_ended && let Err(error) = self.note_servers_exit() {
@@ -378,10 +378,16 @@ impl Store {
     pub fn pause(&mut self) -> Result<Evidence> {
         if let RunState::Running(pid) = self.run_state {
             self.freezer.begin()?;
-            self.run_state = RunState::Paused(pid, self.expedited(|| self.freezer.settle())?);
+            self.run_state = RunState::Paused(pid, self.settle()?);
             self.output.copy_to_log();
         }
         self.probe_paused()
+    }
+
+    /// A pause leaves a slow disk's syncs as they are.
+    fn settle(&self) -> Result<PauseBaseline> {
+        let is_disk_slow = self.daemon.as_ref().map_or(Ok(false), |daemon| daemon.ask(Command::IsSlow))?;
+        self.expedited(SlowedSyncs::Keep, || self.freezer.settle(is_disk_slow))
     }
 
     pub fn resume(&mut self) -> Result<Evidence> {
@@ -405,7 +411,8 @@ impl Store {
         Ok(self.freezer.holds_any(processes)? && !is_holding())
     }
 
-    /// Does `work` while no process of the store can run, and leaves the store in the state that it was in.
+    /// Does `work` while no process of the store can run, and leaves the store in the state that it was in. Any stalled
+    /// sync ends, since `work` may need a directory that it has locked.
     pub fn while_frozen<T>(&mut self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         if !self.is_alive() {
             return work();
@@ -413,8 +420,10 @@ impl Store {
         // A store that is already paused is probed too, since its pause may never have taken hold.
         let was_running = matches!(self.run_state, RunState::Running(_));
         let paused = self.pause()?;
-        let outcome =
-            if paused.confirmed { work() } else { Err(anyhow!("can't freeze the store: {}", paused.detail)) };
+        let outcome = match paused.confirmed {
+            true => self.expedited(SlowedSyncs::Finish, work),
+            false => Err(anyhow!("can't freeze the store: {}", paused.detail)),
+        };
         if was_running { self.resume().and(outcome) } else { outcome }
     }
 
@@ -647,9 +656,9 @@ impl Store {
     }
 
     /// A thread that waits for a FUSE disk can neither die nor freeze.
-    fn expedited<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    fn expedited<T>(&self, slowed: SlowedSyncs, work: impl FnOnce() -> Result<T>) -> Result<T> {
         match &self.daemon {
-            Some(daemon) => daemon.expedited(work),
+            Some(daemon) => daemon.expedited(slowed, work),
             None => work(),
         }
     }

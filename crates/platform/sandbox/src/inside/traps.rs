@@ -27,6 +27,7 @@ use super::signals::{self, Signals};
 use super::space::{self, SpaceWatch};
 use super::tracer::Tracer;
 
+use crate::daemon::protocol::Command;
 use crate::isolation::ARCHITECTURE;
 use crate::wait;
 
@@ -42,6 +43,8 @@ pub struct Traps {
     daemon: Option<Rc<Daemon>>,
     space: Option<Rc<SpaceWatch>>,
     listener: Option<Listener>,
+    /// The calls of `sync` and `syncfs` that a slow disk delays: when each is due, and its id.
+    slowed_syncs: Vec<(Instant, u64)>,
 }
 
 impl Traps {
@@ -51,7 +54,15 @@ impl Traps {
         space: Option<Rc<SpaceWatch>>,
         tracer: Tracer,
     ) -> Traps {
-        Traps { clock, signals: Signals::default(), tracer, daemon, space, listener: None }
+        Traps {
+            clock,
+            signals: Signals::default(),
+            tracer,
+            daemon,
+            space,
+            listener: None,
+            slowed_syncs: Vec::new(),
+        }
     }
 
     /// Made before the store is forked, for it to send its listener back over. `None` if nothing is trapped.
@@ -82,6 +93,7 @@ impl Traps {
     /// Receives a new store's seccomp listener, and serves it until `loaded` is readable.
     pub fn serve_until(&mut self, handover: Handover, loaded: BorrowedFd) -> Result<()> {
         (self.listener, self.signals) = (handover.receive()?, Signals::default());
+        self.slowed_syncs.clear();
         while let Some(listener) = &self.listener {
             let mut ready = [loaded, listener.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
             ensure!(poll(&mut ready, PollTimeout::try_from(wait::LIMIT)?)? > 0, "the store did not load");
@@ -127,6 +139,20 @@ impl Traps {
         Ok(())
     }
 
+    pub fn next_slowed_sync(&self) -> Option<Instant> {
+        self.slowed_syncs.iter().map(|(due, _)| *due).min()
+    }
+
+    /// Carries out each delayed `sync` or `syncfs` that `is_due`.
+    pub fn finish_slowed_syncs(&mut self, is_due: impl Fn(Instant) -> bool) -> Result<()> {
+        let due = Vec::from_iter(self.slowed_syncs.extract_if(.., |(due, _)| is_due(*due)));
+        if let (Some(daemon), Some(listener), false) = (&self.daemon, &self.listener, due.is_empty()) {
+            disk::sync_all(daemon)?;
+            due.into_iter().for_each(|(_, id)| listener.complete(id));
+        }
+        Ok(())
+    }
+
     /// Serves one trapped call if there is one, without waiting.
     pub fn serve_one(&mut self) -> Result<()> {
         let Some(listener) = &self.listener else { return Ok(()) };
@@ -134,6 +160,7 @@ impl Traps {
             Next::Nothing => return Ok(()),
             Next::AllGone => {
                 self.listener = None;
+                self.slowed_syncs.clear();
                 return Ok(());
             }
             Next::Call(call) => call,
@@ -154,8 +181,10 @@ impl Traps {
         match (call, &self.daemon, &mut self.clock) {
             (None, ..) => {}
             (Some(call), Some(daemon), _) if SYNCS.contains(&call.data.nr.into()) => {
-                disk::sync_all(daemon)?;
-                call.answer(Ok(0));
+                match daemon.ask::<Option<Duration>>(Command::MeetSlowDisk)? {
+                    Some(delay) => self.slowed_syncs.push((Instant::now() + delay, call.id)),
+                    None => disk::sync_all(daemon).map(|()| call.answer(Ok(0)))?,
+                }
             }
             (Some(call), None, _) if i64::from(call.data.nr) == libc::SYS_sync => {
                 // As with `sync` itself, an error goes to whoever next syncs the file.

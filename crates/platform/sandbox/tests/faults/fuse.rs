@@ -205,7 +205,49 @@ fn as_root_a_stalled_sync_ends_with_the_heal_and_is_lost_with_the_power() {
     stall("echo lost >> log; sync log");
     shell.restart_after(Action::PowerLoss { seed: DROP_ALL });
     assert_eq!(shell.0.output(N1)[lines..], ["ready", "ready"], "no stalled sync returned");
-    assert_eq!(shell.run("cat log"), "0 healed paused killed");
+    assert_eq!(shell.run("cat log"), "0 healed");
+}
+
+#[test]
+fn as_root_a_stalled_sync_outlasts_a_pause_a_hold_and_a_sync_of_everything() {
+    for (sync, is_healed) in [("sync log", false), ("sync log", true), ("sync -f log", false), ("sync", true)]
+    {
+        let shell = Shell::on(fuse(Persistence::Journal));
+        shell.run("touch log; sync log");
+        shell.inject(DiskFault::Slow { latency: Duration::MAX });
+        shell.run(&format!("(echo data > log; {sync}; touch /tmp/returned) > /dev/null 2>&1 &"));
+        assert!(eventually(|| shell.has_met(DiskFaultKind::Slow)), "{sync}");
+        let has_returned = || shell.0.inside(N1, "/tmp/returned").exists();
+
+        let other = shell.run("sync -f . > /dev/null 2>&1 & echo $!").split_off(2);
+        let call = || fs::read_to_string(shell.0.inside(N1, &format!("/proc/{other}/syscall"))).unwrap();
+        assert!(eventually(|| call().starts_with(&format!("{} ", libc::SYS_syncfs))));
+        shell.arm("create held", 1, When::After, Reaction::Hold);
+        shell.run("touch held");
+        shell.firing();
+        shell.0.act(&[N1], Action::Pause);
+        if is_healed {
+            shell.heal(DiskFaultKind::Slow);
+        }
+        assert_confirmed(shell.0.probe(Condition::Paused));
+        assert!(!has_returned(), "{sync}");
+        if is_healed {
+            shell.0.act(&[N1], Action::Resume);
+            assert!(eventually(has_returned), "{sync}");
+        }
+        shell.restart_after(Action::PowerLoss { seed: DROP_ALL });
+        assert_eq!(shell.run("cat log"), if is_healed { "0 data" } else { "0" }, "{sync}");
+    }
+}
+
+#[test]
+fn as_root_a_sync_of_everything_on_a_slow_disk_returns_by_itself() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    shell.inject(DiskFault::Slow { latency: Duration::from_millis(50) });
+    shell.run("echo data > log; sync");
+    assert!(shell.has_met(DiskFaultKind::Slow));
+    shell.restart_after(Action::PowerLoss { seed: DROP_ALL });
+    assert_eq!(shell.run("cat log"), "0 data");
 }
 
 #[test]
