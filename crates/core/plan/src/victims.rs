@@ -98,7 +98,8 @@ impl Plan {
             || self.faults.scripts.iter().any(|script| self.may_bind(script, nodes, leaders, shards, is_such))
     }
 
-    fn may_draw(&self, kind: FaultKind, nodes: &Nodes, leaders: &Nodes, shards: &[Shard]) -> bool {
+    /// Whether a drawn fault of this kind may fall on all these `nodes`, of which `leaders` lead.
+    pub fn may_draw(&self, kind: FaultKind, nodes: &Nodes, leaders: &Nodes, shards: &[Shard]) -> bool {
         let fits = |target: Target, group: &NodeGroup| {
             let is_eligible = match target {
                 Target::Region | Target::Zone => {

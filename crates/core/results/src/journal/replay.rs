@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use history::Time;
-use plan::{Anchor, Cue, Event, Names, Occurrence, Plan, Script, Step};
+use plan::{Anchor, Cue, Event, Fault, Names, Occurrence, Plan, Script, Step};
 
 use crate::journal::{Batch, Episode, Journal, names};
 
@@ -49,7 +49,13 @@ fn add_step(script: &mut Script, began: Time, episode: &Episode, index: usize) -
             other == Names::REST || episode.script.party(other).is_some_and(|(of, _)| of == name)
         };
         if step.fault.groups().iter().all(|names| names.0.iter().all(is_kept)) {
-            fault = step.fault.clone();
+            let injected = std::mem::replace(&mut fault, step.fault.clone());
+            // A drawn crash point may have been allowed no power cut.
+            if let (Fault::CrashPoint { effect, .. }, Fault::CrashPoint { effect: real, .. }) =
+                (&mut fault, injected)
+            {
+                *effect = real;
+            }
         }
         at = step.at.clone();
         script.events.insert(name, event);

@@ -336,9 +336,10 @@ impl ScriptRun<'_> {
             }
             None => return,
         }
-        let Some(fault) = self.bind(step) else {
+        let Some(mut fault) = self.bind(step) else {
             return self.forgo(index, "the event that was to name the step's nodes did not");
         };
+        executor.limit_power_cut(&self.turn.script, &mut fault).await;
         self.note(|episode| episode.faults[index].fault = fault.clone());
 
         if fault.lacks_a_link() {
@@ -352,7 +353,7 @@ impl ScriptRun<'_> {
         if self.turn.script.optional && !self.is_clear_for(&fault, step.wait_limit()).await {
             return self.forgo(index, "other faults left no room for the step's");
         }
-        if let Err(why) = executor.admit_damage(&fault) {
+        if let Err(why) = executor.admit(&fault) {
             return self.forgo(index, &why);
         }
 

@@ -333,3 +333,34 @@ async fn a_step_that_is_never_reached_is_named_although_another_script_has_the_s
     run.model.facts().leaves_its_disk_alone = true;
     run.assert_invalid(&run.run_to_end(nemesis).await.journal, "the store never reached crash-point");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_step_on_an_events_nodes_fails_no_more_disks_than_the_store_tolerates() {
+    let step =
+        "{ at = 'e', until = 'e + 1s', fault.disk-error = { nodes = 'e.others', operation = 'sync' } }";
+    let event = "events.e = { on.node = { nodes = 'n1', matches = ['*'], hold = true }, within = '5s' }";
+    let run = Run::with_store("tolerates.failing_disks = 3", &(script("", step) + event)).await;
+    run.assert_invalid(&run.run_once().await.journal, "allows a disk-error on 3 nodes at once");
+    assert!(run.model.facts().disk_faults_met.is_empty());
+
+    let run = Run::with_store("tolerates.failing_disks = 4", &(script("", step) + event)).await;
+    run.assert_valid(&run.run_once().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drawn_crash_point_cuts_the_power_only_of_a_role_that_may_lose_it() {
+    for target in ["follower", "leader"] {
+        let mut cut = Nodes::new();
+        for (seed, scheduler) in (0..6).zip(["search", "rounds"].into_iter().cycle()) {
+            let kinds = format!("kinds = ['power-loss', 'crash-point']\nscheduler = '{scheduler}'");
+            let mut run = Run::new(&format!("{kinds}\ntune.power-loss.targets = ['{target}']")).await;
+            (run.plan.seed, run.load.end) = (seed, Time(0) + Duration::from_secs(10));
+            let journal = run.run_once().await;
+            run.assert_valid(&journal);
+            let is_cut = |each: &&Injection| cuts_power(&each.fault) && !each.fired.is_empty();
+            cut.extend(journal.injections().filter(is_cut).flat_map(Injection::nodes));
+        }
+        assert!(!cut.is_empty(), "{target}");
+        assert!(cut.iter().all(|node| (*node == NodeId(1)) == (target == "leader")), "{target}: {cut:?}");
+    }
+}
