@@ -5,7 +5,7 @@ use std::fmt;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Between, FaultKind, Faults, Plan, Script};
+use crate::{Between, FaultKind, Faults, Occurrence, Plan, Script};
 
 /// The sync latency of a data centre's SSD, including the file system's journal.
 pub(crate) const DEFAULT_SYNC_LATENCY: Between = Between::millis(1, 5);
@@ -39,9 +39,18 @@ impl Persistence {
 impl Plan {
     /// `None` if nothing in the plan needs more than a directory of the host's.
     pub fn persistence(&self) -> Option<Persistence> {
-        let needs_disk = |kind: &FaultKind| kind.needs_fuse() || *kind == FaultKind::PowerLoss;
-        let default = self.faults.planned_kinds().iter().any(needs_disk).then_some(Persistence::Journal);
-        self.store.persistence.or(default)
+        let needs_disk = self.needs_fuse() || self.faults.planned_kinds().contains(&FaultKind::PowerLoss);
+        self.store.persistence.or(needs_disk.then_some(Persistence::Journal))
+    }
+
+    /// Only the FUSE disk can misbehave, or see the file operations that a script waits for.
+    fn needs_fuse(&self) -> bool {
+        let mut events = self.faults.scripts.iter().flat_map(|script| script.events.values());
+        self.faults.planned_kinds().iter().any(|kind| kind.needs_fuse())
+            || events.any(|event| match &event.on {
+                Occurrence::Node { matches, .. } => matches.iter().any(|it| matches_only_file_operations(it)),
+                _ => false,
+            })
     }
 
     /// `store.save_first_start`, with its default worked out. A store that relies on POSIX alone must sync its set-up.
@@ -60,9 +69,14 @@ impl Plan {
     /// Whether the plan needs a disk only for power loss and names none, so that ext4 can be used where there
     /// is no FUSE.
     pub fn either_disk_will_do(&self) -> bool {
-        let kinds = self.faults.planned_kinds();
         self.store.persistence.is_none()
-            && kinds.contains(&FaultKind::PowerLoss)
-            && !kinds.iter().any(|kind| kind.needs_fuse())
+            && self.faults.planned_kinds().contains(&FaultKind::PowerLoss)
+            && !self.needs_fuse()
     }
+}
+
+/// A node's other events are the lines of its log, and its starts.
+fn matches_only_file_operations(pattern: &str) -> bool {
+    let literal = pattern.split('*').next().unwrap_or_default();
+    !["log: ", "start"].iter().any(|other| other.starts_with(literal) || literal.starts_with(other))
 }

@@ -468,3 +468,20 @@ fn regions_and_zones_have_their_links_and_stand_for_their_nodes() {
         Vec::from_iter(links.iter().map(|(from, to, link)| (from.len(), to.len(), link.delay.as_millis())));
     assert_eq!(sizes, [(1, 1, 1), (1, 1, 1), (2, 2, 40), (2, 2, 40)]);
 }
+
+#[test]
+fn a_script_that_waits_for_a_file_operation_gets_a_disk_that_sees_it() {
+    for (pattern, is_seen_by_disk) in
+        [("fsync *", true), ("link*", true), ("log: x", false), ("start", false), ("*x", false)]
+    {
+        let text = format!(
+            "store = {{ nodes = 1, port = 1, command = ['db'], adapter.kind = 'refstore' }}
+            [[faults.scripts]]
+            name = 'test'
+            events.e = {{ on.node = {{ nodes = 'n1', matches = ['{pattern}'] }}, within = '1s' }}
+            steps = [{{ at = 'e', until = 'e + 1s', fault.kill = 'n1' }}]"
+        );
+        let plan = Plan::parse(&text, Path::new("test.toml"), &vars(&[])).unwrap();
+        assert_eq!(plan.persistence(), is_seen_by_disk.then_some(Persistence::Journal), "{pattern}");
+    }
+}

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::operation::{Event, Operation};
-use crate::events::matches;
+use crate::events::{mask, matches};
 use crate::filesystem::Ino;
 use crate::{CONFIG, DiskFaultKind, DiskOperation, Evidence};
 
@@ -142,7 +142,8 @@ impl Errors {
         if self.any_of.is_empty() {
             !matches(&format!("read {CONFIG}/*"), &event.kind)
         } else {
-            self.any_of.iter().any(|pattern| matches(pattern, &event.kind))
+            let whole = mask(&event.text);
+            self.any_of.iter().any(|pattern| matches(pattern, &event.kind) || matches(pattern, &whole))
         }
     }
 }

@@ -89,14 +89,23 @@ impl Watch {
     /// Traces an event, and returns the triggers that it fires. Call it before each event, and again after
     /// each that took effect.
     pub fn observe(&mut self, when: When, kind: &str, event: &str) -> Vec<Hit> {
-        self.observe_if(when, kind, event, |_| true)
+        let whole = self.is_armed().then(|| mask(event));
+        self.observe_if(when, kind, whole.as_deref().unwrap_or(kind), event, |_| true)
+    }
+
+    pub fn is_armed(&self) -> bool {
+        !self.armed.is_empty()
     }
 
     /// As [`Self::observe`], but a trigger that may not fire stays armed for its next event.
+    ///
+    /// To bound the trace, a `kind` may lack a rare name or the end of a long line. So patterns are also matched against
+    /// the `whole` kind, which lacks nothing.
     pub fn observe_if(
         &mut self,
         when: When,
         kind: &str,
+        whole: &str,
         event: &str,
         may_fire: impl Fn(&Trigger) -> bool,
     ) -> Vec<Hit> {
@@ -104,14 +113,18 @@ impl Watch {
             self.note(kind);
         }
         let is_due = |_: &u64, trigger: &mut Trigger| {
-            let is_in = |patterns: &[String]| patterns.iter().any(|pattern| matches(pattern, kind));
+            let is_in = |patterns: &[String]| {
+                patterns.iter().any(|pattern| matches(pattern, kind) || matches(pattern, whole))
+            };
             let counts = trigger.when == when && is_in(&trigger.any_of) && !is_in(&trigger.except);
             trigger.nth = trigger.nth.saturating_sub(counts.into());
             counts && trigger.nth == 0 && may_fire(trigger)
         };
-        let hit = |(id, Trigger { reaction, .. })| {
+        let hit = |(id, Trigger { any_of, reaction, .. })| {
             let mut preceding = Vec::from(self.recent.clone());
             preceding.pop_if(|last| last == kind);
+            let is_named = any_of.iter().any(|pattern| matches(pattern, kind));
+            let kind = if is_named || whole.len() > LINE_HEAD_BYTES { kind } else { whole };
             Hit { id, when, reaction, kind: kind.to_owned(), event: event.to_owned(), preceding }
         };
         self.armed.extract_if(.., is_due).map(hit).collect()
@@ -129,7 +142,14 @@ impl Watch {
 }
 
 /// The rest of a longer line is mostly its fields, which vary.
-const MAX_LINE_BYTES: usize = 240;
+const LINE_HEAD_BYTES: usize = 240;
+/// How much of a line the patterns of triggers see.
+const MAX_LINE_BYTES: usize = 64 << 10;
+
+/// The part of a `line` that gives its kind, and that results quote.
+pub fn head_of(line: &str) -> &str {
+    line[..line.floor_char_boundary(LINE_HEAD_BYTES)].trim_end()
+}
 
 /// Splits output into lines, however it was cut into writes.
 #[derive(Default)]

@@ -69,8 +69,10 @@ fn lines_that_differ_only_in_their_numbers_are_one_kind() {
 #[test]
 fn lines_are_whole_and_bounded_however_they_are_written() {
     let mut lines = Lines::default();
-    for output in ["one\n\ntw", "o\n", &"x".repeat(9000), "x\nunfinished"] {
+    for output in ["one\n\ntw", "o\n", &"x".repeat(90_000), "x\nunfinished"] {
         lines.feed(output.as_bytes());
     }
-    assert_eq!(lines.take(), ["one", "two", &"x".repeat(240)]);
+    let lines = lines.take();
+    assert_eq!(lines, ["one", "two", &"x".repeat(65_536)]);
+    assert_eq!(head_of(&lines[2]), "x".repeat(240));
 }

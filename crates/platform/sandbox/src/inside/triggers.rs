@@ -11,7 +11,7 @@ use results::events::{LOG_LINES, is_routine_line, may_announce_a_crash};
 
 use super::hold::Hold;
 use crate::Evidence;
-use crate::events::{Firing, Hit, Reaction, START, Trigger, Watch, When, kind_of_line, matches};
+use crate::events::{Firing, Hit, Reaction, START, Trigger, Watch, When, head_of, kind_of_line, matches};
 
 /// The nemesis asks about a trigger long before this many more have fired.
 const MAX_FIRINGS: usize = 64;
@@ -32,27 +32,32 @@ pub struct Triggers {
 
 impl Triggers {
     /// Matches an event that has already happened against the triggers.
-    fn observe(&mut self, kind: &str, event: &str, may_kill: impl Fn(&Trigger) -> bool) {
+    fn observe(&mut self, kind: &str, whole: &str, event: &str, may_kill: impl Fn(&Trigger) -> bool) {
         let may_fire = |it: &Trigger| {
             !matches!(it.reaction, Reaction::Kill | Reaction::PowerLoss { .. } | Reaction::Hold)
                 || may_kill(it)
         };
         for when in [When::Before, When::After] {
-            self.hits.extend(self.watch.observe_if(when, kind, event, may_fire));
+            self.hits.extend(self.watch.observe_if(when, kind, whole, event, may_fire));
         }
     }
 
     /// Matches lines that have been read together, by `now`.
     pub fn observe_lines(&mut self, lines: Vec<String>, now: Instant) {
         for line in lines {
-            let kind = kind_of_line(&line);
+            let head = head_of(&line);
+            let kind = kind_of_line(head);
+            let whole = (head != line && self.watch.is_armed()).then(|| kind_of_line(&line));
+            let whole = whole.as_ref().unwrap_or(&kind);
             if may_announce_a_crash(&kind, self.was_last_line_routine) {
                 self.last_fatal_line = Some(now);
             }
             self.was_last_line_routine = is_routine_line(&kind);
             let may_be_crashing = self.last_fatal_line.is_some_and(|at| now < at + DUMP_TIME);
-            let names_line = |pattern: &String| matches(pattern, &kind) && !matches(pattern, LOG_LINES);
-            self.observe(&kind, &line, |it| !may_be_crashing || it.any_of.iter().any(names_line));
+            let names_line = |pattern: &String| {
+                (matches(pattern, &kind) || matches(pattern, whole)) && !matches(pattern, LOG_LINES)
+            };
+            self.observe(&kind, whole, head, |it| !may_be_crashing || it.any_of.iter().any(names_line));
         }
     }
 
@@ -67,7 +72,7 @@ impl Triggers {
 
     pub fn observe_start(&mut self) {
         self.armed_since_start.clear();
-        self.observe(START, START, |_| true);
+        self.observe(START, START, START, |_| true);
     }
 
     pub fn take_hits(&mut self) -> Vec<Hit> {
@@ -137,6 +142,11 @@ mod tests {
         let line = "LOG: compacting, dropped 3 aborted transactions";
         assert!(fires("log: LOG: compacting*", 1, &[line], DUMP_TIME / 2));
         assert!(fires("log: *aborted", 2, &[ABORTED; 2], DUMP_TIME / 2));
+    }
+
+    #[test]
+    fn a_pattern_sees_the_end_of_a_long_line() {
+        assert!(fires("log: *promoted", 1, &[&format!("x{} promoted", "é".repeat(5000))], MUCH_LATER));
     }
 
     #[test]

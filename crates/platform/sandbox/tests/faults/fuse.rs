@@ -146,6 +146,19 @@ fn as_root_a_crash_point_stops_the_store_exactly_before_or_after_its_operation()
 }
 
 #[test]
+fn as_root_a_pattern_sees_a_name_however_many_its_directory_has_had() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    shell.run("for one in g h i j k l; do touch ${one}m ${one}n ${one}o ${one}p ${one}q; done");
+    let any_of = vec!["write MANIFEST".into()];
+    shell.inject(DiskFault::Error { operation: DiskOperation::Write, count: None, any_of });
+    assert_eq!(shell.run("echo > OTHER"), "0");
+    assert_ne!(shell.run("echo > MANIFEST"), "0");
+    shell.arm("unlink MANIFEST", 1, When::Before, Reaction::Kill);
+    shell.send("rm OTHER MANIFEST");
+    assert_eq!(shell.firing().kind, "unlink MANIFEST");
+}
+
+#[test]
 fn as_root_a_trigger_that_is_armed_while_the_store_is_down_fires_during_its_start() {
     let shell = Shell::of(NodeSpec { disk: fuse(Persistence::Strict), settable_clock: true, ..script("") });
     shell.0.act(&[N1], Action::Kill);
