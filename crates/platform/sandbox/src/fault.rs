@@ -15,6 +15,8 @@ use crate::{Exit, Trigger};
 pub const NOTHING_TO_DAMAGE: &str = "the store has written nothing to damage";
 /// In the evidence of read errors. Their injection empties the kernel's cache, for which no sync may be held.
 pub const ENDED_A_STALL: &str = "and the injection ended a stalled sync";
+/// In the evidence of a clock's setting that no thread can be seen to read.
+pub const WAITS_FOR_DISK: &str = "the store has read no clock, and waits for its slow disk";
 
 /// Part of the evidence of a kill that found the store dead.
 pub const NOTHING_TO_KILL: &str = "there was nothing to kill";

@@ -59,7 +59,7 @@ pub use fault::{
     Action, COMMAND_IS_RUNNING, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind,
     DiskOperation, ENDED_A_STALL, Effect, Evidence, GENTLE_SLEW_PERCENT, HoldScope, HoldState,
     MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, NodeCommand, Party, Resets, Rule,
-    STEEPEST_SLEW_PERCENT, StandingLink, State, Status,
+    STEEPEST_SLEW_PERCENT, StandingLink, State, Status, WAITS_FOR_DISK,
 };
 pub use inside::{
     Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,

@@ -29,6 +29,7 @@ use super::exits::Exits;
 use super::fuse::Daemon;
 use super::mappings::Mappings;
 use super::pause::Freezer;
+use super::processes::list_processes;
 use super::root::Root;
 use super::store::{Stage, Store};
 use super::throttle::Throttle;
@@ -42,7 +43,8 @@ use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Report};
 use crate::network::{self, HalfOpen, Outage, Resetter};
 use crate::{
-    Action, Condition, Configuration, DiskFaultKind, Evidence, NodeCommand, Reaction, State, Status,
+    Action, Clock, Condition, Configuration, DiskFaultKind, Evidence, NodeCommand, Reaction, State, Status,
+    WAITS_FOR_DISK,
 };
 
 /// A waiter that is dropped early asks again.
@@ -494,15 +496,28 @@ impl Init {
             Condition::ClockRate { percent } => {
                 let clock = self.traps.clock.as_ref().context("the node's clock was not made settable")?;
                 match clock.probe_rate(percent, self.store.state())? {
-                    waiting if !waiting.settled => Ok(waiting),
+                    waiting if !waiting.settled => self.unless_stalled(waiting, percent == 0),
                     observation => unless_served_from_outside(observation),
                 }
             }
             Condition::Clock(setting) => {
                 let clock = self.traps.clock.as_mut().context("the node's clock was not made settable")?;
-                unless_served_from_outside(clock.probe(setting, self.store.state())?)
+                let seen = clock.probe(setting, self.store.state())?;
+                unless_served_from_outside(self.unless_stalled(seen, setting == Clock::True)?)
             }
         }
+    }
+
+    /// A store that waits for a stalled sync may read no clock, like a paused one. As for that one, a heal needs no witness.
+    /// If the store has other threads, one of them is still worth waiting for.
+    fn unless_stalled(&self, seen: Observation, is_heal: bool) -> Result<Observation> {
+        let has_slowed_call = self.traps.next_slowed_sync().is_some();
+        if seen.settled || !(has_slowed_call || self.disk.ask_daemon(Command::HoldsSlowedSync)?) {
+            return Ok(seen);
+        }
+        let threads: usize = list_processes()?.iter().map(|process| process.threads.len()).sum();
+        let evidence = Evidence { confirmed: is_heal, detail: WAITS_FOR_DISK.into() };
+        Ok(Observation { evidence, settled: threads == 1 })
     }
 }
 

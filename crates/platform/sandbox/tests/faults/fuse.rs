@@ -6,7 +6,7 @@ use std::fs;
 use std::time::Duration;
 
 use sandbox::{
-    Action, Condition, Disk, DiskFault, DiskFaultKind, DiskOperation, Firing, FuseSpec, Incarnation,
+    Action, Clock, Condition, Disk, DiskFault, DiskFaultKind, DiskOperation, Firing, FuseSpec, Incarnation,
     NodeSpec, Persistence, Reaction, State, Survival, Trigger, When, seems_intact,
 };
 
@@ -444,4 +444,17 @@ fn as_root_a_synced_write_is_lost_or_misdirected_for_good() {
     overwrite("new");
     assert_confirmed(lose(true));
     assert_eq!(shell.run("head -c 4 vote; grep -o new vote | wc -l"), "0 old 1");
+}
+
+#[test]
+fn as_root_a_clock_fault_waits_for_a_store_whose_only_thread_is_in_a_stalled_sync() {
+    let store = r#"exec perl -MIO::Handle -e 'open F, ">log"; while (1) { F->sync; select undef, undef, undef, 0.01 }'"#;
+    let rig =
+        Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), settable_clock: true, ..script(store) });
+    rig.act(&[N1], Action::InjectDiskFault(DiskFault::Slow { latency: Duration::MAX }));
+    assert!(eventually(|| rig.probe(Condition::DiskFaultMet(DiskFaultKind::Slow)).confirmed));
+    let jump = Clock::Offset { millis: 10_000 };
+    assert_refuted(rig.attempt(Action::SetClock(jump)), sandbox::WAITS_FOR_DISK);
+    assert_refuted(rig.probe(Condition::Clock(jump)), sandbox::WAITS_FOR_DISK);
+    rig.act(&[N1], Action::SetClock(Clock::True));
 }

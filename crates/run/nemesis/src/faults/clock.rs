@@ -1,7 +1,7 @@
 //! The faults that change a node's clocks.
 //!
 //! A setting outlasts the store's restarts, but only a running store can be seen to read it. So a node that another
-//! step has paused or stopped need not confirm the fault.
+//! step has paused, stopped or blocked on its disk need not confirm the fault.
 
 use std::time::Duration;
 
@@ -82,7 +82,10 @@ impl NodeSetting {
         let held = &held_before | &step.holds().held_nodes();
         // A failing disk's hold ends just before the restart. An exit that no fault excuses is a store failure anyway.
         let exited = saying(&self.nodes, &answer, results::EXIT_LOG_LINE);
-        Outcome::at(&self.nodes, answer, |node| held.contains(&node) || exited.contains(&node))
+        let stalled = saying(&self.nodes, &answer, sandbox::WAITS_FOR_DISK);
+        Outcome::at(&self.nodes, answer, |node| {
+            [&held, &exited, &stalled].iter().any(|nodes| nodes.contains(&node))
+        })
     }
 }
 
