@@ -85,11 +85,13 @@ fn among(events: &[LoggedEvent], expects_exits: bool) -> Option<&'static str> {
     events.iter().find_map(|logged| match &logged.event {
         RunEvent::Reply(ReplyEvent::Unreadable { .. }) => Some(LOST_REPLY),
         RunEvent::Reply(ReplyEvent::BrokenModel { .. }) => Some("the model's file failed"),
-        RunEvent::Process(ProcessEvent::Exited { node, exit, .. }) => (!expects_exits
-            && !exposed.contains(node)
-            && !exit.is_orderly_stop()
-            && !exit.was_caused_by_host())
-        .then_some(CRASHED),
+        RunEvent::Process(ProcessEvent::Exited { node, exit, .. }) => {
+            let may_be_excused = match exit.answers_outside_signal() || exit.is_orderly_stop() {
+                true => !exit.was_memory_tight,
+                false => expects_exits || exposed.contains(node) && !exit.status.is_hardware_exception(),
+            };
+            (!may_be_excused).then_some(CRASHED)
+        }
         RunEvent::Process(
             ProcessEvent::ExitsForgotten { .. }
             | ProcessEvent::Concluded(Conclusion::Crash { .. } | Conclusion::LeftOut { .. }),

@@ -104,17 +104,20 @@ impl Exit {
         self.io_error.is_some_and(|error| error.is_its_own)
     }
 
-    /// Whether a process outside the node was seen to send the signal that this exit answers, and not for the store's
-    /// use of memory.
-    pub fn was_caused_by_host(&self) -> bool {
-        !self.was_memory_tight
-            && self.outside_signal == OutsideSignal::Seen
+    /// Whether a process outside the node was seen to send the signal that this exit answers.
+    pub fn answers_outside_signal(&self) -> bool {
+        self.outside_signal == OutsideSignal::Seen
             && (self.status.is_sigkill_or_sigterm() || self.status == ExitStatus::Code(0))
     }
 
-    /// Whether a supervised server stopped in good order, or was killed. That is no crash, but may have lost data.
+    /// The same, unless the store's use of memory may be why.
+    pub fn was_caused_by_host(&self) -> bool {
+        self.answers_outside_signal() && !self.was_memory_tight
+    }
+
+    /// Whether a supervised server stopped in good order. That is no crash, but may have lost data.
     pub fn is_orderly_stop(&self) -> bool {
-        self.process == StoreProcess::Server && self.status.is_orderly()
+        self.process == StoreProcess::Server && self.status.is_orderly() && !self.status.is_forced()
     }
 }
 
@@ -137,6 +140,11 @@ impl ExitStatus {
     /// Whether the process succeeded, or was told to stop.
     pub fn is_orderly(&self) -> bool {
         *self == ExitStatus::Code(0) || self.is_any_of(&[SIGHUP, SIGINT, SIGKILL, SIGQUIT, SIGTERM])
+    }
+
+    /// Whether the process had no chance to stop in good order.
+    pub fn is_forced(&self) -> bool {
+        self.is_any_of(&[SIGKILL, SIGQUIT])
     }
 
     pub fn is_sigkill(&self) -> bool {

@@ -38,7 +38,7 @@ pub enum Account {
     DamagedDisk,
     /// The plan declares it.
     Expected,
-    /// A supervised server was asked to stop, or killed, from outside its node.
+    /// A supervised server stopped in good order, and may have been asked to from outside its node.
     OutsideStop,
     /// A process on the host was seen to send the signal.
     HostKill,
@@ -56,13 +56,22 @@ pub enum Doubt {
     Deviation(DeviationKind),
     /// The process ran when the server before it had a disk error, and may have been that server's worker.
     EarlierServersError,
+    /// The node has kept stopping since its disk lost data, and the store was never ready again.
+    RefusedDisk,
     /// A deviation, as an old run's folder describes it.
     Stored(String),
 }
 
-/// `hazards` are those that permit the exit, and `faults` those of its episode that had begun.
+/// `hazards` are those that permit the exit, and `faults` those that were active or just healed.
+///
+/// Who ended the process comes first, since no fault and no declaration makes a host's kill the store's own decision.
 pub(super) fn answer(plan: &Plan, exit: &Exit, hazards: &[Hazard], faults: &BTreeSet<FaultKind>) -> Answer {
-    if exit.is_orderly_stop() {
+    if exit.was_caused_by_host() {
+        Answer::Accounted(Account::HostKill)
+    } else if exit.was_memory_tight && (exit.answers_outside_signal() || exit.is_orderly_stop()) {
+        // The host may have stopped the store for its leak.
+        Answer::Inconclusive(Doubt::HostSignal)
+    } else if exit.is_orderly_stop() {
         Answer::Accounted(Account::OutsideStop)
     } else if hazards.iter().any(|hazard| !hazard.is_damage()) {
         Answer::Accounted(Account::PartOfFault)
@@ -70,8 +79,6 @@ pub(super) fn answer(plan: &Plan, exit: &Exit, hazards: &[Hazard], faults: &BTre
         Answer::Accounted(Account::DamagedDisk)
     } else if is_expected(plan, &exit.status, faults) {
         Answer::Accounted(Account::Expected)
-    } else if exit.was_caused_by_host() {
-        Answer::Accounted(Account::HostKill)
     } else {
         doubt(plan, exit).map_or(Answer::Crash, Answer::Inconclusive)
     }
@@ -195,6 +202,7 @@ impl fmt::Display for Doubt {
             }
             Doubt::Deviation(kind) => return kind.fmt(f),
             Doubt::EarlierServersError => "the process may be a worker of a server that had just stopped at a disk error",
+            Doubt::RefusedDisk => "the node may refuse to run on a disk that has lost data, for which store.repair can name a command",
             Doubt::Stored(why) => why,
         })
     }

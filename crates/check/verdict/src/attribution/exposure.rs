@@ -4,12 +4,12 @@
 //! | --- | --- | --- |
 //! | Disk error | An exit of a process that had the error | 10 s after the heal or the delivery, whichever is later |
 //! | Full disk | Any exit, if the store has noticed | 10 s after the heal, or the next start |
-//! | Data loss | Any exit | One process has run for 10 s in a ready store, or the repair |
+//! | Data loss | Any exit | The node has had 10 s in a ready store, or the repair |
 //! | Power loss | Any exit of a process that started after it | The same |
 //! | Corruption | Any exit | The repair |
 //! | Change of members | Any exit | The change is finished and the store is ready |
 //!
-//! None permits a hardware exception.
+//! None permits a hardware exception, and no exit prolongs the exposure that permits it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +21,7 @@ use results::journal::Nodes;
 
 /// How long a process may take to stop because of its disk.
 pub(super) const DISK_ERROR_GRACE: Duration = Duration::from_secs(10);
-/// A process that has run for this long in a ready store has accepted its empty disk.
+/// A node that has had this long in a ready store has accepted its empty disk.
 const WIPE_GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
@@ -39,12 +39,17 @@ struct Exposure {
     until: Option<Time>,
     /// Whether the node's present process may have met this fault of its disk, and may refuse to serve since.
     earns_restart: bool,
+    /// How much of [`WIPE_GRACE`] the node had left when it was last stopped.
+    grace: Duration,
+    has_started: bool,
+    /// Whether the node stopped by itself within its grace, and the store has not been ready since.
+    is_refused: bool,
 }
 
 impl Exposures {
     /// The nodes whose exposure to such a hazard has no end yet.
     pub fn nodes_with(&self, is_wanted: impl Fn(Hazard) -> bool) -> Nodes {
-        self.nodes_where(|each| is_wanted(each.hazard) && each.until.is_none())
+        self.nodes_where(|each| is_wanted(each.hazard) && (each.until.is_none() || each.is_refused))
     }
 
     /// The nodes whose disks have failed or been full since their processes started.
@@ -58,7 +63,12 @@ impl Exposures {
 
     /// The nodes whose exposure a start or a stop at this time may change.
     pub fn exposed_at(&self, time: Time) -> Nodes {
-        self.nodes_where(|each| each.earns_restart || each.lasts_beyond(time))
+        self.nodes_where(|each| each.earns_restart || each.is_refused || each.lasts_beyond(time))
+    }
+
+    /// Whether the node may be refusing to run on a disk that has lost data.
+    pub(super) fn is_refused_by(&self, node: NodeId) -> bool {
+        self.nodes_where(|each| each.is_refused).contains(&node)
     }
 
     /// The hazards that permit this exit of `node`.
@@ -102,8 +112,15 @@ impl Exposures {
     ) {
         match event {
             ProcessEvent::Exposed { hazard, nodes } => {
-                let new =
-                    Exposure { hazard: *hazard, from, until: None, earns_restart: hazard.is_disk_fault() };
+                let new = Exposure {
+                    hazard: *hazard,
+                    from,
+                    until: None,
+                    earns_restart: hazard.is_disk_fault(),
+                    grace: WIPE_GRACE,
+                    has_started: false,
+                    is_refused: false,
+                };
                 nodes.iter().for_each(|node| self.by_node.entry(*node).or_default().push(new.clone()));
             }
             ProcessEvent::NotReached { hazard, nodes } => self.remove_last(*hazard, nodes, |_| true),
@@ -113,10 +130,11 @@ impl Exposures {
                 healed.for_each(|each| each.end_by(until + DISK_ERROR_GRACE));
             }
             ProcessEvent::Stopping { nodes } => {
-                self.of(|node| nodes.contains(node)).for_each(|each| each.note_end_of_process(from));
+                self.of(|node| nodes.contains(node)).for_each(|each| each.suspend_grace(from));
             }
             ProcessEvent::Exited { node, .. } => {
-                self.of(|other| other == node).for_each(|each| each.note_end_of_process(from));
+                let losses = self.of(|other| other == node).filter(|each| each.hazard.is_data_loss());
+                losses.for_each(|each| each.is_refused |= each.lasts_beyond(from));
             }
             ProcessEvent::Starting { nodes } => {
                 self.last_starts.extend(nodes.iter().map(|node| (*node, from)));
@@ -124,7 +142,10 @@ impl Exposures {
             }
             ProcessEvent::StoreReady { is_changing } => {
                 self.of(|_| true).for_each(|each| match each.hazard {
-                    Hazard::DataLoss | Hazard::PowerLoss => each.end_by(until + WIPE_GRACE),
+                    Hazard::DataLoss | Hazard::PowerLoss => {
+                        each.is_refused = false;
+                        each.end_by(until + each.grace);
+                    }
                     Hazard::MembershipChange if !is_changing => each.end_by(until),
                     _ => {}
                 })
@@ -136,7 +157,10 @@ impl Exposures {
             }
             ProcessEvent::Repaired => {
                 let damage = self.of(|node| !damaged.contains(node)).filter(|each| each.hazard.is_damage());
-                damage.for_each(|each| each.end_by(from));
+                for each in damage {
+                    each.is_refused = false;
+                    each.end_by(from);
+                }
             }
             _ => {}
         }
@@ -171,16 +195,21 @@ impl Exposure {
         }
     }
 
-    /// A process that ends before it has accepted its disk leaves that to the next.
-    fn note_end_of_process(&mut self, at: Time) {
+    /// A process that the tester stops leaves the rest of its grace to the next, once the store is ready again.
+    fn suspend_grace(&mut self, at: Time) {
         if self.hazard.is_data_loss() && self.lasts_beyond(at) {
-            self.until = None;
+            // A crash point is armed long before it cuts the power, and that time is no part of the grace.
+            let until = self.until.take().filter(|_| self.has_started);
+            self.grace = until.map_or(self.grace, |until| until.since(at).min(self.grace));
         }
     }
 
     /// A process that is started after a disk was healed has had no error from it.
     fn note_start(&mut self, at: Time) {
-        self.note_end_of_process(at);
+        if !self.is_refused {
+            self.suspend_grace(at);
+        }
+        self.has_started = true;
         if self.hazard.is_disk_fault() && self.until.is_some() {
             self.end_by(at);
             self.earns_restart = false;

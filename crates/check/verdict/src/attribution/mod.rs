@@ -10,13 +10,14 @@ mod exit;
 mod exposure;
 mod kills;
 mod migration;
+mod recent_faults;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
-use plan::{FaultKind, Plan};
-use results::event_log::{Conclusion, LoggedEvent, ProcessEvent, Roles, RunEvent};
+use plan::Plan;
+use results::event_log::{Conclusion, LoggedEvent, ProcessEvent, Roles, RunEvent, ServiceEvent};
 use results::journal::{Incident, Nodes};
 use results::{Exit, StoreFailure, StoreProcess};
 
@@ -26,6 +27,7 @@ pub use self::exposure::Exposures;
 pub use self::kills::Kills;
 pub use self::migration::migrate;
 pub(crate) use self::migration::status_in_evidence;
+use self::recent_faults::RecentFaults;
 use crate::{Facts, Hosts};
 
 /// What the events so far say of the store's processes and their hosts.
@@ -36,11 +38,13 @@ pub struct Timeline {
     kills: Kills,
     hosts: Hosts,
     exits: Vec<JudgedExit>,
+    /// The indices of the exits whose answer is [`Doubt::RefusedDisk`].
+    refusals: Vec<usize>,
     /// The ids of the exits and the deviations.
     seen: HashSet<u64>,
     forgotten_exits: u64,
-    /// For each episode, when it began, and each fault after which the plan expects exits.
-    episodes: Vec<(Time, Vec<(FaultKind, Time)>)>,
+    last_episode: Option<Time>,
+    recent_faults: RecentFaults,
     /// The excuses that have ended, apart from those of hosts and kills.
     excuses: Vec<Excuse>,
     /// By node, the excuses that last until its processes end.
@@ -61,7 +65,9 @@ impl Timeline {
     pub(crate) fn of_run(facts: &Facts) -> Timeline {
         let is_before_load = |at: Time| facts.load.is_some_and(|load| at.0 < load.start.0);
         let matters = |logged: &&LoggedEvent| match &logged.event {
-            RunEvent::Process(ProcessEvent::Exited { exit, .. }) if exit.is_orderly_stop() => {
+            RunEvent::Process(ProcessEvent::Exited { exit, .. })
+                if exit.process == StoreProcess::Server && exit.status.is_orderly() =>
+            {
                 !is_before_load(logged.during.until)
             }
             _ => true,
@@ -87,9 +93,11 @@ impl Timeline {
             kills: Kills::default(),
             hosts: Hosts::default(),
             exits: Vec::new(),
+            refusals: Vec::new(),
             seen: HashSet::new(),
             forgotten_exits: 0,
-            episodes: Vec::new(),
+            last_episode: None,
+            recent_faults: RecentFaults::default(),
             excuses: Vec::new(),
             deviations: BTreeMap::new(),
             awaiting_start: BTreeMap::new(),
@@ -129,17 +137,15 @@ impl Timeline {
                     self.excuses.extend(exit.and_then(|index| self.excuse_of(&self.exits[index], during)));
                 }
             }
-            ProcessEvent::StoreReady { .. } => self.last_ready = during.from,
+            ProcessEvent::StoreReady { .. } => {
+                self.last_ready = during.from;
+                // These nodes run on their disks after all.
+                self.refusals.drain(..).for_each(|index| self.exits[index].answer = Answer::Crash);
+            }
             ProcessEvent::DiedInOutage { nodes, .. } | ProcessEvent::Abandoned { nodes, .. } => {
                 self.host_kills.extend(nodes.iter().map(|node| (*node, during)));
             }
-            ProcessEvent::EpisodeBegins { .. } => self.episodes.push((during.from, Vec::new())),
-            ProcessEvent::FaultBegins { kind } => {
-                self.episodes
-                    .last_mut()
-                    .into_iter()
-                    .for_each(|(_, faults)| faults.push((*kind, during.from)));
-            }
+            ProcessEvent::EpisodeBegins { .. } => self.last_episode = Some(during.from),
             ProcessEvent::Budget { damaged, .. } => {
                 let nodes = kills::never_repaired(&self.plan, damaged);
                 if nodes != self.unrepaired() {
@@ -153,6 +159,7 @@ impl Timeline {
             ProcessEvent::Concluded(conclusion) => self.adopt(during, conclusion),
             _ => {}
         }
+        self.recent_faults.observe(&self.plan, during, event);
         self.kills.observe(&self.plan, during, event);
         self.exposures.observe(during, event, self.kills.damaged());
     }
@@ -240,7 +247,7 @@ impl Timeline {
 
     /// When the last episode began.
     pub fn last_episode(&self) -> Option<Time> {
-        self.episodes.last().map(|(began, _)| *began)
+        self.last_episode
     }
 
     /// All that may account for a failure or a violation. Of two that cover one, the earlier in the list is the likelier.
@@ -265,17 +272,22 @@ impl Timeline {
     }
 
     fn answer(&self, node: NodeId, exit: &Exit, during: Interval, full_disk_unnoticed: bool) -> Answer {
-        let has_begun = |at: &Time| at.0 <= during.until.0;
-        let episode = self.episodes.iter().rfind(|(began, _)| has_begun(began));
-        let faults = episode.into_iter().flat_map(|(_, faults)| faults).filter(|(_, at)| has_begun(at));
         let hazards = self.exposures.permitting(node, exit, during, full_disk_unnoticed);
-        exit::answer(&self.plan, exit, &hazards, &faults.map(|(kind, _)| *kind).collect())
+        match exit::answer(&self.plan, exit, &hazards, &self.recent_faults.kinds(during)) {
+            Answer::Crash if self.exposures.is_refused_by(node) && !exit.status.is_hardware_exception() => {
+                Answer::Inconclusive(Doubt::RefusedDisk)
+            }
+            answer => answer,
+        }
     }
 
     fn add_exit(&mut self, judged: JudgedExit, roles: Option<&Roles>) {
         if judged.answer.is_foreign() {
             self.host_kills.extend(judged.exit.was_caused_by_host().then_some((judged.node, judged.during)));
             self.kills.note_outside_stop(&self.plan, &judged, roles);
+        }
+        if judged.answer == Answer::Inconclusive(Doubt::RefusedDisk) {
+            self.refusals.push(self.exits.len());
         }
         self.list_exit(judged);
     }
@@ -349,12 +361,16 @@ fn in_order<'a>(log: impl IntoIterator<Item = &'a LoggedEvent>) -> Vec<(Interval
     let mut events = Vec::new();
     let mut latest = HashMap::<&str, i64>::new();
     for LoggedEvent { source, during, event } in log {
-        if let RunEvent::Process(event) = event {
-            let age = if let ProcessEvent::Exited { exit, .. } = event { exit.age } else { Duration::ZERO };
-            let at = latest.entry(source).or_insert(i64::MIN);
-            *at = (during.until + age).0.max(*at);
-            events.push((source.as_str(), *during, event));
-        }
+        let event = match event {
+            RunEvent::Process(event) => event,
+            // A run of an earlier version has no other sign of a fault's end.
+            RunEvent::Service(ServiceEvent::Healed) => &ProcessEvent::FaultEnds { kind: None },
+            _ => continue,
+        };
+        let age = if let ProcessEvent::Exited { exit, .. } = event { exit.age } else { Duration::ZERO };
+        let at = latest.entry(source).or_insert(i64::MIN);
+        *at = (during.until + age).0.max(*at);
+        events.push((source.as_str(), *during, event));
     }
     events.sort_by_key(|(source, ..)| (latest[source], *source));
     events.into_iter().map(|(_, during, event)| (during, event)).collect()

@@ -51,6 +51,10 @@ pub enum ProcessEvent {
     FaultBegins {
         kind: FaultKind,
     },
+    /// One such fault has been healed, or with no `kind` every fault.
+    FaultEnds {
+        kind: Option<FaultKind>,
+    },
     /// The tester is about to expose these nodes.
     Exposed {
         hazard: Hazard,

@@ -547,15 +547,20 @@ impl Store {
             return Ok(());
         }
         let status = self.dumps().restore(server, status);
-        // A supervisor may restart its server, and the tester may have asked it to stop.
-        let is_asked = self.stop_request.is_some() || self.sigterms.at_exit(&status) == OutsideSignal::None;
-        if status.is_orderly() && is_asked {
+        let outside_signal = self.sigterms.at_exit(&status);
+        let is_asked = match status.is_forced() {
+            // Init itself has just killed every process.
+            true => !self.is_alive() && outside_signal != OutsideSignal::Seen,
+            // A supervisor may restart its server.
+            false => outside_signal == OutsideSignal::None,
+        };
+        if status.is_orderly() && (is_asked || self.stop_request.is_some()) {
             return Ok(());
         }
         let exit = self.exit(StoreProcess::Server, server, status.clone())?;
         let deviation = exit.deviation.or_else(|| self.orphans.as_ref()?.deviation());
         let exit = Exit { age, uptime: exit.uptime.saturating_sub(age), deviation, ..exit };
-        if status.is_orderly() {
+        if status.is_orderly() && outside_signal != OutsideSignal::None {
             self.exits.note_alone(exit);
             return Ok(());
         }

@@ -98,8 +98,9 @@ fn the_crash_of_a_server_that_nothing_reaps_is_noted_with_no_kill_and_so_is_the_
         fs::write(rig.inside(N1, "/data/go"), "").unwrap();
         await_zombie(&rig, index);
     }
-    let [abort, segfault] = ["SIGABRT", "SIGSEGV"].map(|name| ExitStatus::Signal(name.into()));
-    let crashes = [segfault, ExitStatus::Code(2), abort];
+    let [abort, segfault, kill] =
+        ["SIGABRT", "SIGSEGV", "SIGKILL"].map(|name| ExitStatus::Signal(name.into()));
+    let crashes = [segfault, ExitStatus::Code(2), kill, abort];
     assert!(eventually(|| exits(&rig) == crashes), "{:?}", exits(&rig));
     assert_eq!(all_exits(&rig), crashes);
 }
@@ -324,8 +325,9 @@ fn before_linux_6_15_a_supervisor_hides_no_crash_and_may_restart_its_server() {
         "",
     );
     (1..=ways.len()).for_each(|lines| end_server(&rig, lines));
-    let [abort, segfault] = ["SIGABRT", "SIGSEGV"].map(|name| ExitStatus::Signal(name.into()));
-    assert_eq!(all_exits(&rig), [abort.clone(), ExitStatus::Code(2), segfault, abort]);
+    let [abort, segfault, kill] =
+        ["SIGABRT", "SIGSEGV", "SIGKILL"].map(|name| ExitStatus::Signal(name.into()));
+    assert_eq!(all_exits(&rig), [abort.clone(), ExitStatus::Code(2), segfault, kill, abort]);
 }
 
 #[test]
@@ -553,7 +555,7 @@ fn as_root_a_sigterm_that_is_ignored_or_for_another_node_or_within_a_nested_name
 }
 
 #[test]
-fn as_root_a_supervised_servers_death_by_a_signal_is_reported_only_if_the_host_sent_it() {
+fn as_root_a_supervised_servers_death_by_a_signal_is_reported_unless_it_is_a_sigterm_from_inside() {
     let program = compile("server", include_str!("server.c"), "-pthread");
     for name in ["TERM", "KILL"] {
         let command = "(server term; server kill; server 0; echo) 2>/dev/null; sleep 1000";
@@ -561,14 +563,14 @@ fn as_root_a_supervised_servers_death_by_a_signal_is_reported_only_if_the_host_s
         assert_has_bpf(&rig);
         (1..=2).for_each(|lines| end_server(&rig, lines));
         await_server(&rig, 3);
-        assert_eq!(exits(&rig), []);
+        assert!(eventually(|| !exits(&rig).is_empty()));
 
         signal(children(children(rig.store(N1))[0])[0], name);
-        assert!(eventually(|| !exits(&rig).is_empty()));
-        let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
+        assert!(eventually(|| exits(&rig).len() > 1));
+        let reported = rig.sandbox.status(N1).unwrap().recent_exits;
         assert_eq!(
-            (exit.status.clone(), exit.is_orderly_stop()),
-            (ExitStatus::Signal(format!("SIG{name}")), true)
+            Vec::from_iter(reported.iter().map(|exit| (exit.status.to_string(), exit.was_caused_by_host()))),
+            [("SIGKILL".to_owned(), false), (format!("SIG{name}"), true)]
         );
     }
 }

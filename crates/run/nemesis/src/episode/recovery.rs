@@ -149,6 +149,7 @@ impl Executor {
             mechanism
                 .undo(&StepContext { executor: self, running: &RunningEpisode::default(), index })
                 .await?;
+            self.failures.note_end_of_fault(injection.fault.kind());
             if let Some(cause) = Hazard::of_disk_fault(injection.fault.kind()) {
                 let nodes = injection.fault.groups().into_iter().flatten().copied().collect();
                 self.failures.note_heal(cause, &nodes).await;

@@ -175,6 +175,9 @@ impl<'a> RunningStep<'a> {
             (None, None) => Evidence::confirmed("another fault keeps these nodes as they are"),
             (healed, released) => together(healed.into_iter().chain(released)),
         };
+        if evidence.confirmed {
+            step.executor.failures.note_end_of_fault(self.fault.kind());
+        }
         step.note(|injection| injection.healed = Some(evidence));
     }
 

@@ -85,11 +85,21 @@ impl Failures {
 
     /// A fault is about to begin, which it must not if this fails.
     pub async fn note_fault(&self, kind: FaultKind) -> Result<(), LogError> {
-        if !self.plan.store.expected_exits.iter().any(|expected| expected.after.contains(&kind)) {
+        if !self.expects_exits_after(kind) {
             return Ok(());
         }
         self.append_now(ProcessEvent::FaultBegins { kind });
         self.flush().await
+    }
+
+    pub fn note_end_of_fault(&self, kind: FaultKind) {
+        if self.expects_exits_after(kind) {
+            self.append_now(ProcessEvent::FaultEnds { kind: Some(kind) });
+        }
+    }
+
+    fn expects_exits_after(&self, kind: FaultKind) -> bool {
+        self.plan.store.expected_exits.iter().any(|expected| expected.after.contains(&kind))
     }
 
     /// The nodes must not be exposed if this fails.
