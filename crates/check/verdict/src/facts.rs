@@ -1,7 +1,7 @@
 //! What the controller observed of a run, and the record does not show.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::time::SystemTime;
+use std::collections::{BTreeMap, HashSet};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use history::{Anomaly, Interval, NodeId, Time};
@@ -13,7 +13,8 @@ use results::journal::{Incident, Journal};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::attribution::Timeline;
+use crate::attribution::{Answer, Timeline};
+use crate::availability::Spans;
 use crate::migration::Version;
 use crate::segments::EarlierSegment;
 use crate::{Hosts, Reason, Violation};
@@ -175,14 +176,16 @@ impl Facts {
         incidents
     }
 
-    /// As [`Journal::fault_free`], but each part ends at its first such exit, and incidents are left out.
+    /// As [`Journal::fault_free`], without incidents, and without the store's recovery from each unplanned event.
     pub(crate) fn fault_free(&self, load: Interval) -> Vec<Interval> {
-        let exits: BTreeSet<i64> = self.timeline().incidents().map(|exit| exit.at.0).collect();
-        let until_an_exit = |Interval { from, until }| Interval {
-            from,
-            until: exits.range(from.0..).next().map_or(until, |at| Time(until.0.min(*at))),
-        };
-        self.counted(self.journal.fault_free(load).into_iter().map(until_an_exit))
+        let timeline = self.timeline();
+        let exits = timeline.exits().iter().filter(|exit| matches!(exit.answer, Answer::Accounted(_)));
+        let others =
+            self.journal.incidents.iter().map(|incident| Interval { from: incident.at, until: incident.at });
+        let recoveries: Spans =
+            exits.map(|exit| exit.during).chain(others).map(|event| timeline.recovery_from(event)).collect();
+        let calm = recoveries.gaps_after(Duration::ZERO);
+        self.counted(self.journal.fault_free(load).into_iter().flat_map(|interval| calm.within(interval)))
     }
 
     /// The controller's events and the nemesis's retries, in order of time.

@@ -30,7 +30,7 @@ mod store_failures;
 
 pub use analysis::{
     Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Latencies, Point, Questions,
-    Series, Service, ServiceAnswers, Wait, Writes,
+    Sent, Series, Service, ServiceAnswers, Stalls, Wait, Writes,
 };
 pub use availability::{Availability, LiveQuestions, abandoned_writes, availability};
 pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};

@@ -64,6 +64,11 @@ impl ActionKind {
         }
     }
 
+    /// Whether the action of this `name` may discard old revisions. A new member may begin from a snapshot.
+    pub fn may_compact(name: &str) -> bool {
+        !ActionKind::of(name).is_rolling() && name != TRANSFER_LEADER
+    }
+
     pub fn changes_membership(self) -> bool {
         matches!(self, ActionKind::AddMember | ActionKind::RemoveMember | ActionKind::ReplaceMember)
     }

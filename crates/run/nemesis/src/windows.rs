@@ -3,6 +3,7 @@
 //!
 //! Nothing here is handed to a successor. It logs its own heal, and the verdict takes the first.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ use crate::wait_pace;
 
 /// A nemesis that can't record goes on healing. What it then fails to log can only prevent a pass.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A check that fails this shortly before one that succeeds may only have used a connection that a fault had broken.
+const RECONNECT_TIME: Duration = Duration::from_millis(100);
 
 pub(crate) struct Windows {
     cluster: Arc<dyn Cluster>,
@@ -33,6 +36,8 @@ struct State {
     opened: Time,
     /// When the store was first found ready in the open window.
     ready: Option<Time>,
+    /// Until then, when the latest checks that said no were asked, and what they said. The oldest is first.
+    refusals: VecDeque<(Time, String)>,
     watched: Interval,
     /// A window that a predecessor left open.
     inherited: Option<Inherited>,
@@ -76,8 +81,15 @@ impl Windows {
         let now = cluster.now().latest;
         // The load begins only once the store is ready.
         let (ready, watched) = (is_first.then_some(now), Interval { from: now, until: now });
-        let state =
-            Mutex::new(State { is_open: is_first, opened: now, ready, watched, inherited, stopped_waiting });
+        let state = Mutex::new(State {
+            is_open: is_first,
+            opened: now,
+            ready,
+            refusals: VecDeque::new(),
+            watched,
+            inherited,
+            stopped_waiting,
+        });
         Ok(Windows { cluster, log, appended: Notify::new(), pauses: watch::Sender::new(()), state })
     }
 
@@ -121,6 +133,7 @@ impl Windows {
     /// Logs why the window ends, if one is open. That happened at some time `since` then, or else now.
     pub fn close(&self, why: ServiceEvent, since: Option<Time>) {
         let (mut state, now) = (self.state.lock(), self.cluster.now());
+        self.log_refusals(&mut state, since.unwrap_or(now.earliest));
         let inherited = state.inherited.take();
         if std::mem::take(&mut state.is_open) || inherited.is_some() {
             let opened = inherited.map_or(state.opened, |inherited| inherited.opened);
@@ -140,10 +153,31 @@ impl Windows {
         state.inherited.filter(|_| !state.is_open)
     }
 
+    /// The store has said no to a check that was `asked` then.
+    pub fn note_refusal(&self, asked: Time, detail: String) {
+        let mut state = self.state.lock();
+        if state.is_open && state.ready.is_none() && asked.0 >= state.opened.0 {
+            state.refusals.push_back((asked, detail));
+            while state.refusals.get(1).is_some_and(|(next, _)| asked.since(*next) >= RECONNECT_TIME) {
+                state.refusals.pop_front();
+            }
+        }
+    }
+
+    /// Logs for how long the store said no, in a wait for readiness that `ended` then.
+    fn log_refusals(&self, state: &mut State, ended: Time) {
+        let last = state.refusals.drain(..).rfind(|(asked, _)| ended.since(*asked) >= RECONNECT_TIME);
+        if let Some((until, detail)) = last {
+            let refusal = ServiceEvent::Readiness { is_ready: false, detail };
+            self.append(Interval { from: state.opened, until }, refusal);
+        }
+    }
+
     /// The store has said yes to a check that was `asked` then.
     pub fn note_ready(&self, asked: Time) {
         let (mut state, until) = (self.state.lock(), self.cluster.now().latest);
         if state.is_open || state.inherited.is_some() {
+            self.log_refusals(&mut state, asked);
             state.ready = state.ready.or(state.is_open.then_some(until));
             let ready = ServiceEvent::Readiness { is_ready: true, detail: String::new() };
             self.append(Interval { from: asked, until }, ready);

@@ -155,16 +155,18 @@ impl ServiceTimes {
 fn services(op: &Op) -> impl Iterator<Item = Service> {
     let history::Service { read, write } = match op.reply() {
         Some(reply) => op.call.service(reply),
-        None => {
-            let observes = match &op.call {
-                Call::Group(call) => call.observes(),
-                call => matches!(call, Call::Read | Call::Dequeue),
-            };
-            history::Service { read: observes, write: !observes }
-        }
+        None => history::Service { read: observes(&op.call), write: !observes(&op.call) },
     };
     let node = op.node.filter(|_| !op.call.is_buffered()).map(Service::Node);
     [write.then_some(Service::Writes), read.then_some(Service::Reads), node].into_iter().flatten()
+}
+
+#[inline]
+pub(super) fn observes(call: &Call) -> bool {
+    match call {
+        Call::Group(call) => call.observes(),
+        call => matches!(call, Call::Read | Call::Dequeue),
+    }
 }
 
 fn tick(time: Time) -> i64 {

@@ -27,7 +27,9 @@ impl Traffic {
             analysis: Analysis::none(check_config, &Questions::default()),
             outstanding: Outstanding::new(check_config.timeout),
             outcomes: Outcomes::new(check_config.all_keys_are_home_keys),
-            latencies: check_config.latency_limit.map(LatencyCounts::new),
+            latencies: check_config
+                .latency_limit
+                .map(|limit| LatencyCounts::new(limit, check_config.timeout)),
             service: ServiceTimes::new(check_config.timeout),
             counters: Counters::default(),
             compactions: Compactions::default(),
@@ -85,19 +87,17 @@ impl Traffic {
         let had_request =
             questions.intervals.iter().map(|&interval| self.outstanding.during(interval)).collect();
         let (counts, counts_during_faults) = self.counters.conclude(&questions.faults);
-        let latencies =
-            |intervals| self.latencies.as_ref().map(|it| it.during(intervals)).unwrap_or_default();
+        let mut coverage =
+            Coverage { compactions: self.compactions, ..self.outcomes.conclude(&questions.coverage) };
+        if let Some(latencies) = self.latencies {
+            latencies.conclude(&questions.coverage, &mut coverage);
+        }
         Analysis {
             had_request,
             service: self.service.answer(&questions.waits),
             counts,
             counts_during_faults,
-            coverage: Coverage {
-                compactions: self.compactions,
-                latencies: latencies(&questions.coverage.timed),
-                all_latencies: latencies(&questions.coverage.fault_free),
-                ..self.outcomes.conclude(&questions.coverage)
-            },
+            coverage,
             ..self.analysis
         }
     }

@@ -1,12 +1,12 @@
 //! Whether a store that told a watch "compacted" had been asked to compact that far.
 //!
 //! That answer excuses every missing event before it. A compaction reaches all groups, so no group's history can show this.
+//! The record does not say how far an operator action compacted, but that is not beyond the next update's revision.
 
 use std::collections::BTreeMap;
 
-use history::Op;
-use history::Outcome;
 use history::watch::{Batch, Call, Reply, Revision, Settings};
+use history::{Interval, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 /// A tick is 134 ms, so a night has 160,000.
@@ -19,6 +19,8 @@ pub struct Compactions {
     requested: BTreeMap<i64, Revision>,
     /// By the end of a poll.
     reported: BTreeMap<i64, Revision>,
+    /// By the start of an acknowledged update.
+    updated: BTreeMap<i64, Revision>,
 }
 
 impl Compactions {
@@ -31,6 +33,9 @@ impl Compactions {
             (_, Some(&Reply::Batch(Batch { compacted: Some(revision), .. }))) => {
                 raise(&mut self.reported, (op.latest().0 >> TICK_BITS) as i64, revision);
             }
+            (Some(Call::Update(_)), Some(&Reply::Revision(revision))) => {
+                raise(&mut self.updated, (op.earliest().0 >> TICK_BITS) as i64, revision);
+            }
             _ => {}
         }
     }
@@ -38,12 +43,19 @@ impl Compactions {
     pub(super) fn merge(&mut self, other: Compactions) {
         other.requested.into_iter().for_each(|(tick, revision)| raise(&mut self.requested, tick, revision));
         other.reported.into_iter().for_each(|(tick, revision)| raise(&mut self.reported, tick, revision));
+        other.updated.into_iter().for_each(|(tick, revision)| raise(&mut self.updated, tick, revision));
     }
 
     /// The first revision that was reported before anyone had asked for it. A store may name the one after that asked for.
-    pub(crate) fn first_unrequested(&self) -> Option<Revision> {
+    /// `actions` are when the operator actions ran that may compact.
+    pub(crate) fn first_unrequested(&self, actions: impl IntoIterator<Item = Interval>) -> Option<Revision> {
+        let mut requested = self.requested.clone();
+        for Interval { from, until } in actions {
+            let next_update = self.updated.range((until.0 >> TICK_BITS) + 1..).next();
+            raise(&mut requested, from.0 >> TICK_BITS, next_update.map_or(Revision::MAX, |(_, next)| *next));
+        }
         let is_unrequested = |&(&tick, &revision): &(&i64, &Revision)| {
-            let requested = self.requested.range(..=tick).next_back().map_or(0, |(_, revision)| *revision);
+            let requested = requested.range(..=tick).next_back().map_or(0, |(_, revision)| *revision);
             revision > requested.saturating_add(1)
         };
         self.reported.iter().find(is_unrequested).map(|(_, revision)| *revision)
@@ -74,7 +86,7 @@ mod tests {
         reported
             .iter()
             .for_each(|&it| all.merge(Compactions { reported: [it].into(), ..Default::default() }));
-        all.first_unrequested()
+        all.first_unrequested([])
     }
 
     #[test]

@@ -4,6 +4,7 @@ mod compactions;
 mod questions;
 mod series;
 mod service;
+mod stalls;
 
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ pub use self::compactions::Compactions;
 pub use self::questions::{Attempts, Coverage, CoverageQuestions, Latencies, Questions};
 pub use self::series::{Point, Series};
 pub use self::service::{Service, ServiceAnswers, Wait};
+pub use self::stalls::{Sent, Stalls};
 
 /// How to check a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use history::{Interval, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Compactions;
+use super::{Compactions, Stalls};
 
 /// The inputs to an analysis that are known only at the end of a run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,9 @@ pub struct Coverage {
     /// Of all the fault-free intervals, those in which a driver lagged included.
     #[serde(default)]
     pub all_latencies: Latencies,
+    /// Of the writes and of the reads, if the plan limits the latency.
+    #[serde(default)]
+    pub stalls: [Stalls; 2],
 }
 
 /// Operations by whether they succeeded within `store.objectives.latency`. Those that failed are left out.
@@ -95,6 +98,7 @@ impl Coverage {
         self.answered_stops.extend(other.answered_stops);
         self.latencies += other.latencies;
         self.all_latencies += other.all_latencies;
+        self.stalls.iter_mut().zip(other.stalls).for_each(|(own, more)| own.merge(more));
         self.swaps += other.swaps;
         self.refusals += other.refusals;
         self.values_shown += other.values_shown;

@@ -55,8 +55,8 @@ pub struct Timeline {
     unrepaired: Vec<(Time, Nodes)>,
     /// Each time that a node's host is known to have ended it, or its store.
     host_kills: Vec<(NodeId, Interval)>,
-    /// When the last check began that found the store ready.
-    last_ready: Time,
+    /// The checks that found the store ready, oldest first.
+    ready: Vec<Interval>,
 }
 
 impl Timeline {
@@ -103,7 +103,7 @@ impl Timeline {
             awaiting_start: BTreeMap::new(),
             unrepaired: Vec::new(),
             host_kills: Vec::new(),
-            last_ready: Time(i64::MIN),
+            ready: Vec::new(),
         };
         for (during, event) in in_order(log) {
             timeline.observe(during, event);
@@ -138,7 +138,7 @@ impl Timeline {
                 }
             }
             ProcessEvent::StoreReady { .. } => {
-                self.last_ready = during.from;
+                self.ready.push(during);
                 // These nodes run on their disks after all.
                 self.refusals.drain(..).for_each(|index| self.exits[index].answer = Answer::Crash);
             }
@@ -209,10 +209,28 @@ impl Timeline {
         let recent = self
             .host_kills
             .iter()
-            .filter(move |(_, during)| self.last_ready.0 < during.until.0 && during.until.0 <= time.0);
+            .filter(move |(_, during)| self.last_ready().0 < during.until.0 && during.until.0 <= time.0);
         recent.map(|&(node, during)| {
-            (node, Interval { from: Time(during.from.0.max(self.last_ready.0)), ..during })
+            (node, Interval { from: Time(during.from.0.max(self.last_ready().0)), ..during })
         })
+    }
+
+    /// Whether the store has been found ready since the last exit.
+    pub fn has_recovered_from_exits(&self) -> bool {
+        let is_over = |exit: &JudgedExit| exit.during.until.0 <= self.last_ready().0;
+        self.exits.last().is_none_or(is_over) && self.kills.unrecovered_since().is_none()
+    }
+
+    /// From an unplanned `event` until the store was found ready again, or else until its limit had ended.
+    pub(crate) fn recovery_from(&self, event: Interval) -> Interval {
+        let next = self.ready.get(self.ready.partition_point(|check| check.from.0 < event.until.0));
+        let limit = event.until + self.plan.store.ready.heal;
+        Interval { until: next.map_or(limit, |check| Time(check.until.0.min(limit.0))), ..event }
+    }
+
+    /// When the last check began that found the store ready.
+    fn last_ready(&self) -> Time {
+        self.ready.last().map_or(Time(i64::MIN), |check| check.from)
     }
 
     /// A reason against a pass for each node that died while its machine was short of memory, which the store may have used up.

@@ -14,6 +14,7 @@ mod keys;
 mod limit;
 mod live;
 mod objectives;
+mod recovery;
 mod services;
 mod silence;
 mod spans;

@@ -5,22 +5,21 @@
 
 use std::time::Duration;
 
-use history::{Interval, Time, thousands};
+use history::{Interval, thousands};
 use results::event_log::{HealthEvent, RunEvent};
 use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
-use super::MIN_PROBES;
-use super::spans::{Spans, earlier, later, length};
-use super::windows::{Owes, Window, Windows};
+use super::recovery::recoveries;
+use super::spans::{Spans, length};
 use crate::attribution::{Effect, Excuse, Timeline};
-use crate::{Analysis, Availability, Coverage, Facts, Latencies, Reason, Service, Wait, coverage};
+use crate::{Analysis, Availability, Coverage, Facts, Latencies, Reason, coverage};
 
 /// A percentile is judged on so many operations that this many may exceed it.
 const MIN_TAIL: f64 = 10.0;
 
 /// What was missed, or else why the limit is not known to be met. `None` if it is.
-type Shortfall = Option<Result<StoreFailure, Reason>>;
+pub(super) type Shortfall = Option<Result<StoreFailure, Reason>>;
 
 pub(crate) fn objectives(facts: &Facts, timeline: &Timeline, analysis: &Analysis) -> Availability {
     let (limits, excuses, mut found) =
@@ -49,7 +48,15 @@ pub(crate) fn timed_intervals(facts: &Facts, load: Interval) -> Vec<Interval> {
 /// A driver's lag only adds to a latency. So all the operations can show that the limit was met, and only those that no lag
 /// touched can show that it was missed.
 fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverage) -> Shortfall {
-    let (all, timed) = (counted.all_latencies, counted.latencies);
+    let (mut all, mut timed, questions) =
+        (counted.all_latencies, counted.latencies, coverage::questions(facts));
+    let ([writes, reads], workers) = (&counted.stalls, facts.plan.workload.workers as usize);
+    for (own, others) in [(writes, reads), (reads, writes)] {
+        let [of_all, of_timed] =
+            own.held_up(others, [&questions.fault_free, &questions.timed], limit, workers);
+        all += of_all;
+        timed += of_timed;
+    }
     let percentile = facts.plan.store.objectives.percentile;
     let allowed = (100.0 - percentile) / 100.0;
     let needed = (MIN_TAIL / allowed).round() as u64;
@@ -85,8 +92,12 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
             "{objective}, and {slow} {of_all} were slower or got no answer. {advice}"
         ))));
     }
-    let evidence = format!("{objective}, and {} {of_all} were slower", thousands(timed.over));
-    let fault_free = coverage::questions(facts).timed;
+    let held_up = match timed.over - counted.latencies.over {
+        0 => String::new(),
+        unsent => format!(", counting {} that came due while the store stalled", thousands(unsent)),
+    };
+    let evidence = format!("{objective}, and {} {of_all} were slower{held_up}", thousands(timed.over));
+    let fault_free = questions.timed;
     let (nodes, during) =
         (Nodes::from_iter(facts.plan.store.node_ids()), Spans::from_iter(fault_free.clone()).hull()?);
     let mut troubles = excuses.iter().filter(|excuse| excuse.covers(Effect::Silence, &nodes, during));
@@ -100,48 +111,6 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
     })
 }
 
-/// The longest recovery that is the store's doing, or else the longest in doubt.
-fn recoveries(facts: &Facts, excuses: &[Excuse], limit: Duration, analysis: &Analysis) -> Shortfall {
-    let (windows, nodes) = (Windows::of(facts), Nodes::from_iter(facts.plan.store.node_ids()));
-    let answers = &analysis.service.waits[analysis.service.waits.len().saturating_sub(windows.waits.len())..];
-    let late = windows.all.iter().filter(|window| window.owes == Owes::Everything).filter_map(|window| {
-        let fault = facts.journal.faults_before(window.during.from)?;
-        let writes = window.waits.clone().next().and_then(|first| answers.get(first)?.get(&Service::Writes));
-        let written = writes.and_then(|wait| wait.edge_success.or(wait.first_success));
-        // Nothing is written once the load has ended.
-        let load_end = facts.load?.end?;
-        let unserved_until = earlier(window.during.until, load_end);
-        let until = written.unwrap_or(later(unserved_until, window.ready.unwrap_or(unserved_until)));
-        let during = Interval { until, ..window.during };
-        (length(during) > limit).then_some(())?;
-        let evidence = format!(
-            "the store took {:.1?} to recover, and store.objectives allows {limit:?}",
-            length(during)
-        );
-        let shortfall = match excuses.iter().find(|excuse| excuse.covers_wait(&nodes, during)) {
-            Some(excuse) => Err(not_attributed(&excuse.why, &evidence)),
-            None if !was_asked(window, writes, limit) => {
-                Err(not_attributed("the tester was not asking the store as its limit ended", &evidence))
-            }
-            None => Ok(StoreFailure {
-                after_fault: Some(fault),
-                ..StoreFailure::new(StoreFailureKind::SlowRecovery, nodes.clone(), during, evidence)
-            }),
-        };
-        Some((length(during), shortfall))
-    });
-    late.max_by_key(|(lasted, shortfall)| (shortfall.is_ok(), *lasted)).map(|(_, shortfall)| shortfall)
-}
-
-/// Whether the store was found unready after its `limit`, or was sent writes in vain until the limit's last tenth.
-fn was_asked(window: &Window, writes: Option<&Wait>, limit: Duration) -> bool {
-    let age = |time: &Time| time.since(window.during.from);
-    let refusal = window.readiness.first().and_then(|wait| wait.refusal.as_ref());
-    let in_time = writes.iter().flat_map(|wait| &wait.attempts).map(age).filter(|&sent| sent <= limit);
-    refusal.is_some_and(|(at, _)| age(at) > limit)
-        || in_time.clone().count() >= MIN_PROBES as usize && in_time.max() >= Some(limit - limit / 10)
-}
-
-fn not_attributed(why: &str, evidence: &str) -> Reason {
+pub(super) fn not_attributed(why: &str, evidence: &str) -> Reason {
     Reason::suspicion(format!("{why}, so this is not attributed to the store: {evidence}"))
 }

@@ -98,7 +98,7 @@ impl<'a> Services<'a> {
 
     /// The members at `time`, each with when it had joined, or else `since`. A node from which the store has moved all
     /// of its data is sent nothing, and owes nothing.
-    fn members_at(&self, time: Time, since: Time) -> impl Iterator<Item = (NodeId, Time)> {
+    pub fn members_at(&self, time: Time, since: Time) -> impl Iterator<Item = (NodeId, Time)> {
         let count_by = |time: Time| self.members.partition_point(|(from, _)| from.0 <= time.0);
         let sets = &self.members[count_by(since) - 1..count_by(later(time, since))];
         sets.last().into_iter().flat_map(|(_, nodes)| nodes).map(move |node| {

@@ -25,6 +25,8 @@ pub(super) struct Window {
     pub waits: Range<usize>,
     /// Its waits that begin where the load resumed after probing.
     pub resumptions: Range<usize>,
+    /// Its wait that begins with the window, if the plan limits the time to recover.
+    pub since_heal: Option<usize>,
 }
 
 pub(super) struct ReadinessWait {
@@ -108,6 +110,11 @@ impl Windows {
                 .iter()
                 .map(|pause| pause.until));
         }
+        let is_timed = facts.plan.store.objectives.recovery.is_some();
+        for window in self.all.iter_mut().filter(|window| is_timed && window.during.from.0 < load_end.0) {
+            window.since_heal = Some(self.waits.len());
+            self.waits.push(Interval { until: earlier(window.during.until, load_end), ..window.during });
+        }
     }
 }
 
@@ -172,7 +179,16 @@ impl Window {
 
     fn ready_from(from: Time, owes: Owes) -> Window {
         let (during, readiness) = (Interval { from, until: NEVER }, Vec::new());
-        Window { during, owes, end: End::Run, ready: Some(from), readiness, waits: 0..0, resumptions: 0..0 }
+        Window {
+            during,
+            owes,
+            end: End::Run,
+            ready: Some(from),
+            readiness,
+            waits: 0..0,
+            resumptions: 0..0,
+            since_heal: None,
+        }
     }
 
     fn note_check(&mut self, during: Interval, is_ready: bool, detail: &str) {

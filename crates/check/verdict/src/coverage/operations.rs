@@ -1,7 +1,9 @@
 //! Whether each kind of operation succeeded often enough, and showed what its model needs.
 
-use history::{Counts, GroupModel, Interval, Model, thousands, weak_reads};
-use plan::FaultKind;
+use std::time::Duration;
+
+use history::{Counts, GroupModel, Interval, Model, Time, thousands, weak_reads};
+use plan::{ActionKind, Fault};
 
 use crate::rules::masked_losses::fault_windows;
 use crate::{Analysis, Attempts, Coverage, Facts, Reason};
@@ -10,6 +12,8 @@ use crate::{Analysis, Attempts, Coverage, Facts, Reason};
 const MIN_REFUSALS: u64 = 100;
 /// Of the replies that show a value, in a run that checks revisions.
 const MAX_PERCENT_WITHOUT_REVISION: u64 = 10;
+/// How long after an operator action a store may choose the revision that it compacts to, in the background.
+const COMPACTION_DELAY: Duration = Duration::from_secs(1);
 
 pub(super) fn reasons(facts: &Facts, analysis: &Analysis, load: Interval) -> impl Iterator<Item = Reason> {
     let of_model = analysis.model_reasons(
@@ -90,16 +94,19 @@ fn missing_revisions(facts: &Facts, analysis: &Analysis) -> Option<String> {
     })
 }
 
-/// An operator action may compact too, and the record does not say how far.
 fn unrequested_compaction(facts: &Facts, analysis: &Analysis) -> Option<String> {
     let Model::Group(GroupModel::Watch(settings)) = facts.plan.workload.model else { return None };
-    let had_actions =
-        facts.journal.all_injections().any(|injection| injection.fault.kind() == FaultKind::Action);
-    let revision = analysis
-        .coverage
-        .compactions
-        .first_unrequested()
-        .filter(|_| !settings.auto_compacts && !had_actions)?;
+    let actions = facts.journal.episodes.iter().flat_map(|episode| {
+        episode.faults.iter().filter_map(|injection| {
+            matches!(&injection.fault, Fault::Action { name, .. } if ActionKind::may_compact(name))
+                .then_some(())?;
+            let until = episode.ended().map_or(Time(i64::MAX), |ended| ended + COMPACTION_DELAY);
+            Some(Interval { from: injection.begun.unwrap_or(episode.began), until })
+                .filter(|_| injection.begun.is_some() || !episode.stands())
+        })
+    });
+    let revision =
+        analysis.coverage.compactions.first_unrequested(actions).filter(|_| !settings.auto_compacts)?;
     Some(format!(
         "the store told a watch that it had compacted up to revision {revision}, which no client had asked for, so it \
          may have lost events; if it compacts by itself, set the model's `auto_compacts = true`"

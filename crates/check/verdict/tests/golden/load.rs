@@ -9,10 +9,12 @@
 //! | `fail` | Is refused |
 //! | `hang` | Times out |
 //! | `wait` | Is answered at `UNTIL` |
+//! | `untimed` | Succeeds, but its driver is lost, and its end is known only to within 10 s |
 //! | `unsent` | Does not exist |
 
 use std::time::Duration;
 
+use history::watch::{self, Batch, Update};
 use history::{Call, Interval, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
 use record::{Margin, Timed};
 
@@ -33,6 +35,7 @@ enum Fate {
     Fail,
     Hang,
     Wait,
+    Untimed,
     Unsent,
 }
 
@@ -45,6 +48,7 @@ impl Rule {
             "fail" => Fate::Fail,
             "hang" => Fate::Hang,
             "wait" => Fate::Wait,
+            "untimed" => Fate::Untimed,
             "unsent" => Fate::Unsent,
             _ => return None,
         };
@@ -75,6 +79,7 @@ pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed
             let outcome = match rule.map(|rule| (rule.fate, rule.during.until)) {
                 None | Some((Fate::Succeed | Fate::Skewed, _)) => Outcome::Ok { end: start + LATENCY, reply },
                 Some((Fate::Wait, end)) => Outcome::Ok { end, reply },
+                Some((Fate::Untimed, _)) => Outcome::Ok { end: start + Duration::from_secs(10), reply },
                 Some((Fate::Fail, _)) => Outcome::Failed,
                 Some((Fate::Hang, _)) => Outcome::Unknown,
                 Some((Fate::Unsent, _)) => continue,
@@ -87,8 +92,37 @@ pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed
                 1
             });
             let op = Op { id, call, start, outcome, skew, host: None, node, revisions: None };
-            ops.push(Timed { key, op, is_final: false, orphan: false, is_late: false, margin: Margin::None });
+            let orphan = rule.is_some_and(|rule| matches!(rule.fate, Fate::Untimed));
+            ops.push(Timed { key, op, is_final: false, orphan, is_late: false, margin: Margin::None });
         }
     }
     ops
+}
+
+/// `updated REVISION` is an acknowledged update, and `compacted REVISION` is that answer to a watch.
+pub fn watch_operation(during: Interval, name: &str, rest: &str) -> Option<Op> {
+    let revision = rest.parse().ok()?;
+    let (call, reply) = match name {
+        "updated" => {
+            let update = Update { value: 1.into(), puts: vec![0], deletes: Vec::new() };
+            (watch::Call::Update(update), watch::Reply::Revision(revision))
+        }
+        "compacted" => {
+            let poll = serde_json::from_str(r#"{ "keys": [0, 1], "from": 1 }"#).unwrap();
+            let batch = Batch { events: Vec::new(), progress: None, compacted: Some(revision) };
+            (watch::Call::Poll(poll), watch::Reply::Batch(batch))
+        }
+        _ => return None,
+    };
+    let (id, outcome) = (OpId { worker: 0, seq: 0 }, Outcome::Ok { end: during.until, reply: reply.into() });
+    Some(Op {
+        id,
+        call: call.into(),
+        start: during.from,
+        outcome,
+        skew: Skew(1),
+        host: None,
+        node: None,
+        revisions: None,
+    })
 }

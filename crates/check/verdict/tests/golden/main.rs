@@ -108,6 +108,21 @@ fn the_faults_of_an_interrupted_episode_are_listed_with_their_times() {
     assert_eq!((seconds(&result.faults), seconds(&result.faults_not_counted)), (vec![2], vec![5, 21]));
 }
 
+#[test]
+fn an_action_accounts_only_for_a_later_compaction_of_the_revisions_before_it() {
+    let is_unrequested = |action: &str, answer: &str| {
+        let script = format!(
+            "0..30 load; facts plan.workload.model = 'watch'; 4 updated 40; 13 updated 130; 20 updated 200; \
+             10..11 fault action = {{ name = '{action}', nodes = ['n1'] }}; {answer}"
+        );
+        Run::of(script.split("; ")).reasons().iter().any(|reason| reason.contains("no client had asked for"))
+    };
+    assert!(!is_unrequested("compact", "25 compacted 110"));
+    assert!(is_unrequested("compact", "5 compacted 40"));
+    assert!(is_unrequested("compact", "25 compacted 200"));
+    assert!(is_unrequested("restart", "25 compacted 110"));
+}
+
 fn check(name: &str) {
     let path = Path::new(FOLDER).join(name);
     let text = fs::read_to_string(&path).unwrap();

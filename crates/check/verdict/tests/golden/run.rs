@@ -11,7 +11,9 @@ use results::Evidence;
 use results::event_log::LoggedEvent;
 use results::journal::{Episode, Injection};
 use serde_json::{Value as Json, json};
-use verdict::{Analysis, CheckConfig, Facts, LiveQuestions, Load, availability, conclude, questions};
+use verdict::{
+    Analysis, CheckConfig, Compactions, Facts, LiveQuestions, Load, availability, conclude, questions,
+};
 use verifier::Replay;
 
 use crate::load::{self, Rule};
@@ -31,6 +33,7 @@ pub struct Run {
     rules: Vec<Rule>,
     /// What the checkers counted, from a line such as `counts grants = 3`.
     counts: Counts,
+    compactions: Compactions,
 }
 
 impl Run {
@@ -49,7 +52,8 @@ impl Run {
             Plan::parse(&toml::to_string(&plan).unwrap(), Path::new("plan.toml"), &Overrides::default());
         let mut facts = Facts::new("0123456789ab".into(), plan.unwrap(), SystemTime::UNIX_EPOCH, 1);
         facts.hosts.checked("m1", &Vec::from_iter(facts.plan.store.provisioned()), Some(AFTER_THE_RUN));
-        let mut run = Run { facts, rules: Vec::new(), counts: Counts::default() };
+        let mut run =
+            Run { facts, rules: Vec::new(), counts: Counts::default(), compactions: Compactions::default() };
         lines.into_iter().filter(|line| !line.is_empty()).for_each(|line| run.add(line));
         run
     }
@@ -72,6 +76,8 @@ impl Run {
             (self.facts.healed, self.facts.exits_collected) = (Some(during.until), true);
         } else if name == "fault" {
             self.add_episode(during, fields(rest));
+        } else if let Some(op) = load::watch_operation(during, name, rest) {
+            self.compactions.note(&op);
         } else if let Some(rule) = Rule::parse(during, name, rest) {
             self.rules.push(rule);
         } else {
@@ -140,6 +146,7 @@ impl Run {
         let (check_config, questions) = (CheckConfig::of(&self.facts.plan), questions(&self.facts));
         let mut analysis =
             Analysis { counts: self.counts.clone(), ..Analysis::none(&check_config, &questions) };
+        analysis.coverage.compactions = self.compactions.clone();
         for share in 0..SHARES {
             let mut traffic = Traffic::new(&check_config);
             traffic

@@ -237,15 +237,12 @@ impl Journal {
         self.batches().zip(next_began).filter_map(recovery_window).collect()
     }
 
-    /// The parts of the `load` in which no fault was in force, the store was ready, and no unplanned event affected
-    /// it.
+    /// The parts of the `load` in which no fault was in force, and the store had been found ready.
     pub fn fault_free(&self, load: Interval) -> Vec<Interval> {
         let recoveries = self.batches().map(|batch| batch.last_to_end().ended());
         let ends = self.batches().map(Batch::began).chain([load.until]);
         let interval = |(from, until): (Option<Time>, Time)| {
-            let from = from?;
-            let incidents = self.incidents.iter().map(|incident| incident.at.0).filter(|&at| at >= from.0);
-            Some(Interval { from, until: Time(incidents.fold(until.0.min(load.until.0), i64::min)) })
+            Some(Interval { from: from?, until: Time(until.0.min(load.until.0)) })
         };
         [Some(load.from)].into_iter().chain(recoveries).zip(ends).filter_map(interval).collect()
     }

@@ -8,7 +8,7 @@ use history::{Interval, Time};
 use results::event_log::ServiceEvent;
 use results::journal::Nodes;
 use sandbox::Evidence;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::executor::{Executor, retry_for};
 use crate::wait_pace::{self, Health, Pace, later};
@@ -22,6 +22,30 @@ impl Executor {
         loop {
             sleep(WATCH_INTERVAL).await;
             self.windows.watch(self.machine_monitor.is_alarmed());
+        }
+    }
+
+    /// Logs when the store is ready again after an exit between two faults, since no limit counts the time until then.
+    pub(crate) async fn keep_checking_after_exits(&self) -> ! {
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            let window = self.windows.ready_at();
+            if window.is_none() || self.failures.has_recovered_from_exits() {
+                continue;
+            }
+            let check = || async {
+                let asked = Instant::now();
+                // An answer that comes after the next fault has begun says nothing of the recovery from that.
+                let is_calm = || self.windows.ready_at() == window;
+                if is_calm() {
+                    self.cluster.ready().await?;
+                }
+                Ok(is_calm().then_some(asked))
+            };
+            if let Ok(Some(asked)) = retry_for(self.plan.store.ready.heal, check).await {
+                self.failures.note_ready(asked, self.pending_change().is_some()).await;
+                self.windows.flush().await;
+            }
         }
     }
 

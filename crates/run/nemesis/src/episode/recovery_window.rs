@@ -125,6 +125,13 @@ impl Executor {
         true
     }
 
+    /// Holds an operator action's next step until the record can show whether the store met `objectives.recovery`.
+    pub(crate) async fn await_timed_recovery(&self) {
+        if let Some(limit) = self.plan.store.objectives.recovery {
+            timeout(limit + REPORT_LAG, self.serves_within(limit + REPORT_LAG)).await.ok();
+        }
+    }
+
     fn sample_time(&self) -> Duration {
         let (operations, longest) = SAMPLE;
         let time = Duration::from_secs(operations.into()).checked_div(self.plan.workload.rate);

@@ -184,7 +184,14 @@ impl Executor {
         let check = || async {
             // A new exchange of clocks may move the earliest bound back, to before the window that was just opened.
             let asked = (Instant::now(), self.cluster.now().latest);
-            self.cluster.ready().await.map(|()| asked)
+            let answer = self.cluster.ready().await;
+            if let Err(error) = &answer
+                && self.plan.store.objectives.recovery.is_some()
+                && !adapters::is_own_failure(error)
+            {
+                self.windows.note_refusal(asked.1, format!("{:.400}", format!("{error:#}")));
+            }
+            answer.map(|()| asked)
         };
         let (asked, asked_at) = retry_for(time, check).await?;
         let ready = Evidence::confirmed(format!("ready after {:.0?}", began.elapsed()));

@@ -145,6 +145,9 @@ async fn await_ready(step: &StepContext<'_>) -> Result<()> {
             if executor.failures.owed_a_restart().is_empty() {
                 executor.log_if_unready(since, &ready).await;
             }
+            if ready.confirmed {
+                executor.await_timed_recovery().await;
+            }
             executor.note_outage();
             executor.windows.close(ServiceEvent::Disturbed, None);
             ready

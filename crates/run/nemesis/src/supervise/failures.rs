@@ -298,6 +298,10 @@ impl Failures {
         self.timeline.lock().kills().unrecovered_since().is_some()
     }
 
+    pub fn has_recovered_from_exits(&self) -> bool {
+        self.timeline.lock().has_recovered_from_exits()
+    }
+
     /// Whether a node has been asked to leave or to join since the store was last ready.
     pub fn is_membership_unsettled(&self) -> bool {
         !self.nodes_with(|hazard| hazard == Hazard::MembershipChange).is_empty()

@@ -297,3 +297,34 @@ async fn a_server_that_its_supervisor_has_restarted_counts_as_a_start_for_the_fi
     assert!(before.last_start.0 < exited.0 && exited.0 <= after.last_start.0, "{before:?} {after:?}");
     assert_ne!(before.starts, after.starts);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_store_is_found_ready_again_after_an_exit_between_faults() {
+    let mut run = Run::new("").await;
+    run.plan.store.expected_exits = vec![ExpectedExit { code: Some(7), signal: None, after: [].into() }];
+    let _nemesis = run.start_nemesis().await;
+    sleep(Duration::from_secs(1)).await;
+    run.model.facts().exit(N1, ExitStatus::Code(7));
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!((run.timeline().exits().len(), run.timeline().has_recovered_from_exits()), (1, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_of_readiness_are_logged_if_the_plan_limits_the_recovery() {
+    use results::event_log::{RunEvent, ServiceEvent};
+
+    let mut run = Run::new(&script("", &step(0, 1000, "pause = 'n2'"))).await;
+    run.plan.store.ready.heal = Duration::from_secs(10);
+    run.plan.store.objectives.recovery = Some(Duration::from_secs(1));
+    let nemesis = run.start_nemesis().await;
+    run.until_journalled(|journal| !journal.episodes.is_empty()).await;
+    run.model.facts().never_ready = true;
+    sleep(Duration::from_secs(3)).await;
+    run.model.facts().never_ready = false;
+    run.run_to_end(nemesis).await;
+    let refusals = run.log.events().into_iter().filter(|logged| {
+        matches!(logged.event, RunEvent::Service(ServiceEvent::Readiness { is_ready: false, .. }))
+    });
+    let lasted = Vec::from_iter(refusals.map(|it| it.during.until.since(it.during.from).as_millis()));
+    assert!(matches!(lasted[..], [1500..=2200]), "{lasted:?}");
+}

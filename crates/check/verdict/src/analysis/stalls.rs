@@ -1,0 +1,145 @@
+//! The requests that a stall of the store kept from being sent.
+//!
+//! A driver has few workers, and sends little to a node that is silent. So the record has only a few slow operations for a
+//! stall that would have delayed hundreds of an open-loop load (coordinated omission). The others are counted here.
+//!
+//! Reads and writes are taken apart, since a driver sends more of one while the other hangs. They are *stalled* at a
+//! moment if calls that had been sent by then were still unanswered a whole limit later, and none that was sent in between
+//! was answered in time. They are taken to have been due at the rate at which they were sent otherwise, so a backlog of the
+//! tester's own adds nothing. Each share of the keys gives a few bits for each tick, and the shares merge exactly.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use history::Interval;
+use serde::{Deserialize, Serialize};
+
+use super::Latencies;
+
+/// Fewer calls than this may be slow by chance, just as the tester stops sending.
+const MIN_WAITING: usize = 3;
+/// A time in which fewer requests than this were due may have had none by chance.
+const MIN_DUE: f64 = 6.0;
+const TICKS_A_PAGE: i64 = u64::BITS as i64;
+
+/// The reads of a run, or its writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stalls {
+    pages: BTreeMap<i64, Page>,
+    /// The calls of the [fault-free](super::CoverageQuestions::fault_free) intervals.
+    pub fault_free: Sent,
+    /// The calls of the [timed](super::CoverageQuestions::timed) intervals.
+    pub timed: Sent,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    /// Those of the ticks in which their share had no prompt answer. Only they can have been sent in a stall.
+    pub in_silence: u64,
+    pub otherwise: u64,
+}
+
+/// One bit for each tick.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Page {
+    /// A call that began then was answered within the limit, or was refused.
+    prompt: u64,
+    /// More than `index` calls that had begun by then had no answer a whole limit later.
+    waiting: [u64; MIN_WAITING],
+    /// One of those succeeded in the end.
+    slow: u64,
+}
+
+impl Stalls {
+    /// A tick is 34 ms.
+    pub const TICK_BITS: u32 = 25;
+
+    /// The ticks whose calls had their whole `limit` within the `interval`.
+    pub fn ticks(interval: &Interval, limit: Duration) -> Range<i64> {
+        let last = interval.until.0.saturating_sub_unsigned(limit.as_nanos() as u64);
+        (interval.from.0 >> Stalls::TICK_BITS) + 1..last >> Stalls::TICK_BITS
+    }
+
+    pub fn note_prompt(&mut self, tick: i64) {
+        self.pages.entry(page(tick)).or_default().prompt |= bit(tick);
+    }
+
+    /// Notes a call that had no answer a whole limit after each of these `ticks`.
+    pub fn note_waiting(&mut self, ticks: Range<i64>, succeeded: bool) {
+        for tick in ticks {
+            let mut one = Page { slow: if succeeded { bit(tick) } else { 0 }, ..Page::default() };
+            one.waiting[0] = bit(tick);
+            self.pages.entry(page(tick)).or_default().add(one);
+        }
+    }
+
+    pub(super) fn merge(&mut self, other: Stalls) {
+        other.pages.into_iter().for_each(|(number, page)| self.pages.entry(number).or_default().add(page));
+        for (own, more) in [(&mut self.fault_free, other.fault_free), (&mut self.timed, other.timed)] {
+            own.in_silence += more.in_silence;
+            own.otherwise += more.otherwise;
+        }
+    }
+
+    /// The requests that stalls kept from being sent, in the `fault_free` intervals and in the `timed` ones. `others` are the
+    /// writes if these are the reads, and the reverse.
+    pub(crate) fn held_up(
+        &self,
+        others: &Stalls,
+        [fault_free, timed]: [&[Interval]; 2],
+        limit: Duration,
+        workers: usize,
+    ) -> [Latencies; 2] {
+        let ticks = |intervals: &[Interval]| {
+            Vec::from_iter(intervals.iter().map(|it| Stalls::ticks(it, limit))).into_iter().flatten()
+        };
+        let ahead = (limit.as_nanos() >> Stalls::TICK_BITS) as i64;
+        let is_stalled = |&tick: &i64| {
+            self.waiting(tick) > 0
+                && self.waiting(tick) + others.waiting(tick) >= MIN_WAITING.min(workers)
+                && !(tick..=tick + ahead).any(|tick| self.has(tick, |page| page.prompt))
+        };
+        let flowing = ticks(fault_free).filter(|tick| !is_stalled(tick)).count();
+        let due_in_a_tick = self.fault_free.otherwise as f64 / flowing.max(1) as f64;
+        [(fault_free, self.fault_free), (timed, self.timed)].map(|(intervals, sent)| {
+            let stalled = Vec::from_iter(ticks(intervals).filter(is_stalled));
+            let stalls = stalled.chunk_by(|tick, next| tick + 1 == *next);
+            let stalled =
+                stalls.filter(|it| (it.len() as f64 + ahead as f64) * due_in_a_tick >= MIN_DUE).flatten();
+            let unsent =
+                |ticks: usize| ((ticks as f64 * due_in_a_tick) as u64).saturating_sub(sent.in_silence);
+            let over = unsent(stalled.clone().filter(|&&tick| self.has(tick, |page| page.slow)).count());
+            Latencies { within: 0, over, unknown: unsent(stalled.count()) - over }
+        })
+    }
+
+    /// Up to [`MIN_WAITING`].
+    fn waiting(&self, tick: i64) -> usize {
+        (0..MIN_WAITING).take_while(|&index| self.has(tick, |page| page.waiting[index])).count()
+    }
+
+    fn has(&self, tick: i64, bits: impl Fn(&Page) -> u64) -> bool {
+        self.pages.get(&page(tick)).is_some_and(|page| bits(page) & bit(tick) != 0)
+    }
+}
+
+impl Page {
+    fn add(&mut self, other: Page) {
+        self.prompt |= other.prompt;
+        self.slow |= other.slow;
+        for mut carry in other.waiting {
+            for own in &mut self.waiting {
+                (*own, carry) = (*own | carry, *own & carry);
+            }
+        }
+    }
+}
+
+fn page(tick: i64) -> i64 {
+    tick.div_euclid(TICKS_A_PAGE)
+}
+
+fn bit(tick: i64) -> u64 {
+    1 << tick.rem_euclid(TICKS_A_PAGE)
+}

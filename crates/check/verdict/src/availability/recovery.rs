@@ -1,0 +1,135 @@
+//! Did the store recover from each fault within `store.objectives.recovery`?
+//!
+//! A recovery lasts from a heal until the store is ready and has taken a write that began after the heal. Each node's turn
+//! in a rolling action ends in such a heal. The record's operations give the time. The nemesis may be late to ask, so a
+//! late yes to its readiness check counts only as far as a no, or a node that served nothing, bears it out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use history::{Interval, Time};
+use plan::Serves;
+use results::journal::Nodes;
+use results::{StoreFailure, StoreFailureKind};
+
+use super::MIN_PROBES;
+use super::objectives::{Shortfall, not_attributed};
+use super::services::Services;
+use super::spans::{earlier, later, length};
+use super::windows::{End, Owes, Window, Windows};
+use crate::attribution::Excuse;
+use crate::{Analysis, Facts, Service, Wait};
+
+/// The longest recovery that is the store's doing, or else the longest in doubt.
+pub(super) fn recoveries(
+    facts: &Facts,
+    excuses: &[Excuse],
+    limit: Duration,
+    analysis: &Analysis,
+) -> Shortfall {
+    let (windows, nodes) = (&Windows::of(facts), Nodes::from_iter(facts.plan.store.node_ids()));
+    let answers = &analysis.service.waits[analysis.service.waits.len().saturating_sub(windows.waits.len())..];
+    let services = &Services::new(facts, windows, answers);
+    let healed = &windows.all[..windows.all.partition_point(|window| window.owes != Owes::Keys)];
+    let recoveries = healed.chunk_by(|window, _| matches!(window.end, End::Restart { .. }));
+    // A restart continues the recovery before it, and a store that had recovered must recover from the restart too.
+    let late =
+        recoveries.flat_map(|parts| (0..parts.len()).map(|first| &parts[first..])).filter_map(|parts| {
+            let healed = parts[0].during.from;
+            let fault = facts.journal.faults_before(healed)?;
+            let recovery = Recovery { facts, windows, answers, services, parts, healed, limit };
+            let delays = [recovery.first_write(), recovery.readiness()].into_iter().flatten();
+            let overdue = delays.filter(|delay| recovery.is_late(delay.until));
+            let Delay { until, was_asked } = overdue.max_by_key(|delay| (delay.was_asked, delay.until.0))?;
+            let during = Interval { from: healed, until };
+            let evidence = format!(
+                "the store took {:.1?} to recover, and store.objectives allows {limit:?}",
+                length(during)
+            );
+            let doubt = match excuses.iter().find(|excuse| excuse.covers_wait(&nodes, during)) {
+                Some(excuse) => Some(excuse.why.as_str()),
+                None => (!was_asked).then_some("the tester was not asking the store as its limit ended"),
+            };
+            let episode = facts.journal.episodes.iter().rfind(|episode| episode.began.0 <= healed.0)?;
+            let shortfall = match doubt {
+                // A void episode earns nothing, and its retry is timed.
+                Some(_) if !was_asked && !episode.stands() => return None,
+                Some(doubt) => Err(not_attributed(doubt, &evidence)),
+                None => Ok(StoreFailure {
+                    after_fault: Some(fault),
+                    ..StoreFailure::new(StoreFailureKind::SlowRecovery, nodes.clone(), during, evidence)
+                }),
+            };
+            Some((length(during), shortfall))
+        });
+    late.max_by_key(|(lasted, shortfall)| (shortfall.is_ok(), *lasted)).map(|(_, shortfall)| shortfall)
+}
+
+struct Recovery<'a> {
+    facts: &'a Facts,
+    windows: &'a Windows,
+    answers: &'a [BTreeMap<Service, Wait>],
+    services: &'a Services<'a>,
+    /// The window that the heal opened, and those that follow its restarts after a disk fault.
+    parts: &'a [Window],
+    healed: Time,
+    limit: Duration,
+}
+
+/// For how long the store lacked one sign of its recovery.
+#[derive(Clone, Copy)]
+struct Delay {
+    until: Time,
+    /// Whether the store was being asked for that sign as the limit ended.
+    was_asked: bool,
+}
+
+impl Recovery<'_> {
+    fn is_late(&self, time: Time) -> bool {
+        time.since(self.healed) > self.limit
+    }
+
+    fn first_write(&self) -> Option<Delay> {
+        self.first_success(Service::Writes)
+    }
+
+    /// `None` if the load had ended by the heal.
+    fn first_success(&self, service: Service) -> Option<Delay> {
+        let (mut until, mut ages) = (None, Vec::new());
+        for index in self.parts.iter().filter_map(|window| window.since_heal) {
+            let answer = self.answers.get(index).and_then(|services| services.get(&service));
+            ages.extend(answer.iter().flat_map(|wait| &wait.attempts).map(|sent| sent.since(self.healed)));
+            // A success at the wait's edge may be from before the heal.
+            let success = answer.and_then(|wait| wait.first_success);
+            until = Some(success.unwrap_or(self.windows.waits[index].until));
+            if success.is_some() {
+                break;
+            }
+        }
+        ages.retain(|&age| age <= self.limit);
+        let was_asked =
+            ages.len() >= MIN_PROBES as usize && ages.last() >= Some(&(self.limit - self.limit / 10));
+        Some(Delay { until: until?, was_asked })
+    }
+
+    fn readiness(&self) -> Option<Delay> {
+        let unready = self.parts.iter().take_while(|window| window.ready.is_none()).count();
+        let ready = self.parts.get(unready).and_then(|window| window.ready);
+        let checks = self.parts.iter().take(unready + 1).filter_map(|window| window.readiness.first());
+        let refused = checks.filter_map(|wait| Some(wait.refusal.as_ref()?.0)).reduce(later);
+        if let Some(refused) = refused.filter(|at| self.is_late(*at)) {
+            return Some(Delay { until: ready.unwrap_or(refused), was_asked: true });
+        }
+        let ready = ready.filter(|at| self.is_late(*at))?;
+        if !self.is_late(self.facts.load?.end?) {
+            // No operation shows how the store was as its limit ended.
+            return Some(Delay { until: ready, was_asked: false });
+        }
+        let members = self.services.members_at(ready, self.healed);
+        let owing =
+            members.filter(|(_, joined)| *joined == self.healed && self.facts.plan.serves() == Serves::All);
+        let delays = owing.filter_map(|(node, _)| self.first_success(Service::Node(node)));
+        let slowest = delays.max_by_key(|delay| delay.until.0)?;
+        Some(Delay { until: earlier(slowest.until, ready), ..slowest })
+    }
+}
