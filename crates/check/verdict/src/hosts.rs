@@ -38,7 +38,12 @@ impl Hosts {
     pub fn record(&mut self, machine: &str, new: HostProblem) -> bool {
         let problems = &mut self.0.entry(machine.to_owned()).or_default().problems;
         let key = |known: &HostProblem| (known.problem.cause, known.problem.node);
-        let Some(known) = problems.iter_mut().find(|known| key(known) == key(&new)) else {
+        let had_ended = |known: &HostProblem| {
+            known.until.zip(new.after).is_some_and(|(until, after)| after.since(until) > Cause::MIN_GAP)
+        };
+        let mut occurrences = (1..).zip(problems.iter_mut().filter(|known| key(known) == key(&new)));
+        let most = new.problem.cause.max_occurrences();
+        let Some((_, known)) = occurrences.find(|(nth, known)| !had_ended(known) || *nth == most) else {
             problems.push(new);
             return true;
         };
@@ -111,7 +116,7 @@ impl Hosts {
             .flat_map(|(name, host)| host.problems.iter().map(move |found| (name.as_str(), host, found)))
     }
 
-    /// What each problem may have caused, causes first. Then the time after each machine's last report.
+    /// What each problem may have caused, causes first. Then the time after the last report of each machine with nodes.
     pub(crate) fn excuses(&self, plan: &Plan) -> Vec<Excuse> {
         let mut problems: Vec<_> = self.problems().collect();
         problems.sort_by_key(|(_, host, found)| (found.problem.cause, host.nodes.is_empty()));
@@ -135,7 +140,7 @@ impl Hosts {
             effects: &[Effect::Silence, Effect::Crash],
             why,
         };
-        let silent = self.0.iter().map(|(machine, host)| {
+        let silent = self.0.iter().filter(|(_, host)| !host.nodes.is_empty()).map(|(machine, host)| {
             let why = format!("machine {machine} stopped reporting its health");
             unchecked(host.nodes.iter().copied().collect(), host.checked, why)
         });

@@ -1,6 +1,7 @@
 //! What can be wrong with a host.
 
 use std::fmt;
+use std::time::Duration;
 
 use history::{NodeId, Time};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,14 @@ pub struct HostProblem {
 }
 
 impl Cause {
+    /// A transient problem that returns after this long is a new occurrence, and excuses nothing in between.
+    pub const MIN_GAP: Duration = Duration::from_secs(5);
+
+    /// How many occurrences are kept apart on one node. Any more prolong the last.
+    pub fn max_occurrences(self) -> usize {
+        if self.is_transient() { 32 } else { 1 }
+    }
+
     /// Whether a write that a node had synced may be gone.
     pub fn may_drop_data(self) -> bool {
         matches!(self, Cause::DiskFull | Cause::DiskError | Cause::Deviation)

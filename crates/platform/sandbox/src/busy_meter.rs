@@ -38,6 +38,11 @@ impl BusyMeter {
             self.cpu.iter().any(|process| earlier.contains_key(process.0) && used(process) >= least);
         (self.cpu.iter().map(used).sum(), is_busy)
     }
+
+    /// As of the last sample.
+    pub fn processes(&self) -> impl Iterator<Item = Pid> {
+        self.cpu.keys().copied()
+    }
 }
 
 fn cpu_of_tree(root: Pid) -> HashMap<Pid, Duration> {

@@ -48,9 +48,13 @@ impl HostInterference {
 
     fn is_stopped(&self) -> Option<bool> {
         let program = fs::read_to_string(format!("/proc/{0}/task/{0}/children", self.wrapper)).ok()?;
-        let stat = fs::read_to_string(format!("/proc/{}/stat", program.split_whitespace().next()?)).ok()?;
-        Some(stat.rsplit_once(") ")?.1.starts_with('T'))
+        Some(is_stopped(Pid::from_raw(program.split_whitespace().next()?.parse().ok()?)))
     }
+}
+
+pub(crate) fn is_stopped(process: Pid) -> bool {
+    let stat = fs::read_to_string(format!("/proc/{process}/stat")).unwrap_or_default();
+    stat.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with('T'))
 }
 
 fn oom_kills() -> Option<u64> {

@@ -25,11 +25,13 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use crate::busy_meter::BusyMeter;
-use crate::host_interference::HostInterference;
+use crate::host_interference::{HostInterference, is_stopped};
 use crate::inside::{WATCH_CHILDREN, confine, watch};
 use crate::{ExitCodes, Host, Program, enter_network, lock};
 
-const BUSY_SAMPLE_MS: u16 = 250;
+const STOP_SAMPLE_MS: u16 = 25;
+/// So the CPU time is sampled every 250 ms.
+const STOP_SAMPLES_A_BUSY_SAMPLE: u32 = 10;
 const MAX_COMMAND_BYTES: u64 = 1 << 20;
 /// The kernel's limit for one message. With a smaller buffer, descriptors could arrive unseen and leak.
 const MAX_DESCRIPTORS: usize = 253;
@@ -43,7 +45,7 @@ pub struct Confined {
     pub stdin: PipeWriter,
     pub stdout: PipeReader,
     pub stderr: PipeReader,
-    /// Yields little-endian `i32`s: [`Self::BUSY`] and [`Self::NOT_BUSY`] in turn, and last the program's raw wait status.
+    /// Yields little-endian `i32`s: [`Self::BUSY`] and [`Self::NOT_BUSY`] in turn, any [`Self::STOPPED`], and last the program's raw wait status.
     /// Closing it kills the program.
     pub control: UnixStream,
 }
@@ -54,6 +56,9 @@ impl Confined {
     pub const NOT_BUSY: i32 = -2;
     /// Precedes the wait status, if the host has killed the program or has kept it stopped.
     pub const ENDED_BY_HOST: i32 = -3;
+    /// A signal has stopped one of the program's processes. This is repeated at each [`Self::STOP_SAMPLE`].
+    pub const STOPPED: i32 = -4;
+    pub const STOP_SAMPLE: Duration = Duration::from_millis(STOP_SAMPLE_MS as u64);
 }
 
 /// What the privileged end fixes for every program that it starts.
@@ -197,17 +202,27 @@ fn report_load_until_end(
     let ended = watch(wrapper)?;
     let mut ends = [ended.as_fd(), control.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
     let (mut meter, mut was_busy) = (BusyMeter::new(wrapper), false);
-    while matches!(poll(&mut ends, BUSY_SAMPLE_MS), Ok(0) | Err(Errno::EINTR)) && !interference.sample() {
+    // A requester that has stopped reading must not keep this thread from seeing the end.
+    let flags = MsgFlags::MSG_DONTWAIT | MsgFlags::MSG_NOSIGNAL;
+    let report = |what: i32| send(control.as_raw_fd(), &what.to_le_bytes(), flags).is_ok();
+    loop {
+        for _ in 0..STOP_SAMPLES_A_BUSY_SAMPLE {
+            if !matches!(poll(&mut ends, STOP_SAMPLE_MS), Ok(0) | Err(Errno::EINTR)) {
+                return Ok(());
+            }
+            if meter.processes().any(is_stopped) {
+                report(Confined::STOPPED);
+            }
+        }
+        if interference.sample() {
+            return Ok(());
+        }
         let (used, is_busy) = meter.sample();
         spend(used);
-        let report = if is_busy { Confined::BUSY } else { Confined::NOT_BUSY };
-        // A requester that has stopped reading must not keep this thread from seeing the end.
-        let flags = MsgFlags::MSG_DONTWAIT | MsgFlags::MSG_NOSIGNAL;
-        if is_busy != was_busy && send(control.as_raw_fd(), &report.to_le_bytes(), flags).is_ok() {
+        if is_busy != was_busy && report(if is_busy { Confined::BUSY } else { Confined::NOT_BUSY }) {
             was_busy = is_busy;
         }
     }
-    Ok(())
 }
 
 /// `None` once the other end has closed.

@@ -51,6 +51,11 @@ pub trait Adapter: Send + Sync {
         false
     }
 
+    /// Whether a process of the adapter's own has been found stopped since the last call, which delays replies too.
+    fn take_stop(&self) -> bool {
+        false
+    }
+
     /// Carries out an operator action for `node`, and returns whatever its probe needs to know. It is tried until the
     /// probe succeeds, so it must be safe to repeat.
     async fn perform_action(&self, action: &str, _node: NodeId) -> anyhow::Result<String> {

@@ -98,6 +98,10 @@ impl Adapter for Shifted<Arc<dyn Adapter>> {
         self.inner.renew();
     }
 
+    fn take_stop(&self) -> bool {
+        self.inner.take_stop()
+    }
+
     fn is_saturated(&self) -> bool {
         self.inner.is_saturated()
     }

@@ -139,7 +139,8 @@ async fn serve_as_given(
     let lag = async {
         follower.fresh().await;
         let limit = driver.settings.plan.store.objectives.latency;
-        crate::lag::keep_logging(limit, &*driver.worker_context.log, || follower.now().middle()).await
+        let (log, adapter) = (&*driver.worker_context.log, &driver.worker_context.adapter);
+        crate::lag::keep_logging(limit, log, || follower.now().middle(), || adapter.take_stop()).await
     };
     tokio::select! {
         failed = work => failed,

@@ -57,6 +57,7 @@ mod supervise {
     pub mod holds;
     pub mod machine_monitor;
     pub mod open_checks;
+    pub mod relays;
     pub mod watchdog;
 }
 

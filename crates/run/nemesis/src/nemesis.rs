@@ -182,6 +182,7 @@ impl Nemesis {
             Err(error) = self.executor.watch_for_harmful_kills() => Err(error),
             never = self.executor.machine_monitor.run() => never,
             never = self.executor.keep_watching() => never,
+            never = self.executor.keep_watching_relays() => never,
             never = self.executor.keep_checking_after_exits() => never,
             never = self.executor.windows.keep_flushing() => never,
         }

@@ -41,8 +41,18 @@ pub(crate) fn timed_intervals(facts: &Facts, load: Interval) -> Vec<Interval> {
         return Vec::new();
     }
     let lags = facts.log.iter().filter(|logged| logged.event == RunEvent::Health(HealthEvent::DriverLagged));
-    let prompt = lags.map(|logged| logged.during).collect::<Spans>().gaps_after(Duration::ZERO);
+    let prompt = lags
+        .map(|logged| logged.during)
+        .chain(relay_lags(facts))
+        .collect::<Spans>()
+        .gaps_after(Duration::ZERO);
     facts.fault_free(load).into_iter().flat_map(|interval| prompt.within(interval)).collect()
+}
+
+/// When the tester's relays cut nodes off, each with as long again for the store to get over that.
+pub(super) fn relay_lags(facts: &Facts) -> impl Iterator<Item = Interval> {
+    let lags = facts.log.iter().filter(|logged| logged.event == RunEvent::Health(HealthEvent::RelayLagged));
+    lags.map(|lag| Interval { until: lag.during.until + length(lag.during), ..lag.during })
 }
 
 /// A driver's lag only adds to a latency. So all the operations can show that the limit was met, and only those that no lag

@@ -13,9 +13,9 @@ use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
 use super::MIN_PROBES;
-use super::objectives::{Shortfall, not_attributed};
+use super::objectives::{Shortfall, not_attributed, relay_lags};
 use super::services::Services;
-use super::spans::{earlier, later, length};
+use super::spans::{Spans, earlier, later, length};
 use super::windows::{End, Owes, Window, Windows};
 use crate::attribution::Excuse;
 use crate::{Analysis, Facts, Service, Wait};
@@ -30,6 +30,7 @@ pub(super) fn recoveries(
     let (windows, nodes) = (&Windows::of(facts), Nodes::from_iter(facts.plan.store.node_ids()));
     let answers = &analysis.service.waits[analysis.service.waits.len().saturating_sub(windows.waits.len())..];
     let services = &Services::new(facts, windows, answers);
+    let relay_lags: Spans = relay_lags(facts).collect();
     let healed = &windows.all[..windows.all.partition_point(|window| window.owes != Owes::Keys)];
     let recoveries = healed.chunk_by(|window, _| matches!(window.end, End::Restart { .. }));
     // A restart continues the recovery before it, and a store that had recovered must recover from the restart too.
@@ -48,6 +49,9 @@ pub(super) fn recoveries(
             );
             let doubt = match excuses.iter().find(|excuse| excuse.covers_wait(&nodes, during)) {
                 Some(excuse) => Some(excuse.why.as_str()),
+                None if length(during) - relay_lags.length_within(during) <= limit => {
+                    Some("an agent that relays the nodes' packets stood still")
+                }
                 None => (!was_asked).then_some("the tester was not asking the store as its limit ended"),
             };
             let episode = facts.journal.episodes.iter().rfind(|episode| episode.began.0 <= healed.0)?;

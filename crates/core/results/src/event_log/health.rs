@@ -16,6 +16,8 @@ pub enum HealthEvent {
     /// what was lagging on new ones. The `unreachable` nodes took no connection from it. One piece of a longer interval
     /// begins no later than the last has ended.
     Probing { slot: u32, unreachable: BTreeSet<NodeId> },
-    /// A driver ran so late that it may have timed replies as slower than they were. Logged only if the plan limits latency.
+    /// A driver or its adapter ran so late that it may have timed replies as slower than they were. Logged only if the plan limits latency.
     DriverLagged,
+    /// An agent that relays the nodes' packets may have stood still. Logged only if the plan has objectives or checks.
+    RelayLagged,
 }

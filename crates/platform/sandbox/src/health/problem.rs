@@ -17,9 +17,9 @@ pub struct Report {
     pub seen_ago: Duration,
 }
 
-/// One entry for each cause and node, however long the run.
+/// For each cause and node, a bounded number of occurrences, oldest first.
 #[derive(Default)]
-pub struct ProblemLog(BTreeMap<(Cause, Option<NodeId>), Entry>);
+pub struct ProblemLog(BTreeMap<(Cause, Option<NodeId>), Vec<Entry>>);
 
 struct Entry {
     problem: Problem,
@@ -45,12 +45,36 @@ impl ProblemLog {
             absent_ago: entry.absent.elapsed(),
             seen_ago: entry.seen.elapsed(),
         };
-        self.0.values().map(report).collect()
+        self.0.values().flatten().map(report).collect()
     }
 
     fn add(&mut self, new: Entry) {
-        let seen = new.seen;
-        let entry = self.0.entry((new.problem.cause, new.problem.node)).or_insert(new);
-        entry.seen = entry.seen.max(seen);
+        let entries = self.0.entry((new.problem.cause, new.problem.node)).or_default();
+        let index = entries.partition_point(|entry| entry.seen + Cause::MIN_GAP < new.absent);
+        match entries.get_mut(index.min(new.problem.cause.max_occurrences() - 1)) {
+            Some(entry) => entry.seen = entry.seen.max(new.seen),
+            None => entries.push(new),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn occurrences(cause: Cause, seconds: impl Iterator<Item = u64>) -> usize {
+        let (mut log, start) = (ProblemLog::default(), Instant::now());
+        for seen in seconds.map(|second| start + Duration::from_secs(second)) {
+            log.add(Entry { problem: Problem::new(cause, ""), absent: seen, seen });
+        }
+        log.reports().len()
+    }
+
+    #[test]
+    fn a_transient_problem_that_returns_is_reported_apart() {
+        assert_eq!(occurrences(Cause::LowMemory, [2, 3, 41, 2, 42].into_iter()), 2);
+        assert_eq!(occurrences(Cause::LowMemory, 0..1000), 1);
+        assert_eq!(occurrences(Cause::LowMemory, (0..1000).step_by(10)), 32);
+        assert_eq!(occurrences(Cause::DiskFull, (0..1000).step_by(10)), 1);
     }
 }

@@ -23,6 +23,8 @@ pub struct Child {
     pub(crate) exit: Exit,
     /// Whether the program keeps a core busy. Only a launcher measures that.
     pub(crate) is_busy: Arc<AtomicBool>,
+    /// Set whenever the launcher finds one of the program's processes stopped.
+    pub(crate) was_stopped: Arc<AtomicBool>,
     /// Whether the host has killed the program, or kept it stopped. Only a launcher can tell, once `exit` is ready.
     pub(crate) was_ended_by_host: Arc<AtomicBool>,
 }
@@ -37,6 +39,7 @@ impl Child {
             stderr: Receiver::from_owned_fd(stderr)?,
             exit,
             is_busy: Arc::default(),
+            was_stopped: Arc::default(),
             was_ended_by_host: Arc::default(),
         })
     }
@@ -48,14 +51,16 @@ impl TryFrom<Confined> for Child {
     fn try_from(Confined { stdin, stdout, stderr, control }: Confined) -> io::Result<Child> {
         control.set_nonblocking(true)?;
         let mut control = UnixStream::from_std(control)?;
-        let (is_busy, was_ended_by_host) = <(Arc<AtomicBool>, Arc<AtomicBool>)>::default();
-        let (busy, by_host) = (is_busy.clone(), was_ended_by_host.clone());
+        let [is_busy, was_stopped, was_ended_by_host] = <[Arc<AtomicBool>; 3]>::default();
+        let (busy, stopped, by_host) = (is_busy.clone(), was_stopped.clone(), was_ended_by_host.clone());
         let reader = AbortOnDropHandle::new(tokio::spawn(async move {
             loop {
                 let report = control.read_i32_le().await?;
-                busy.store(report == Confined::BUSY, Ordering::Relaxed);
                 match report {
-                    Confined::BUSY | Confined::NOT_BUSY => {}
+                    Confined::BUSY | Confined::NOT_BUSY => {
+                        busy.store(report == Confined::BUSY, Ordering::Relaxed)
+                    }
+                    Confined::STOPPED => stopped.store(true, Ordering::Relaxed),
                     Confined::ENDED_BY_HOST => by_host.store(true, Ordering::Relaxed),
                     status => return Ok(ExitStatus::from_raw(status)),
                 }
@@ -64,6 +69,7 @@ impl TryFrom<Confined> for Child {
         let exit = async move { reader.await? };
         Ok(Child {
             is_busy,
+            was_stopped,
             was_ended_by_host,
             ..Child::new([stdin.into(), stdout.into(), stderr.into()], exit.boxed())?
         })

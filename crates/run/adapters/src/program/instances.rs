@@ -50,6 +50,10 @@ impl Instances {
         self.current.iter().chain(&self.spare).any(Process::is_busy)
     }
 
+    pub fn take_stop(&self) -> bool {
+        self.current.iter().chain(&self.spare).any(Process::take_stop)
+    }
+
     pub fn has(&self, process: &Process) -> bool {
         self.current.iter().chain(&self.spare).any(|known| known.is(process))
     }

@@ -125,6 +125,10 @@ impl Adapter for Program {
         self.instances.lock().is_busy()
     }
 
+    fn take_stop(&self) -> bool {
+        self.instances.lock().take_stop()
+    }
+
     async fn await_abandoned(&self) {
         let processes = self.instances.lock().all();
         join_all(processes.iter().map(|process| process.await_operations(&self.shared))).await;

@@ -72,6 +72,7 @@ pub struct Process {
     pending: Arc<Mutex<Pending>>,
     timeout: Duration,
     is_busy: Arc<AtomicBool>,
+    was_stopped: Arc<AtomicBool>,
 }
 
 struct Call {
@@ -85,9 +86,9 @@ impl Process {
     pub fn start(child: Child, timeout: Duration, shared: Arc<Shared>) -> Process {
         let (calls, unsent) = mpsc::channel(UNSENT_REQUESTS);
         let pending = Arc::<Mutex<Pending>>::default();
-        let is_busy = child.is_busy.clone();
+        let (is_busy, was_stopped) = (child.is_busy.clone(), child.was_stopped.clone());
         tokio::spawn(supervise(child, unsent, pending.clone(), timeout, shared));
-        Process { calls, next_id: Arc::default(), pending, timeout, is_busy }
+        Process { calls, next_id: Arc::default(), pending, timeout, is_busy, was_stopped }
     }
 
     /// Returns once every operation is answered, or one has been reported as overdue.
@@ -103,6 +104,10 @@ impl Process {
 
     pub fn is_alive(&self) -> bool {
         !self.calls.is_closed()
+    }
+
+    pub fn take_stop(&self) -> bool {
+        self.was_stopped.swap(false, Ordering::Relaxed)
     }
 
     pub fn is_busy(&self) -> bool {

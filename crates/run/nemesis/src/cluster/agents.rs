@@ -198,6 +198,11 @@ impl Cluster for Agents {
         surviving_state
     }
 
+    async fn ping_agents(&self) {
+        let ping = async |(agent, nodes): Host| query(agent.surviving_state(*nodes.first()?)).await.ok();
+        join_all(self.agents().into_iter().map(ping)).await;
+    }
+
     async fn saved_exits(&self, node: NodeId) -> Result<Vec<sandbox::Exit>> {
         query(self.host_of(node)?.saved_exits(node)).await
     }

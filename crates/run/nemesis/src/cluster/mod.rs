@@ -35,6 +35,8 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Fails only if the node's machine is out of reach.
     async fn surviving_state(&self, node: NodeId) -> Result<SurvivingState>;
+    /// Returns once the agent of every node has answered, or has timed out.
+    async fn ping_agents(&self) {}
     /// The last exits of a node that is gone, if its machine answers.
     async fn saved_exits(&self, _node: NodeId) -> Result<Vec<sandbox::Exit>> {
         Ok(Vec::new())

@@ -77,7 +77,7 @@ impl Executor {
             };
             match ending {
                 CheckEnding::PASSED => (ending, String::new()),
-                _ if stalls.total().is_zero() => (ending, output),
+                _ if stalls.total().is_zero() && !self.relay_lags.any_since(run.from) => (ending, output),
                 _ => (CheckEnding::Stalled, output),
             }
         })

@@ -34,6 +34,7 @@ use crate::supervise::failed_checks::FailedChecks;
 use crate::supervise::failures::Failures;
 use crate::supervise::machine_monitor::MachineMonitor;
 use crate::supervise::open_checks::OpenChecks;
+use crate::supervise::relays::RelayLags;
 use crate::supervise::watchdog::Watchdog;
 use crate::suspension::Suspension;
 use crate::windows::Windows;
@@ -42,6 +43,7 @@ const RETRIES: Retries = Retries { pause: Duration::from_millis(10), first_wait:
 
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
+    pub relay_lags: RelayLags,
     pub traffic: Traffic,
     pub given_up: SetOnce<String>,
     /// Set with `given_up`, if an incident was the cause.
@@ -123,6 +125,7 @@ impl Executor {
             open_checks: OpenChecks::of(&plan, log.read(0).await?),
             plan,
             store,
+            relay_lags: RelayLags::default(),
             invalid_reason: SetOnce::new(),
             failed_checks: FailedChecks::default(),
             traffic: Traffic::default(),

@@ -328,3 +328,20 @@ async fn refusals_of_readiness_are_logged_if_the_plan_limits_the_recovery() {
     let lasted = Vec::from_iter(refusals.map(|it| it.during.until.since(it.during.from).as_millis()));
     assert!(matches!(lasted[..], [1500..=2200]), "{lasted:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_stands_still_is_logged() {
+    use results::event_log::{HealthEvent, RunEvent};
+
+    let regions =
+        "[network]\nregions = { a.nodes = 'n1', b.nodes = 'n2..n5' }\nbetween_regions.delay = '5ms'";
+    let run = Run::with_store("objectives.latency = '200ms'", regions).await;
+    let _nemesis = run.start_nemesis().await;
+    for (takes, lasts) in [(0, 1), (2, 1), (0, 3)] {
+        run.model.facts().ping_takes = Duration::from_secs(takes);
+        sleep(Duration::from_secs(lasts)).await;
+    }
+    let lags =
+        run.log.events().into_iter().filter(|it| it.event == RunEvent::Health(HealthEvent::RelayLagged));
+    assert_eq!(Vec::from_iter(lags.map(|it| it.during.until.since(it.during.from).as_secs())), [2]);
+}

@@ -86,6 +86,7 @@ pub struct Facts {
     /// The one run of a check command that fails, counted from 1.
     pub failing_check: Option<u32>,
     pub never_ready: bool,
+    pub ping_takes: Duration,
     /// How long a check of readiness takes to say yes.
     pub ready_takes: Duration,
     pub action_probe_takes: Duration,
@@ -383,6 +384,11 @@ impl Cluster for Model {
     async fn save_disk(&self, node: NodeId, _: u64) -> Result<()> {
         self.facts().saved_disks.insert(node);
         Ok(())
+    }
+
+    async fn ping_agents(&self) {
+        let takes = self.facts().ping_takes;
+        tokio::time::sleep(takes).await
     }
 
     async fn surviving_state(&self, node: NodeId) -> Result<SurvivingState> {
