@@ -3,14 +3,13 @@
 import json
 import re
 import shutil
-import signal
 import subprocess
 import time
 from collections.abc import Callable
 from typing import Any
 
 from commands import PLAN
-from rig import FAULTLINE, VERIFY, Process, background, family, processes, send, tool
+from rig import FAULTLINE, VERIFY, Process, background, family, processes, tool
 
 FLAG = "/etc/opt/buggy"
 # A node has the bug if the flag exists as it starts.
@@ -112,7 +111,10 @@ def loses_a_failed_run(trial: Any) -> None:
     wait(
         lambda: tool("grep", "-rlq", "--include=confirmed.json", "witness", trial.rig.data(finder.name)).returncode == 0
     )
-    send([p for p in trial.rig.members(finder) if p.kind == "store"], signal.SIGSTOP)
+    for store in [p for p in trial.rig.members(finder) if p.kind == "store"]:
+        # From inside its node, since a store that the host stops is resumed.
+        for own_id in tool("grep", "NSpid", f"/proc/{store.pid}/status").stdout.split()[-1:]:
+            tool("nsenter", f"--target={store.pid}", "--pid", "sh", "-c", f"kill -STOP {own_id}")
     shutil.move(FLAG, FLAG + ".old")
     time.sleep(4)
     hunt.disrupt("reimage", [finder], 2)

@@ -67,6 +67,14 @@ impl Process {
         self.is_alive() && kill(Pid::from_raw(self.pid), signal).is_ok()
     }
 
+    /// Stops a store from inside its node, as if it hung. A store that the host stops is resumed.
+    pub fn hang(&self) {
+        let status = std::fs::read_to_string(self.path("status")).unwrap();
+        let ids = status.lines().find(|line| line.starts_with("NSpid:")).unwrap();
+        let script = format!("kill -STOP {}", ids.split_whitespace().next_back().unwrap());
+        assert!(self.enter("--pid", &script).status().unwrap().success());
+    }
+
     pub fn kill(&self) {
         self.signal(Signal::SIGKILL);
         self.await_end();

@@ -21,6 +21,8 @@ use crate::{Hosts, Reason, Violation};
 
 /// A store that stops as soon as it starts would otherwise fill a result's `unplanned`.
 const MAX_LISTED_EXITS: usize = 1000;
+/// The nemesis finds a node stopped only at its next poll, which takes up to half of this.
+const DETECTION_NANOS: i64 = 500_000_000;
 
 /// The problem of a run that its user or a hunt ended early.
 pub const WAS_CANCELLED: &str = "the run was cancelled";
@@ -180,8 +182,10 @@ impl Facts {
     pub(crate) fn fault_free(&self, load: Interval) -> Vec<Interval> {
         let timeline = self.timeline();
         let exits = timeline.exits().iter().filter(|exit| matches!(exit.answer, Answer::Accounted(_)));
-        let others =
-            self.journal.incidents.iter().map(|incident| Interval { from: incident.at, until: incident.at });
+        let others = self.journal.incidents.iter().map(|incident| Interval {
+            from: Time(incident.at.0.saturating_sub(DETECTION_NANOS)),
+            until: incident.at,
+        });
         let recoveries: Spans =
             exits.map(|exit| exit.during).chain(others).map(|event| timeline.recovery_from(event)).collect();
         let calm = recoveries.gaps_after(Duration::ZERO);

@@ -77,7 +77,7 @@ pub struct IoError {
 pub enum OutsideSignal {
     #[default]
     None,
-    /// A SIGTERM, or the SIGKILL that ended the process.
+    /// A SIGTERM or a SIGINT, or the SIGKILL, SIGHUP or SIGQUIT that ended the process.
     Seen,
     /// None was seen, but only BPF shows them all, and the host does not allow it.
     Unwatched,
@@ -106,8 +106,7 @@ impl Exit {
 
     /// Whether a process outside the node was seen to send the signal that this exit answers.
     pub fn answers_outside_signal(&self) -> bool {
-        self.outside_signal == OutsideSignal::Seen
-            && (self.status.is_sigkill_or_sigterm() || self.status == ExitStatus::Code(0))
+        self.outside_signal == OutsideSignal::Seen && self.status.is_orderly()
     }
 
     /// The same, unless the store's use of memory may be why.
@@ -152,6 +151,10 @@ impl ExitStatus {
     }
 
     /// Whether the cause is a signal that an operator or a daemon such as `earlyoom` sends.
+    pub fn is_stop_signal(&self) -> bool {
+        self.is_any_of(&[SIGHUP, SIGINT, SIGKILL, SIGTERM])
+    }
+
     pub fn is_sigkill_or_sigterm(&self) -> bool {
         self.is_any_of(&[SIGKILL, SIGTERM])
     }

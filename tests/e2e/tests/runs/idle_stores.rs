@@ -69,7 +69,7 @@ fn a_store_that_leaks_past_its_memory_limit() {
 #[test]
 fn a_store_that_hangs_for_good() {
     let run = Setup::new(SHORT_TIMEOUTS).under_load();
-    NODES.into_iter().for_each(|node| run.store(node).signal(Signal::SIGSTOP));
+    NODES.into_iter().for_each(|node| run.store(node).hang());
     run.finish().assert_because(Verdict::StoreFailure, &["did not recover"]);
 }
 
@@ -87,7 +87,7 @@ fn a_store_that_hangs_for_longer_than_its_limit_while_every_worker_waits() {
 fn hang_past_limit(workload: &str) {
     let run = Setup::new(&format!("store.ready.heal = '2s'\n{workload}")).under_load();
     let stores = NODES.map(|node| run.store(node));
-    stores.iter().for_each(|store| store.signal(Signal::SIGSTOP));
+    stores.iter().for_each(|store| store.hang());
     sleep(Duration::from_secs(24));
     for store in stores {
         store.try_signal(Signal::SIGCONT);

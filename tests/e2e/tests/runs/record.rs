@@ -72,7 +72,7 @@ fn killing_a_driver_leaves_its_requests_unknown_and_none_missing() {
     let run = Setup::new(r#"workload = { rate = 1000, duration = "8s", timeout = "30s" }"#).under_load();
     // A request that waits at a stopped store is certainly in flight, and is served after its driver's death.
     let (driver, stores) = (run.process("driver-0"), NODES.map(|node| run.store(node)));
-    stores.iter().for_each(|store| store.signal(Signal::SIGSTOP));
+    stores.iter().for_each(|store| store.hang());
     let waiting = run.wait_for("requests to wait", || Some(unanswered(&driver)).filter(|&n| n > 0));
     driver.kill();
     stores.iter().for_each(|store| store.signal(Signal::SIGCONT));

@@ -93,6 +93,9 @@ pub(super) fn doubt(plan: &Plan, exit: &Exit) -> Option<Doubt> {
     match status {
         _ if status.is_hardware_exception() => None,
         _ if status.is_sigkill_or_sigterm() => Some(Doubt::HostSignal),
+        _ if status.is_stop_signal() && *outside_signal == OutsideSignal::Unwatched => {
+            Some(Doubt::HostSignal)
+        }
         ExitStatus::Code(1) if exit.was_terminating => Some(Doubt::UndeclaredStop),
         // From 128 on, a code is a shell's report of a signal.
         ExitStatus::Code(..128) if *outside_signal == OutsideSignal::Seen => Some(Doubt::HostSignal),
@@ -146,7 +149,7 @@ impl JudgedExit {
                 format!("{node} ended with {status} in answer to SIGTERM")
             }
             Answer::Inconclusive(Doubt::HostSignal)
-                if *outside_signal == OutsideSignal::Seen && !status.is_sigkill_or_sigterm() =>
+                if *outside_signal == OutsideSignal::Seen && !status.is_stop_signal() =>
             {
                 format!("{node} ended with {status} after a SIGTERM from outside its node")
             }

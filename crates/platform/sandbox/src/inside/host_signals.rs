@@ -88,6 +88,10 @@ impl HostSignals {
         (0..SIGNALS).for_each(|signal| self.counts.clear(signal));
     }
 
+    pub fn forget(&self, signal: Signal) {
+        self.counts.clear(signal as u32);
+    }
+
     pub fn has(&self, signal: Signal) -> bool {
         self.counts.get(signal as u32) > 0
     }

@@ -1,4 +1,4 @@
-//! Tells whether the store has had a SIGTERM or a SIGKILL from outside its node.
+//! Tells whether the store has had a signal that stops or ends it from outside its node.
 //!
 //! Linux does not tell a parent who sent a signal. [`HostSignals`] sees each as it is sent. Where BPF is not allowed, two
 //! tracepoints count the SIGTERMs that the node's processes send, and those that their handlers are given. Any excess is
@@ -40,8 +40,13 @@ impl Sigterms {
 
     /// What is known of a signal from outside, for a process that has ended with `status`.
     pub fn at_exit(&self, status: &ExitStatus) -> OutsideSignal {
-        let was_killed = status.is_sigkill() && self.has_seen(Signal::SIGKILL);
-        if was_killed || self.has_seen(Signal::SIGTERM) || self.handled.count() > self.sent.count() {
+        // A store may survive these: a SIGKILL may hit a helper, and the others may ask for a reload or a dump.
+        let was_ended = match status.is_sigkill() {
+            true => self.has_seen(Signal::SIGKILL),
+            false => status.is_orderly() && (self.has_seen(Signal::SIGHUP) || self.has_seen(Signal::SIGQUIT)),
+        };
+        let was_asked = self.has_seen(Signal::SIGTERM) || self.has_seen(Signal::SIGINT);
+        if was_ended || was_asked || self.handled.count() > self.sent.count() {
             OutsideSignal::Seen
         } else if self.from_host.is_some() {
             OutsideSignal::None
@@ -50,7 +55,11 @@ impl Sigterms {
         }
     }
 
-    fn has_seen(&self, signal: Signal) -> bool {
+    pub fn forget(&self, signal: Signal) {
+        self.from_host.iter().for_each(|from_host| from_host.forget(signal));
+    }
+
+    pub fn has_seen(&self, signal: Signal) -> bool {
         self.from_host.as_ref().is_some_and(|from_host| from_host.has(signal))
     }
 }

@@ -65,6 +65,7 @@ pub struct Store {
     /// Unused with a FUSE disk: see [`Self::dumps`].
     dumps: CoreDumps,
     exits: Exits,
+    own_restarts: u32,
     exceptions: Exceptions,
     io_errors: IoErrors,
     /// When the node was created, or last lost power.
@@ -118,6 +119,7 @@ impl Store {
             end_after_disk_kill: None,
             dumps: CoreDumps::default(),
             exits,
+            own_restarts: 0,
             exceptions: Exceptions::new(node.port.is_some()),
             io_errors: IoErrors::default(),
             booted_at: Instant::now(),
@@ -205,8 +207,9 @@ impl Store {
         let (has_pending_exit, unplanned_exits) =
             (self.exits.is_pending() || self.exceptions.due().is_some(), self.exits.count());
         Ok(Status {
-            state: self.state(),
+            state: if self.is_stopped_by_host()? { State::Paused } else { self.state() },
             unplanned_exits,
+            own_restarts: self.own_restarts,
             log_error: log::error(),
             recent_exits: self.exits.recent(),
             has_pending_exit,
@@ -216,6 +219,14 @@ impl Store {
             store_cpu: living + cpu(UsageWho::RUSAGE_CHILDREN)? - self.setup_cpu,
             init_cpu: self.setup_cpu + cpu(UsageWho::RUSAGE_SELF)? + daemon_cpu,
         })
+    }
+
+    /// A store that stops itself has hung.
+    fn is_stopped_by_host(&self) -> Result<bool> {
+        let is_stopped = |process: &processes::Process| process.threads.iter().any(|it| it.is_stopped());
+        Ok(matches!(self.run_state, RunState::Running(_))
+            && self.sigterms.has_seen(Signal::SIGSTOP)
+            && processes::list_processes()?.iter().any(is_stopped))
     }
 
     /// Starts the store, and returns once its program has been loaded, so that a load failure is an error
@@ -396,6 +407,10 @@ impl Store {
             self.run_state = RunState::Running(pid);
             wait::within(Duration::from_secs(2), || Ok(!self.is_stopped(&processes::list_processes()?)?))?;
         }
+        if self.is_stopped_by_host()? {
+            self.sigterms.forget(Signal::SIGSTOP);
+            signal_all(Signal::SIGCONT)?;
+        }
         self.probe_running()
     }
 
@@ -555,6 +570,7 @@ impl Store {
             false => outside_signal == OutsideSignal::None,
         };
         if status.is_orderly() && (is_asked || self.stop_request.is_some()) {
+            self.own_restarts += u32::from(self.stop_request.is_none());
             return Ok(());
         }
         let exit = self.exit(StoreProcess::Server, server, status.clone())?;

@@ -557,7 +557,7 @@ fn as_root_a_sigterm_that_is_ignored_or_for_another_node_or_within_a_nested_name
 #[test]
 fn as_root_a_supervised_servers_death_by_a_signal_is_reported_unless_it_is_a_sigterm_from_inside() {
     let program = compile("server", include_str!("server.c"), "-pthread");
-    for name in ["TERM", "KILL"] {
+    for name in ["TERM", "KILL", "HUP"] {
         let command = "(server term; server kill; server 0; echo) 2>/dev/null; sleep 1000";
         let rig = Rig::running(1, shipping(&program, "server", serving(command)));
         assert_has_bpf(&rig);
@@ -585,6 +585,7 @@ fn as_root_a_supervised_servers_orderly_stop_is_reported_only_after_a_sigterm_fr
     (1..=2).for_each(|lines| end_server(&rig, lines));
     await_server(&rig, 3);
     assert_eq!(exits(&rig), []);
+    assert_eq!(rig.sandbox.status(N1).unwrap().own_restarts, 2);
 
     signal(children(rig.store(N1))[0], "TERM");
     rig.await_lines(N1, 4);
@@ -628,4 +629,19 @@ fn as_root_a_signal_from_the_stores_own_timer_is_not_from_the_host() {
     fs::write(rig.inside(N1, "/data/go"), "").unwrap();
     assert!(!had_outside_sigterm(&rig));
     assert_eq!(exits(&rig), [ExitStatus::Code(2)]);
+}
+
+#[test]
+fn as_root_a_stopped_store_counts_as_paused_only_if_the_host_stopped_it() {
+    let rig = Rig::running(1, serving("echo; until rm go 2>/dev/null; do sleep 0.01; done; kill -STOP $$"));
+    assert_has_bpf(&rig);
+    rig.await_lines(N1, 1);
+    let state = || rig.sandbox.status(N1).unwrap().state;
+    signal(rig.store(N1), "STOP");
+    assert!(eventually(|| state() == State::Paused));
+    rig.act(&[N1], Action::Resume);
+
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| !rig.probe(Condition::Running).confirmed));
+    assert_eq!(state(), State::Running);
 }

@@ -196,6 +196,7 @@ impl Node {
         };
         Status {
             state: self.state.clone(),
+            own_restarts: 0,
             unplanned_exits: (self.crashes.len() + self.host_kills.len()) as u32,
             log_error: None,
             recent_exits: self.crashes.iter().map(exit).chain(self.host_kills.iter().map(kill)).collect(),

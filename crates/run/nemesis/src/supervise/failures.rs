@@ -4,6 +4,7 @@
 //! from the log. The nemesis asks it only what sets the pace, such as which nodes are owed a restart. An event that
 //! excuses the store is durable before the tester acts on it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ struct Starts {
     /// The last of them, or else when it took over.
     last: Instant,
     any_by_nemesis: bool,
+    /// Each node's last [`Status::own_restarts`].
+    by_supervisors: BTreeMap<NodeId, u32>,
 }
 
 impl Failures {
@@ -56,7 +59,12 @@ impl Failures {
         Ok(Failures {
             budget: Mutex::new((timeline.kills().damaged().clone(), timeline.kills().killed().clone())),
             timeline: Mutex::new(timeline),
-            starts: Mutex::new(Starts { count: 0, last: Instant::now(), any_by_nemesis: false }),
+            starts: Mutex::new(Starts {
+                count: 0,
+                last: Instant::now(),
+                any_by_nemesis: false,
+                by_supervisors: BTreeMap::new(),
+            }),
             plan: plan.clone(),
             cluster,
             log,
@@ -226,6 +234,11 @@ impl Failures {
         for met in status.deviations.iter().filter(|met| !self.has_seen(met.id)) {
             self.append(dated(met.age), ProcessEvent::Deviated { node, id: met.id, kind: met.kind });
         }
+        if self.starts.lock().by_supervisors.insert(node, status.own_restarts).unwrap_or(0)
+            != status.own_restarts
+        {
+            self.count_start();
+        }
         let new: Vec<&Exit> = status.recent_exits.iter().filter(|exit| !self.has_seen(exit.id)).collect();
         let Some(first) = new.first() else { return };
         let full_disk_unnoticed = !self.unaware_of_full_disk(&Nodes::from([node])).await.is_empty();
@@ -260,8 +273,9 @@ impl Failures {
     }
 
     /// Whether every exit in `status` has been logged.
-    pub fn has_seen_all(&self, status: &Status) -> bool {
-        status.recent_exits.iter().all(|exit| self.has_seen(exit.id))
+    pub fn has_seen_all(&self, node: NodeId, status: &Status) -> bool {
+        let restarts = self.starts.lock().by_supervisors.get(&node).copied().unwrap_or(0);
+        restarts >= status.own_restarts && status.recent_exits.iter().all(|exit| self.has_seen(exit.id))
     }
 
     /// Returns once all that has been logged is durable.

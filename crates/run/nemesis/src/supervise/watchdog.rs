@@ -111,10 +111,10 @@ impl Watchdog {
                     continue;
                 }
                 Ok(status) => {
-                    if !self.failures.has_seen_all(&status) {
+                    if !self.failures.has_seen_all(node, &status) {
                         self.inspect(&Nodes::from([node])).await;
                     }
-                    if self.failures.has_seen_all(&status) {
+                    if self.failures.has_seen_all(node, &status) {
                         return self.failures.flush().await.is_ok();
                     }
                 }

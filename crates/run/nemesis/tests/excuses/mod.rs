@@ -296,6 +296,9 @@ async fn a_server_that_its_supervisor_has_restarted_counts_as_a_start_for_the_fi
     let after = nemesis.nemesis.collect_exits(Duration::ZERO).await;
     assert!(before.last_start.0 < exited.0 && exited.0 <= after.last_start.0, "{before:?} {after:?}");
     assert_ne!(before.starts, after.starts);
+
+    run.model.facts().own_restarts = 1;
+    assert_ne!(nemesis.nemesis.collect_exits(Duration::ZERO).await.starts, after.starts);
 }
 
 #[tokio::test(start_paused = true)]

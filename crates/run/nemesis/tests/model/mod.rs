@@ -86,6 +86,7 @@ pub struct Facts {
     /// The one run of a check command that fails, counted from 1.
     pub failing_check: Option<u32>,
     pub never_ready: bool,
+    pub own_restarts: u32,
     pub ping_takes: Duration,
     /// How long a check of readiness takes to say yes.
     pub ready_takes: Duration,
@@ -353,6 +354,7 @@ impl Cluster for Model {
         Ok(Status {
             state: facts.states[&node].clone(),
             unplanned_exits,
+            own_restarts: facts.own_restarts,
             recent_exits,
             has_pending_exit: false,
             is_terminating: facts.terminating.contains(&node),
