@@ -38,6 +38,7 @@ mod episode {
     mod recovery;
     mod recovery_window;
     mod script;
+    mod slew;
     mod step;
     mod tolerance;
     mod unplanned_kills;

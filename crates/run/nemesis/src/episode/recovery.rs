@@ -33,6 +33,11 @@ impl Executor {
         faults: &[Injection],
         fault_budget: &mut FaultBudget,
     ) -> Result<Ending> {
+        tokio::select! {
+            biased;
+            () = self.await_true_clocks(faults) => {}
+            () = self.machine_monitor.alarm() => {}
+        }
         let healed = self.cluster.now().latest;
         let recover = async {
             if !faults.iter().all(Injection::is_settled) {

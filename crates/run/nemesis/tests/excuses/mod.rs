@@ -348,3 +348,14 @@ async fn a_relay_that_stands_still_is_logged() {
         run.log.events().into_iter().filter(|it| it.event == RunEvent::Health(HealthEvent::RelayLagged));
     assert_eq!(Vec::from_iter(lags.map(|it| it.during.until.since(it.during.from).as_secs())), [2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_begins_only_once_a_steep_slew_is_over() {
+    for (percent, slew_s) in [(50, 4), (10, 0), (-50, 0)] {
+        let fault = format!("clock-rate = {{ nodes = 'n1', percent = {percent} }}");
+        let run =
+            Run::with_store("tolerates.clock_rate_percent = 50", &script("", &step(0, 4100, &fault))).await;
+        let journal = run.run_once().await;
+        assert_eq!(journal.episodes[0].recovery_time().unwrap().as_secs(), slew_s, "{percent}");
+    }
+}
