@@ -78,7 +78,7 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
             Err(why) => audit.reject(key, &why),
         })?;
     }
-    audit.compare(claims, &source);
+    audit.compare(claims, &source, dir.join(Record::FOLDER).is_dir());
     let is_passed_run = claims.verdict == "pass" && dir.join(Record::FOLDER).is_dir();
     if is_passed_run && !keys.restores.borrow().suffice_for(source.header.model) {
         audit.object("result.json says pass, but no restore had all of its backup's keys read".into());
@@ -150,10 +150,14 @@ impl Audit {
         Ok(source)
     }
 
-    /// Checks that the result agrees with the evidence. A run may have further reasons not to pass.
-    fn compare(&mut self, claims: &Claims, source: &Source) {
+    /// Checks that the result agrees with the evidence. A run may have further reasons not to pass, and may count a key
+    /// with a witness as unknown if it blames that on something other than the store.
+    fn compare(&mut self, claims: &Claims, source: &Source, is_run: bool) {
         let Audit { operations, passed, violated, rejected, .. } = *self;
-        let keys = KeyCounts { total: passed + violated + rejected, passed, violated, unknown: rejected };
+        let may_withdraw = is_run && claims.reasons.iter().any(|reason| reason.verdict == "unknown");
+        let withdrawn = if may_withdraw { violated.saturating_sub(claims.keys.violated) } else { 0 };
+        let (violated, unknown) = (violated - withdrawn, rejected + withdrawn);
+        let keys = KeyCounts { total: passed + violated + unknown, passed, violated, unknown };
         if (claims.operations, &claims.keys) != (operations, &keys) {
             self.object(format!("result.json miscounts: there are {operations} operations and {keys:?}"));
         }

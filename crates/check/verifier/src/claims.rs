@@ -44,6 +44,7 @@ struct HasModel {
 #[derive(Deserialize)]
 pub struct Reason {
     pub verdict: String,
+    pub class: Option<history::ReasonClass>,
 }
 
 #[derive(Deserialize)]

@@ -95,11 +95,16 @@ impl Claims {
                 .for_each(|name| *name = key[prefix.len()..].into());
             segment.violations.iter().chain(&segment.further_violations).any(|own| own.witness == witness)
         };
-        // One of the segment's reasons is that it was cut short, which the next segment makes up for.
-        let count =
-            |claims: &Claims, verdict: &str| claims.reasons.iter().filter(|it| it.verdict == verdict).count();
+        let count = |claims: &Claims, verdict: &str| {
+            let lasting =
+                claims.reasons.iter().filter(|it| it.class != Some(history::ReasonClass::Shortfall));
+            lasting.filter(|it| it.verdict == verdict).count()
+        };
+        // The reasons of an earlier version have no class. One of them is that the segment was cut short.
+        let is_unclassed = segment.reasons.iter().all(|reason| reason.class.is_none());
         let is_kept = |verdict: &str| {
-            count(self, verdict) + usize::from(verdict == "invalid") >= count(segment, verdict)
+            count(self, verdict) + usize::from(is_unclassed && verdict == "invalid")
+                >= count(segment, verdict)
         };
         if !shown.into_iter().all(is_confirmed) {
             Some("the run's result.json shows a witness that the segment's does not")
