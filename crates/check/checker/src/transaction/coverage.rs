@@ -30,7 +30,9 @@ pub(super) fn count(settings: &Settings, transactions: &[Transaction], counts: &
     };
     counts.add(CONTENDED_COMMITS, (0..by_start.len()).filter(is_contended).count() as u64);
     if !settings.isolation.respects_real_time() {
-        let missing = final_reads(settings, &by_start).map(|read| missing_writes(read, &by_start));
+        let missing = final_reads(settings, &by_start)
+            .into_iter()
+            .map(|(read, due)| missing_writes(read, due, &by_start));
         counts.add(MISSING_WRITES, missing.max().unwrap_or(0));
     }
 }
@@ -77,22 +79,32 @@ fn conflict(txn: &Transaction, other: &Transaction) -> bool {
     txn.steps.iter().filter_map(Step::written).any(|(key, _)| other.steps.iter().any(|step| step.uses(key)))
 }
 
-/// The last transaction, and each node's last read that shows the marker. A read takes another path than a write does.
+/// The last transaction, and each node's last read that shows a marker, since a read takes another path than a write does.
+/// Each owes the writes that were acknowledged before a moment. A node may lag, so that is when its marker was sent.
 fn final_reads<'t, 'a>(
     settings: &Settings,
     by_start: &[&'t Transaction<'a>],
-) -> impl Iterator<Item = &'t Transaction<'a>> {
-    let marker = Step::Read { key: settings.marker_key().into() };
-    let shows_marker = |txn: &&&Transaction| {
-        let mut results = txn.steps.iter().zip(txn.reply.iter().flat_map(|reply| &reply.results));
-        results.any(|(step, result)| *step == marker && *result != StepResult::List(Vec::new()))
+) -> Vec<(&'t Transaction<'a>, Moment)> {
+    let marker = Value::from(settings.marker_key());
+    let markers_of = |txn: &&Transaction<'a>| {
+        let (writes, sent) = (txn.steps.iter().filter_map(Step::written), txn.earliest);
+        writes.filter(|(key, _)| **key == marker).map(move |(_, value)| (value, sent))
     };
-    let by_node = FxHashMap::from_iter(by_start.iter().filter(shows_marker).map(|&txn| (txn.node, txn)));
-    by_node.into_values().chain(by_start.iter().copied().rfind(|txn| txn.reply.is_some()))
+    let sent = FxHashMap::from_iter(by_start.iter().flat_map(markers_of));
+    let with_marker = |&txn: &&'t Transaction<'a>| {
+        txn.steps.iter().zip(&txn.reply?.results).find_map(|pair| match pair {
+            (Step::Read { key }, StepResult::List(list)) if *key == marker => {
+                Some((txn.node, (txn, *sent.get(list.last()?)?)))
+            }
+            _ => None,
+        })
+    };
+    let last = by_start.iter().rfind(|txn| txn.reply.is_some()).map(|&txn| (txn, txn.earliest));
+    FxHashMap::from_iter(by_start.iter().filter_map(with_marker)).into_values().chain(last).collect()
 }
 
-/// The writes that were acknowledged before `last` began, and come after what it read.
-fn missing_writes(last: &Transaction, by_start: &[&Transaction]) -> u64 {
+/// The writes that were acknowledged before `due`, and come after what `last` read.
+fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) -> u64 {
     let Some(reply) = last.reply else { return 0 };
     let mut lists: FxHashMap<&Value, &[Value]> = FxHashMap::default();
     for pair in last.steps.iter().zip(&reply.results) {
@@ -115,7 +127,7 @@ fn missing_writes(last: &Transaction, by_start: &[&Transaction]) -> u64 {
     let mut missing = 0;
     let mut replacements: FxHashMap<Version, Vec<(&Value, bool)>> = FxHashMap::default();
     for txn in by_start.iter().filter(|txn| txn.may_have_committed) {
-        let is_due = txn.latest < last.earliest;
+        let is_due = txn.latest < due;
         for step in txn.steps {
             match step {
                 Step::Append { key, value } => {

@@ -154,10 +154,12 @@ fn a_write_that_one_nodes_final_read_lacks_is_missing() {
     let marker = Settings::default().marker_key();
     let is_missing = |reads_at_n1: &[&str]| {
         let mut steps = vec![":ok [:append 1 1]".to_owned(), format!(":ok [:r 1 [1]] [:append {marker} 2]")];
+        // A second try's marker, which the node has yet to apply.
+        steps.push(format!(":ok [:append {marker} 3]"));
         steps.extend(reads_at_n1.iter().map(|list| format!(":ok [:r 1 {list}] [:r {marker} [2]]")));
-        steps.push(format!(":ok [:r 1 [1]] [:r {marker} [2]]"));
+        steps.push(format!(":ok [:r 1 [1]] [:r {marker} [2 3]]"));
         let mut ops = in_sequence(&Vec::from_iter(steps.iter().map(String::as_str)));
-        ops[2..2 + reads_at_n1.len()].iter_mut().for_each(|op| op.node = Some(history::NodeId(0)));
+        ops[3..3 + reads_at_n1.len()].iter_mut().for_each(|op| op.node = Some(history::NodeId(0)));
         assert!(matches!(check(Isolation::ReadCommitted, &ops), CheckResult::Legal { .. }));
         invalid_reasons(Isolation::ReadCommitted, &[ops]).contains("final reads did not show 1 ")
     };
