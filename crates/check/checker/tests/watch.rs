@@ -311,18 +311,43 @@ fn an_unknown_update_that_a_read_shows_owes_its_events() {
             ),
             (Call::Update(marker.clone()), Some(Reply::Revision(4))),
         ];
-        let ops = (0..).zip(calls.into_iter().chain(polls)).map(|(seq, (call, reply))| Op {
-            id: OpId { worker: seq, seq: 0 },
-            call: call.into(),
-            start: Time(100 * seq),
-            outcome: reply
-                .map_or(Outcome::Unknown, |reply| Outcome::Ok { end: Time(100 * seq), reply: reply.into() }),
-            ..case(0, 0).remove(0)
-        });
-        let ops = Vec::from_iter(ops);
-        assert_eq!(check_and_verify(&ops), Ok(expected));
-        assert_eq!(verifier::confirm_order(history(&ops), &[]).is_ok(), expected.is_none());
+        assert_in_turn(calls.into_iter().chain(polls), expected);
     }
+
+    let update = |value: i64, puts: &[u16], deletes: &[u16]| Update {
+        value: value.into(),
+        puts: puts.into(),
+        deletes: deletes.into(),
+    };
+    for (entries, expected) in [(&[0, 1][..], None), (&[1], Some(Anomaly::MissedEvent))] {
+        let calls = [
+            (Call::Update(update(1, &[0, 1], &[])), Some(Reply::Revision(1))),
+            (Call::Update(update(2, &[], &[0])), None),
+            (
+                Call::Read { keys },
+                Some(Reply::Entries(entries.iter().map(|&key| (key, Value::Int(1))).collect())),
+            ),
+            (Call::Update(marker.clone()), Some(Reply::Revision(4))),
+            poll(2, vec![], 3),
+        ];
+        assert_in_turn(calls.into_iter(), expected);
+    }
+}
+
+/// Checks calls that follow one another. One with no reply is unknown.
+#[track_caller]
+fn assert_in_turn(calls: impl Iterator<Item = (Call, Option<Reply>)>, expected: Option<Anomaly>) {
+    let ops = (0..).zip(calls).map(|(seq, (call, reply))| Op {
+        id: OpId { worker: seq, seq: 0 },
+        call: call.into(),
+        start: Time(100 * seq),
+        outcome: reply
+            .map_or(Outcome::Unknown, |reply| Outcome::Ok { end: Time(100 * seq), reply: reply.into() }),
+        ..case(0, 0).remove(0)
+    });
+    let ops = Vec::from_iter(ops);
+    assert_eq!(check_and_verify(&ops), Ok(expected));
+    assert_eq!(verifier::confirm_order(history(&ops), &[]).is_ok(), expected.is_none());
 }
 
 #[test]

@@ -24,11 +24,12 @@ impl Rules<'_> {
             self.budget.check_time()?;
             let check = || {
                 let shown = self.sources(index, keys, entries, subset)?;
-                self.check_state(index, keys, &shown, revisions, &places)?;
-                let mut unknown = shown
+                for (delete, proof) in self.check_state(index, keys, &shown, revisions, &places)? {
+                    self.check_shown_update(delete, index, &proof, subset, revisions)?;
+                }
+                shown
                     .into_values()
-                    .filter(|it| !self.op(*it).is_ok() && subset.binary_search(it).is_ok());
-                unknown.try_for_each(|update| self.check_shown_update(update, index, subset, revisions))
+                    .try_for_each(|update| self.check_shown_update(update, index, &[], subset, revisions))
             };
             let checked = check();
             if checked.is_break() {
@@ -73,6 +74,7 @@ impl Rules<'_> {
         Continue(shown)
     }
 
+    /// Returns each delete that the read shows, with the operations that prove its key to have had a value.
     fn check_state(
         &self,
         read: u32,
@@ -80,9 +82,10 @@ impl Rules<'_> {
         shown: &FxHashMap<Key, u32>,
         revisions: &Revisions,
         places: &Places,
-    ) -> Checked {
+    ) -> Checked<Vec<(u32, [u32; 4])>> {
+        let mut deletes = Vec::new();
         let placed = shown.values().filter_map(|update| places.get(update));
-        let Some(newest) = placed.max_by_key(|entry| entry.offset) else { return Continue(()) };
+        let Some(newest) = placed.max_by_key(|entry| entry.offset) else { return Continue(deletes) };
         for due in revisions.within(0..=newest.offset) {
             let edits = as_update(self.op(due.value)).into_iter().flat_map(edits);
             for (key, _) in edits.filter(|(key, _)| keys.contains(*key)) {
@@ -91,7 +94,14 @@ impl Rules<'_> {
                 let older = match source.map(|source| places.get(&source)) {
                     None => None,
                     Some(Some(entry)) if entry.offset < due.offset => Some(entry),
-                    Some(_) => continue,
+                    Some(_) => {
+                        let delete =
+                            source.filter(|&source| source != due.value && !shown.contains_key(&key));
+                        deletes.extend(
+                            delete.map(|delete| (delete, [newest.value, newest.op, due.value, due.op])),
+                        );
+                        continue;
+                    }
                 };
                 let entries = [Some(newest), Some(&due), older].into_iter().flatten();
                 let witness: Vec<u32> =
@@ -105,7 +115,7 @@ impl Rules<'_> {
                 return violation(Anomaly::LostWrite, &witness, explanation);
             }
         }
-        Continue(())
+        Continue(deletes)
     }
 
     /// The delete of `key` in the whole history, if it can have taken effect before the read.

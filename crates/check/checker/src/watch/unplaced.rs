@@ -9,13 +9,18 @@ use super::rules::{Checked, Revisions, Rules, as_poll, violation};
 use super::updates::{as_update, edits};
 
 impl Rules<'_> {
+    /// `proof` is whatever else it takes to tell that `read` shows `update`.
     pub(super) fn check_shown_update(
         &self,
         update: u32,
         read: u32,
+        proof: &[u32],
         subset: &[u32],
         revisions: &Revisions,
     ) -> Checked {
+        if self.op(update).is_ok() || subset.binary_search(&update).is_err() {
+            return Continue(());
+        }
         let mut before_it = revisions.entries.iter().take_while(|entry| entry.value != update);
         let Some(later) = before_it.find(|entry| self.op(read).precedes(self.op(entry.value))) else {
             return Continue(());
@@ -24,6 +29,7 @@ impl Rules<'_> {
         for (key, _) in as_update(self.op(update)).into_iter().flat_map(edits) {
             let Some(polls) = self.polls_between(earlier, later.offset, key, subset) else { continue };
             witness.extend(polls.into_iter().chain([update, read, later.value, later.op]));
+            witness.extend(proof);
             let explanation = format!(
                 "The {} showed that the {} took effect, between revisions {earlier} and {}. Polls of key {key} covered \
                  those revisions, and had no event of it.",

@@ -90,9 +90,11 @@ fn check(ops: &[WatchOp], shown: &Updates, whole: &Updates) -> Result<(), Broken
     }
     for op in ops {
         if let (Call::Read { keys }, Some(Reply::Entries(entries))) = (op.call, op.reply) {
-            check_read(op, *keys, entries, &table, shown, whole)?;
-            for (key, value) in entries {
-                let event = Event { revision: 0, key: *key, value: Some(value.clone()) };
+            let deleted =
+                check_read(op, *keys, entries, &table, shown, whole)?.into_iter().map(|key| (key, None));
+            for (key, value) in entries.iter().map(|(key, value)| (*key, Some(value.clone()))).chain(deleted)
+            {
+                let event = Event { revision: 0, key, value };
                 let Some((unknown, update)) = shown.find(&event).filter(|(it, _)| !it.is_ok()) else {
                     continue;
                 };
@@ -117,6 +119,7 @@ fn check(ops: &[WatchOp], shown: &Updates, whole: &Updates) -> Result<(), Broken
 }
 
 /// Rule 9. Replays the placed updates up to the newest that the read shows, and compares each key with the result.
+/// Returns the keys that had changed by then, and are absent.
 fn check_read(
     op: &WatchOp,
     asked: Keys,
@@ -124,7 +127,7 @@ fn check_read(
     table: &Table,
     shown: &Updates,
     whole: &Updates,
-) -> Result<(), BrokenRule> {
+) -> Result<Vec<Key>, BrokenRule> {
     require(are_distinct(entries.iter().map(|entry| entry.0)), 9, op)?;
     let is_possible = |update: &WatchOp| !update.has_failed() && !op.precedes(update);
     let mut revisions = FxHashMap::default();
@@ -134,18 +137,18 @@ fn check_read(
         require(asked.contains(*key) && (shown.find(&event).is_none() || is_possible(update)), 9, op)?;
         revisions.insert(*key, table.revisions.get(&update.id));
     }
-    let Some(&reached) = revisions.values().copied().flatten().max() else { return Ok(()) };
+    let Some(&reached) = revisions.values().copied().flatten().max() else { return Ok(Vec::new()) };
     let mut last_changed = FxHashMap::default();
     for (revision, entry) in table.entries.range(..=reached) {
         last_changed.extend(keys(entry.update).filter(|key| asked.contains(*key)).map(|key| (key, revision)));
     }
-    for (key, changed) in last_changed {
+    for (&key, &changed) in &last_changed {
         let delete = whole.by_deleted_key.get(&key).filter(|(delete, _)| is_possible(delete));
         let held = revisions.get(&key).copied().or(delete.map(|(delete, _)| table.revisions.get(&delete.id)));
         // An update that is not placed may be at any revision.
         require(held.is_some_and(|placed| placed.is_none_or(|placed| placed >= changed)), 9, op)?;
     }
-    Ok(())
+    Ok(last_changed.into_keys().filter(|key| !revisions.contains_key(key)).collect())
 }
 
 /// Rules 3 to 5, which concern one poll alone.
