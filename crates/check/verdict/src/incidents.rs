@@ -54,7 +54,7 @@ pub fn too_many_incidents(plan: &Plan, uncounted: Duration) -> Option<String> {
 /// Why the load did not make up for its incidents, if it did not.
 pub(crate) fn not_made_up(facts: &Facts, load: Interval) -> Option<String> {
     let (lasted, uncounted) = (load.until.since(load.from), facts.uncounted());
-    let (counted, planned) = (lasted.saturating_sub(uncounted), facts.plan.workload.duration);
+    let (counted, planned) = (lasted.saturating_sub(uncounted), facts.owed_load());
     // A load that was cut short has a reason of its own.
     let is_short = lasted >= planned && counted + DETECTION_ALLOWANCE.min(planned / 2) < planned;
     too_many_incidents(&facts.plan, uncounted).or_else(|| {

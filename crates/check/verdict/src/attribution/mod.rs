@@ -198,10 +198,12 @@ impl Timeline {
     }
 
     /// The first kill by a host that the plan does not say the store survives. Nothing that the cluster does afterwards can
-    /// be held against it.
-    pub fn harmful_kill(&self) -> Option<&Excuse> {
-        self.host_kills.first()?;
-        self.kills.excess().iter().find(|excess| excess.effects.contains(&Effect::Crash))
+    /// be held against it. A stop that came before any kill by a host may be the store's own, so it can't date the harm.
+    pub fn harmful_kill(&self) -> Option<results::Harm> {
+        let excess = self.kills.excess().iter().find(|excess| excess.effects.contains(&Effect::Crash))?;
+        let next = self.host_kills.iter().filter(|(_, during)| during.until.0 >= excess.during.from.0);
+        let since = Time(next.map(|(_, during)| during.from.0).min()?.max(excess.during.from.0));
+        Some(results::Harm { since, lost: Nodes::new(), what: excess.why.clone() })
     }
 
     /// The kills by a host that had happened by that `time`, and since which the store has not been found ready.

@@ -15,7 +15,7 @@ pub(super) fn shortfalls(facts: &Facts, analysis: &Analysis, load: Interval) -> 
 }
 
 pub(crate) fn load_cut_short(facts: &Facts) -> Option<String> {
-    let planned = facts.plan.workload.duration;
+    let planned = facts.owed_load();
     match facts.load {
         None => Some("the load was never seen to begin".into()),
         Some(Load { end: None, .. }) => Some("the load was never seen to end".into()),
@@ -38,11 +38,11 @@ pub fn exceeds_allowance(lost: Duration, lasted: Duration, planned: Duration) ->
 /// been waiting for an answer, or for its turn.
 fn load_stalled(facts: &Facts, analysis: &Analysis) -> Option<String> {
     let Some(Load { start, end: Some(end) }) = facts.load else { return None };
-    let (workload, silences) = (&facts.plan.workload, analysis.series.silences(start, end));
+    let silences = analysis.series.silences(start, end);
     let excused = facts.plan.longest_lull();
     let stalled: Duration = silences.iter().map(|silence| silence.saturating_sub(excused)).sum();
     let lasted = end.since(start);
-    exceeds_allowance(stalled, lasted, workload.duration)
+    exceeds_allowance(stalled, lasted, facts.owed_load())
         .then(|| format!("the tester stalled for {stalled:.1?} of the load's {lasted:.1?}"))
 }
 
@@ -55,7 +55,7 @@ fn load_missed(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<Str
     let missed = facts.drivers.iter().map(|(_, progress)| progress.counts.missed.min(share)).sum();
     let missed = Duration::from_secs(missed).checked_div(workload.rate)?;
     let lost = missed.max(unsent_by_lost_drivers(facts, analysis, load).unwrap_or_default());
-    exceeds_allowance(lost, lasted, workload.duration).then(|| {
+    exceeds_allowance(lost, lasted, facts.owed_load()).then(|| {
         format!(
             "the tester left {:.0}% of the offered load unsent by its own fault: its drivers or their adapters were \
              short of CPU time, or were waiting for the record. Give it more CPU, workers or drivers, or lower workload.rate",
@@ -88,7 +88,7 @@ fn load_too_light(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<
     let fault_free = offered_for(facts, facts.fault_free(load));
     let share = without_faults.div_duration_f64(fault_free);
     let is_too_light = share < workload.min_rate
-        && in_all < workload.duration.min(lasted).mul_f64(workload.min_rate)
+        && in_all < facts.owed_load().min(lasted).mul_f64(workload.min_rate)
         && lasted.saturating_sub(in_all) > FAILOVER_ALLOWANCE;
     is_too_light.then(|| {
         format!(

@@ -29,7 +29,13 @@ pub(crate) fn questions(facts: &Facts) -> CoverageQuestions {
 /// The ways in which the run did not test what its plan asks for.
 pub(crate) fn reasons(facts: &Facts, analysis: &Analysis) -> Vec<Reason> {
     let mut reasons = Vec::from_iter(load_cut_short(facts).map(Reason::shortfall));
-    let of_journal = counted_journal(facts, analysis).invalid_reasons(&facts.plan);
+    let journal = counted_journal(facts, analysis);
+    // Only the run's last segment owes every fault of the plan.
+    let of_journal = if facts.harm.is_some() {
+        journal.reasons_of_episodes()
+    } else {
+        journal.invalid_reasons(&facts.plan)
+    };
     reasons.extend(shortened(of_journal.into_iter().map(Reason::from)));
     let Some(load) = load(facts) else { return reasons };
     reasons.extend(crate::incidents::not_made_up(facts, load).map(Reason::shortfall));

@@ -181,7 +181,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<Reason>
         .chain(clients::misplaced_value(facts, analysis));
     let reasons = problems
         .chain(of_clients.map(Reason::suspicion))
-        .chain(coverage::reasons(&segments::as_if_planned(facts), analysis))
+        .chain(coverage::reasons(facts, analysis))
         .chain(shortened(inconclusive))
         .chain(missing_final_reads(facts, analysis).map(|why| facts.lacks(why)))
         .chain(store_failures::uncollected(facts).map(|why| facts.lacks(why)))

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use history::{Interval, Time};
 use results::Harm;
@@ -53,6 +54,17 @@ impl Facts {
         });
         Cow::Owned(facts)
     }
+
+    /// How much load this segment owes. A harmed one owes what it had time for, and the run's last owes the rest.
+    pub(crate) fn owed_load(&self) -> Duration {
+        match (&self.harm, self.load) {
+            (None, _) => self.plan.workload.duration,
+            (Some(_), Some(Load { start, end: Some(end) })) => {
+                end.since(start).saturating_sub(self.uncounted())
+            }
+            (Some(_), _) => Duration::ZERO,
+        }
+    }
 }
 
 impl SegmentReport {
@@ -67,19 +79,6 @@ impl SegmentReport {
             .saturating_sub(facts.uncounted());
         Some(SegmentReport { start, harm, counted_ns: counted.as_nanos() as u64, shortfall })
     }
-}
-
-/// The facts with a plan that asks for no more than there was time for. The run's last segment owes the rest of the
-/// duration, and every fault of the plan.
-pub(crate) fn as_if_planned(facts: &Facts) -> Cow<'_, Facts> {
-    if facts.harm.is_none() {
-        return Cow::Borrowed(facts);
-    }
-    let mut facts = facts.clone();
-    let lasted = facts.load.and_then(|load| Some(load.end?.since(load.start))).unwrap_or_default();
-    facts.plan.workload.duration = lasted.saturating_sub(facts.uncounted());
-    (facts.plan.faults.kinds, facts.plan.faults.scripts) = Default::default();
-    Cow::Owned(facts)
 }
 
 pub(crate) fn cut_short(harm: &Harm) -> Reason {

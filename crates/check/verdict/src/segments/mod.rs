@@ -18,7 +18,7 @@ use results::Harm;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::harmed::{as_if_planned, cut_short};
+pub(crate) use self::harmed::cut_short;
 pub use self::join::join;
 use crate::{Facts, Reason, RunResult};
 

@@ -91,6 +91,13 @@ fn a_fresh_cluster_makes_up_for_shortfalls_and_for_nothing_else() {
 }
 
 #[test]
+fn a_harm_begins_at_the_hosts_kill_and_not_at_an_earlier_stop_of_unknown_cause() {
+    let script = "0..30 load; 4 exit n1 137; 22 exit n2 137 outside_signal = 'seen'";
+    let harm = Run::of(script.split("; ")).facts.timeline().harmful_kill().unwrap();
+    assert_eq!(harm.since.since(Time(0)).as_secs(), 22);
+}
+
+#[test]
 fn a_reason_of_an_earlier_version_is_no_shortfall() {
     let read = |json| serde_json::from_str::<verdict::Reason>(json).unwrap().is_shortfall();
     assert!(!read(r#"{"verdict": "invalid", "why": "the run was cancelled"}"#));

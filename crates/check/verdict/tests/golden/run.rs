@@ -29,7 +29,7 @@ const SHARES: u64 = 2;
 const AFTER_THE_RUN: Time = Time(1 << 50);
 
 pub struct Run {
-    facts: Facts,
+    pub facts: Facts,
     rules: Vec<Rule>,
     /// What the checkers counted, from a line such as `counts grants = 3`.
     counts: Counts,

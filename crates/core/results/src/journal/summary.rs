@@ -170,6 +170,11 @@ impl Journal {
         })
     }
 
+    /// Why the episodes that were run do not make a valid run, whatever else the plan asks for.
+    pub fn reasons_of_episodes(&self) -> Vec<InvalidReason> {
+        self.turns().flat_map(|(last, _)| last.invalid_reasons()).collect()
+    }
+
     /// Why the faults do not make a valid run of `plan`. Empty only if they do.
     pub fn invalid_reasons(&self, plan: &Plan) -> Vec<InvalidReason> {
         let faults = self.faults();
@@ -191,7 +196,7 @@ impl Journal {
         let had_no_fault = plan.faults.kinds.is_all() && self.injections().next().is_none();
         let none = had_no_fault
             .then(|| "the plan asks for all kinds of fault, and every kind was left out".to_owned());
-        let of_episodes = self.turns().flat_map(|(last, _)| last.invalid_reasons());
+        let of_episodes = self.reasons_of_episodes();
         let missing = missing_kinds
             .chain(none)
             .chain(missing_aims)

@@ -17,7 +17,7 @@ use results::event_log::{EventLog, Hazard, IncidentKind, LogError, ProcessEvent,
 use results::journal::Nodes;
 use sandbox::{Condition, Exit, State, Status};
 use tokio::time::{Instant, timeout};
-use verdict::attribution::{Answer, Excuse, Timeline, may_be_foreign};
+use verdict::attribution::{Answer, Timeline, may_be_foreign};
 
 use crate::cluster::Cluster;
 use crate::observe::leaders::Leaders;
@@ -223,9 +223,7 @@ impl Failures {
 
     /// The first kill by a host that was more than the plan tolerates.
     pub fn harmful_kill(&self) -> Option<Harm> {
-        let harm =
-            |kill: &Excuse| Harm { since: kill.during.from, lost: Nodes::new(), what: kill.why.clone() };
-        self.timeline.lock().harmful_kill().map(harm)
+        self.timeline.lock().harmful_kill()
     }
 
     /// Logs the exits and the deviations in `status` that are new. The node reported it at a time within `polled`.
