@@ -19,8 +19,8 @@ use crate::{Facts, Reason};
 #[derive(Default)]
 pub(crate) struct Checks {
     pub failures: Vec<StoreFailure>,
-    /// Each is a suspicion.
-    pub inconclusive: Vec<String>,
+    /// The failures that can't be blamed on the store, and the endings that are not known.
+    pub inconclusive: Vec<Reason>,
     /// The passes that are missing.
     pub unfinished: Vec<Reason>,
 }
@@ -36,7 +36,7 @@ impl Checks {
                 _ => None,
             });
             let mut attempts: Vec<Attempt> = attempts.collect();
-            checks.inconclusive.extend(lost_ending(facts, name, &attempts));
+            checks.inconclusive.extend(lost_ending(facts, name, &attempts).map(Reason::suspicion));
             attempts.retain(|(_, event)| event.ending != CheckEnding::Cancelled);
             attempts.sort_by_key(|(during, _)| during.until.0);
             match first_trouble(facts, &timeline.excuses(), check, &attempts) {
@@ -77,14 +77,18 @@ fn first_trouble(
     excuses: &[Excuse],
     check: &Check,
     attempts: &[Attempt],
-) -> Option<Result<StoreFailure, String>> {
+) -> Option<Result<StoreFailure, Reason>> {
     let (mut has_passed, mut failing_since) = (false, None);
     // A failure that can't be blamed on the store counts for nothing only if the check passes before the next fault.
-    let mut doubt: Option<(Time, String)> = None;
-    let mut unattended = None;
+    let mut doubt: Option<(Time, Reason)> = None;
+    let (mut unattended, mut unmeasured) = (None, None);
     for &(during, event) in attempts {
         if let Some((_, why)) = doubt.take_if(|(at, _)| has_episode(facts, *at, during.from)) {
-            return Some(Err(why));
+            if !why.is_shortfall() {
+                return Some(Err(why));
+            }
+            unmeasured.get_or_insert(why);
+            failing_since = None;
         }
         if event.ending == CheckEnding::PASSED {
             (has_passed, failing_since, doubt) = (true, None, None);
@@ -97,26 +101,31 @@ fn first_trouble(
         let evidence = &failure.evidence;
         let is_settling = event.ending.is_failure() && during.from.since(from) < check.settle;
         if is_settling || event.ending == CheckEnding::Stalled {
-            failing_since = is_settling.then_some(from);
-            doubt = Some((during.until, format!("{evidence}, and was not run again in time{printed}")));
+            failing_since = (is_settling && !event.was_stalled).then_some(from);
+            let why = Reason::shortfall(format!("{evidence}, and was not run again in time{printed}"));
+            doubt = doubt.filter(|(_, earlier)| !earlier.is_shortfall()).or(Some((during.until, why)));
         } else if let Some(why) = excuse(facts, excuses, failure.during) {
             let why = format!("{why}, so this is not attributed to the store: {evidence}{printed}");
-            doubt = Some((during.until, why));
-        } else if event.is_inherited {
+            doubt = Some((during.until, Reason::suspicion(why)));
+        } else if event.is_inherited || event.was_stalled {
             // The command may have stalled with its nemesis, or have failed to print to it.
-            unattended.get_or_insert(format!("{evidence} as its nemesis was lost, and did not fail again"));
-            failing_since = Some(from);
+            let when =
+                if event.is_inherited { "as its nemesis was lost" } else { "while the tester stood still" };
+            unattended.get_or_insert(Reason::suspicion(format!("{evidence} {when}, and did not fail again")));
+            failing_since = event.is_inherited.then_some(from);
         } else if !event.ending.is_failure() {
-            return Some(Err(format!("{evidence}{printed}")));
+            return Some(Err(Reason::suspicion(format!("{evidence}{printed}"))));
         } else if !has_passed
             && (check.reads.is_empty() || event.ending != CheckEnding::Exited(Check::WRONG_VALUE))
         {
-            return Some(Err(format!("a check must pass before any fault, and {evidence}{printed}")));
+            return Some(Err(Reason::suspicion(format!(
+                "a check must pass before any fault, and {evidence}{printed}"
+            ))));
         } else {
             return Some(Ok(StoreFailure { after_fault: facts.journal.faults_before(from), ..failure }));
         }
     }
-    unattended.or(doubt.map(|(_, why)| why)).map(Err)
+    unattended.or(doubt.map(|(_, why)| why)).or(unmeasured).map(Err)
 }
 
 fn lost_ending(facts: &Facts, name: &str, attempts: &[Attempt]) -> Option<String> {

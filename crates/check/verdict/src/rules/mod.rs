@@ -64,19 +64,19 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let Restored { doubts, note: of_restored } = Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
     let Availability { missed, inconclusive } = availability(facts, &analysis.service);
     let timeline = facts.timeline();
-    let Attribution { tally, mut failures, mut withdrawn, note } =
+    let Attribution { tally, mut failures, withdrawn, note } =
         Attribution::of(facts, &timeline, &clock, tally, missed);
     let checks = Checks::of(facts, &timeline);
     failures.extend(checks.failures);
     failures.sort_by_key(|failure| failure.during.until.0);
-    withdrawn.extend(checks.inconclusive);
+    let withdrawn = withdrawn.into_iter().map(Reason::suspicion).chain(checks.inconclusive);
     let inconclusive = [inconclusive, checks.unfinished].concat();
 
     let unknown = manifest.filter(|_| gaps.is_empty()).and_then(|manifest| uncertified(manifest, analysis));
     let unknown = unknown.into_iter().chain(listed(doubts));
     let incomplete = listed(gaps.into_iter().map(|gap| gap.what)).map(Reason::incomplete);
     let skew = skew_over_limit(&clock).filter(|_| !incidents::account_for_skew(facts, analysis));
-    let mut invalid: Vec<Reason> = (listed(withdrawn).map(Reason::suspicion))
+    let mut invalid: Vec<Reason> = shortened(withdrawn)
         .chain(invalid_reasons(facts, analysis, inconclusive))
         .chain(skew.map(Reason::shortfall))
         .chain(listed(untimed_streams(facts, manifest, analysis)).map(Reason::shortfall))

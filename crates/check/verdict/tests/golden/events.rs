@@ -84,6 +84,7 @@ fn check(text: &str) -> RunEvent {
         "ending": ending,
         "is_final": words.contains(&"final"),
         "is_inherited": words.contains(&"inherited"),
+        "was_stalled": words.contains(&"stalled"),
         "output": "n2 differs",
     });
     RunEvent::Check(serde_json::from_value(event).unwrap())

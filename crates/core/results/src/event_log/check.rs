@@ -19,6 +19,9 @@ pub struct CheckEvent {
     /// Whether the nemesis that ran the command was lost, and a successor has this from that one's agent.
     #[serde(default)]
     pub is_inherited: bool,
+    /// Whether the nemesis stood still meanwhile, as the command or the store may have too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_stalled: bool,
     /// Whether the load had ended.
     #[serde(default)]
     pub is_final: bool,
@@ -36,7 +39,7 @@ pub enum CheckEnding {
     Exited(u8),
     NotLaunched,
     TimedOut,
-    /// The command did not succeed, and the nemesis stood still meanwhile, as the command or the store may have too.
+    /// The command gave no answer, and the nemesis stood still meanwhile.
     Stalled,
     /// The command was killed before it had an answer, at the load's end, in an outage or with its nemesis.
     Cancelled,

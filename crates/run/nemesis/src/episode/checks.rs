@@ -35,7 +35,7 @@ impl Executor {
             };
             match event.ending {
                 CheckEnding::PASSED => return,
-                CheckEnding::Stalled if stalled_runs < MAX_STALLED_RUNS => {
+                _ if event.was_stalled && stalled_runs < MAX_STALLED_RUNS => {
                     (failing_since, stalled_runs) = (None, stalled_runs + 1)
                 }
                 ending if ending.is_failure() => {
@@ -53,7 +53,8 @@ impl Executor {
         }
         let failure = verdict::failed_check(&self.plan, during, &event);
         tracing::warn!("{}: {}", failure.evidence, event.output);
-        let is_the_stores = event.ending.is_failure() && self.failures.has_had_an_episode();
+        let is_the_stores =
+            event.ending.is_failure() && !event.was_stalled && self.failures.has_had_an_episode();
         if !is_the_stores {
             self.invalid_reason.set(failure.evidence.clone()).ok();
         }
@@ -63,22 +64,34 @@ impl Executor {
     async fn run_once(&self, name: &str, check: &Check) -> Result<(Interval, CheckEvent), LogError> {
         let (id, is_final) = (rand::random(), self.finishing.is_cancelled());
         let (ending, output) = (CheckEnding::Cancelled, String::new());
-        let event = CheckEvent { name: name.to_owned(), id, is_inherited: false, is_final, ending, output };
+        let event = CheckEvent {
+            name: name.to_owned(),
+            id,
+            is_inherited: false,
+            was_stalled: false,
+            is_final,
+            ending,
+            output,
+        };
         let mut run = CheckRun { executor: self, from: self.cluster.now().earliest, event };
         let start = RunEvent::CheckBegins(CheckStart { name: name.to_owned(), id });
         self.windows.log_event(self.since(run.from), start);
         self.windows.await_durable().await?;
         run.from = self.cluster.now().earliest;
-        (run.event.ending, run.event.output) = Stalls::during(async |stalls| {
+        (run.event.ending, run.event.output, run.event.was_stalled) = Stalls::during(async |stalls| {
             let (ending, output) = match timeout(check.timeout, self.cluster.run_check(name, id)).await {
                 Ok(Ok((code, output))) => (CheckEnding::Exited(code), output),
                 Ok(Err(error)) => (CheckEnding::NotLaunched, format!("{error:#}")),
                 Err(_) => (CheckEnding::TimedOut, String::new()),
             };
+            let was_stalled = !stalls.total().is_zero() || self.relay_lags.any_since(run.from);
+            // The nemesis reads saved keys by itself, so its own stall makes those reads time out.
+            let has_answered = ending.is_failure()
+                && (check.reads.is_empty() || ending == CheckEnding::Exited(Check::WRONG_VALUE));
             match ending {
-                CheckEnding::PASSED => (ending, String::new()),
-                _ if stalls.total().is_zero() && !self.relay_lags.any_since(run.from) => (ending, output),
-                _ => (CheckEnding::Stalled, output),
+                CheckEnding::PASSED => (ending, String::new(), was_stalled),
+                _ if was_stalled && !has_answered => (CheckEnding::Stalled, output, was_stalled),
+                _ => (ending, output, was_stalled),
             }
         })
         .await;

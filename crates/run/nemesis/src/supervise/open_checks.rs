@@ -53,6 +53,7 @@ impl OpenChecks {
                         name,
                         id,
                         is_inherited: true,
+                        was_stalled: false,
                         is_final: false,
                         ending,
                         output: String::new(),
