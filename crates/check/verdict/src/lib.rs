@@ -17,6 +17,7 @@ mod decision;
 mod facts;
 mod hosts;
 mod incidents;
+pub mod known;
 mod leads;
 mod log_excerpt;
 pub mod migration;

@@ -4,7 +4,7 @@
 //! then. Keys, nodes, times and the faults in force are left out, since one bug meets many of each. So two bugs that
 //! look the same from outside share a signature.
 
-use history::{Anomaly, count, thousands};
+use history::{Anomaly, Model, count, thousands};
 use plan::KnownFailure;
 use results::{StoreFailure, StoreFailureKind};
 use schemars::JsonSchema;
@@ -46,14 +46,16 @@ impl RunResult {
     /// What the run's verdict would be if the known failures had not happened. That may decide an exit code, and no
     /// more.
     pub fn verdict_of_new_failures(&self) -> Verdict {
-        let is_known = |verdict| {
-            let mut failures = self.failures.iter().filter(|failure| failure.verdict == verdict).peekable();
-            failures.peek().is_some() && failures.all(|failure| failure.known.is_some())
-        };
         let mut verdicts = self.run_verdict.reasons().iter().map(|reason| reason.verdict);
         let has_looked = self.has_certified_enough() && self.run_verdict.unsearched_keys() == 0;
         let otherwise = if has_looked { Verdict::Pass } else { Verdict::Unknown };
-        verdicts.find(|&verdict| !is_known(verdict)).unwrap_or(otherwise)
+        verdicts.find(|&verdict| !self.is_known(verdict)).unwrap_or(otherwise)
+    }
+
+    /// Whether this `verdict` applies only because of known failures.
+    pub fn is_known(&self, verdict: Verdict) -> bool {
+        let mut failures = self.failures.iter().filter(|failure| failure.verdict == verdict).peekable();
+        failures.peek().is_some() && failures.all(|failure| failure.known.is_some())
     }
 
     fn has_certified_enough(&self) -> bool {
@@ -91,24 +93,36 @@ impl RunResult {
 
     /// The signature of the run's violations of this kind.
     pub fn signature_of_anomaly(&self, kind: Anomaly) -> String {
-        format!("{}/{kind}", self.run.model)
+        of_anomaly(self.run.model, kind)
     }
 
     /// The signature of one of the run's store failures.
     pub fn signature_of(&self, failure: &StoreFailure) -> String {
-        if !matches!(failure.kind, StoreFailureKind::Crash | StoreFailureKind::Check) {
-            return failure.kind.to_string();
+        let signature = without_message(failure);
+        match log_excerpt::fatal_message(&failure.log) {
+            _ if failure.kind != StoreFailureKind::Crash => signature,
+            Some(message) => {
+                format!("{signature}/{:08x}", crc32fast::hash(constant_words(&message).as_bytes()))
+            }
+            None => signature,
         }
-        if let Some(name) = &failure.check {
-            return format!("{}/{name}", failure.kind);
-        }
-        let status = failure.exit_status.as_deref().unwrap_or_else(|| status_in_evidence(&failure.evidence));
-        let mut signature = format!("{}/{}", failure.kind, status.to_lowercase().replace(' ', "-"));
-        if let Some(message) = log_excerpt::fatal_message(&failure.log) {
-            signature += &format!("/{:08x}", crc32fast::hash(constant_words(&message).as_bytes()));
-        }
-        signature
     }
+}
+
+pub(crate) fn of_anomaly(model: Model, kind: Anomaly) -> String {
+    format!("{model}/{kind}")
+}
+
+/// A store failure's signature, up to the part that depends on a crashed node's log.
+pub(crate) fn without_message(failure: &StoreFailure) -> String {
+    if let Some(name) = &failure.check {
+        return format!("{}/{name}", failure.kind);
+    }
+    if failure.kind != StoreFailureKind::Crash {
+        return failure.kind.to_string();
+    }
+    let status = failure.exit_status.as_deref().unwrap_or_else(|| status_in_evidence(&failure.evidence));
+    format!("{}/{}", failure.kind, status.to_lowercase().replace(' ', "-"))
 }
 
 /// Violations first, and of those the commonest.

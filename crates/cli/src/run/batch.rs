@@ -89,7 +89,7 @@ async fn run_all(variants: &[Variant], runner: &Runner, folder: &Path, runs: &mu
         say!("{}\n", result.run_verdict.headline());
 
         let enough =
-            runner.options.on_failure == OnFailure::Stop && result.run_verdict.verdict() != Verdict::Pass;
+            runner.options.on_failure == OnFailure::Stop && result.verdict_of_new_failures() != Verdict::Pass;
         runs.push(Member { variant: variant.name.clone(), folder: run_dir.folder().to_owned(), result });
         if enough || runner.options.cancel.is_cancelled() || interrupts.next().now_or_never().is_some() {
             break;

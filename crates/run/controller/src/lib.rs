@@ -22,6 +22,7 @@ mod disk_room;
 mod drain;
 mod early_drain;
 mod evictions;
+mod fail_fast;
 mod fallback;
 mod false_starts;
 mod final_reads;

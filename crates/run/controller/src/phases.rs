@@ -69,13 +69,9 @@ impl Run {
 
     /// Does `work`, unless the run is cancelled or can no longer pass.
     async fn unless_stopped(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
-        let fail_fast = match self.run_spec.on_failure {
-            OnFailure::Continue => false,
-            OnFailure::Stop => true,
-            OnFailure::ReadBack => self.phase() == Phase::Loading,
-        };
+        let may_stop = self.run_spec.on_failure == OnFailure::Stop || self.phase() == Phase::Loading;
         let is_over =
-            self.until(|state| !state.problems.is_empty() || fail_fast && state.first_violation.is_some());
+            self.until(|state| !state.problems.is_empty() || may_stop && self.is_ended_by_violation(state));
         tokio::select! {
             biased;
             () = is_over => Ok(()),
@@ -94,7 +90,7 @@ impl Run {
         let (load, time) = (driver::Begin { since: start }, self.context.active_time());
         let (mut driven, mut first_due) = (time.stopwatch(), None);
         let longest_overrun = nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
-        let mut paced = None;
+        let (mut paced, mut failed) = (None, None);
         let mut undelivered = driver::Undelivered { oldest: None };
         let mut shares = shares::initial(plan).map(|shares| (shares, Instant::now()));
         loop {
@@ -133,8 +129,8 @@ impl Run {
                 self.reports().gap_age() < ROLE_FAILOVER_TIMEOUT,
                 "the load was ended, since the live recorders' copy of the record has a gap"
             );
-            let failed = nemesis.failures.first.map(|first| first.during.until);
-            let failed_for = failed.into_iter().chain(nemesis.stopped_waiting).map(|at| now.since(at)).max();
+            failed = failed.or(self.failed_at(&nemesis));
+            let failed_for = failed.map(|at| now.since(at));
             let has_seen_enough = match (self.run_spec.on_failure, failed_for) {
                 (OnFailure::Continue, _) => false,
                 (OnFailure::Stop, Some(failed_for)) => failed_for > FAIL_FAST_GRACE,
@@ -268,7 +264,7 @@ impl Run {
         }
         // A run that can no longer pass does not wait long for a store that may never recover.
         let has_its_answer =
-            self.run_spec.on_failure == OnFailure::Stop && self.state().first_violation.is_some();
+            self.run_spec.on_failure == OnFailure::Stop && self.is_ended_by_violation(&self.state());
         let is_hurried = has_its_answer || !self.state().problems.is_empty();
         let failover = if is_hurried { Duration::ZERO } else { ROLE_FAILOVER_TIMEOUT };
         let request = driver::Stop { is_hurried };

@@ -59,6 +59,9 @@ pub(crate) struct State {
     pub hosts: Hosts,
     pub events: Vec<Event>,
     pub first_violation: Option<Time>,
+    /// Whether a violation is of a kind that the plan does not list as known. It is kept only under `--fail-fast`.
+    #[serde(default)]
+    pub has_new_violation: bool,
     pub checked: Option<Time>,
     /// The incident that ends this segment, once the final reads allow for it.
     pub harm: Option<Harm>,

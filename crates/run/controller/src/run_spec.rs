@@ -54,7 +54,7 @@ pub enum OnFailure {
     /// The run carries out the rest of its plan.
     #[default]
     Continue,
-    /// The run ends at the first confirmed violation, or 60 s after the first store failure.
+    /// The run ends at the first confirmed violation, or 60 s after the first store failure, unless that is known.
     Stop,
     /// The load ends at the first violation or store failure, and the final reads follow. Only those can tell a lost
     /// write from a late one.

@@ -45,9 +45,7 @@ impl Run {
     /// ends it, as at any other time.
     fn may_go_on(&self) -> bool {
         let state = self.state();
-        state.harm.is_some()
-            && state.problems.is_empty()
-            && (self.run_spec.on_failure == OnFailure::Continue || state.first_violation.is_none())
+        state.harm.is_some() && state.problems.is_empty() && !self.is_ended_by_violation(&state)
     }
 
     /// How much more time the run may lose, once the `latest` segments have ended too.
@@ -60,10 +58,13 @@ impl Run {
 
     /// `result` is this segment's own.
     pub(crate) fn goes_on_after(&self, result: &RunResult) -> bool {
+        let is_ignored =
+            |reason: &verdict::Reason| self.ignores_known_failures() && result.is_known(reason.verdict);
         self.may_go_on()
             && result.record.gaps.is_empty()
             && self.extension_left(&result.segments).is_some()
-            && (self.run_spec.on_failure == OnFailure::Continue || result.lasting_reasons().is_empty())
+            && (self.run_spec.on_failure == OnFailure::Continue
+                || result.lasting_reasons().iter().all(is_ignored))
     }
 
     /// The run's result, from that of its `last` segment.

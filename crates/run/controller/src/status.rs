@@ -56,6 +56,8 @@ impl Run {
         );
         let violated = checkers.iter().filter(|(_, progress)| progress.violated_keys > 0);
         let first = violated.filter_map(|(_, progress)| progress.first.or(self.now())).min_by_key(|at| at.0);
+        let violated_keys = || self.reports().checkers.values().map(|one| one.violated_keys).sum::<u64>();
+        let violated_before = violated_keys();
         {
             let mut reports = self.reports();
             let has_gap =
@@ -70,6 +72,9 @@ impl Run {
         }
         if first.is_some() && self.state().first_violation.is_none() {
             self.update_state(|state| state.first_violation = first).await?;
+        }
+        if violated_keys() > violated_before {
+            self.look_for_new_violation().await?;
         }
         Ok(())
     }

@@ -55,9 +55,16 @@ impl Run {
 
     /// Whether the nemesis has stopped waiting for the store, which rules out a pass and accounts for failing requests.
     pub(crate) async fn has_stopped_waiting(&self) -> Result<bool> {
-        let has_stopped =
-            |event: &RunEvent| matches!(event, RunEvent::Service(ServiceEvent::StoppedWaiting { .. }));
-        Ok(self.log.read(0).await?.iter().any(|logged| has_stopped(&logged.event))
+        let log = self.log.read(0).await?;
+        let last = |is_wanted: fn(&ServiceEvent) -> bool| {
+            let wanted =
+                log.iter().filter(|it| matches!(&it.event, RunEvent::Service(event) if is_wanted(event)));
+            wanted.map(|it| it.during.until.0).max()
+        };
+        // A known miss accounts only for its own window.
+        let since = last(|event| *event == ServiceEvent::Healed)
+            .filter(|_| verdict::known::lists_missed_recovery(&self.run_spec.plan));
+        Ok(last(|event| matches!(event, ServiceEvent::StoppedWaiting { .. })) > since
             || nemesis::read_journal(&self.store).await?.given_up.is_some())
     }
 

@@ -212,13 +212,13 @@ impl Windows {
         !self.pauses.is_closed()
     }
 
-    /// The run can't pass, and to wait for service in each later window would only delay a violation.
     pub async fn stop_waiting(&self, detail: String) {
         self.append_now(ServiceEvent::StoppedWaiting { detail });
         self.flush().await;
-        self.state.lock().stopped_waiting.get_or_insert(self.cluster.now().latest);
+        self.state.lock().stopped_waiting = Some(self.cluster.now().latest);
     }
 
+    /// When the nemesis last did.
     pub fn stopped_waiting(&self) -> Option<Time> {
         self.state.lock().stopped_waiting
     }

@@ -38,7 +38,7 @@ use self::services::Services;
 use self::silence::{Silence, What};
 pub(crate) use self::spans::Spans;
 use self::windows::{End, Owes, Window, Windows};
-use crate::{Facts, Reason, Service, ServiceAnswers, Wait};
+use crate::{Facts, Reason, Service, ServiceAnswers, Wait, known};
 
 const MIN_PROBES: u32 = Subject::MIN_PROBES;
 /// The keys that the load touches this soon after the store is ready are the sample of its shards.
@@ -51,6 +51,15 @@ pub struct Availability {
     pub missed: Vec<StoreFailure>,
     /// Each makes the run invalid.
     pub inconclusive: Vec<Reason>,
+}
+
+impl Availability {
+    /// Whether neither `--allow-known` nor more testing can remove all of these. Only then may the reasons that follow from
+    /// them go unlisted.
+    fn decides_the_run(&self, facts: &Facts) -> bool {
+        !self.missed.is_empty() && !known::lists_missed_recovery(&facts.plan)
+            || !self.inconclusive.iter().all(Reason::is_shortfall)
+    }
 }
 
 /// The intervals about which [`availability`] needs the record's answers.
@@ -66,10 +75,12 @@ pub fn availability(facts: &Facts, answers: &ServiceAnswers) -> Availability {
     let (of_requirements, of_windows) = answers.waits.split_at(requirements.len().min(answers.waits.len()));
     let mut found =
         stored_conclusions(facts).unwrap_or_else(|| judge_windows(facts, of_windows, &answers.sending));
-    // A finding accounts for whatever else the record lacks.
-    if found == Availability::default() {
-        let lack =
-            |(index, requirement): (usize, &Requirement)| requirement.lack(facts, of_requirements.get(index));
+    if !found.decides_the_run(facts) {
+        let last_miss = found.missed.iter().map(|miss| miss.during.until.0).max();
+        let lack = |(index, requirement): (usize, &Requirement)| {
+            let is_missed = last_miss >= Some(requirement.interval.from.0);
+            requirement.lack(facts, of_requirements.get(index)).filter(|_| !is_missed)
+        };
         found
             .inconclusive
             .extend(requirements.iter().enumerate().filter_map(lack).map(|why| facts.lacks(why)));
@@ -102,12 +113,10 @@ fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[
         windows: &windows,
         services: Services::new(facts, &windows, answers),
         limit: Limit::new(facts, sending, keys.served()),
-        stopped_waiting: facts.log.iter().find_map(|logged| match &logged.event {
-            RunEvent::Service(ServiceEvent::StoppedWaiting { detail }) => Some(detail.as_str()),
-            _ => None,
-        }),
         has_served: false,
         accounted_for: Vec::new(),
+        missed_in: Vec::new(),
+        not_awaited: Vec::new(),
         found: Availability::default(),
     };
     for (window, key_silences) in windows.all.iter().zip(keys.by_window(&windows.all)) {
@@ -121,11 +130,13 @@ struct Judge<'a> {
     windows: &'a Windows,
     services: Services<'a>,
     limit: Limit<'a>,
-    stopped_waiting: Option<&'a str>,
     /// Whether the whole store has served in some window so far.
     has_served: bool,
     /// When each window began that the whole store served in, or that has a finding.
     accounted_for: Vec<Time>,
+    /// When each window began that has a miss.
+    missed_in: Vec<Time>,
+    not_awaited: Vec<Reason>,
     found: Availability,
 }
 
@@ -156,6 +167,9 @@ impl Judge<'_> {
             first.into_iter().chain(rest.into_iter().map(|it| (self.answer(&it, window, overdue), it))),
         );
 
+        if judged.iter().any(|(answer, _)| matches!(answer, Answer::Missed(_))) {
+            self.missed_in.push(window.during.from);
+        }
         let has_finding = self.report_gravest(&judged);
         if has_finding || has_served && window.owes == Owes::Everything {
             self.accounted_for.push(window.during.from);
@@ -203,36 +217,45 @@ impl Judge<'_> {
             Answer::Missed(during) => {
                 self.found.missed.push(wording::failure(self.facts, what, &nodes, during))
             }
-            // The nemesis holds no window for a store that has failed, or that it has stopped waiting for.
-            Answer::Inconclusive(Doubt::NotAwaited)
-                if self.found != Availability::default() || self.stopped_waiting.is_some() => {}
             Answer::Inconclusive(doubt) => {
                 let why = wording::doubt(self.facts, what, &nodes, first.during.from, doubt);
-                self.found.inconclusive.push(match doubt {
-                    Doubt::NotAwaited => self.facts.lacks(why),
-                    _ => Reason::suspicion(why),
-                });
+                match doubt {
+                    Doubt::NotAwaited => self.not_awaited.push(self.facts.lacks(why)),
+                    _ => self.found.inconclusive.push(Reason::suspicion(why)),
+                }
             }
             Answer::Met | Answer::CutShort => return false,
         }
         true
     }
 
+    /// Each sort of reason here may follow from those before it.
     fn finish(mut self, keys: &KeyWaits) -> Availability {
-        if self.found == Availability::default() {
-            self.found.inconclusive = match self.stopped_waiting {
-                Some(detail) => {
-                    vec![Reason::suspicion(format!("the nemesis stopped waiting for the store: {detail}"))]
-                }
-                None => self.unconfirmed_recoveries(),
-            };
-            let given_up = keys.given_up(self.facts.plan.store.ready.heal);
-            self.found
-                .inconclusive
-                .extend(given_up.map(|write| Reason::suspicion(wording::given_up(self.facts, write))));
+        let stops = self.facts.log.iter().filter_map(|logged| match &logged.event {
+            RunEvent::Service(ServiceEvent::StoppedWaiting { detail })
+                if !self.has_miss(logged.during.from) =>
+            {
+                Some(Reason::suspicion(format!("the nemesis stopped waiting for the store: {detail}")))
+            }
+            _ => None,
+        });
+        let given_up =
+            keys.given_up(self.facts.plan.store.ready.heal).filter(|_| !self.has_miss(Time(i64::MAX)));
+        let given_up = given_up.map(|write| Reason::suspicion(wording::given_up(self.facts, write)));
+        let unserved = self.unconfirmed_recoveries().into_iter().chain(given_up).collect();
+        for reasons in [stops.collect(), self.not_awaited, unserved] {
+            if !self.found.decides_the_run(self.facts) {
+                self.found.inconclusive.extend(reasons);
+            }
         }
         self.found.inconclusive.dedup();
         self.found
+    }
+
+    /// Whether the last window that had opened by that `time` has a miss.
+    fn has_miss(&self, time: Time) -> bool {
+        let window = self.windows.all.iter().rfind(|window| window.during.from.0 <= time.0);
+        window.is_some_and(|window| self.missed_in.contains(&window.during.from))
     }
 
     /// The load's start, and each batch that the store recovered from, must be followed by a window in which the whole

@@ -47,7 +47,7 @@ scripts! {
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        hung_node, objectives,
+        hung_node, objectives, known_misses,
     ],
 }
 

@@ -68,7 +68,7 @@ impl LoadEnd {
     pub async fn guard(&self, executor: &Executor) {
         let (Executor { traffic, plan, .. }, now) = (executor, || -> Time { executor.cluster.now().latest });
         let mut waits = 0;
-        while executor.windows.stopped_waiting().is_none() {
+        while !executor.has_stopped_waiting() {
             let recently = Time(now().0.saturating_sub_unsigned(plan.store.ready.heal.as_nanos() as u64 / 2));
             if traffic.lingering_since(LINGER_TIME, now()).is_none() && traffic.has_served(plan, recently) {
                 (*self.0.lock(), waits) = (Gate::UnlessAKeyLingers, 0);

@@ -184,6 +184,16 @@ impl Executor {
         tracing::warn!("no longer waiting for the store: {why}");
         self.windows.stop_waiting(why.clone()).await;
         // Only now, or `--fail-fast` could end the load without the time that it allows after a missed limit.
-        self.invalid_reason.set(why).ok();
+        if !verdict::known::lists_missed_recovery(&self.plan) {
+            self.invalid_reason.set(why).ok();
+        }
+    }
+
+    /// Once a miss has decided the run, to wait in each later window would only delay a violation. A known miss
+    /// ends only its own window's waits.
+    pub(crate) fn has_stopped_waiting(&self) -> bool {
+        self.windows.stopped_waiting().is_some_and(|at| {
+            at.0 >= self.windows.opened().0 || !verdict::known::lists_missed_recovery(&self.plan)
+        })
     }
 }

@@ -67,7 +67,7 @@ impl Executor {
     /// Returns once the whole store has served under load `since` then, or the nemesis has stopped waiting for it.
     pub(crate) async fn await_service(&self, mut since: Time) {
         let (limit, mut has_paused) = (self.plan.store.ready.heal, false);
-        while self.windows.stopped_waiting().is_none() {
+        while !self.has_stopped_waiting() {
             match self.wait_once(since, !has_paused).await {
                 Waited::Served => return,
                 Waited::ServedWhilePaused(_) if !has_paused => has_paused = true,
