@@ -15,6 +15,8 @@ use results::{LogSpan, StoreFailure, StoreFailureKind};
 
 /// Enough for the stack dump that a Go or Java program prints after the line that says what went wrong.
 const BYTES: u64 = 256 << 10;
+/// All that a node logged shortly before a crash is read, up to this much. A dump of many threads takes megabytes.
+const MAX_RECENT_BYTES: u64 = 32 << 20;
 const LAST_LINES: usize = 8;
 /// Earlier messages that are quoted because they contain one of [`FATAL_WORDS`]: the first, and the last of the others.
 const FATAL_LINES: usize = 4;
@@ -25,6 +27,8 @@ const INIT_PREFIX: &str = "faultline: ";
 /// share its signature.
 const RECENT: Duration = Duration::from_secs(2);
 const OLD_LINES_END: &str = "logged over 2 s before the crash";
+/// Among a crash's quoted lines, if its message may be among those that could not be read.
+pub(crate) const LINES_MISSING: &str = "faultline: the log lacks some lines";
 
 /// What `node` logged up to its `failure`, since it was last started.
 pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::Result<Vec<String>> {
@@ -36,11 +40,17 @@ pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::R
     if let Some(id) = &failure.exit_id {
         end = end_of_exit(&file, id, end)?.unwrap_or(end);
     }
-    let mut bytes = vec![0; end.min(BYTES) as usize];
-    file.read_exact_at(&mut bytes, end.saturating_sub(BYTES))?;
+    let is_crash = kind == StoreFailureKind::Crash;
     let last_old = log_spans.iter().rfind(|log_span| may_be_old(log_span, at));
-    if let Some(last_old) = last_old.filter(|_| kind == StoreFailureKind::Crash) {
-        let old = last_old.bytes.end.min(end).saturating_sub(end.saturating_sub(BYTES)) as usize;
+    let recent = if is_crash { last_old.map_or(0, |old| old.bytes.end.min(end)) } else { end };
+    let start = recent.clamp(end.saturating_sub(MAX_RECENT_BYTES), end.saturating_sub(BYTES));
+    let mut bytes = vec![0; (end - start) as usize];
+    file.read_exact_at(&mut bytes, start)?;
+    if start > recent {
+        bytes
+            .splice(..0, format!("{INIT_PREFIX}{} {}\n", start - recent, results::LOG_GAP_LINE).into_bytes());
+    } else if is_crash {
+        let old = (recent - start) as usize;
         if let Some(line_end) = bytes[..old].iter().rposition(|&byte| byte == b'\n') {
             bytes.splice(
                 line_end..line_end,
@@ -51,7 +61,7 @@ pub(crate) fn before(logs: &Path, node: NodeId, failure: &StoreFailure) -> io::R
     let text = strip_str(&String::from_utf8_lossy(&bytes)).to_string();
     let last_id = text.lines().rev().find_map(exit_id_on);
     if failure.exit_id.as_deref().zip(last_id).is_some_and(|(ours, last)| ours != last) {
-        return Ok(vec![format!("{INIT_PREFIX}the log lacks the lines of this exit")]);
+        return Ok(vec![LINES_MISSING.to_owned()]);
     }
     Ok(select(&text, kind))
 }
@@ -96,6 +106,9 @@ fn select(text: &str, kind: StoreFailureKind) -> Vec<String> {
         lines.drain(..lines.iter().rposition(is_another).map_or(0, |index| index + 1));
         lines.push(last);
     }
+    let is_gap = |line: &&str| line.contains(INIT_PREFIX) && line.ends_with(results::LOG_GAP_LINE);
+    let has_gap = lines.iter().rev().take_while(|line| !line.ends_with(OLD_LINES_END)).any(is_gap);
+    let missing = (has_gap && kind == StoreFailureKind::Crash).then(|| LINES_MISSING.to_owned());
     let last = lines.len().saturating_sub(LAST_LINES);
     let started = lines[..last].iter().rposition(|line| line.starts_with(INIT_PREFIX)).unwrap_or(0);
     let (lines, last) = (&lines[started..], last - started);
@@ -109,7 +122,13 @@ fn select(text: &str, kind: StoreFailureKind) -> Vec<String> {
         .filter(|_| !fatal.is_empty());
     let quoted: BTreeSet<usize> =
         fatal.into_iter().chain(error).flat_map(|it| it.lines).chain(last..lines.len()).collect();
-    quoted.into_iter().map(|index| lines[index].chars().take(LONGEST_LINE).collect()).collect()
+    let quoted = quoted.into_iter().map(|index| lines[index].chars().take(LONGEST_LINE).collect());
+    missing.into_iter().chain(quoted).collect()
+}
+
+/// Whether a crashed node may have logged a message that its quoted `lines` lack.
+pub(crate) fn is_partial(lines: &[String]) -> bool {
+    lines.iter().any(|line| line.contains(LINES_MISSING))
 }
 
 /// What a store logged that may say why it crashed.
@@ -230,6 +249,23 @@ mod tests {
             fatal_message(&lines.iter().map(|line| format!("n1: {line}")).collect::<Vec<_>>())
         };
         assert_eq!([1, 2, 3].map(message), [Some("panic: new".into()), Some("panic: known".into()), None]);
+    }
+
+    #[test]
+    fn a_message_is_found_before_a_long_dump_and_one_that_was_not_read_is_not_taken_for_none() {
+        let logs = tempfile::tempdir().unwrap();
+        let read = |said: &str, dump: u64| {
+            let dump = format!("{:99}\n", "goroutine 7 [select]:").repeat(dump as usize / 100);
+            let log = format!("{said}\n{dump}{INIT_PREFIX}{}\n", results::EXIT_LOG_LINE);
+            std::fs::write(logs.path().join("n1.log"), log).unwrap();
+            let lines = before(logs.path(), NodeId(0), &crash(Time(0))).unwrap();
+            let lines = Vec::from_iter(lines.iter().map(|line| format!("n1: {line}")));
+            (fatal_message(&lines), is_partial(&lines))
+        };
+        assert_eq!(read("panic: new", 2 * BYTES), (Some("panic: new".into()), false));
+        assert_eq!(read("elected", 2 * BYTES), (None, false));
+        assert_eq!(read("panic: new", MAX_RECENT_BYTES + BYTES), (None, true));
+        assert_eq!(read(&format!("{INIT_PREFIX}9 {}", results::LOG_GAP_LINE), 2000), (None, true));
     }
 
     #[test]

@@ -16,6 +16,8 @@ use crate::{RunResult, Verdict, log_excerpt};
 /// An anomaly that shows only in the replies of a known one can't be told from it. So a run has looked for new failures
 /// only if at least this percentage of its operations are of keys that passed.
 const MIN_CERTIFIED_PERCENT: u64 = 50;
+/// Ends the signature of a crash whose message could not be read. Any bug may be behind it, so it is never known.
+const UNREAD: &str = "/unread";
 
 /// Every violation, or every store failure, of one run that has one signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -104,6 +106,7 @@ impl RunResult {
             Some(message) => {
                 format!("{signature}/{:08x}", crc32fast::hash(constant_words(&message).as_bytes()))
             }
+            None if log_excerpt::is_partial(&failure.log) => signature + UNREAD,
             None => signature,
         }
     }
@@ -128,7 +131,10 @@ pub(crate) fn without_message(failure: &StoreFailure) -> String {
 /// Violations first, and of those the commonest.
 pub(crate) fn group(result: &RunResult, known: &[KnownFailure]) -> Vec<Failure> {
     let failure = |signature: String, verdict, count, example| {
-        let known = known.iter().find(|known| known.signature == signature).map(|known| known.note.clone());
+        let known = known
+            .iter()
+            .find(|known| known.signature == signature && !signature.ends_with(UNREAD))
+            .map(|known| known.note.clone());
         Failure { signature, verdict, count, example, known }
     };
     let mut failures = Vec::new();

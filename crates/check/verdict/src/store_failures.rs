@@ -59,8 +59,9 @@ pub(crate) fn attach_files(failures: &mut [StoreFailure], folder: &Path) {
             continue;
         }
         for &node in nodes.iter().take(NODES_QUOTED) {
-            let lines = log_excerpt::before(&folder.join("logs"), node, failure)
-                .unwrap_or_else(|error| vec![format!("(logs/{node}.log can't be read: {error})")]);
+            let lines = log_excerpt::before(&folder.join("logs"), node, failure).unwrap_or_else(|error| {
+                vec![format!("{} (logs/{node}.log can't be read: {error})", log_excerpt::LINES_MISSING)]
+            });
             failure.log.extend(lines.iter().map(|line| format!("{node}: {line}")));
         }
     }

@@ -23,7 +23,7 @@ pub use evidence::Evidence;
 pub use exit::{Exit, ExitStatus, IoError, OutsideSignal, StoreProcess};
 pub use harm::Harm;
 pub use node_files::{
-    EXIT_LOG_LINE, FINAL_DISKS, LogSpan, SAVED_DISKS, exit_id, log_index, open_log, saved_disk,
+    EXIT_LOG_LINE, FINAL_DISKS, LOG_GAP_LINE, LogSpan, SAVED_DISKS, exit_id, log_index, open_log, saved_disk,
 };
 pub use payload::{DamagedValue, Payloads, payload_digest};
 

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// Part of the line that a node's log has for each exit, after all of the store's own output.
 pub const EXIT_LOG_LINE: &str = "the store ended by itself";
+/// Follows a number, on the line that a node logs in place of output for which its log had no room.
+pub const LOG_GAP_LINE: &str = "bytes are left out here";
 
 /// An exit's id as it ends that line.
 pub fn exit_id(id: u64) -> String {

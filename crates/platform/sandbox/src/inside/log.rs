@@ -85,10 +85,11 @@ impl Output {
         self.copy_to_log();
         self.lines = Lines::default();
         let (tail, left_out) = (std::mem::take(&mut self.tail), std::mem::take(&mut self.left_out));
-        if left_out > 0 && room_below(self.max_bytes) > tail.len() {
-            note(format_args!("{} bytes are left out here", left_out - tail.len()));
-            append(&tail);
+        let kept = if room_below(self.max_bytes) > tail.len() { &tail[..] } else { &[] };
+        if left_out > kept.len() {
+            note(format_args!("{} {}", left_out - kept.len(), results::LOG_GAP_LINE));
         }
+        append(kept);
     }
 }
 
