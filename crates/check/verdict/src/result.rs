@@ -307,7 +307,7 @@ impl ClockReport {
 
 impl LoadReport {
     /// The rate that was tested, if that is over 10% short of the plan's, whatever held it back.
-    fn shortfall(&self) -> Option<String> {
+    pub(crate) fn shortfall(&self) -> Option<String> {
         let (tested, offered) = (self.median_ops_per_s, self.offered_ops_per_s);
         (self.seconds >= 1.0 && tested * 10 < offered * 9)
             .then(|| format!("at {} of the plan's {} op/s", thousands(tested), thousands(offered)))

@@ -83,7 +83,15 @@ impl RunVerdict {
     /// notes what any verdict under it takes on trust.
     pub fn at_level_of(mut self, model: Model) -> RunVerdict {
         self.notes.extend(model.group().and_then(|model| model.assumption()));
-        self.qualified_by(model.group().and_then(|model| model.level()).map(|level| format!("with {level}")))
+        self.qualified_by(level_of(model))
+    }
+
+    /// Writes the headline of a pass again, for a run of several segments whose rate has this `limit`.
+    pub(crate) fn requalified_by(mut self, model: Model, limit: Option<String>) -> RunVerdict {
+        if self.verdict == Verdict::Pass {
+            self.headline = headline(&[]);
+        }
+        self.qualified_by(level_of(model)).qualified_by(limit)
     }
 
     /// Adds to the headline of a pass something that limits what it proves.
@@ -205,6 +213,10 @@ impl RunVerdict {
     pub fn notes(&self) -> &[String] {
         &self.notes
     }
+}
+
+fn level_of(model: Model) -> Option<String> {
+    model.group().and_then(|model| model.level()).map(|level| format!("with {level}"))
 }
 
 fn is_zero(number: &u64) -> bool {

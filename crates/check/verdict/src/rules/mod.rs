@@ -302,7 +302,7 @@ fn notes(facts: &Facts, result: &RunResult) -> Vec<String> {
     }
     if facts.plan.faults.planned_kinds().is_empty() {
         notes.push("The plan has no faults.".into());
-    } else {
+    } else if facts.harm.is_none() {
         notes.extend(result.coverage.gaps());
     }
     if !facts.plan.tester.keep_certificates {

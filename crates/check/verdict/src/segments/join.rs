@@ -53,6 +53,7 @@ pub fn join(mut last: RunResult, facts: &Facts, mut earlier: Vec<Option<RunResul
             key_name(number, "k0")
         ));
     }
+    last.run_verdict = last.run_verdict.requalified_by(facts.plan.workload.model, last.load.shortfall());
     last.failures = signatures::group(&last, &facts.plan.known_failures);
     last
 }
@@ -78,8 +79,13 @@ fn add_replacement(all: &mut RunResult, earlier: &SegmentReport, ahead: Duration
     all.timing.first_violation_s.iter_mut().for_each(|after| *after += ahead.as_secs_f64());
 }
 
-/// Medians can't be added, so those of the longer load are kept.
+/// Medians can't be added, so those of the load that counts for longer are kept.
 fn add_figures(all: &mut RunResult, mut earlier: RunResult, number: usize) {
+    for note in earlier.run_verdict.notes() {
+        if !all.run_verdict.notes().contains(note) {
+            all.run_verdict.note(format!("Segment {number}: {note}"));
+        }
+    }
     all.run_verdict.add_keys_of(earlier.run_verdict, |key| key_name(number, key));
 
     for disk in earlier.store_failures.iter_mut().flat_map(|failure| &mut failure.disks) {
@@ -122,8 +128,9 @@ fn add_figures(all: &mut RunResult, mut earlier: RunResult, number: usize) {
         same.untimed_operations += host.untimed_operations;
     }
 
+    let counted: Duration = earlier.segments.iter().map(SegmentReport::counted).sum();
     let (load, more) = (&mut all.load, earlier.load);
-    if more.seconds > load.seconds / 2.0 {
+    if counted.as_secs_f64() > (load.seconds - load.uncounted_s) / 2.0 {
         (load.median_ops_per_s, load.median_latency_s, load.p99_latency_s) =
             (more.median_ops_per_s, more.median_latency_s, more.p99_latency_s);
         (load.errors, all.timing.median_recovery_s) = (more.errors, earlier.timing.median_recovery_s);

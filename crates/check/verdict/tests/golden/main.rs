@@ -20,6 +20,7 @@
 mod events;
 mod load;
 mod run;
+mod segments;
 
 use std::fs;
 use std::path::Path;
