@@ -129,3 +129,15 @@ fn every_field_is_present_in_a_pass() {
         "violations": [], "violated_by_kind": {}, "unknown_keys": [], "notes": ["no faults"]});
     assert_eq!(json!(run_verdict), expected);
 }
+
+#[test]
+fn a_key_stays_violated_if_only_the_first_of_its_anomalies_is_withdrawn() {
+    let (mut tally, ops) = (tally(10, "l"), [saw(Some(1))]);
+    let history = KeyHistory { model: Model::Register, drained: false, ops: &ops };
+    let proof = verifier::confirm_witness(history, &ops, Duration::from_secs(60)).unwrap();
+    tally.violate_again(proof, Violation { kind: Anomaly::CorruptValue, ..tally.violations()[0].clone() });
+    tally.withdraw(Anomaly::LostWrite, &[], "the host may have lost it");
+    let run = RunVerdict::reach(tally, Vec::new());
+    assert_eq!(run.keys(), KeyCounts { total: 1, passed: 0, violated: 1, unknown: 0 });
+    assert_eq!((run.headline(), run.violated_by_kind()), ("violation", &[(Anomaly::CorruptValue, 1)].into()));
+}

@@ -160,7 +160,7 @@ impl Tally {
     pub fn withdraw(&mut self, kind: Anomaly, spared: &[String], reason: &str) {
         let unknown = |violation: Violation| UnknownKey { key: violation.key, reason: reason.to_owned() };
         let (mut first, mut further) = split_first_and_further(std::mem::take(&mut self.violations));
-        let withdrawn: Vec<_> = first
+        let mut withdrawn: Vec<_> = first
             .extract_if(.., |violation| violation.kind == kind && !spared.contains(&violation.key))
             .collect();
         let kept = first.iter().filter(|violation| violation.kind == kind).count() as u64;
@@ -169,6 +169,15 @@ impl Tally {
         // A key that may have had this kind too has not been searched to any conclusion.
         self.searched = self.searched.saturating_sub(self.further.remove(&kind).unwrap_or(0));
         further.retain(|violation| violation.kind != kind);
+        // A key with an anomaly of another kind is still violated, and counts under that.
+        withdrawn.retain(|violation| {
+            let Some(next) = further.iter().find(|next| next.key == violation.key) else { return true };
+            self.further.entry(next.kind).and_modify(|keys| *keys -= 1);
+            *self.violated.entry(next.kind).or_default() += 1;
+            self.unchecked -= 1;
+            false
+        });
+        self.further.retain(|_, keys| *keys > 0);
         self.violations = [first, further].concat();
         extend_to(self.limit, &mut self.some_unchecked, withdrawn.into_iter().map(unknown));
     }

@@ -3,13 +3,15 @@
 //! An excuse does not prevent a pass, since a legal history stays legal. It only withdraws what it covers. Whatever was
 //! observed before it began still counts.
 
+use std::collections::BTreeSet;
+
 use history::{Anomaly, Interval, Model, NodeId, Time, count};
 use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
 use crate::attribution::{Answer, Effect, Excuse, Timeline};
 use crate::rules::{clients, hidden_messages};
-use crate::{ClockReport, Facts, Tally, Violation};
+use crate::{ClockReport, Facts, Tally, Violation, known};
 
 /// The violations and failures that are the store's own.
 pub(crate) struct Attribution {
@@ -86,30 +88,33 @@ impl Attribution {
         attribution
     }
 
-    /// One witness from before the first such excuse proves the store wrong, and then all violations are reported.
+    /// One witness from before the first such excuse proves the store wrong, and then all violations are reported. A known
+    /// violation proves nothing of any other kind.
     fn allow_for_lost_data(&mut self, facts: &Facts, excuses: &[Excuse]) {
         let losses = excuses.iter().filter(|excuse| excuse.effects.contains(&Effect::DataLoss));
         let Some(Excuse { during, why, .. }) = losses.min_by_key(|excuse| excuse.during.from.0) else {
             return;
         };
-        let (earlier, violated) = (self.witnesses_before(facts, during.from), self.tally.keys().violated);
+        let (all, is_early) = (self.tally.violations(), |at: Time| at.0 < during.from.0);
+        let early =
+            all.iter().filter(|it| last_observation(it, facts.plan.workload.model).is_some_and(is_early));
+        let earlier =
+            early.clone().count().max(facts.first_confirmed(all).is_some_and(is_early).into()) as u64;
+        let is_known = |violation: &Violation| known::lists_anomaly(&facts.plan, violation.kind);
+        let violated = self.tally.keys().violated;
         if earlier == 0 {
             self.withdraw_violations(why);
-        } else if (earlier as u64) < violated {
+        } else if all.iter().any(is_known) && early.clone().all(is_known) {
+            for kind in BTreeSet::from_iter(all.iter().filter(|it| !is_known(it)).map(|it| it.kind)) {
+                self.withdrawn.push(format!("{why}, so a later {kind} is not attributed to the store"));
+                self.tally.withdraw(kind, &[], &format!("its history is illegal, but {why}"));
+            }
+        } else if earlier < violated {
             self.note = Some(format!(
                 "Only {earlier} of the {violated} witnesses are known to have ended before {why}. \
                  The rest may not be the store's fault."
             ));
         }
-    }
-
-    fn witnesses_before(&self, facts: &Facts, time: Time) -> usize {
-        let is_earlier = |violation: &&Violation| {
-            last_observation(violation, facts.plan.workload.model).is_some_and(|seen| seen.0 < time.0)
-        };
-        let was_confirmed_earlier =
-            facts.first_confirmed(self.tally.violations()).is_some_and(|confirmed| confirmed.0 < time.0);
-        self.tally.violations().iter().filter(is_earlier).count().max(was_confirmed_earlier.into())
     }
 
     fn withdraw_violations(&mut self, why: &str) {
@@ -135,7 +140,7 @@ fn excuse_for_silence(facts: &Facts, excuses: &[Excuse], failure: &StoreFailure)
 /// By when everything that makes a witness illegal had happened. `None` if the witness does not show that.
 fn last_observation(violation: &Violation, model: Model) -> Option<Time> {
     // Such a witness is confirmed against the whole history: a lost message is missed only at the drain.
-    if model.properties().redelivers {
+    if model.properties().redelivers && violation.kind == Anomaly::LostWrite {
         return None;
     }
     let latest = |op: &serde_json::Value| {
@@ -143,4 +148,22 @@ fn last_observation(violation: &Violation, model: Model) -> Option<Time> {
         Some(time.saturating_add(op["skew_ns"].as_i64().unwrap_or(0)))
     };
     violation.witness.iter().map(latest).collect::<Option<Vec<_>>>()?.into_iter().max().map(Time)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_loss_of_a_message_that_may_be_redelivered_has_no_time() {
+        let model = serde_json::from_str(r#""at-least-once-queue""#).unwrap();
+        let seen = |kind| {
+            let witness = vec![serde_json::json!({"start": 1, "end": 2})];
+            last_observation(
+                &Violation { key: "k0".into(), kind, explanation: String::new(), witness },
+                model,
+            )
+        };
+        assert_eq!([Anomaly::CorruptValue, Anomaly::LostWrite].map(seen), [Some(Time(2)), None]);
+    }
 }
