@@ -3,12 +3,15 @@
 //! TCP's timers, the clients and all of the store's work keep their true speed. So the store runs on what seems a much slower
 //! machine, and neither a failure nor its absence shows what the store does at true speed.
 
+use std::path::Path;
+
 use history::count;
+use plan::Plan;
 use results::StoreFailure;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, Reason, RunResult, RunVerdict, Tally, Verdict, Violation};
+use crate::{Failure, Reason, RunResult, RunVerdict, Tally, Verdict, Violation, signatures, store_failures};
 
 /// A failure that was seen only while the nodes' clocks ran at speed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -66,7 +69,28 @@ pub(crate) fn at_speed(mut result: RunResult, tally: &Tally, others: Vec<Reason>
 
     let at_true_speed = std::mem::replace(&mut result.run_verdict, RunVerdict::reach(tally, reasons));
     at_true_speed.notes().iter().for_each(|note| result.run_verdict.note(note));
-    (result.failures, result.store_failures) = Default::default();
+    (result.failures, result.failures_at_speed) = (Vec::new(), std::mem::take(&mut result.store_failures));
     (result.timing.first_violation_s, result.writes.lost) = (None, 0);
     result
+}
+
+impl RunResult {
+    /// The store failures whose nodes' files [`RunDir::attach_failure_files`](crate::RunDir::attach_failure_files) reads.
+    pub fn failures_to_attach(&self) -> &[StoreFailure] {
+        if self.run.is_at_speed() { &self.failures_at_speed } else { &self.store_failures }
+    }
+}
+
+/// Groups the leads' store failures again, with the logs in the run's `folder`, so that each has its replay's signature.
+pub(crate) fn attach_files(result: &mut RunResult, plan: &Plan, folder: &Path) {
+    if result.failures_at_speed.is_empty() {
+        return;
+    }
+    result.store_failures = std::mem::take(&mut result.failures_at_speed);
+    store_failures::attach_files(&mut result.store_failures, folder);
+    let failures = signatures::group(result, &plan.known_failures);
+    let leads = Vec::from_iter(failures.iter().map(|failure| Lead::of(failure, result)));
+    result.leads.retain(|lead| lead.store_failure.is_none());
+    result.leads.extend(leads);
+    result.store_failures.clear();
 }

@@ -32,6 +32,9 @@ pub struct RunResult {
     /// What a run at speed has in place of failures.
     #[serde(default)]
     pub leads: Vec<Lead>,
+    /// The store failures behind the `leads`, until their logs have been read.
+    #[serde(skip)]
+    pub(crate) failures_at_speed: Vec<StoreFailure>,
     /// Faults that were in place and never affected the store, such as a crash point that it did not pass.
     #[serde(default)]
     pub faults_not_reached: Vec<FaultReport>,
@@ -232,6 +235,7 @@ impl RunResult {
             store_failures,
             failures: Vec::new(),
             leads: Vec::new(),
+            failures_at_speed: Vec::new(),
             faults_not_reached: journal.not_reached(),
             faults_not_counted: Vec::new(),
             kinds_left_out: journal.kinds_left_out(&facts.plan),

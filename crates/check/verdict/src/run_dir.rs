@@ -238,6 +238,7 @@ impl RunDir {
         store_failures::attach_files(&mut result.store_failures, &self.folder);
         // What a node logged as it crashed is part of the crash's signature.
         result.failures = signatures::group(result, &plan.known_failures);
+        crate::leads::attach_files(result, plan, &self.folder);
     }
 
     /// Removes a result and its evidence, which must not be mixed with those of another attempt.

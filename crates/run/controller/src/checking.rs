@@ -120,8 +120,8 @@ impl Run {
         };
         let mut facts = self.last_facts(&facts).await?;
         let mut result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
-        if !result.store_failures.is_empty() {
-            self.gather_failed_nodes(&result.store_failures).await;
+        if !result.failures_to_attach().is_empty() {
+            self.gather_failed_nodes(result.failures_to_attach()).await;
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
         }
         let is_last = !self.goes_on_after(&result);

@@ -99,6 +99,24 @@ fn a_harm_begins_at_the_hosts_kill_and_not_at_an_earlier_stop_of_unknown_cause()
 }
 
 #[test]
+fn a_crash_has_the_same_signature_as_a_lead_and_is_never_known_if_its_log_is_unread() {
+    let folder = tempfile::tempdir().unwrap();
+    let run_dir = verdict::RunDir::at(folder.path());
+    let result = |speed| {
+        let known = "plan known_failures = [{ signature = 'crash/sigabrt', note = 'silent' }]";
+        let mut run = Run::of([known, "0..30 load", "9 exit n1 SIGABRT"].into_iter());
+        run.facts.plan.store.speed = speed;
+        let mut result = run.result();
+        run_dir.attach_failure_files(&run.facts.plan, &mut result);
+        result
+    };
+    assert_eq!(result(1).failures[0].label(), "crash/sigabrt/unread (new)");
+    fs::create_dir(run_dir.logs()).unwrap();
+    fs::write(run_dir.logs().join("n1.log"), "panic: a hole in the log\n").unwrap();
+    assert_eq!(result(4).leads[0].failure, result(1).failures[0]);
+}
+
+#[test]
 fn a_reason_of_an_earlier_version_is_no_shortfall() {
     let read = |json| serde_json::from_str::<verdict::Reason>(json).unwrap().is_shortfall();
     assert!(!read(r#"{"verdict": "invalid", "why": "the run was cancelled"}"#));
