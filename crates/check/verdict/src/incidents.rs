@@ -14,8 +14,10 @@ use results::incidents::{Incident, Incidents};
 use crate::availability::Spans;
 use crate::{Analysis, Facts, Load};
 
-/// How long the tester may take to notice an incident. The load may end, and so may a fault, before it has.
-const DETECTION_ALLOWANCE: Duration = Duration::from_secs(7);
+/// How long a role's report of an incident may take to reach the controller, which ends no load this soon after one.
+pub const INCIDENT_REPORT_LAG: Duration = Duration::from_secs(2);
+/// How long the tester may take to notice that a role or the coordination store has gone silent.
+const DETECTION_TIME: Duration = Duration::from_secs(7);
 /// How long after an incident the stream of a driver that was lost in it may be closed.
 const CLOSING_ALLOWANCE: Duration = Duration::from_secs(15);
 
@@ -55,19 +57,23 @@ pub fn too_many_incidents(plan: &Plan, uncounted: Duration) -> Option<String> {
 pub(crate) fn not_made_up(facts: &Facts, load: Interval) -> Option<String> {
     let (lasted, uncounted) = (load.until.since(load.from), facts.uncounted());
     let (counted, planned) = (lasted.saturating_sub(uncounted), facts.owed_load());
+    // No load can be extended for an incident that begins as it ends.
+    let is_unreported = |it: &&Incident| load.until.since(it.from) < INCIDENT_REPORT_LAG.min(planned / 4);
+    let unreported: Spans = facts.incidents().iter().filter(is_unreported).map(Incident::during).collect();
     // A load that was cut short has a reason of its own.
-    let is_short = lasted >= planned && counted + DETECTION_ALLOWANCE.min(planned / 2) < planned;
+    let is_short = lasted >= planned && counted + unreported.length_within(load) < planned;
     too_many_incidents(&facts.plan, uncounted).or_else(|| {
         is_short
             .then(|| format!("only {counted:.1?} of the planned {planned:.0?} of load lay outside incidents"))
     })
 }
 
-/// Whether a fault that was in force during `window` lay wholly in an incident that the tester had noticed.
-pub(crate) fn covers_fault(incidents: &Spans, window: Interval) -> bool {
-    let covers = |span: &Interval| {
-        (span.from + DETECTION_ALLOWANCE).0 <= window.from.0 && window.until.0 <= span.until.0
-    };
+/// Whether a fault that was in force during `window` lay wholly in an incident. One that the tester had not yet noticed
+/// is no matter if the record shows that the load `was_sent` all the same.
+pub(crate) fn covers_fault(incidents: &Spans, window: Interval, was_sent: bool) -> bool {
+    let unnoticed = if was_sent { DETECTION_TIME } else { Duration::ZERO };
+    let covers =
+        |span: &Interval| (span.from + unnoticed).0 <= window.from.0 && window.until.0 <= span.until.0;
     incidents.touching(window).iter().any(covers)
 }
 

@@ -41,7 +41,7 @@ pub use coverage::exceeds_allowance;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load, WAS_CANCELLED};
 pub use hosts::Hosts;
-pub use incidents::too_many_incidents;
+pub use incidents::{INCIDENT_REPORT_LAG, too_many_incidents};
 pub use leads::Lead;
 pub use result::{
     ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,

@@ -52,7 +52,11 @@ impl Run {
 
     fn has_unlogged_incident(&self) -> bool {
         let time = self.context.active_time();
+        // An incident that has only just been reported may still be going on.
+        let is_recent =
+            |it: &Incident| self.now().is_none_or(|now| now.since(it.until) < verdict::INCIDENT_REPORT_LAG);
         time.is_paused()
+            || self.incidents().iter().any(is_recent)
             || !time.silent_roles().is_empty()
             || !time.pauses(self.known_incidents.lock().logged_pauses).is_empty()
     }
@@ -74,7 +78,10 @@ impl Run {
             |instant: Instant| Time(now.0.saturating_sub_unsigned(instant.elapsed().as_nanos() as u64));
         let mut during = Interval { from: place(from), until: place(until) };
         // The load ended because no incident was known, and can't make up for one that is dated back into it.
-        if let Some(end) = self.load_so_far().and_then(|load| load.end).filter(|end| end.0 < during.until.0) {
+        if let Some(end) = self.load_so_far().and_then(|load| load.end) {
+            if during.until.0 <= end.0 {
+                return true;
+            }
             during.from.0 = during.from.0.max(end.0);
         }
         self.log.append(during, event.clone());

@@ -229,7 +229,7 @@ impl Run {
         report.is_partial = Slot::all(RoleKind::Driver, &self.run_spec.plan)
             .any(|slot| !has_reported(slot) && !self.roles.abandoned.borrow().contains(&slot));
         report.probed.take_if(|_| report.is_partial);
-        report.last_incident = self.incidents().iter().map(|it| it.until).max_by_key(|until| until.0);
+        report.last_incident = self.incidents().iter().map(|it| it.during()).max_by_key(|it| it.until.0);
         self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
         !drivers.is_empty()
     }

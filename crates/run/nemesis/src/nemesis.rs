@@ -33,6 +33,8 @@ pub struct Nemesis {
     /// By how much incidents of the tester have put off the end in `load`.
     extension: watch::Sender<Duration>,
     load_end: LoadEnd,
+    /// The latest incident that the last batch has been compared with.
+    examined_incident: Mutex<Option<history::Interval>>,
     finished: SetOnce<Evidence>,
     /// Held while the store recovers from an outage between episodes.
     recovering: tokio::sync::Mutex<()>,
@@ -55,6 +57,7 @@ impl Nemesis {
             load: SetOnce::new(),
             extension: watch::Sender::default(),
             load_end: LoadEnd::default(),
+            examined_incident: Mutex::default(),
             finished: SetOnce::new(),
             recovering: Default::default(),
         })
@@ -316,6 +319,7 @@ impl Nemesis {
                 .unless_outage(self.hold_recovery_window(until, past))
                 .await
                 .is_some()
+                && !self.repeats_batch_within_incident(past).await?
             {
                 return Ok(());
             }
@@ -337,6 +341,7 @@ impl Nemesis {
             let earliest = self.instant(start) + turn.script.start.unwrap_or_default();
             let begins = earliest.max(Instant::now() + turn.quiet);
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
+                Some(true) if self.repeats_batch_within_incident(past).await? => {}
                 Some(true) => {
                     // The last batch may yet be voided, so only those before it are packed.
                     let first = past.episodes();
@@ -436,12 +441,29 @@ impl Nemesis {
         let is_interrupted = self.executor.is_last_batch_interrupted();
         past.stuck = !self.executor.recover_with_retries(&[], &mut past.fault_budget).await?.confirmed;
         if is_interrupted && !past.stuck && !self.executor.finishing.is_cancelled() {
-            // The scheduler has counted that batch, so it starts again from the journal.
-            let journal = self.executor.void_last_batch().await?;
-            past.forget_episodes();
-            Box::pin(self.take_over(&journal, past)).await?;
+            self.repeat_last_batch(past).await?;
         }
         Ok(())
+    }
+
+    /// A stall of the drivers is reported only once it has ended, which may be after the batch that it covered.
+    async fn repeats_batch_within_incident(&self, past: &mut ScheduleState<'_>) -> Result<bool> {
+        let Some(incident) = self.executor.traffic.last_incident() else { return Ok(false) };
+        let is_new = self.examined_incident.lock().replace(incident) != Some(incident);
+        if !is_new
+            || self.executor.finishing.is_cancelled()
+            || !self.executor.is_last_batch_within(incident).await?
+        {
+            return Ok(false);
+        }
+        self.repeat_last_batch(past).await.map(|()| true)
+    }
+
+    async fn repeat_last_batch(&self, past: &mut ScheduleState<'_>) -> Result<()> {
+        // The scheduler has counted that batch, so it starts again from the journal.
+        let journal = self.executor.void_last_batch().await?;
+        past.forget_episodes();
+        Box::pin(self.take_over(&journal, past)).await
     }
 
     fn instant(&self, time: Time) -> Instant {

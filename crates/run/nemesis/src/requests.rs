@@ -69,8 +69,8 @@ pub struct DriverReport {
     pub as_of: Option<Time>,
     /// Whether some driver did not report, so that its keys may be waiting unseen.
     pub is_partial: bool,
-    /// When the latest of the tester's incidents ended.
-    pub last_incident: Option<Time>,
+    /// The latest of the tester's incidents to end.
+    pub last_incident: Option<Interval>,
 }
 
 /// Returns true as soon as the next fault is waiting for a [`DriverReport`], or false if it is not `within` that time.

@@ -40,7 +40,7 @@ fn after_three_incidents(plan: &str) -> Outcome {
     freeze_while(&roles(&run, &["recorder", "clock"]), || run.await_progress("to answer again"));
     run.await_progress("stopped answering");
     let all = roles(&run, &["controller", "recorder", "clock", "driver", "nemesis", "checker"]);
-    freeze_while(&[vec![run.agent(), run.command.clone()], all].concat(), || sleep(HEARTBEAT_TTL));
+    freeze_while(&[vec![run.agent(), run.command.clone()], all].concat(), || sleep(2 * HEARTBEAT_TTL));
     run.finish()
 }
 
@@ -52,7 +52,8 @@ fn as_root_a_correct_store_passes_after_wide_skew_and_freezes() {
     for kind in [IncidentKind::WideSkew, IncidentKind::Stall] {
         assert!(incidents.iter().any(|incident| incident.kind == kind), "{incidents:#?}");
     }
-    assert!(load.uncounted_s > 3.0 && load.seconds - load.uncounted_s > 9.0, "{load:#?}");
+    assert!(load.uncounted_s > 3.0 && load.seconds - load.uncounted_s >= 10.0, "{load:#?}");
+    assert!(outcome.result.clock.max_skew_ns > outcome.result.clock.limit_ns);
 }
 
 #[test]

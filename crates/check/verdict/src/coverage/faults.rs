@@ -24,9 +24,11 @@ fn missed_by_the_load<'a>(
     analysis: &Analysis,
 ) -> impl Iterator<Item = (&'a Injection, Interval)> {
     let had_request = |index| analysis.had_request.get(index) == Some(&true);
-    let spans = facts.incident_spans();
+    let (spans, sending) = (facts.incident_spans(), Spans::from_iter(analysis.service.sending.clone()));
+    let is_covered =
+        move |window| incidents::covers_fault(&spans, window, !sending.touching(window).is_empty());
     (fault_windows(facts).enumerate())
-        .filter(move |(index, (_, window))| !had_request(*index) || incidents::covers_fault(&spans, *window))
+        .filter(move |(index, (_, window))| !had_request(*index) || is_covered(*window))
         .map(|(_, fault)| fault)
 }
 
@@ -45,7 +47,7 @@ pub(crate) fn counted_journal<'a>(facts: &'a Facts, analysis: &Analysis) -> Cow<
 /// A reason for each fault that the plan asks for, and that no request overlapped.
 pub(super) fn without_requests(facts: &Facts, analysis: &Analysis) -> impl Iterator<Item = String> {
     missed_by_the_load(facts, analysis).filter(|(missed, _)| dispensable_step(facts, missed).is_none()).map(
-        |(missed, window)| match incidents::covers_fault(&facts.incident_spans(), window) {
+        |(missed, window)| match incidents::covers_fault(&facts.incident_spans(), window, false) {
             true => format!("{missed} lay within an incident, and was not repeated"),
             false => format!("no request was outstanding during {missed}"),
         },

@@ -22,7 +22,7 @@ impl Executor {
             let during = Interval { from: window.until, until: recovered };
             return self.windows.log_event(during, RunEvent::incident(IncidentKind::RepeatedHeal, what));
         }
-        let was_overlapped = self.traffic.last_incident().is_some_and(|until| until.0 > episode.began.0);
+        let was_overlapped = self.traffic.last_incident().is_some_and(|it| it.until.0 > episode.began.0);
         if was_overlapped || self.machine_monitor.was_paused() {
             episode.ending = Some(Ending::Interrupted(recovered));
         }
@@ -31,6 +31,16 @@ impl Executor {
     /// Whether the tester has paused after the last batch, before the whole store was seen to serve.
     pub(crate) fn is_last_batch_interrupted(&self) -> bool {
         self.machine_monitor.was_paused() && self.last_service.lock().is_none()
+    }
+
+    /// Whether a fault lay wholly in an `incident` that was reported only after its batch, the last, had ended.
+    pub(crate) async fn is_last_batch_within(&self, incident: Interval) -> Result<bool> {
+        let journal = journal::read_journal(&self.store).await?;
+        let Some(batch) = journal.batches().next_back() else { return Ok(false) };
+        let last = batch.last_to_end();
+        let mut windows = last.faults.iter().filter_map(|fault| fault.window);
+        Ok(matches!(last.ending, Some(Ending::Recovered(_)))
+            && windows.any(|it| incident.from.0 <= it.from.0 && it.until.0 <= incident.until.0))
     }
 
     /// Voids the episodes that ended with the last recovery of the whole store, and returns the journal.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use history::Time;
 use parking_lot::Mutex;
 use results::journal::last_quarter;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::executor::Executor;
 
@@ -23,7 +23,11 @@ const LINGER_TIME: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
-pub(crate) struct LoadEnd(Mutex<Gate>);
+pub(crate) struct LoadEnd {
+    gate: Mutex<Gate>,
+    /// When the store was last seen to be recovering from a kill by a host.
+    last_in_incident: Mutex<Option<Instant>>,
+}
 
 #[derive(Clone, Copy, Default)]
 enum Gate {
@@ -40,10 +44,14 @@ impl LoadEnd {
     pub fn is_allowed(&self, executor: &Executor, start: Time) -> bool {
         let Executor { traffic, plan, .. } = executor;
         let has_served = || traffic.has_served(plan, last_quarter(executor.since(start)).from);
-        match *self.0.lock() {
+        let mut last_in_incident = self.last_in_incident.lock();
+        *last_in_incident = executor.failures.is_in_incident().then(Instant::now).or(*last_in_incident);
+        let has_unreported_incident =
+            last_in_incident.is_some_and(|at| at.elapsed() < verdict::INCIDENT_REPORT_LAG);
+        match *self.gate.lock() {
             Gate::Open => true,
             Gate::Closed => false,
-            _ if executor.machine_monitor.is_alarmed() => false,
+            _ if executor.machine_monitor.is_alarmed() || has_unreported_incident => false,
             Gate::UnlessAKeyLingers => {
                 has_served() && traffic.lingering_since(LINGER_TIME, executor.cluster.now().latest).is_none()
             }
@@ -53,12 +61,12 @@ impl LoadEnd {
 
     /// For a run in which no wait for service could change the verdict.
     pub fn allow(&self) {
-        *self.0.lock() = Gate::Open;
+        *self.gate.lock() = Gate::Open;
     }
 
     /// For a schedule or a recovery that goes on after all. It does not undo [`allow`](Self::allow).
     pub fn put_off(&self) {
-        let mut gate = self.0.lock();
+        let mut gate = self.gate.lock();
         if !matches!(*gate, Gate::Open) {
             *gate = Gate::Closed;
         }
@@ -71,13 +79,13 @@ impl LoadEnd {
         while !executor.has_stopped_waiting() {
             let recently = Time(now().0.saturating_sub_unsigned(plan.store.ready.heal.as_nanos() as u64 / 2));
             if traffic.lingering_since(LINGER_TIME, now()).is_none() && traffic.has_served(plan, recently) {
-                (*self.0.lock(), waits) = (Gate::UnlessAKeyLingers, 0);
+                (*self.gate.lock(), waits) = (Gate::UnlessAKeyLingers, 0);
                 sleep(POLL_INTERVAL).await;
             } else if waits < MAX_WAITS {
-                (*self.0.lock(), waits) = (Gate::Closed, waits + 1);
+                (*self.gate.lock(), waits) = (Gate::Closed, waits + 1);
                 executor.await_service(now()).await;
             } else {
-                (*self.0.lock(), waits) = (Gate::EvenIfAKeyLingers, 0);
+                (*self.gate.lock(), waits) = (Gate::EvenIfAKeyLingers, 0);
                 // Only a later report shows that the load has not ended, and that another wait could be served.
                 let until = now() + OPEN_TIME;
                 while traffic.as_of(now()).0 < until.0 {

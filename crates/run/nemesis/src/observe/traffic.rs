@@ -91,7 +91,7 @@ pub(crate) struct Reports {
     last_paused: Option<Time>,
     is_paused: bool,
     last_stall: Option<Time>,
-    last_incident: Option<Time>,
+    last_incident: Option<Interval>,
 }
 
 impl Traffic {
@@ -129,7 +129,7 @@ impl Traffic {
     }
 
     /// See [`DriverReport::last_incident`].
-    pub fn last_incident(&self) -> Option<Time> {
+    pub fn last_incident(&self) -> Option<Interval> {
         self.reports.borrow().last_incident
     }
 

@@ -314,6 +314,14 @@ impl Failures {
         self.timeline.lock().has_recovered_from_exits()
     }
 
+    /// Whether the store may still be recovering from a kill by a host. That incident is logged only once it has ended.
+    pub fn is_in_incident(&self) -> bool {
+        let now = self.cluster.now().latest;
+        let is_recent =
+            |(_, killed): (NodeId, Interval)| now.since(killed.until) < self.plan.store.ready.heal;
+        self.timeline.lock().unrecovered_host_kills(now).any(is_recent)
+    }
+
     /// Whether a node has been asked to leave or to join since the store was last ready.
     pub fn is_membership_unsettled(&self) -> bool {
         !self.nodes_with(|hazard| hazard == Hazard::MembershipChange).is_empty()

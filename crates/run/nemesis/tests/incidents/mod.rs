@@ -82,7 +82,22 @@ async fn an_incident_that_the_controller_reports() {
     let run = Run::new(&script("", PAUSE)).await;
     let nemesis = run.start_nemesis().await;
     sleep(Duration::from_secs(2)).await;
-    run.drivers.report(DriverReport { last_incident: Some(run.model.now().latest), ..run.report.clone() });
+    let now = run.model.now().latest;
+    run.drivers.report(DriverReport {
+        last_incident: Some(Interval { from: now, until: now }),
+        ..run.report.clone()
+    });
+    assert_repeated(&run, &run.run_to_end(nemesis).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incident_that_is_reported_after_the_episode_that_it_covered() {
+    let mut run = Run::new(&script("", PAUSE)).await;
+    run.load.end = Time(0) + Duration::from_secs(30);
+    let nemesis = run.start_nemesis().await;
+    run.until_journalled(|journal| journal.episodes.iter().any(|episode| episode.ending.is_some())).await;
+    let last_incident = Some(Interval { from: Time(0), until: run.model.now().latest });
+    run.drivers.report(DriverReport { last_incident, ..run.report.clone() });
     assert_repeated(&run, &run.run_to_end(nemesis).await);
 }
 
