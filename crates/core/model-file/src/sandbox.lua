@@ -3,7 +3,7 @@
 -- The list names what is allowed. It leaves out I/O, clocks and random numbers; `pcall`, which could catch the end of the
 -- instruction limit; metatables, whose finalizers run outside that limit; and patterns, `string.rep` and `table.move`,
 -- which can loop in C, where instructions are not counted.
-local pick, null, max_items = ...
+local pick, null = ...
 
 local function read_only(fields, prefix)
   local function missing(_, name)
@@ -64,18 +64,6 @@ function table.sort(list, is_less)
     end
     for place = 1, count do list[place] = merged[place] end
     width = 2 * width
-  end
-end
-
--- These two shift every place up to `#list` in C. A table with holes can have any such length, while a list's items take
--- 16 bytes each of the model's memory.
-for _, name in ipairs({ "insert", "remove" }) do
-  local plain = table[name]
-  table[name] = function(list, ...)
-    if type(list) == "table" and #list > max_items then
-      error("`table." .. name .. "` needs a list, and got a table with holes", 2)
-    end
-    return plain(list, ...)
   end
 end
 

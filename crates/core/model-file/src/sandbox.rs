@@ -7,7 +7,10 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use mlua::chunk::ChunkMode;
-use mlua::{FromLuaMulti, Function, HookTriggers, IntoLuaMulti, Lua, LuaOptions, StdLib, Value, VmState};
+use mlua::{
+    FromLuaMulti, Function, HookTriggers, IntoLuaMulti, Lua, LuaOptions, MultiValue, StdLib, Table, Value,
+    VmState,
+};
 
 const MAX_INSTRUCTIONS: u32 = 2_000_000;
 /// The clock is read only in the hook, and one instruction on the largest string or list takes about 0.1 s.
@@ -58,11 +61,8 @@ impl Sandbox {
         let triggers = HookTriggers::new().every_nth_instruction(INSTRUCTIONS_PER_HOOK);
         lua.set_hook(triggers, move |lua, _| counted.count_instructions(lua))?;
         let pick = lua.create_function(move |_, options: u32| chosen.pick(options))?;
-        let globals = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call((
-            pick,
-            Value::NULL,
-            MAX_ITEMS,
-        ))?;
+        ["insert", "remove"].into_iter().try_for_each(|name| limit_to_lists(&lua, name))?;
+        let globals = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call((pick, Value::NULL))?;
         let source = source.strip_prefix('\u{feff}').unwrap_or(source);
         let chunk = lua.load(source).set_name(format!("={CHUNK}")).set_mode(ChunkMode::Text);
         let chunk = chunk.set_environment(globals).into_function()?;
@@ -91,6 +91,28 @@ impl Sandbox {
         }
         Err(format!("one step has more than {MAX_OUTCOMES} outcomes; give `choose` fewer options").into())
     }
+}
+
+/// Wraps a function of `table` that shifts every place up to the table's length in C. A table with holes can have any length.
+/// A wrapper in Lua would use up the model's instructions.
+fn limit_to_lists(lua: &Lua, name: &'static str) -> mlua::Result<()> {
+    let library: Table = lua.globals().get("table")?;
+    let plain: Function = library.get(name)?;
+    let limited = lua.create_function(move |_, args: MultiValue| {
+        if args.front().and_then(Value::as_table).is_some_and(|list| list.raw_len() > MAX_ITEMS) {
+            return Err(mlua::Error::runtime(format!(
+                "`table.{name}` needs a list, and got a table with holes"
+            )));
+        }
+        // Lua knows a function's name only if Lua called it.
+        plain.call::<MultiValue>(args).map_err(|error| match error {
+            mlua::Error::RuntimeError(message) => {
+                mlua::Error::runtime(message.replace("'?'", &format!("'{name}'")))
+            }
+            other => other,
+        })
+    })?;
+    library.set(name, limited)
 }
 
 impl Call {

@@ -103,6 +103,10 @@ fn no_function_walks_the_whole_length_of_a_table_with_holes() {
 fn insert_and_remove_shift_a_list() {
     let body = "table.insert(args, 4) table.insert(args, 1, table.remove(args, 2)) return state, args";
     assert_eq!(replies(body, json!([1, 2, 3])), ["[2,1,3,4]"]);
+    let many = "local t = {} for i = 1, 250000 do table.insert(t, i) end return state, #t";
+    assert_eq!(replies(many, json!([])), ["250000"]);
+    let error = load(&with_step("table.insert({}, 5, 1)")).unwrap_err().to_string();
+    assert!(error.starts_with("m.lua, line 6: bad argument #2 to 'insert'"), "{error}");
 }
 
 #[test]
