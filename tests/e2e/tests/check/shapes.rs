@@ -213,7 +213,10 @@ fn sets_counters_banks_and_ids_are_told_apart_by_their_operations() {
         ),
     ] {
         for (told, expected) in [(legal, "pass"), (illegal, anomaly)] {
-            let history = in_turn(&[earlier[0], earlier[1], &format!("{last}; {told}")]);
+            let mut history = in_turn(&[earlier[0], earlier[1], &format!("{last}; {told}")]);
+            if earlier[1] == "add; [8 2]" {
+                history += &in_turn(&["read; [8 nil]; [8 #{2}]"]);
+            }
             expect(&history, LINEARIZABLE, expected);
             // Those balances are only stale.
             expect(&history, &[], if told == "{0 5, :b 0}" { "pass" } else { expected });
@@ -306,7 +309,18 @@ fn a_file_whose_writes_were_never_read_is_no_pass() {
     }
     expect(&in_turn(&["read; nil; #{}", "add; 1"]), LINEARIZABLE, "invalid");
     let one_key_read = in_turn(&["add; [7 1]", "add; [8 2]", "read; [7 nil]; [7 #{1}]"]);
-    expect(&(one_key_read + &in_turn(&["read; [8 nil]"]).replace(":ok", ":info")), &[], "invalid");
+    for flags in [&[][..], LINEARIZABLE] {
+        expect(&one_key_read, flags, "invalid");
+        expect(
+            &(one_key_read.clone() + &in_turn(&["read; [8 nil]"]).replace(":ok", ":info")),
+            flags,
+            "invalid",
+        );
+    }
+    for (seen, expected) in [("#{}", "invalid"), ("#{1}", "invalid"), ("#{1 9}", "corrupt-value")] {
+        let load = in_turn(&["add; 1", &format!("read; nil; {seen}"), "add; 2"]);
+        expect(&(load + &in_turn(&["final-read; nil"]).replace(":ok", ":fail")), &[], expected);
+    }
 }
 
 #[test]
@@ -446,6 +460,12 @@ mod etcd {
             ("a", 2, vec![with(&[&first, &second])], "violation"),
             ("", 0, vec![with(&[&event("a", "1", 4)])], "violation"),
             ("", 0, vec![with(&[&after("2")])], "violation"),
+            (
+                "",
+                0,
+                vec![with(&[&first, &json!({"Type": "delete-operation", "Key": "c", "Revision": 2})])],
+                "violation",
+            ),
             ("", 0, vec![json!({"Events": [third], "Time": 350})], "violation"),
         ] {
             let report = tempfile::tempdir().unwrap();

@@ -61,6 +61,9 @@ fn choose(ops: &mut [Held<Settings>]) -> Chosen {
     let Some((last_index, last, kept)) = reads.clone().max_by_key(|(_, read, _)| read.start.0) else {
         return Chosen::Decisive(Vec::new());
     };
+    // An earlier read may be stale, so it can't stand in for a final one.
+    let mut final_reads = ops.iter().filter(|op| op.is_final && op.call == Call::Read).peekable();
+    let shows_losses = final_reads.peek().is_none() || final_reads.any(|read| read.reply.is_some());
     let kept: FxHashSet<&Value> = kept.iter().collect();
     // For each value, the start of its first add, and the latest read that had it.
     let mut added: FxHashMap<&Value, (i64, Option<usize>)> = FxHashMap::default();
@@ -73,11 +76,12 @@ fn choose(ops: &mut [Held<Settings>]) -> Chosen {
     let wrong = reads.clone().find(|&(index, read, values)| {
         values.iter().any(|value| {
             let Some((start, reader)) = added.get_mut(value) else { return true };
-            let is_lost = read.end.0 < last.start.0 && !kept.contains(value);
+            let is_lost = shows_losses && read.end.0 < last.start.0 && !kept.contains(value);
             is_lost || read.end.0 < *start || reader.replace(index) == Some(index)
         })
     });
-    let chosen = wrong.map(|(index, ..)| index).into_iter().chain([last_index]).collect();
+    let chosen =
+        wrong.map(|(index, ..)| index).into_iter().chain(shows_losses.then_some(last_index)).collect();
     // The last read need not be a snapshot, so the adds that end during it may take effect in any order.
     for add in ops.iter_mut().filter(|op| op.call != Call::Read) {
         if (last.start.0..last.end.0).contains(&add.origin.end.0) {

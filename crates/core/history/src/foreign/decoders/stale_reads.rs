@@ -16,6 +16,8 @@ use crate::{Call, Operations, Options, Outcome, Reply};
 pub(super) struct StaleReads<M: Operations> {
     are_allowed: bool,
     keys: BTreeMap<String, Vec<Held<M>>>,
+    /// For each key that has been passed on, whether an answered read was.
+    was_read: BTreeMap<String, bool>,
 }
 
 pub(super) struct Held<M: Operations> {
@@ -40,7 +42,7 @@ where
     M::Reply: Into<Reply>,
 {
     pub fn new(options: &Options) -> Self {
-        StaleReads { are_allowed: !options.linearizable, keys: BTreeMap::new() }
+        StaleReads { are_allowed: !options.linearizable, keys: BTreeMap::new(), was_read: BTreeMap::new() }
     }
 
     /// `reply` reads the value of an `:ok`.
@@ -58,13 +60,16 @@ where
         }
         match self.are_allowed {
             true => self.keys.entry(key).or_default().push(op),
-            false => Self::pass_on(op, &key, output),
+            false => {
+                *self.was_read.entry(key.clone()).or_default() |= M::observes(&op.call) && op.reply.is_some();
+                Self::pass_on(op, &key, output);
+            }
         }
         Ok(())
     }
 
     /// `choose` gets each key's operations in the order of their completions. `rule` is what it requires.
-    pub fn finish(self, rule: &str, choose: impl Fn(&mut [Held<M>]) -> Chosen, output: &mut Output) {
+    pub fn finish(mut self, rule: &str, choose: impl Fn(&mut [Held<M>]) -> Chosen, output: &mut Output) {
         const REMEDY: &str = "add `--consistency strict-serializable` if the store promises linearizability";
         if self.are_allowed {
             output.note(&format!(
@@ -81,11 +86,7 @@ where
                     reads
                 }
             };
-            if reads.is_empty() && ops.iter().any(|op| M::observes(&op.call)) {
-                output.caveats.untested.get_or_insert_with(|| {
-                    format!("no read that decides key {key} was answered, so a lost write would go unseen")
-                });
-            }
+            self.was_read.insert(key.clone(), !reads.is_empty());
             reads.sort_unstable();
             for (index, op) in ops.into_iter().enumerate() {
                 if !M::observes(&op.call) || op.reply.is_none() || reads.binary_search(&index).is_ok() {
@@ -95,6 +96,10 @@ where
                 }
             }
         }
+        let unread = self.was_read.into_iter().find(|(_, was_read)| !was_read);
+        output.caveats.untested = unread.map(|(key, _)| {
+            format!("no read that decides key {key} was answered, so a lost write would go unseen")
+        });
     }
 
     fn pass_on(Held { origin, call, reply, has_failed, .. }: Held<M>, key: &str, output: &mut Output) {

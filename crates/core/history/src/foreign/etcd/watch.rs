@@ -44,10 +44,15 @@ type Changes<'a> = BTreeSet<(u64, &'a str)>;
 /// One read for each distinct thing that the watches show, at the earliest time that any showed it.
 pub(super) fn as_reads(watches: &[Watch], requests: &[Request]) -> Vec<Request> {
     let (mut changes, mut sightings) = (changes(requests), BTreeMap::new());
+    // An acknowledged write's steps are all that changed at its revision.
+    let written = BTreeSet::from_iter(requests.iter().filter_map(|request| match request.answer {
+        Answer::Ok { revision, .. } if request.changes_a_key() => Some(revision),
+        _ => None,
+    }));
     for watch in watches {
         for Response { time, events, .. } in &watch.responses {
             for Event { key, revision, after, before } in events {
-                changes.insert((*revision, key));
+                changes.extend((!written.contains(revision)).then_some((*revision, key.as_str())));
                 let before = before.as_ref().map(|held| (revision.saturating_sub(1), held));
                 for (revision, held) in before.into_iter().chain([(*revision, after)]) {
                     let first = sightings.entry((revision, key, held)).or_insert((*time, watch.line));
@@ -155,7 +160,7 @@ impl Watch {
         let mut last = reached;
         for Event { key, revision, .. } in &response.events {
             if *revision < last || !due.remove(&(*revision, key.as_str())) {
-                let why = "was not asked for, came twice or came too late";
+                let why = "never happened, was not asked for, came twice or came too late";
                 return Some((key.clone(), format!("a watch's event of revision {revision}, which {why}")));
             }
             last = *revision;
