@@ -53,13 +53,14 @@ fn a_pass_of_version_1_or_2_is_read_whole_and_lacks_only_the_last_crashes() {
 }
 
 #[test]
-fn a_pass_of_version_4_still_passes() {
+fn a_pass_of_version_4_or_5_still_passes() {
     open("4", 0);
+    open("5", 0);
 }
 
 #[test]
-fn a_store_failure_of_version_4_keeps_its_verdict_and_its_signature() {
-    for name in ["4-crash", "4-no-recovery"] {
+fn a_store_failure_of_version_4_or_5_keeps_its_verdict_and_its_signature() {
+    for name in ["4-crash", "4-no-recovery", "5-crash"] {
         let (result, stored) =
             (open(name, 6), read(&copy_of(name, &Scratch::in_memory()).join("result.json")));
         for field in ["kind", "nodes", "evidence"] {
