@@ -3,6 +3,10 @@
 Only a primary is asked, even to read, since a standby promises nothing about how fresh it is.
 """
 
+import functools
+import select
+from typing import Any
+
 import psycopg2
 import psycopg2.errors
 from faultline_adapter import Failed, Unknown, serve
@@ -18,12 +22,20 @@ CONNECTION_LOST = (
 )
 
 
+def wait(milliseconds: int, connection: Any) -> None:
+    """Waits for the server in place of libpq, which has no timeout for a reply."""
+    while (state := connection.poll()) != psycopg2.extensions.POLL_OK:
+        socket = select.poll()
+        socket.register(connection, select.POLLIN if state == psycopg2.extensions.POLL_READ else select.POLLOUT)
+        if not socket.poll(milliseconds):
+            raise TimeoutError("timed out")
+
+
 class Client:
     def __init__(self, host, port, timeout):
         milliseconds = int(timeout * 1000)
-        connection = psycopg2.connect(
-            host=host, port=port, user="postgres", connect_timeout=2, tcp_user_timeout=milliseconds
-        )
+        psycopg2.extensions.set_wait_callback(functools.partial(wait, milliseconds))
+        connection = psycopg2.connect(host=host, port=port, user="postgres", tcp_user_timeout=milliseconds)
         connection.autocommit = True
         self.address, self.cursor = f"{host}:{port}", connection.cursor()
 

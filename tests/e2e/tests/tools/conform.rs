@@ -65,6 +65,63 @@ fn a_closed_connection_reported_as_a_failure() {
 }
 
 #[test]
+fn an_error_that_is_ignored() {
+    assert_breaks(WRITE, &on_error("TimeoutError", "pass"), &["no answer is made up"]);
+    let read = r#"        return {"value": self.call("GET", key)}"#;
+    let miss =
+        format!("        try:\n    {read}\n        except OSError:\n            return {{'value': None}}");
+    assert_breaks(read, &miss, &["no answer is made up"]);
+}
+
+#[test]
+fn a_hang_or_an_exit_at_a_lost_reply() {
+    assert_breaks(
+        WRITE,
+        &on_error("TimeoutError", "__import__('time').sleep(99)"),
+        &["a timeout is unknown"],
+    );
+    let exit = on_error("ConnectionError", "__import__('os')._exit(1)");
+    assert_breaks(WRITE, &exit, &["a closed connection is unknown"]);
+}
+
+#[test]
+fn a_hidden_retry_or_an_ignored_error_of_a_blind_write_in_a_group_model() {
+    for (reaction, mistake) in [
+        ("raise", None),
+        ("Client(*self.place).write(key, args['value'])", Some("was sent again")),
+        ("pass", Some("never reached the store")),
+    ] {
+        let user_dir = starter();
+        user_dir.run("sed -i 's/\"register\"/\"eventual\"/; /^mix/d' plan.toml", 0);
+        user_dir.edit(
+            "client.py",
+            "self.stream = socket",
+            "self.place = host, port, timeout\n        self.stream = socket",
+        );
+        let methods = format!(
+            r#"    models = ["eventual"]
+
+    def eventual_read(self, key, args, settings):
+        return self.read(key)
+
+    eventual_settled_read = eventual_read
+
+    def eventual_write(self, key, args, settings):
+        try:
+            self.write(key, args["value"])
+        except OSError:
+            {reaction}
+        return "done"
+
+    def read("#
+        );
+        user_dir.edit("client.py", "    def read(", &methods);
+        let result = user_dir.json("faultline conform plan.toml", mistake.is_some().into()).to_string();
+        assert!(mistake.is_none_or(|mistake| result.contains(mistake)), "{result}");
+    }
+}
+
+#[test]
 fn a_hidden_retry() {
     let retry = on_error("OSError", "Client(*self.place).write(key, value)");
     assert_breaks(

@@ -11,6 +11,7 @@ use plan::{Plan, Workload};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, BLANK, KEY, POLL, WatchedKey};
 use crate::{Adapter, Client, Failure, Request, Response, hang_detection_time};
@@ -51,6 +52,7 @@ pub struct Checker<'a> {
     watched_key: WatchedKey,
     relay: Relay,
     relayed: Arc<dyn Adapter>,
+    missing_answers: MissingAnswers,
 }
 
 /// A request that changes the store, and so must not be repeated.
@@ -79,7 +81,8 @@ impl<'a> Checker<'a> {
         let workload = &plan.workload;
         // A program may retry for as long as a run lets it live. A built-in client is dropped at the timeout.
         let answer_wait = hang_detection_time(plan).max(workload.timeout * 3);
-        Checker { workload, answer_wait, watched_key, relay, relayed }
+        let missing_answers = MissingAnswers::of(&*relayed);
+        Checker { workload, answer_wait, watched_key, relay, relayed, missing_answers }
     }
 
     pub async fn checks(mut self) -> Vec<Check> {
@@ -96,16 +99,20 @@ impl<'a> Checker<'a> {
                 "nothing is sent again after a closed connection",
             ),
         ] {
-            checks.extend(match self.lose_replies(loss).await {
-                Ok(outcomes) => [
-                    check_of(
-                        honest,
-                        Ok(outcomes.iter().find_map(|it| it.false_failure().or(it.false_damage(loss)))),
-                    ),
-                    check_of(once, Ok(outcomes.iter().find_map(LostReplyOutcome::repetition))),
-                ],
-                Err(obstacle) => [honest, once].map(|rule| check_of(rule, Err(anyhow!("{obstacle:#}")))),
-            });
+            let outcomes = self.lose_replies(loss).await;
+            let find = |mistake: &dyn Fn(&LostReplyOutcome) -> Option<String>| match &outcomes {
+                Ok(outcomes) => Ok(outcomes.iter().find_map(mistake)),
+                Err(obstacle) => Err(anyhow!("{obstacle:#}")),
+            };
+            let dishonesty = find(&|it| it.false_failure().or(it.false_damage(loss)));
+            let repetition = find(&LostReplyOutcome::repetition);
+            // A hang may be what kept the check from being made.
+            self.relayed.await_abandoned().await;
+            let dishonesty = self.missing_answers.take().map_or(dishonesty, |mistake| Ok(Some(mistake)));
+            // A hung program would be reported again, under the next rule.
+            self.relayed.close_consumers().await;
+            self.missing_answers.take();
+            checks.extend([check_of(honest, dishonesty), check_of(once, repetition)]);
         }
         if self.workload.mix().cas > 0 {
             checks.push(check_of("cas swaps only when it finds what it expects", self.swaps().await));
@@ -113,6 +120,8 @@ impl<'a> Checker<'a> {
         if self.workload.mix().delete > 0 {
             checks.push(check_of("a deleted key is absent", self.deletion().await));
         }
+        // This comes last, since a client that retries leaves writes behind.
+        checks.push(check_of("no answer is made up", self.made_up_answer().await));
         checks
     }
 
@@ -197,6 +206,39 @@ impl<'a> Checker<'a> {
              the store will be blamed for losing writes that it never took."
                 .into()
         }))
+    }
+
+    /// After a lost reply an adapter may ask the store what happened, so this loses the request. A consumer may rightly
+    /// take silence for an empty queue.
+    async fn made_up_answer(&mut self) -> Result<Option<String>> {
+        let value = self.value("06");
+        let mut requests = vec![("write", self.watched_key.putting(&value))];
+        match self.workload.model {
+            Model::Register => requests.push(("read", Request::Read { key: KEY })),
+            Model::Append => requests.push(("read", Request::ReadList { key: KEY })),
+            _ => {}
+        }
+        let mix = self.workload.mix();
+        requests.extend(
+            (mix.cas > 0).then_some(("cas", Request::Cas { key: KEY, expect: Some(BLANK), value: &value })),
+        );
+        requests.extend((mix.delete > 0).then_some(("delete", Request::Delete { key: KEY })));
+        // This fails if the client does not go through the relay.
+        self.relayed_client().await?;
+        for (name, request) in requests {
+            for loss in [Loss::Silence, Loss::HangUp] {
+                // A program's idle connections have just been closed.
+                self.relayed.close_consumers().await;
+                let mut client =
+                    timeout(ANSWER_TIMEOUT, self.relayed.connect(self.watched_key.node())).await??;
+                timeout(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(BLANK))).await??;
+                let answer = timeout(self.answer_wait, client.perform(request));
+                if let Some(Ok(Ok(_))) = self.relay.swallow(loss, 3 * self.workload.timeout, answer).await {
+                    return Ok(Some(made_up(name)));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Loses the reply to each kind of request that changes the store. A repeated dequeue of an at-least-once queue
@@ -365,6 +407,13 @@ impl LostReplyOutcome {
             )
         })
     }
+}
+
+pub fn made_up(operation: &str) -> String {
+    format!(
+        "A {operation} never reached the store, yet the adapter answered ok. Don't ignore the client library's errors, \
+         or the store will be blamed for losing writes."
+    )
 }
 
 pub fn check_of(rule: &'static str, mistake: Result<Option<String>>) -> Check {

@@ -2,7 +2,7 @@
 //!
 //! The example is run once undisturbed, and then once for each reply to each of its writes, with that reply lost. The
 //! store is healthy, so an illegal history is the adapter's mistake: it reported a write as failed that took effect,
-//! or sent it twice.
+//! or sent it twice. It is also run once for each call, with that call's request lost.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,11 +12,12 @@ use analysis::KeyVerdict;
 use anyhow::{Context, Result, ensure};
 use history::{
     Call, GroupCall, GroupModel, GroupReply, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time,
-    Value,
+    Value, eventual, log, scan, ttl, watch,
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::conformance::checks::{Check, check_of};
+use crate::conformance::checks::{Check, check_of, made_up};
+use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
 use crate::conformance::watched_key::ANSWER_TIMEOUT;
 use crate::{Adapter, Client, Failure, Key};
@@ -32,8 +33,10 @@ pub struct Example {
     pub adapter: Arc<dyn Adapter>,
     pub relay: Relay,
     pub node: NodeId,
+    pub timeout: Duration,
     /// How long a call whose reply is lost is awaited. A program may retry for as long as a run lets it live.
     pub answer_wait: Duration,
+    pub missing_answers: MissingAnswers,
     pub groups_used: u64,
 }
 
@@ -41,36 +44,57 @@ pub struct Example {
 #[derive(Clone, Copy)]
 struct LostReply {
     call: usize,
-    reply: usize,
+    /// `None` if the request is lost.
+    reply: Option<usize>,
     loss: Loss,
+}
+
+/// One run of the example.
+struct Play {
+    ops: Vec<Op>,
+    /// False if the call had fewer replies, or was answered only once its requests could pass.
+    was_lost: bool,
+    /// For each call, how often the store was sent the value of its [blind write](blind_write).
+    copies_sent: Vec<usize>,
 }
 
 impl Example {
     pub async fn checks(mut self) -> Result<Vec<Check>> {
-        let (ops, _) = self.play(None).await?;
-        let mut checks = vec![check_of("the model's example has a legal history", self.objection(&ops))];
+        let undisturbed = self.play(None).await?;
+        let mut checks =
+            vec![check_of("the model's example has a legal history", self.objection(&undisturbed.ops))];
         for (loss, rule) in [
             (Loss::Silence, "a timeout is unknown, and nothing is sent again"),
             (Loss::HangUp, "a closed connection is unknown, and nothing is sent again"),
         ] {
-            checks.push(check_of(rule, self.lose_each_reply(&ops, loss).await));
+            checks.push(check_of(rule, self.lose_each_reply(&undisturbed, loss).await));
         }
         Ok(checks)
     }
 
-    async fn lose_each_reply(&mut self, undisturbed: &[Op], loss: Loss) -> Result<Option<String>> {
-        self.require_example(undisturbed)?;
-        let is_write = |(_, op): &(usize, &Op)| matches!(&op.call, Call::Group(call) if !call.observes());
+    async fn lose_each_reply(&mut self, undisturbed: &Play, loss: Loss) -> Result<Option<String>> {
+        self.require_example(&undisturbed.ops)?;
+        self.missing_answers.take();
+        let calls = |is_wanted: fn(&GroupCall) -> bool| {
+            let ops = undisturbed.ops.iter().enumerate();
+            ops.filter(move |(_, op)| matches!(&op.call, Call::Group(call) if is_wanted(call)))
+        };
         let mut replies_lost = 0;
-        for (call, op) in undisturbed.iter().enumerate().filter(is_write) {
-            for reply in 0..MAX_REPLIES {
-                let (ops, true) = self.play(Some(LostReply { call, reply, loss })).await? else { break };
+        for (call, op) in calls(|call| !call.observes()) {
+            for reply in (0..MAX_REPLIES).map(Some) {
+                let play = self.play(Some(LostReply { call, reply, loss })).await?;
+                let Play { ops, was_lost: true, copies_sent } = play else { break };
                 replies_lost += 1;
-                if let Some(why) = self.objection(&ops)? {
+                let repetition = (copies_sent.get(call) > undisturbed.copies_sent.get(call))
+                    .then(|| "The value was sent again. Turn off the client library's retries.".to_owned());
+                if let Some(why) = self.objection(&ops)?.or(repetition) {
                     let (name, outcome) = (op.call.name(), ops[call].outcome.name());
                     return Ok(Some(format!(
                         "A reply to a {name} was lost, and the adapter answered {outcome}. {why}"
                     )));
+                }
+                if let Some(mistake) = self.missing_answers.take() {
+                    return Ok(Some(mistake));
                 }
             }
         }
@@ -78,6 +102,13 @@ impl Example {
             replies_lost > 0,
             "the adapter must go by TCP to the node that it is given, which here is a relay"
         );
+        for (call, op) in calls(needs_the_store) {
+            let Play { ops, was_lost, .. } = self.play(Some(LostReply { call, reply: None, loss })).await?;
+            let invention = (was_lost && ops[call].is_ok()).then(|| made_up(op.call.name()));
+            if let Some(mistake) = invention.or(self.missing_answers.take()) {
+                return Ok(Some(mistake));
+            }
+        }
         Ok(None)
     }
 
@@ -98,16 +129,17 @@ impl Example {
         })
     }
 
-    /// Runs the example on a new group. Also returns whether the reply was lost, which it is not if the call had
-    /// fewer.
-    async fn play(&mut self, lost: Option<LostReply>) -> Result<(Vec<Op>, bool)> {
+    /// Runs the example on a new group.
+    async fn play(&mut self, lost: Option<LostReply>) -> Result<Play> {
         let (group, began) = (Key(self.groups_used), Instant::now());
         self.groups_used += 1;
         let now = || Time(began.elapsed().as_nanos() as i64);
         let (mut ops, mut was_lost, mut client) = (Vec::new(), false, self.connect().await?);
+        let mut copies_sent = Vec::new();
         while let Some(call) = self.next_call(&ops)? {
             let (start, mut request) = (now(), call.clone());
             request.visit_values(&mut encode);
+            self.relay.take_requests();
             let answer = match lost.filter(|lost| lost.call == ops.len()) {
                 Some(lost) => {
                     self.perform_losing(client.as_mut(), group, &request, lost, &mut was_lost).await
@@ -137,6 +169,9 @@ impl Example {
                 sleep(RETRY_WAIT).await;
                 client = self.connect().await?;
             }
+            let requests = self.relay.take_requests();
+            let copies = |value: &[u8]| requests.windows(value.len()).filter(|bytes| *bytes == value).count();
+            copies_sent.push(blind_write(&request).map_or(0, |value| copies(value.as_bytes())));
             let (id, call) = (OpId { worker: 0, seq: ops.len() as u64 }, Call::Group(call.into()));
             ops.push(Op {
                 id,
@@ -148,8 +183,11 @@ impl Example {
                 node: Some(self.node),
                 revisions: None,
             });
+            if lost.is_some_and(|lost| lost.reply.is_none() && lost.call < ops.len()) {
+                break;
+            }
         }
-        Ok((ops, was_lost))
+        Ok(Play { ops, was_lost, copies_sent })
     }
 
     fn next_call(&self, earlier: &[Op]) -> Result<Option<GroupCall>> {
@@ -169,13 +207,19 @@ impl Example {
         lost: LostReply,
         was_lost: &mut bool,
     ) -> Result<GroupReply, Failure> {
+        let Some(reply) = lost.reply else {
+            let answer = within(self.answer_wait, client.perform_call(group, request));
+            let answer = self.relay.swallow(lost.loss, 3 * self.timeout, answer).await;
+            *was_lost = answer.is_some();
+            return answer.unwrap_or_else(|| Err(Failure::unknown("timed out")));
+        };
         let mut replies = self.relay.intercept();
         let (mut answer, mut seen) = (pin!(within(self.answer_wait, client.perform_call(group, request))), 0);
         loop {
             tokio::select! {
                 answer = &mut answer => return answer,
                 Some(held) = replies.recv() => {
-                    if seen == lost.reply {
+                    if seen == reply {
                         *was_lost = held.lose(lost.loss);
                     }
                     seen += 1;
@@ -186,6 +230,28 @@ impl Example {
 
     async fn connect(&self) -> Result<Box<dyn Client>> {
         timeout(ANSWER_TIMEOUT, self.adapter.connect(self.node)).await.context("connecting")?
+    }
+}
+
+/// The value of a write whose repetition leaves the example legal, but in a run could undo a later write.
+fn blind_write(call: &GroupCall) -> Option<&Value> {
+    match call {
+        GroupCall::Scan(scan::Call::Put { value, .. })
+        | GroupCall::Eventual(eventual::Call::Write { value })
+        | GroupCall::Ttl(ttl::Call(eventual::Call::Write { value })) => Some(value),
+        _ => None,
+    }
+}
+
+/// Whether no client can rightly answer `ok` unaided. A poll may return what has arrived, an id may come from a block that
+/// was reserved earlier, and an abort needs no consent.
+fn needs_the_store(call: &GroupCall) -> bool {
+    match call {
+        GroupCall::Log(log::Call::Send(send)) => !send.aborts(),
+        GroupCall::Log(log::Call::Open { .. } | log::Call::Poll(_) | log::Call::Consume { .. })
+        | GroupCall::Watch(watch::Call::Poll(_))
+        | GroupCall::UniqueIds(_) => false,
+        _ => true,
     }
 }
 

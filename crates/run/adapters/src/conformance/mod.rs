@@ -9,6 +9,7 @@
 mod checks;
 mod example;
 mod local_store;
+mod missing_answers;
 mod relay;
 mod setup;
 mod watched_key;

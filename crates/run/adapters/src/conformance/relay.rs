@@ -1,12 +1,22 @@
 //! A TCP relay to the store, which can hold back requests, and hold back replies until it is told what to do with them.
 
 use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+/// By then a client has sent its request, and the relay has closed a connection.
+const SENDING_TIME: Duration = Duration::from_millis(100);
+/// The relay keeps about this many bytes of the requests that it has passed on.
+const MAX_KEPT_BYTES: usize = 1 << 20;
 
 /// What becomes of a reply that is not passed on, and of every connection that is open. A client with several may have its
 /// acknowledgement on another than the one whose reply was held.
@@ -34,6 +44,7 @@ pub struct Relay {
 struct Controls {
     gate: watch::Sender<Gate>,
     holds_requests: watch::Sender<bool>,
+    passed_on: Arc<Mutex<Vec<u8>>>,
     last_loss: watch::Sender<Option<Loss>>,
 }
 
@@ -51,6 +62,42 @@ impl Relay {
     /// While requests are held, nothing that is sent through the relay reaches the node.
     pub fn hold_requests(&self, hold: bool) {
         self.controls.holds_requests.send_replace(hold);
+    }
+
+    /// Closes every connection, and drops the requests that are held on them.
+    fn hang_up(&self) {
+        self.controls.last_loss.send_replace(Some(Loss::HangUp));
+    }
+
+    /// The bytes that have reached the nodes since the last call.
+    pub fn take_requests(&self) -> Vec<u8> {
+        std::mem::take(&mut self.controls.passed_on.lock())
+    }
+
+    /// Lets none of a `request` reach the node for up to `limit`. Returns its answer if that came meanwhile, and otherwise
+    /// only waits for it.
+    pub async fn swallow<T>(
+        &self,
+        loss: Loss,
+        limit: Duration,
+        request: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut request = pin!(request);
+        self.hold_requests(true);
+        let mut answer = timeout(SENDING_TIME, &mut request).await.ok();
+        if answer.is_none() {
+            if let Loss::HangUp = loss {
+                self.hang_up();
+            }
+            answer = timeout(limit, &mut request).await.ok();
+        }
+        self.hang_up();
+        sleep(SENDING_TIME).await;
+        self.hold_requests(false);
+        if answer.is_none() {
+            request.await;
+        }
+        answer
     }
 
     /// Yields everything that the node sends, on any connection, until the receiver is dropped.
@@ -89,6 +136,9 @@ async fn carry(mut client: TcpStream, node: SocketAddr, controls: Controls) -> i
         let mut bytes = Vec::with_capacity(1 << 16);
         while from_client.read_buf(&mut bytes).await? > 0 {
             hold.wait_for(|hold| !hold).await.map_err(io::Error::other)?;
+            if controls.passed_on.lock().len() < MAX_KEPT_BYTES {
+                controls.passed_on.lock().extend(&bytes);
+            }
             to_node.write_all(&bytes).await?;
             bytes.clear();
         }
