@@ -114,6 +114,14 @@ fn adapter(plan: &Plan) -> Checked {
         "workload.revisions",
         "only the register model has revisions, and only with an adapter that returns them; leave this out"
     );
+    if let (Adapter::Etcd { .. }, Some(GroupModel::Ttl(settings))) = (adapter, load.model.group()) {
+        require!(
+            settings.ttl.subsec_nanos() == 0 || plan.store.speed > 1,
+            "workload.model",
+            "etcd can't grant a lease of {:?}; give a `ttl` of whole seconds",
+            settings.ttl
+        );
+    }
     let least = adapter.least_redelivery();
     require!(
         load.redelivery >= least,

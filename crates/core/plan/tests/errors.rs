@@ -82,6 +82,7 @@ fn errors_for_one_adapter() {
     // Each store would hide a delivery for longer than the drain waits, which would then call it lost.
     let queues = "[workload]\nmodel = \"at-least-once-queue\"";
     refused_for("rabbitmq", &format!("{queues}\nredelivery = \"3s\" # here"), "give 4s or more");
+    refused_for("etcd", "[workload]\nmodel = { name = 'ttl', ttl = '2100ms' } # here", "whole seconds");
     refused_for("nats-stream", &format!("{queues}\nredelivery = \"0s\" # here"), "give 1ms or more");
 }
 

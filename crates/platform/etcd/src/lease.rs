@@ -6,6 +6,7 @@ methods! {
     Grant => Granted, "Lease/LeaseGrant";
     KeepAlive => Granted, "Lease/LeaseKeepAlive";
     Revoke => Done, "Lease/LeaseRevoke";
+    TimeToLive => Granted, "Lease/LeaseTimeToLive";
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -18,6 +19,13 @@ pub struct Grant {
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Revoke {
+    #[prost(int64, tag = "1")]
+    pub id: i64,
+}
+
+/// The reply's `seconds` are cut to a whole number. They are negative if the lease is overdue, and -1 if it is gone.
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct TimeToLive {
     #[prost(int64, tag = "1")]
     pub id: i64,
 }

@@ -68,7 +68,9 @@ pub fn open(
         }
         plan::Adapter::Rabbitmq {} => Arc::new(rabbitmq::Rabbitmq { target }),
         plan::Adapter::Zookeeper { reads } => Arc::new(zookeeper::Zookeeper { target, reads }),
-        plan::Adapter::Etcd { reads } => Arc::new(etcd::Etcd { target, reads }),
+        plan::Adapter::Etcd { reads } => {
+            Arc::new(etcd::Etcd { target, reads, extended_leases: Arc::default() })
+        }
         plan::Adapter::Postgres { isolation, user, database } => {
             Arc::new(postgres::Postgres { target, isolation, user, database })
         }

@@ -263,6 +263,16 @@ fn a_cas_that_always_claims_to_have_swapped() {
 }
 
 #[test]
+fn a_ttl_that_etcd_would_lengthen_is_refused() {
+    let user_dir = UserDir::new();
+    let example = std::fs::read_to_string(e2e::repository("examples/etcd.toml")).unwrap();
+    let (store, _) = example.split_once("[workload]").unwrap();
+    user_dir.write("plan.toml", &format!("{store}[workload]\nmodel = {{ name = 'ttl', ttl = '1s' }}"));
+    let error = user_dir.json("faultline conform plan.toml", 2)["error"].to_string();
+    assert!(error.contains("etcd grants a lease of 2s for a `ttl` of 1s"), "{error}");
+}
+
+#[test]
 fn an_adapter_that_never_starts_is_told_why() {
     let user_dir = starter();
     user_dir.edit("client.py", "import socket", "import sockets");

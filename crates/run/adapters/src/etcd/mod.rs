@@ -5,12 +5,14 @@
 //! that timed out is often applied later.
 
 mod actions;
+mod expiry;
 mod lock;
 mod promises;
 mod transaction;
 mod watch;
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -21,6 +23,7 @@ use history::{GroupCall, GroupModel, GroupReply, Model, NodeId, Revisions};
 use plan::EtcdReads;
 use tokio::net::TcpStream;
 
+use self::expiry::ExtendedLeases;
 use crate::{
     Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, broken_frames, eventual,
     weak_reads,
@@ -43,6 +46,7 @@ const HTTP_STATUS: &str = "while receiving response with status: ";
 pub struct Etcd {
     pub target: Target,
     pub reads: EtcdReads,
+    pub extended_leases: Arc<ExtendedLeases>,
 }
 
 impl Etcd {
@@ -55,6 +59,7 @@ impl Etcd {
             socket,
             reads: self.reads,
             model: self.target.model,
+            extended_leases: self.extended_leases.clone(),
             watch: None,
             revisions: Revisions::NONE,
         })
@@ -75,7 +80,15 @@ impl Etcd {
 #[async_trait]
 impl Adapter for Etcd {
     async fn prepare(&self) -> anyhow::Result<()> {
-        try_join_all(self.target.node_ids().map(|node| self.ensure_ready(node))).await.map(drop)
+        try_join_all(self.target.node_ids().map(|node| self.ensure_ready(node))).await?;
+        // A store that grants no lease at all is found by the load, and is no less ready.
+        if let (Some(GroupModel::Ttl(settings)), Some(node)) =
+            (self.target.model.group(), self.target.node_ids().next())
+            && let Ok(lease) = self.dial(node).await?.grant_exactly(settings.ttl).await
+        {
+            lease?;
+        }
+        Ok(())
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
@@ -101,6 +114,7 @@ struct Member {
     socket: std::net::TcpStream,
     reads: EtcdReads,
     model: Model,
+    extended_leases: Arc<ExtendedLeases>,
     watch: Option<watch::Watch>,
     revisions: Revisions,
 }

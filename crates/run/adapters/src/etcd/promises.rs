@@ -1,14 +1,12 @@
-//! Sets, scans, unique ids and expiry on etcd. It has no atomic add, so it has no counter and no bank.
+//! Sets, scans and unique ids on etcd. It has no atomic add, so it has no counter and no bank.
 //!
-//! A set's members and a table's names are keys under the prefix `k7/`. An id is the revision of a put, and each value that
-//! expires has a lease of its own.
+//! A set's members and a table's names are keys under the prefix `k7/`. An id is the revision of a put.
 
-use etcd::kv::{Delete, KeyValue, Put, Range};
-use etcd::lease::Grant;
-use history::{GroupCall, GroupModel, GroupReply, eventual, scan, set, ttl, unique_ids};
+use etcd::kv::{Delete, KeyValue, Range};
+use history::{GroupCall, GroupModel, GroupReply, scan, set, ttl, unique_ids};
 use plan::EtcdReads;
 
-use super::{Member, only_pair, put};
+use super::{Member, put};
 use crate::redis_commands::number;
 use crate::{Failure, Key, received};
 
@@ -71,23 +69,7 @@ impl Member {
         }
     }
 
-    async fn call_ttl(
-        &self,
-        key: Key,
-        call: &eventual::Call,
-        settings: ttl::Settings,
-    ) -> Result<eventual::Reply, Failure> {
-        let eventual::Call::Write { value } = call else {
-            let pair = only_pair(self.pairs(key.to_string(), String::new()).await?);
-            return Ok(eventual::Reply::Value(pair.map(|pair| received::value(&pair.value))));
-        };
-        let lease = self.call(Grant { seconds: settings.ttl.as_secs_f64().ceil() as i64, id: 0 }).await?.id;
-        self.call(Put { lease, ..put(key.name().as_bytes(), value.as_bytes()) })
-            .await
-            .map(|_| eventual::Reply::Done)
-    }
-
-    async fn pairs(&self, first: String, end: String) -> Result<Vec<KeyValue>, Failure> {
+    pub(super) async fn pairs(&self, first: String, end: String) -> Result<Vec<KeyValue>, Failure> {
         let serializable = self.reads == EtcdReads::Serializable;
         Ok(self
             .call(Range { key: first.into(), range_end: end.into(), serializable, ..Range::default() })
