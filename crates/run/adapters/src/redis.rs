@@ -13,11 +13,11 @@ use bytes::Bytes;
 use history::eventual::Call::SettledRead;
 use history::{GroupCall, GroupReply, Model, NodeId, ttl};
 use redis::aio::MultiplexedConnection;
-use redis::{AsyncConnectionConfig, Cmd, ErrorKind, InfoDict, RedisError, Value, cmd};
-use tokio::net::TcpStream;
-use tokio_util::task::AbortOnDropHandle;
+use redis::{Arg, AsyncConnectionConfig, Cmd, InfoDict, Value, cmd};
+use redis_protocol::resp2::types::BytesFrame as Frame;
 
 use crate::redis_commands::{self, Resp};
+use crate::refstore::transport::Transport;
 use crate::{
     Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, eventual, received,
 };
@@ -90,16 +90,15 @@ impl Adapter for RedisSentinel {
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
-        let socket = TcpStream::connect(self.primary_according_to(node).await?).await?;
-        socket.set_nodelay(true)?;
-        let (mut connection, serve) =
-            MultiplexedConnection::new_with_config(&Default::default(), socket, without_timeouts()).await?;
-        let socket_task = AbortOnDropHandle::new(tokio::spawn(serve));
-        // A Sentinel can lag, and reading from a replica is not what Redis promises.
-        let role: Vec<Value> = cmd("ROLE").query_async(&mut connection).await?;
-        ensure!(role.first() == Some(&Value::BulkString(b"master".into())), "the Sentinel named a replica");
+        let connection = Transport::dedicated(self.primary_according_to(node).await?).await?;
         let (model, node) = (self.target.model, self.target.address(node));
-        Ok(Box::new(Primary { connection, socket_task, deposed: false, model, node, to_node: None }))
+        let mut primary = Primary { connection, deposed: false, model, node, to_node: None };
+        // A Sentinel can lag, and reading from a replica is not what Redis promises.
+        let role = primary.send(&cmd("ROLE")).await?;
+        let is_primary =
+            role.as_sequence().and_then(<[_]>::first) == Some(&Value::BulkString(b"master".into()));
+        ensure!(is_primary, "the Sentinel named a replica");
+        Ok(Box::new(primary))
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
@@ -109,34 +108,31 @@ impl Adapter for RedisSentinel {
     }
 }
 
+/// The client library's own connections discard whatever comes while no request is waiting, so operations don't use them.
 struct Primary {
-    connection: MultiplexedConnection,
-    /// Ends when the server closes the connection.
-    socket_task: AbortOnDropHandle<()>,
+    connection: Transport,
     deposed: bool,
     model: Model,
     /// The node whose Sentinel was asked, and a connection to it from the first settled read on.
     node: SocketAddr,
-    to_node: Option<MultiplexedConnection>,
+    to_node: Option<Transport>,
 }
 
 impl Primary {
     async fn read_own_copy(&mut self, key: Key) -> Result<history::eventual::Reply, Failure> {
-        let mut connection = match self.to_node.take() {
+        let mut connection = match self.to_node.take_if(Transport::is_open) {
             Some(connection) => connection,
-            None => dial(self.node).await.map_err(|error| Failure::certain(error.context("connecting")))?,
+            None => Transport::dedicated(self.node).await.context("connecting").map_err(Failure::certain)?,
         };
-        let reply = command(Request::Read { key }).query_async(&mut connection).await;
-        let value = optional(reply.map_err(|error| classify(&error))?)?;
+        let value = optional(query(&mut connection, &command(Request::Read { key })).await?)?;
         self.to_node = Some(connection);
         Ok(history::eventual::Reply::Value(value.as_deref().map(received::value)))
     }
 
     async fn send(&mut self, command: &Cmd) -> Result<Value, Failure> {
-        command.query_async(&mut self.connection).await.map_err(|error| {
-            self.deposed |= error.code() == Some("READONLY");
-            classify(&error)
-        })
+        let reply = query(&mut self.connection, command).await;
+        self.deposed |= matches!(&reply, Err(Failure::Certain(why)) if why.starts_with("READONLY"));
+        reply
     }
 }
 
@@ -173,7 +169,7 @@ impl Client for Primary {
     }
 
     fn is_open(&mut self) -> bool {
-        !self.deposed && !self.socket_task.is_finished()
+        !self.deposed && self.connection.is_open()
     }
 }
 
@@ -233,13 +229,23 @@ fn bulk(reply: Value) -> Result<Bytes, Failure> {
     }
 }
 
-fn classify(error: &RedisError) -> Failure {
-    match error.code() {
-        Some(code) if REFUSALS.contains(&code) => Failure::certain(error),
-        // The parser also fails at a reply that a closed connection cut short.
-        _ if error.kind() == ErrorKind::Parse && !error.to_string().contains("end of input") => {
-            Failure::unreadable(error)
+async fn query(connection: &mut Transport, command: &Cmd) -> Result<Value, Failure> {
+    let word = |argument| if let Arg::Simple(word) = argument { Some(word) } else { None };
+    let words = Vec::from_iter(command.args_iter().filter_map(word));
+    value_of(connection.exchange(&words).await.map_err(|error| Failure::of(error, Failure::unknown))?)
+}
+
+fn value_of(frame: Frame) -> Result<Value, Failure> {
+    Ok(match frame {
+        Frame::SimpleString(text) if text == "OK" => Value::Okay,
+        Frame::SimpleString(_) => return Err(Failure::unexpected(frame)),
+        Frame::Integer(number) => Value::Int(number),
+        Frame::BulkString(bytes) => Value::BulkString(bytes.into()),
+        Frame::Array(items) => Value::Array(items.into_iter().map(value_of).collect::<Result<_, _>>()?),
+        Frame::Null => Value::Nil,
+        Frame::Error(text) => {
+            let is_refusal = text.split(' ').next().is_some_and(|code| REFUSALS.contains(&code));
+            return Err(if is_refusal { Failure::certain(&*text) } else { Failure::unknown(&*text) });
         }
-        _ => Failure::unknown(error),
-    }
+    })
 }

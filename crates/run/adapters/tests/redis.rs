@@ -76,7 +76,7 @@ async fn a_connection_that_the_server_has_closed_is_not_used_again() {
 
 #[tokio::test]
 async fn a_malformed_reply_is_unreadable_and_one_that_was_cut_short_is_only_unknown() {
-    for malformed in ["$2\r\nabcd\r\n", "?\r\n", ":7\r\n"] {
+    for malformed in ["$2\r\nabcd\r\n", "?\r\n", ":7\r\n", "$-1\r\n\0garbage\r\n", "$-1\r\n$-1\r\n"] {
         let answer = read(malformed).await.1;
         assert!(matches!(answer, Err(Failure::Unreadable(_))), "{malformed:?}: {answer:?}");
     }

@@ -12,7 +12,7 @@ mod multiplex;
 mod own;
 mod promises;
 mod transaction;
-mod transport;
+pub(crate) mod transport;
 mod watch;
 
 use std::collections::HashMap;
