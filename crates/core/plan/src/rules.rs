@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use history::{GroupModel, Model, NodeId};
+use history::{GroupModel, Model, NodeId, weak_reads};
 use humantime::format_duration;
 
 use crate::adapter::Revisions;
@@ -120,6 +120,20 @@ fn adapter(plan: &Plan) -> Checked {
             "workload.model",
             "etcd can't grant a lease of {:?}; give a `ttl` of whole seconds",
             settings.ttl
+        );
+    }
+    if let (Adapter::NatsLog { .. }, Some(GroupModel::Log(log))) = (adapter, load.model.group()) {
+        require!(
+            !log.transactions && log.consumer_groups == 0,
+            "workload.model",
+            "this adapter has neither `transactions` nor `consumer_groups`; leave them out"
+        );
+    }
+    if let Some(GroupModel::WeakReads(settings)) = load.model.group() {
+        require!(
+            settings.data == weak_reads::Data::Register || models.contains(&Model::Append.name()),
+            "workload.model",
+            "this adapter has no lists; use `data = \"register\"`"
         );
     }
     let least = adapter.least_redelivery();

@@ -84,6 +84,11 @@ fn errors_for_one_adapter() {
     refused_for("rabbitmq", &format!("{queues}\nredelivery = \"3s\" # here"), "give 4s or more");
     refused_for("etcd", "[workload]\nmodel = { name = 'ttl', ttl = '2100ms' } # here", "whole seconds");
     refused_for("nats-stream", &format!("{queues}\nredelivery = \"0s\" # here"), "give 1ms or more");
+
+    let model = |table: &str| format!("[workload]\nmodel = {{ {table} }} # here");
+    refused_for("nats-log", &model("name = 'log', transactions = true"), "leave them out");
+    refused_for("nats-log", &model("name = 'log', consumer_groups = 1"), "leave them out");
+    refused_for("etcd", &model("name = 'weak-reads', data = 'list'"), "has no lists");
 }
 
 #[test]
