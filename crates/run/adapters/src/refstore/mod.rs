@@ -82,6 +82,25 @@ impl Refstore {
         ready.await.map(drop).with_context(|| format!("{node} is not ready"))
     }
 
+    /// A node that is in no group gets no request, so nothing else would show that it is a store by itself.
+    async fn ensure_one_store(&self) -> anyhow::Result<()> {
+        let shards = self.shards().await.unwrap_or_default();
+        let (members, others): (Vec<_>, Vec<_>) =
+            self.target.node_ids().partition(|node| shards.iter().any(|shard| shard.nodes.contains(node)));
+        let ask = async |node, words: &[&[u8]]| self.dial(node).await.ok()?.call(words).await.ok();
+        if let Some(&member) = members.first().filter(|_| !others.is_empty())
+            && ask(member, &[b"SET", b"ready", b"yes"]).await.is_some()
+        {
+            for node in others {
+                ensure!(
+                    ask(node, &[b"GET", b"ready"]).await != Some(Frame::Null),
+                    "{node} is in no group, and lacks a key that {member} has written; check the nodes' --peers"
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Each group as this node sees it, with its term.
     async fn groups(&self, node: NodeId) -> anyhow::Result<Vec<(i64, Shard)>> {
         // The connection that was kept may be to a process that has since died.
@@ -149,7 +168,8 @@ impl Refstore {
 #[async_trait]
 impl Adapter for Refstore {
     async fn prepare(&self) -> anyhow::Result<()> {
-        try_join_all(self.target.node_ids().map(|node| self.ensure_ready(node))).await.map(drop)
+        try_join_all(self.target.node_ids().map(|node| self.ensure_ready(node))).await?;
+        self.ensure_one_store().await
     }
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {

@@ -1,0 +1,54 @@
+//! The reference store's adapter, against two nodes that both name the first as the only member.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use adapters::{Members, Target, open};
+use history::{Model, NodeId};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+async fn serve(mut client: TcpStream, read: &str) -> std::io::Result<()> {
+    let (reader, mut writer) = client.split();
+    let mut lines = BufReader::new(reader).lines();
+    while let Some(line) = lines.next_line().await? {
+        let reply = match line.as_str() {
+            "READY" | "SET" => "+OK\r\n",
+            "GROUPS" => "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n",
+            "GET" => read,
+            _ => continue,
+        };
+        writer.write_all(reply.as_bytes()).await?;
+    }
+    Ok(())
+}
+
+async fn start_node(read: &'static str) -> SocketAddr {
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = server.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = server.accept().await {
+            tokio::spawn(serve(client, read));
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_node_that_is_in_no_group_must_see_the_members_writes() {
+    for (read, is_ready) in [("$3\r\nyes\r\n", true), ("-NOTLEADER\r\n", true), ("$-1\r\n", false)] {
+        let target = Target {
+            revisions: false,
+            nodes: vec![start_node(read).await, start_node(read).await],
+            members: Members::new([NodeId(0), NodeId(1)]),
+            model: Model::Register,
+            keys: 1,
+            timeout: Duration::from_secs(1),
+            redelivery: Duration::ZERO,
+            speed: 1,
+        };
+        let prepared =
+            open(&plan::Adapter::Refstore { multiplex: false }, target, None).unwrap().prepare().await;
+        assert_eq!(prepared.is_ok(), is_ready, "{read:?}: {prepared:?}");
+    }
+}
