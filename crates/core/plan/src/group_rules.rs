@@ -254,10 +254,11 @@ fn templates(plan: &Plan, group: &NodeGroup, spec: &Group, path: &str) -> Checke
                 render(&Topology { builds: [(node, build)].into(), ..founded.clone() }).launch()?;
             let original = later.launch()?;
             require!(
-                (upgraded.command, upgraded.env) != (original.command, original.env)
+                (upgraded.command, upgraded.env, upgraded.files)
+                    != (original.command, original.env, original.files)
                     || !spec.build_images.is_empty(),
                 format!("{path}.builds"),
-                "an upgrade would change nothing; use {{{{ node.build }}}} in `command` or `env`"
+                "an upgrade would change nothing; use {{{{ node.build }}}} in `command`, `env` or `files`"
             );
         }
     }

@@ -91,7 +91,7 @@ pub struct Store {
     /// Environment variables for the store.
     #[serde(default)]
     pub env: BTreeMap<String, Template>,
-    /// Files to render for each node, at its first start and after a wipe. A relative name is under `/config`, and an
+    /// Files to render for each node, at its first start, after a wipe, and when a new build changes them. A relative name is under `/config`, and an
     /// absolute one may be under `/data`.
     #[serde(default)]
     pub files: BTreeMap<String, Template>,

@@ -162,6 +162,9 @@ pub struct Configuration {
     pub command: Vec<String>,
     pub env: BTreeMap<String, String>,
     pub rendered: BTreeMap<String, String>,
+    /// The names of those that are written again at the next start. The others wait for a wipe.
+    #[serde(default)]
+    pub outdated: Vec<String>,
     /// An index into [`Program::build_images`](crate::Program::build_images), if the node has those.
     pub image: Option<usize>,
 }

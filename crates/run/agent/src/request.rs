@@ -123,6 +123,7 @@ pub fn configuration(plan: &Plan, node: NodeId, topology: &Topology) -> anyhow::
         command,
         env,
         rendered: files,
+        outdated: Vec::new(),
         image: has_build_images.then(|| topology.build_of(node)),
     })
 }

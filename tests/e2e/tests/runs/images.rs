@@ -31,7 +31,7 @@ impl ImageDir {
         let config = r#"{"Entrypoint": ["/entry"], "Cmd": ["--unused"], "User": "1234", "WorkingDir": "/srv",
             "Env": ["GREETING=hello"], "Volumes": {"/srv/state": {}}}"#;
         let mut make = Command::new(repository("scripts/make-image"));
-        make.args(["layout", "bash", "./entry=/entry", "./seed=/srv/state/seed"])
+        make.args(["layout", "bash", "./entry=/entry", "./seed=/srv/state/seed", "./seed=/var/lib/release"])
             .arg(program("faultline-refstore"));
         output(make.args(["--config", config]).current_dir(self.0.root()));
     }
@@ -155,6 +155,12 @@ fn an_upgrade_changes_a_nodes_image_and_keeps_its_disk() {
     outcome.assert_pass();
     let expected = ["1234 /srv hello first", "1234 /srv upgraded first x", "1234 /srv hello first xx"];
     assert_eq!(seen(&outcome, "n1")[..3], expected);
+}
+
+#[test]
+fn an_upgrade_replaces_what_the_old_image_had_in_var() {
+    let outcome = upgrade_to(&ENTRY_POINT.replace("$GREETING", "$(</var/lib/release)"));
+    assert_eq!(seen(&outcome, "n1")[1], "1234 /srv second first x");
 }
 
 #[test]

@@ -153,13 +153,35 @@ fn a_saved_disk_is_whole_or_its_run_does_not_pass() {
             "store.command = ['sh', '-c', '{first}; {STORE}']\ntester.save_disks = true\ntester.keep_disks = '1 MB'"
         ))
     };
-    let old = save("truncate -s 2M table; touch -d @1000.5 table; ln -s table current");
+    let old = save("truncate -s 2M table; touch -d @1000.5 table; ln -s table current; mkdir /var/empty");
     old.assert_pass();
-    let check = "test $(stat -L -c %s,%.1Y current) = 2097152,1000.5 || exit";
+    let check = "test $(stat -L -c %s,%.1Y current) = 2097152,1000.5 -a -d /var/empty || exit";
     let start = format!("store.start_from = {:?}", old.folder().join("disks/final"));
     run(&format!("{start}\nstore.command = ['sh', '-c', '{check}; {STORE}']")).assert_pass();
 
     save("truncate -s 5G table").assert_because(Verdict::Invalid, &["disks were not saved", "4096 MiB"]);
+}
+
+#[test]
+fn an_upgrade_renders_the_files_that_it_changes_and_a_saved_disk_has_those_that_the_store_changed() {
+    let run = |changes: &str| {
+        let setup = Setup::new(&format!(
+            "store.command = ['sh', '-c', 'echo saw $(cat /config/build /config/state).; printf x >> /config/state; {STORE}']
+            store.builds = ['old', 'new']
+            store.files = {{ build = '{{{{ node.build }}}}', state = '-' }}
+            workload.duration = '3s'
+            {changes}"
+        ));
+        let outcome = setup.finish();
+        outcome.assert_pass();
+        outcome
+    };
+    let upgrade = "{ at = '0s', until = '100ms', fault.action = { name = 'upgrade', nodes = 'n1' } }";
+    let first =
+        run(&format!("tester.save_disks = true\nfaults.scripts = [{{ name = 'up', steps = [{upgrade}] }}]"));
+    assert!(log(&first, "n1").contains("saw new-x."));
+    let later = run(&format!("store.start_from = {:?}", first.folder().join("disks/final")));
+    assert!(log(&later, "n1").contains("saw old-xx."));
 }
 
 #[test]

@@ -4,10 +4,11 @@
 //! a bind mount of a directory on it, so a fault of the disk reaches the store's files wherever it keeps them.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, Permissions};
+use std::io::ErrorKind::NotFound;
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -45,6 +46,10 @@ pub const CANARY: &str = "canary";
 pub struct NodeDisk {
     medium: Medium,
     rendered: BTreeMap<PathBuf, String>,
+    /// Those files as they were last written.
+    installed: BTreeMap<PathBuf, String>,
+    /// Those that differ in the build that starts next.
+    outdated: BTreeSet<PathBuf>,
     /// False if an earlier incarnation of the node left the disk.
     is_new: bool,
     in_memory: Vec<&'static Path>,
@@ -105,7 +110,14 @@ impl NodeDisk {
                 )?)
             }
         };
-        Ok(NodeDisk { medium, rendered, is_new, in_memory: boot::memory_directories(&node.program) })
+        Ok(NodeDisk {
+            medium,
+            installed: rendered.clone(),
+            rendered,
+            outdated: BTreeSet::new(),
+            is_new,
+            in_memory: boot::memory_directories(&node.program),
+        })
     }
 
     /// The set-up that is done inside the node's root.
@@ -123,9 +135,30 @@ impl NodeDisk {
         self.is_new
     }
 
-    /// Sets the files that the next wipe renders.
-    pub fn configure(&mut self, rendered: &BTreeMap<String, String>) -> Result<()> {
-        placed(rendered).map(|rendered| self.rendered = rendered)
+    /// Sets the files that the next wipe renders. Those that are `outdated` don't wait for one.
+    pub fn configure(&mut self, rendered: &BTreeMap<String, String>, outdated: &[String]) -> Result<()> {
+        self.rendered = placed(rendered)?;
+        outdated.iter().try_for_each(|name| place(name).map(|path| _ = self.outdated.insert(path)))
+    }
+
+    /// Returns whether there were any. The store must be dead, and may have left links anywhere.
+    pub fn rewrite_outdated(&mut self) -> Result<bool> {
+        for (path, text) in self.rendered.iter().filter(|(path, _)| self.outdated.contains(*path)) {
+            let write = || {
+                let (parent, name) = path.parent().zip(path.file_name()).context("the path has no name")?;
+                let parent = Beneath::open("/")?.directory(parent)?;
+                parent
+                    .remove(name)
+                    .or_else(|error| if error.kind() == NotFound { Ok(()) } else { Err(error) })?;
+                let mut file = parent.create(name)?;
+                file.write_all(text.as_bytes())?;
+                file.set_permissions(Permissions::from_mode(0o700))?;
+                hand_over(path)
+            };
+            write().with_context(|| format!("cannot write {}", path.display()))?;
+            self.installed.insert(path.clone(), text.clone());
+        }
+        Ok(!std::mem::take(&mut self.outdated).is_empty())
     }
 
     pub fn fuse(&self) -> Option<&Fuse> {
@@ -214,19 +247,20 @@ impl NodeDisk {
 
     /// Archives all that a later node needs to go on from this disk, or fails. The store must be dead.
     ///
-    /// That node has its own plan's configuration and its own image's files, so this one's are left out.
+    /// That node has its own plan's configuration and its own image's files, so this one's are left out unless the
+    /// store has changed them.
     pub fn save_whole(&self, limit: u64, to: impl Write) -> Result<()> {
         let (root, mut paths) = (Beneath::open("/")?, Vec::new());
         for directory in writable() {
             paths.push(directory.to_owned());
             paths.extend(root.tree(directory)?);
         }
-        let is_configuration = |path: &Path, text: &String| {
+        let is_as_rendered = |path: &Path, text: &String| {
             let read = |file: File| io::read_to_string(file.take(text.len() as u64 + 1));
-            !path.starts_with(DATA) || root.read(path).and_then(read).is_ok_and(|found| found == *text)
+            root.read(path).and_then(read).is_ok_and(|found| found == *text)
         };
-        paths.retain(|path| match self.rendered.get(path) {
-            Some(text) => !is_configuration(path, text),
+        paths.retain(|path| match self.installed.get(path) {
+            Some(text) => !is_as_rendered(path, text),
             None => !image::is_unchanged(path) && !image::has_same_link(path),
         });
         saved_disk::pack(&root, &paths, limit, to)
@@ -274,6 +308,7 @@ impl NodeDisk {
             };
             write().with_context(|| format!("cannot write {}", path.display()))?;
         }
+        (self.installed, self.outdated) = (self.rendered.clone(), BTreeSet::new());
         // Populate after rendering, so that no rendered file is written through one of the image's links.
         writable().try_for_each(image::populate)?;
         // Otherwise a power loss would undo the set-up too.

@@ -13,8 +13,8 @@ use nix::mount::{MntFlags, umount2};
 
 use super::disk;
 use super::launch::hand_over;
-use super::root::{self, PRIVATE, Root, WRITABLE, bind_read_only};
-use crate::{Beneath, FILES, Image, SHARED};
+use super::root::{self, PRIVATE, Root, WRITABLE, bind_read_only, writable};
+use crate::{Beneath, DATA, FILES, Image, SHARED};
 
 /// Where init sees the image as it was unpacked.
 const PRISTINE: &str = "/.faultline/image";
@@ -42,7 +42,29 @@ pub fn mount(image: &Image, builds: &[Image], hosts: &Path, root: &Root) -> Resu
 }
 
 /// Replaces the node's image with that of the build with this `index`. No process of the store may be alive.
-pub fn switch_to(index: usize) -> Result<()> {
+///
+/// A store may be installed under `/var`, so the old image's copies on the disk give way to the new one's. What the store
+/// has written stays, and so does all that is in `/data` and the `volumes`. Returns whether the disk has changed.
+pub fn switch_to(index: usize, volumes: &[PathBuf]) -> Result<bool> {
+    let is_kept =
+        |path: &Path| path.starts_with(DATA) || volumes.iter().any(|volume| path.starts_with(volume));
+    let root = Beneath::open("/")?;
+    let trees = writable().filter(|directory| !is_kept(directory)).map(|directory| root.tree(directory));
+    let mut old = trees.collect::<io::Result<Vec<_>>>()?.concat();
+    old.retain(|path| !is_kept(path) && (is_unchanged(path) || has_same_link(path)));
+    for (parent, name) in old.iter().filter_map(|path| path.parent().zip(path.file_name())) {
+        root.directory(parent)?.remove(name)?;
+    }
+    replace_mounts(index)?;
+    writable().try_for_each(|directory| populate_except(directory, &is_kept))?;
+    Ok(!old.is_empty() || writable().any(|directory| !is_kept(directory) && has_entries(directory)))
+}
+
+fn has_entries(directory: &Path) -> bool {
+    fs::read_dir(original(directory)).is_ok_and(|mut entries| entries.next().is_some())
+}
+
+fn replace_mounts(index: usize) -> Result<()> {
     let replace = || {
         for inside in top_level(Path::new(PRISTINE))? {
             if !inside.is_symlink() {
@@ -132,6 +154,10 @@ fn require_no_links(image: &Image, inside: &Path) -> Result<()> {
 
 /// Copies what the image has in a writable `directory` to the disk. It replaces nothing and follows no link.
 pub fn populate(directory: &Path) -> Result<()> {
+    populate_except(directory, &|_| false)
+}
+
+fn populate_except(directory: &Path, is_kept: &dyn Fn(&Path) -> bool) -> Result<()> {
     let is_directory = |path: &Path| path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
     if !directory.ancestors().all(|path| is_directory(&original(path))) {
         return Ok(());
@@ -139,13 +165,16 @@ pub fn populate(directory: &Path) -> Result<()> {
     for entry in fs::read_dir(original(directory))? {
         let entry = entry?;
         let target = directory.join(entry.file_name());
+        if is_kept(&target) {
+            continue;
+        }
         match copy(&entry, &target) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
             copied => copied.with_context(|| format!("cannot copy {} from the image", target.display()))?,
         }
         hand_over(&target)?;
         if is_directory(&target) {
-            populate(&target)?;
+            populate_except(&target, is_kept)?;
         }
     }
     Ok(())

@@ -343,15 +343,16 @@ impl Init {
             Action::Start => {
                 self.outage.take().map_or(Ok(()), |outage| outage.end(&mut self.half_open))?;
                 if !self.store.is_alive() {
+                    self.install_build()?;
                     self.triggers.observe_start();
                 }
                 self.preparation.start(&mut self.store, &mut self.disk, &mut self.traps)
             }
             Action::Kill => self.store.kill(),
             Action::Terminate => self.store.terminate(&mut self.traps),
-            Action::Configure(Configuration { init, command, env, rendered, image }) => {
+            Action::Configure(Configuration { init, command, env, rendered, outdated, image }) => {
                 self.store.choose_image(image);
-                self.disk.configure(&rendered)?;
+                self.disk.configure(&rendered, &outdated)?;
                 self.store.configure(init, command, env);
                 Ok(Evidence::confirmed("the node is configured for its next start"))
             }
@@ -412,6 +413,12 @@ impl Init {
                 None => Ok(Evidence::confirmed("this disk can't misbehave")),
             },
         }
+    }
+
+    /// Puts the next build's image and files in place, durably, since a power loss must not undo half of an upgrade.
+    fn install_build(&mut self) -> Result<()> {
+        let has_changed_disk = self.store.switch_image()? | self.disk.rewrite_outdated()?;
+        if has_changed_disk { self.disk.flush() } else { Ok(()) }
     }
 
     fn command(&mut self, command: NodeCommand) -> Result<Evidence> {

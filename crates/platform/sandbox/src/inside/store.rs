@@ -144,16 +144,19 @@ impl Store {
         self.next_image = index;
     }
 
-    fn switch_image(&mut self) -> Result<()> {
-        let Some(index) = self.next_image.take() else { return Ok(()) };
+    /// Returns whether that changed the disk. No process of the store may be alive.
+    pub fn switch_image(&mut self) -> Result<bool> {
+        let Some(index) = self.next_image.take() else { return Ok(false) };
         let next =
             self.program.build_images.get(index).ok_or_else(|| anyhow!("the node has no image {index}"))?;
-        if self.program.image.as_ref().is_some_and(|current| current.root != next.root) {
-            self.expedited(SlowedSyncs::Finish, || image::switch_to(index))?;
-            self.program.image = Some(next.clone());
-            log::note("changed the node's image");
-        }
-        Ok(())
+        let Some(current) = self.program.image.as_ref().filter(|current| current.root != next.root) else {
+            return Ok(false);
+        };
+        let volumes = [&current.volumes[..], &next.volumes].concat();
+        let has_changed_disk = self.expedited(SlowedSyncs::Finish, || image::switch_to(index, &volumes))?;
+        self.program.image = Some(next.clone());
+        log::note("changed the node's image");
+        Ok(has_changed_disk)
     }
 
     pub fn begin_side_command(&mut self, command: Vec<String>) -> Result<Evidence> {
@@ -235,7 +238,6 @@ impl Store {
         if self.main_process().is_some() {
             return self.probe_running();
         }
-        self.switch_image()?;
         self.take_io_error()?;
         let (mut complaints, mut complain) = io::pipe()?;
         let error_pipe = complain.as_raw_fd();

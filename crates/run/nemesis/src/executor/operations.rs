@@ -149,8 +149,12 @@ impl Executor {
     /// Stops `node` with SIGTERM, and prepares its next start to run the build of this index. The caller holds it down.
     pub(crate) async fn stop_for_build(&self, node: NodeId, build: usize) -> Result<String> {
         let mut topology = self.desired.topology();
+        let old_files = agent::configuration(&self.plan, node, &topology)?.rendered;
         topology.builds.insert(node, build);
-        self.configure(node, &topology).await?;
+        let mut next = agent::configuration(&self.plan, node, &topology)?;
+        let changed = next.rendered.iter().filter(|(name, text)| old_files.get(*name) != Some(text));
+        next.outdated = changed.map(|(name, _)| name.clone()).collect();
+        self.act_on(node, Action::Configure(next)).await?;
         self.desire(topology, self.desired.change()).await?;
         self.act_on(node, Action::Terminate).await?;
         let (nodes, began) = (Nodes::from([node]), Instant::now());
