@@ -17,6 +17,7 @@ pub struct Started {
     cpu: CpuSample,
     /// The kinds of anomaly that the run's plan lists as known.
     known: Vec<String>,
+    has_scripts: bool,
 }
 
 impl Started {
@@ -28,6 +29,7 @@ impl Started {
             Started {
                 number: order.number,
                 cpu: CpuSample::now(),
+                has_scripts: !order.plan.faults.scripts.is_empty(),
                 known: known.map(str::to_owned).collect(),
             },
             on_failure,
@@ -89,9 +91,11 @@ impl Finished<Started> {
         let finished = |result: &RunResult| {
             let (seen, is_saturated) =
                 (clock.age + (self.seen_at - clock.at), self.tag.cpu.busy_since() > SATURATED);
-            let facts = result.leads.first().and_then(|_| RunDir::at(&self.folder).facts().ok());
+            let needs_facts = self.tag.has_scripts || !result.leads.is_empty();
+            let facts = needs_facts.then(|| RunDir::at(&self.folder).facts().ok()).flatten();
             let leads = Lead::all_of(result, facts.as_ref());
-            let summary = Box::new(Summary::of(result, leads, seen, is_saturated));
+            let mut summary = Box::new(Summary::of(result, leads, seen, is_saturated));
+            facts.iter().for_each(|facts| summary.note_missed_step(facts));
             let has_found_nothing =
                 summary.failures.is_empty() && summary.leads.is_empty() && summary.suspicion.is_none();
             if self.was_cancelled && has_found_nothing {

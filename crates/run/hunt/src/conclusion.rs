@@ -85,6 +85,15 @@ impl Tally {
         let unsaved = self.unsaved_failure.map(|seed| {
             format!("a run of seed {seed} had failed or seen something suspicious, and was lost before its evidence was saved; hunt again")
         });
+        let (needed, (missed, step)) = (settings.fix.as_ref().map_or(0, |fix| fix.runs), &self.missed_steps);
+        if runs < needed && *missed > 0 {
+            let missed = count(*missed, "run");
+            let why = format!(
+                "{runs} of the {needed} runs that confirm the fix were made, since {step} never took effect in {missed}; \
+                 see that this build still has the events that the plan waits for"
+            );
+            return unsaved.into_iter().chain([why]).collect();
+        }
         if runs == 0 {
             let none = match setbacks + self.preempted {
                 0 => "no machine was free for any run; give the hunt more time".to_owned(),
@@ -92,7 +101,6 @@ impl Tally {
             };
             return unsaved.into_iter().chain([none]).collect();
         }
-        let needed = settings.fix.as_ref().map_or(0, |fix| fix.runs);
         let rules = [
             unsaved,
             (!self.has_first_run && settings.fix.is_none())

@@ -12,7 +12,7 @@ use verdict::Verdict;
 use crate::ledger::{Attempt, RUNS_KEPT_IN_FULL, UnderWay};
 use crate::shrinking::Shrinkings;
 use crate::summary::clip;
-use crate::{KeptRun, Ledger, RunName, Settings, Summary};
+use crate::{Fix, KeptRun, Ledger, RunName, Settings, Summary};
 
 /// After this many runs in a row that never began their load, the next would not either.
 const MAX_FALSE_STARTS: u32 = 3;
@@ -236,7 +236,9 @@ impl Hunt {
         // A starved run, a run at speed and a replay can't help the hunt to pass. What they found still stands.
         let can_help =
             !summary.is_starved && !summary.is_at_speed && attempt.is_some_and(|it| it.replay.is_none());
-        let counts = can_help || summary.rules_out_a_pass();
+        let confirms_fix = self.settings.fix.is_some() && summary.verdict_of_new_failures == Verdict::Pass;
+        let missed_step = summary.missed_step.take().filter(|_| can_help && confirms_fix);
+        let counts = can_help && missed_step.is_none() || summary.rules_out_a_pass();
         let (outcomes, Ledger { tally, under_way, .. }) = (summary.outcomes(counts), &mut self.ledger);
         let being_saved = |outcome: &String| {
             under_way.iter().filter(|(other, run)| **other != number && run.saving.contains(outcome)).count()
@@ -274,6 +276,9 @@ impl Hunt {
             Some(attempt) => {
                 self.follow_leads(name, attempt.replay, &mut summary);
                 self.note_start(summary.has_begun_load);
+                if let Some(step) = missed_step {
+                    self.note_missed_step(step);
+                }
                 if counts {
                     self.count(name, summary);
                 }
@@ -293,6 +298,15 @@ impl Hunt {
         let is_repeat = summary.failures.iter().all(|failure| tally.runs_with(&failure.signature) > 1);
         tally.repeated_failures += u64::from(is_repeat && !summary.failures.is_empty());
         tally.add_figures(summary);
+    }
+
+    /// Another seed takes the run's place. Each run that failed before the fix had the step, so if it is missed as often in a
+    /// row as the fix must pass, this build no longer reaches it.
+    fn note_missed_step(&mut self, step: String) {
+        let tally = &mut self.ledger.tally;
+        tally.missed_steps = (tally.missed_steps.0 + 1, step);
+        let is_hopeless = |fix: &Fix| tally.runs() == 0 && tally.missed_steps.0 >= fix.runs;
+        self.ledger.is_closed |= self.settings.fix.as_ref().is_some_and(is_hopeless);
     }
 
     fn repeat_starved(&mut self, attempt: Attempt, summary: &Summary) {

@@ -123,6 +123,9 @@ pub struct Tally {
     pub(crate) last_setback: Option<String>,
     /// The seed of the first run that was given up after it had failed.
     pub(crate) unsaved_failure: Option<u64>,
+    /// How many runs passed and confirmed no fix, and the step that the last of them lacked.
+    #[serde(default)]
+    pub(crate) missed_steps: (u64, String),
     /// Whether a run of the first seed has a verdict. Only that one must inject every kind of fault.
     pub(crate) has_first_run: bool,
     /// How many runs failed, and showed nothing that an earlier one had not.

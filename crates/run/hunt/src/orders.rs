@@ -105,7 +105,8 @@ impl Hunt {
         plans: &impl Plans,
     ) -> Option<(Order, Attempt)> {
         let (settings, ledger) = (&self.settings, &self.ledger);
-        let wants_seeds = settings.fix.as_ref().is_none_or(|fix| ledger.seeds < fix.runs);
+        let wants_seeds =
+            settings.fix.as_ref().is_none_or(|fix| ledger.seeds < fix.runs + ledger.tally.missed_steps.0);
         let fresh =
             Attempt { seed: settings.first_seed.wrapping_add(ledger.seeds), setbacks: 0, replay: None };
         let owed = self.owed_replays(now).next();

@@ -42,6 +42,8 @@ enum Fate {
     /// The run is invalid for a suspicion, from 3 s before its end.
     Garbles,
     Crashes,
+    /// The run passes, and one of its steps never takes effect.
+    MissesAStep,
     /// The run starves, and also has a failure that may be known.
     StarvesAndFails,
 }
@@ -137,7 +139,7 @@ impl World {
         let tally = self.hunt.ledger().tally.clone();
         let left_out = self.counted.iter().filter(|(run, fate)| {
             self.replays.contains(run) && !fate.rules_out_a_pass() && **fate != Fate::Crashes
-                || **fate == Fate::StarvesAndFails
+                || matches!(fate, Fate::StarvesAndFails | Fate::MissesAStep)
         });
         let of_search = (self.counted.len() - left_out.count()) as u64 - tally.runs_at_speed;
         assert_eq!((tally.runs(), tally.coverage.episodes), (of_search, of_search * EPISODES_A_RUN));
@@ -295,7 +297,7 @@ impl Run {
 
     fn summary(&self, fate: Fate) -> Summary {
         let verdict = match fate {
-            Fate::Passes => Verdict::Pass,
+            Fate::Passes | Fate::MissesAStep => Verdict::Pass,
             Fate::Fails | Fate::StarvesAndFails => Verdict::Violation,
             Fate::Crashes => Verdict::StoreFailure,
             Fate::IsInvalid | Fate::Starves | Fate::Garbles => Verdict::Invalid,
@@ -320,6 +322,7 @@ impl Run {
             has_begun_load: true,
             load: self.order.plan.workload.duration / 2,
             is_starved: matches!(fate, Fate::Starves | Fate::StarvesAndFails),
+            missed_step: (fate == Fate::MissesAStep).then(|| "the second kill".into()),
             kinds_left_out: Default::default(),
             operations: Default::default(),
             coverage: Coverage { episodes: EPISODES_A_RUN, ..Coverage::default() },
@@ -589,4 +592,16 @@ fn a_starved_run_is_made_again_although_it_had_a_known_failure_and_that_failure_
     let (_, tally, conclusion) = world.run(|_, rng| sometimes(0.1, Fate::StarvesAndFails, rng));
     assert_eq!((conclusion.verdict, conclusion.verdict_of_new_failures), (Verdict::Violation, Verdict::Pass));
     assert_eq!(tally.starved, tally.findings[0].runs);
+}
+
+#[test]
+fn a_run_that_missed_a_step_of_the_shrunk_plan_confirms_no_fix() {
+    let fix = Fix { signatures: vec![STALE.into()], before: FailureRate { failed: 10, tries: 20 }, runs: 16 };
+    let confirm =
+        |fate| World::new(0, Settings { fix: Some(fix.clone()), ..settings(1000) }, 2, 0.0).run(fate);
+    let (world, _, never) = confirm(|_, _| Fate::MissesAStep);
+    assert_eq!((never.verdict, never.confirmation.unwrap().passed), (Verdict::Invalid, 0));
+    assert!(never.problems[0].contains("the second kill") && world.now_s < 200, "{:?}", never.problems);
+    let often = confirm(|_, rng| sometimes(0.5, Fate::MissesAStep, rng)).2.confirmation.unwrap();
+    assert!(often.confirmed && often.passed == 16, "{often:?}");
 }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::{FaultKind, Vars};
+use plan::{FaultKind, Script, Vars};
 use results::Counts;
+use results::journal::Injection;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use verdict::{Failure, Reason, RunResult, Verdict};
+use verdict::{Facts, Failure, Reason, RunResult, Verdict};
 
 use crate::Lead;
 
@@ -33,6 +34,8 @@ pub struct Summary {
     pub load: Duration,
     /// Whether the run fell short of its load or its faults on a saturated machine, and showed nothing but known failures.
     pub is_starved: bool,
+    /// A step of the plan's scripts that took effect in no episode. Such a run confirms no fix.
+    pub missed_step: Option<String>,
     pub kinds_left_out: BTreeMap<FaultKind, String>,
     pub operations: Counts,
     pub coverage: Coverage,
@@ -91,6 +94,7 @@ impl Summary {
             has_begun_load: load.start.is_some(),
             load: Duration::try_from_secs_f64(load.seconds).unwrap_or_default(),
             is_starved: was_saturated && only_fell_short,
+            missed_step: None,
             kinds_left_out: result.kinds_left_out.clone(),
             operations: Counts { issued, ok, failed, unknown, ..Counts::default() },
             coverage: Coverage {
@@ -102,6 +106,19 @@ impl Summary {
                 combinations: coverage.combinations.clone(),
             },
         }
+    }
+
+    /// Sets [`missed_step`](Self::missed_step). A shrunk plan's scripts are optional, so its run passes without them.
+    pub fn note_missed_step(&mut self, Facts { plan, journal, .. }: &Facts) {
+        let missed_in = |script: &Script| {
+            let episodes = journal.episodes.iter().filter(|episode| episode.script == *script);
+            let took_effect =
+                |step| episodes.clone().any(|it| it.faults.get(step).is_some_and(Injection::is_confirmed));
+            let step = (0..script.steps.len()).find(|step| !took_effect(*step))?;
+            let kind = script.steps[step].fault.kind();
+            Some(clip(&format!("the {kind} in step {} of the script \"{}\"", step + 1, script.name)))
+        };
+        self.missed_step = plan.faults.scripts.iter().find_map(missed_in);
     }
 
     /// Whether the run rules out the hunt's pass by itself, even with `--allow-known`.
