@@ -163,7 +163,8 @@ impl Archive {
         let (mut entry, mut tries) = (self.entry().await?, 1);
         loop {
             ensure!(
-                entry.as_ref().map(|now| &now.value.attempt) == named_attempt.as_ref(),
+                entry.as_ref().map(|now| &now.value.attempt) == named_attempt.as_ref()
+                    || named_attempt.is_none() && entry.as_ref().is_some_and(|now| now.value.is_adopted()),
                 "run {} was archived by another command meanwhile; try again",
                 self.run
             );

@@ -222,6 +222,11 @@ impl Keeper<'_> {
         blocking(move || Ok(probe.close().is_ok() && is_unseen)).await
     }
 
+    /// The condition of this machine's copy, with no repair.
+    pub(super) async fn condition(&self, archived: &Archived, depth: Depth) -> Result<Condition> {
+        Ok(self.audit(archived, depth).await?.condition())
+    }
+
     async fn audit(&self, archived: &Archived, depth: Depth) -> Result<Audit> {
         let (copy, archived) = (archived.attempt.under(&self.folder), archived.clone());
         let max_bytes = self.max_manifest_bytes;

@@ -13,6 +13,7 @@
 //! Agents do the storing, so that no team holds a key to the bucket that has every team's runs. The protocol reaches
 //! them through the `Fleet` trait, and `simulation` tests it from a seed.
 
+mod adoption;
 mod deletion;
 mod entry;
 mod fetch;

@@ -58,6 +58,9 @@ async fn tend(host: &Host, team: &Team, run: &RunId, is_lost: IsLost<'_>) -> Res
     let Some(entry) = archive.entry().await? else {
         if archive.is_deleted().await? {
             delete(config, team, run).await?;
+        } else if config.access.store.get(&Claim::key(run)).await?.is_none() {
+            let memory = host.memory.admit_restore(team, MAX_MANIFEST_BYTES);
+            keeper(config, &archive, team, run)?.adopt(config.keep, memory).await?;
         }
         return Ok(());
     };

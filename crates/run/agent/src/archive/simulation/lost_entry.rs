@@ -166,3 +166,20 @@ async fn a_result_is_final_although_the_fetch_leaves_its_evidence_out() {
     simulation.world.archive().retrieve(None, folder.path(), &["evidence"]).await.unwrap();
     assert_eq!(read(&folder, "result.json"), "m4");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_run_whose_entry_is_lost_is_repaired_again_and_no_machine_prunes_it() {
+    let (simulation, archived) = Simulation::archived_by_m3(false).await;
+    let (world, archive) = (&simulation.world, simulation.world.archive());
+    simulation.lose_etcd().await;
+    for keeper in &archived.keepers {
+        fs::remove_dir_all(world.archive_folder(keeper)).unwrap();
+        for machine in &world.machines {
+            world.keeper(&archive, machine).adopt(std::time::Duration::ZERO, async { Ok(()) }).await.unwrap();
+        }
+        simulation.tend_all().await;
+    }
+    world.machines.iter().for_each(|machine| fs::remove_dir_all(world.run_folder(machine)).unwrap());
+    let (missing, folder) = simulation.fetch_whole().await;
+    assert_eq!((missing, read(&folder, "result.json")), (vec![], "m3".into()));
+}

@@ -1,0 +1,94 @@
+//! Gives an archived run its entry back, after etcd has lost that. No keeper repairs a run that has none.
+//!
+//! The new entry covers no machine, so nothing is pruned on its word, and a fetch still gathers what the run's machines have.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Result;
+use coordination::{MachineName, Revision};
+use tracing::info;
+
+use super::entry::{ARCHIVING, DELETED};
+use super::{
+    Archive, Archived, COPIES, Coverage, Depth, KEEPERS_TRIED, Keeper, MANIFEST, RESULT_MACHINE, ask_all,
+    file_of, hash_of, is_older,
+};
+use crate::RelativePath;
+use crate::server::{blocking, folder};
+
+impl Archived {
+    pub(super) fn is_adopted(&self) -> bool {
+        self.coverage == Coverage::Only(Vec::new())
+    }
+}
+
+impl Keeper<'_> {
+    /// Commits the attempt that a fetch would take, if this machine has a good copy of it that was finished `min_age` ago.
+    /// Call it only for a run that has ended. `memory` reserves what reading a manifest takes.
+    pub async fn adopt<T>(&self, min_age: Duration, memory: impl Future<Output = Result<T>>) -> Result<()> {
+        let finished_at = |attempt: &RelativePath| {
+            let at = fs::metadata(attempt.under(&self.folder).join(MANIFEST)).ok()?.modified().ok()?;
+            is_older(at, min_age).then_some(at)
+        };
+        let Archive { fleet, store, run_store, run } = self.archive;
+        if fleet.attempts(self.name).await?.iter().find_map(finished_at).is_none() {
+            return Ok(());
+        }
+        let machines = fleet.machines().await?;
+        let Some((attempt, mut keepers)) = self.archive.best_attempt(&machines).await else { return Ok(()) };
+        let Some(at) = finished_at(&attempt) else { return Ok(()) };
+        // An entry with one keeper means a bucket. The other makes its copy at its first repair.
+        let others = Vec::from_iter(machines.into_iter().filter(|machine| !keepers.contains(machine)));
+        keepers.extend(others.into_iter().take(COPIES.saturating_sub(keepers.len())));
+        keepers.truncate(KEEPERS_TRIED);
+        let copy = attempt.under(&self.folder);
+        let (hash, bytes) =
+            blocking(move || Ok((hash_of(&copy.join(MANIFEST), u64::MAX)?, folder::size_of(&copy)))).await?;
+        let archived = Archived {
+            keepers,
+            bytes,
+            at,
+            attempt,
+            manifest: Some(hash.to_string()),
+            coverage: Coverage::Only(Vec::new()),
+            // The attempt may be a replaced controller's.
+            result_machine: run_store.value(&RESULT_MACHINE).await?.flatten(),
+            superseded: Vec::new(),
+        };
+        let _room = memory.await?;
+        // Only its files can show that the manifest is undamaged.
+        if archived.keepers.len() < COPIES || !self.condition(&archived, Depth::Contents).await?.is_good() {
+            return Ok(());
+        }
+        let key = Archived::ALL.key(run);
+        let commit = (store.transaction().require(&key, Revision::ABSENT))
+            .require(&DELETED.key(run), Revision::ABSENT)
+            .require(&ARCHIVING.key(run), Revision::ABSENT);
+        if commit.put(&key, &archived).commit().await?.is_some() {
+            info!("run {run} had a finished copy and no entry, and is recorded as archived again");
+        }
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// The attempt with the most finished copies, and of those the latest, with the machines that have one.
+    async fn best_attempt(&self, machines: &[MachineName]) -> Option<(RelativePath, Vec<MachineName>)> {
+        let finished_on = |machine| async move {
+            let mut finished = Vec::new();
+            for attempt in self.fleet.attempts(machine).await?.into_iter().take(KEEPERS_TRIED) {
+                finished
+                    .extend(self.has_file(machine, &file_of(&attempt, MANIFEST)).await?.then_some(attempt));
+            }
+            Ok(finished)
+        };
+        let answers = ask_all(machines, finished_on).await;
+        let with_holders = |attempt: &RelativePath| {
+            let holders = answers.iter().filter(|(_, finished)| finished.contains(attempt));
+            (attempt.clone(), Vec::from_iter(holders.map(|(machine, _)| (*machine).clone())))
+        };
+        let attempts = answers.iter().flat_map(|(_, finished)| finished).map(with_holders);
+        attempts.max_by_key(|(attempt, holders)| (holders.len(), attempt.clone()))
+    }
+}
