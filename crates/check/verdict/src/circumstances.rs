@@ -16,6 +16,8 @@ pub struct Circumstances {
     pub healed: Option<Time>,
     pub drained_without: Vec<NodeId>,
     pub hosts: Hosts,
+    #[serde(default)]
+    pub missed: Vec<results::StoreFailure>,
     /// Events, which the record has too unless it is lost.
     pub log: Vec<LoggedEvent>,
 }
@@ -23,11 +25,12 @@ pub struct Circumstances {
 impl Circumstances {
     /// Takes what `other` has beyond these. All of them only grow during a run, so either may be the earlier.
     pub fn add(&mut self, other: Circumstances) {
-        let Circumstances { load, journal, healed, drained_without, hosts, log } = other;
+        let Circumstances { load, journal, healed, drained_without, hosts, missed, log } = other;
         let Journal { episodes, incidents, given_up, restores } = journal;
         self.load = self.load.filter(|own| own.end.is_some()).or(load).or(self.load);
         self.healed = self.healed.or(healed);
         self.hosts.add(hosts);
+        keep_longer(&mut self.missed, missed);
         keep_longer(&mut self.drained_without, drained_without);
         self.log.extend(missing_from(&self.log, log));
         let own = &mut self.journal;
@@ -40,16 +43,16 @@ impl Circumstances {
     pub(crate) fn add_to(self, facts: &mut Facts) {
         let mut all = Circumstances::of(facts);
         all.add(self);
-        let Circumstances { load, journal, healed, drained_without, hosts, log } = all;
+        let Circumstances { load, journal, healed, drained_without, hosts, missed, log } = all;
         facts.ended_before_load &= load.is_none();
         (facts.load, facts.journal, facts.healed) = (load, journal, healed);
-        (facts.drained_without, facts.hosts) = (drained_without, hosts);
+        (facts.drained_without, facts.hosts, facts.missed) = (drained_without, hosts, missed);
         facts.add_events(log);
     }
 
     pub fn of(facts: &Facts) -> Circumstances {
-        let Facts { load, journal, healed, drained_without, hosts, log, .. } = facts.clone();
-        Circumstances { load, journal, healed, drained_without, hosts, log }
+        let Facts { load, journal, healed, drained_without, hosts, missed, log, .. } = facts.clone();
+        Circumstances { load, journal, healed, drained_without, hosts, missed, log }
     }
 }
 

@@ -75,6 +75,9 @@ pub struct Facts {
     /// The violations that the verifier confirmed while the run went on, up to a limit.
     #[serde(default)]
     pub confirmed: Vec<Violation>,
+    /// The recovery limits that the store was seen to miss while the run went on, up to a limit.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missed: Vec<results::StoreFailure>,
     /// Whether a checker saw a clock break the drift limit while the run went on.
     #[serde(default)]
     pub clocks_are_suspect: bool,
@@ -226,6 +229,7 @@ impl Facts {
             events: Vec::new(),
             drivers: Vec::new(),
             confirmed: Vec::new(),
+            missed: Vec::new(),
             clocks_are_suspect: false,
             first_violation: None,
             checked: None,

@@ -24,6 +24,8 @@ const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure is dated late by up to twice its clock's skew bound, and a check of health early by as much.
 const SKEW_BOUNDS_BEFORE_CHECK: u32 = 4;
 const MAX_WAIT_BEFORE_CHECK: Duration = Duration::from_secs(1);
+/// The run's state must fit in one value of the coordination store.
+const MISSES_KEPT: usize = 8;
 
 /// The failures of one segment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -115,6 +117,10 @@ impl Run {
             let flush = self.roles.poll(RoleKind::Nemesis, &nemesis::FlushEvents, SAVE_TIMEOUT);
             _ = tokio::join!(flush, sleep(skew.min(MAX_WAIT_BEFORE_CHECK)));
             self.commit_health_of_nodes().await?;
+            let missed = Vec::from_iter(self.reports().missed.iter().take(MISSES_KEPT).cloned());
+            if missed.len() > self.state().missed.len() {
+                self.update_state(|state| state.missed = missed).await?;
+            }
         }
         fallback::request_copies(&self.store).await
     }

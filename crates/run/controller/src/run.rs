@@ -35,8 +35,9 @@ const PROBLEMS_BYTES: usize = 64 << 10;
 const MAX_TEXT_BYTES: usize = 16 << 10;
 const RETRIES_AFTER_PAUSES: usize = 5;
 
-/// All that a successor must know, apart from the placement and the layout.
+/// All that a successor must know, apart from the placement and the layout. A later build reads it if the run has died.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct State {
     pub phase: Phase,
     /// How often this segment's cluster has been given up before its load.
@@ -57,6 +58,8 @@ pub(crate) struct State {
     /// Why the run is invalid. The first problem ends the load.
     pub problems: Vec<String>,
     pub hosts: Hosts,
+    /// As [`Facts::missed`].
+    pub missed: Vec<results::StoreFailure>,
     pub events: Vec<Event>,
     pub first_violation: Option<Time>,
     /// Whether a violation is of a kind that the plan does not list as known. It is kept only under `--fail-fast`.
@@ -85,6 +88,7 @@ impl State {
             drained_at: self.drained_at,
             problems: [self.problems, driver_crashes(store).await?].concat(),
             hosts: self.hosts,
+            missed: self.missed,
             events: set_ups.chain(self.events).collect(),
             drivers: committed_progress(store).await?.into_iter().collect(),
             confirmed: Confirmed::merge(store.list(&Confirmed::ALL).await?),
@@ -145,9 +149,10 @@ pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) ->
 
 /// Leaves out the events, which are not in the coordination store.
 pub(crate) async fn read_circumstances(store: &Coordinator) -> Result<Circumstances> {
-    let State { load, healed, drained_without, hosts, .. } = store.value(&STATE).await?.unwrap_or_default();
+    let State { load, healed, drained_without, hosts, missed, .. } =
+        store.value(&STATE).await?.unwrap_or_default();
     let journal = nemesis::read_journal(store).await?;
-    Ok(Circumstances { load, journal, healed, drained_without, hosts, log: Vec::new() })
+    Ok(Circumstances { load, journal, healed, drained_without, hosts, missed, log: Vec::new() })
 }
 
 /// The run, as its leader sees it.
@@ -376,6 +381,12 @@ impl Reports {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_state_of_an_earlier_build_is_read_without_the_fields_that_it_lacks() {
+        let state: State = serde_json::from_str(r#"{"problems": ["it died"]}"#).unwrap();
+        assert_eq!((state.problems.len(), state.exits_collected), (1, false));
+    }
 
     #[test]
     fn a_long_text_keeps_its_beginning_and_its_end() {

@@ -101,3 +101,27 @@ fn as_root_a_crash_is_the_stores_failure_although_the_run_dies_as_soon_as_it_has
         checked.reasons()
     );
 }
+
+#[test]
+fn a_missed_recovery_is_the_stores_failure_although_the_run_dies_before_its_record_is_sealed() {
+    let store = "mkdir /data/started || exec sleep 600; exec faultline-refstore --node={{ node.number }} \
+                 --peers={{ nodes | each('{address}') | join(',') }} --data=/data";
+    let script = "{ name = 's', start = '2s', steps = [{ at = '0s', until = '200ms', fault.kill = 'all' }] }";
+    let mut run = Setup::new(&format!(
+        "store.command = ['sh', '-c', \"{store}\"]\nstore.ready.heal = '4s'\nworkload.duration = '10m'\n\
+         faults = {{ kinds = [], scripts = [{script}] }}"
+    ))
+    .under_load();
+    let agent = run.agent();
+    let has_a_miss = || !RunDir::at(run.folder()).confirmed().circumstances.missed.is_empty();
+    run.wait_for("a miss is saved", || has_a_miss().then_some(()));
+    run.command.kill();
+    run.end();
+    agent.await_end();
+    let checked = check(&run.folder());
+    assert!(
+        checked.reasons().iter().any(|it| it.verdict == Verdict::StoreFailure),
+        "{:#?}",
+        checked.reasons()
+    );
+}

@@ -241,3 +241,18 @@ fn a_hunt_at_speed_reproduces_a_lead_at_true_speed_and_never_passes() {
     let hunt = user_dir.json(&format!("{command} --for 1s --out correct"), 5);
     assert_eq!((&hunt["runs"], &hunt["runs_at_speed"], &hunt["leads"]), (&json!(0), &json!(1), &json!([])));
 }
+
+#[test]
+fn a_shrunk_failure_enters_the_corpus_under_the_limits_of_its_own_draw() {
+    let user_dir = user_dir();
+    // Seed 1 draws the first choice. Only a cluster of one node has the bug.
+    user_dir.edit("p.toml", "[vars]", "[vars]\nmode = { choices = [3, 1] }");
+    user_dir.edit("p.toml", "nodes = 3", "nodes = '{{ mode }}'");
+    user_dir.edit("p.toml", "{{ bug }}", "{{ 'wrong-key:1/20' if mode == 1 else bug }}");
+    user_dir.edit("p.toml", "damaged_disks = 1, repairs = true", "damaged_disks = 0");
+    let command = "faultline hunt p.toml --for 24h --jobs 1 --fail-fast --shrink 15s --corpus corpus --out h";
+    let hunt = user_dir.json(command, 1);
+    assert_ne!(hunt["findings"][0]["seed"], 1, "{hunt:#}");
+    let corpus: Value = serde_json::from_str(&user_dir.text("corpus/corpus.json")).unwrap();
+    assert_eq!(corpus["failures"][0]["limits"][0][0], 1, "{hunt:#}");
+}

@@ -62,7 +62,11 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
     let Restored { doubts, note: of_restored } = Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
-    let Availability { missed, inconclusive } = availability(facts, &analysis.service);
+    let Availability { mut missed, inconclusive } = availability(facts, &analysis.service);
+    if !gaps.is_empty() {
+        // Only the operations show a miss, and those were still whole when the run judged them.
+        crate::circumstances::keep_longer(&mut missed, facts.missed.clone());
+    }
     let timeline = facts.timeline();
     let Attribution { tally, mut failures, withdrawn, note } =
         Attribution::of(facts, &timeline, &clock, tally, missed);
