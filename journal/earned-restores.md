@@ -10,7 +10,7 @@ The audit's `restore-partial` dropped three keys from a backup, and the load ove
 | Write each key once | A backup with an old version of a key would go untested |
 | Announce the restore, and move to new keys (chosen, and the only one built) | It adds 500 ms to the time that each restore excuses |
 
-A driver may hear too late, so the verdict and the verifier each need one restore whose keys the record shows to be all read. A flaw in only an unchecked restore can still go unseen, and a note counts the checked ones.
+A driver could hear too late, and a pass needed only one restore whose keys were all read. [That let a flaw pass](bugs/J-2-unchecked-restore-passes.md), so acknowledgements have replaced the 500 ms, and every restore must be read.
 A write with no answer that was sent before the announcement is taken not to reach the restored store.
 `restore-partial` then got a violation, and four other scenarios of restores their right verdicts, once each.
 

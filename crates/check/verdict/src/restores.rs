@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Counts, Restore, Restores, Time, count, eventual};
-use plan::FaultKind;
+use history::{Counts, Interval, Restore, Restores, count, eventual};
+use plan::{BACKUP, Fault, FaultKind, Plan, RESTORE, Step};
 
 use crate::{Facts, Reason};
 
@@ -26,36 +26,60 @@ pub(crate) fn with_times(settings: eventual::Settings, facts: &Facts) -> eventua
 /// enough of the load, must lie outside those intervals.
 pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<Reason> {
     let restores = &facts.journal.restores.finished;
-    let is_excused = |at: Time| restores.iter().any(|it| (it.backup.0..=it.until.0).contains(&at.0));
+    let lag = facts.plan.backup_lag();
     let mut is_hidden = BTreeMap::new();
     for fault in facts.journal.injections().filter(|fault| fault.is_confirmed()) {
-        *is_hidden.entry(fault.fault.kind()).or_insert(true) &=
-            fault.window.is_some_and(|it| is_excused(it.from));
+        let kind = fault.fault.kind();
+        let hides = |restore: &Restore, window: Interval| {
+            restore.hides(window, lag)
+                && !(window.from.0 < restore.backup.0 && only_disturbs_backups(&facts.plan, kind))
+        };
+        *is_hidden.entry(kind).or_insert(true) &=
+            fault.window.is_some_and(|window| restores.iter().any(|restore| hides(restore, window)));
     }
     is_hidden.retain(|kind, is_hidden| *is_hidden && *kind != FaultKind::Action);
     let of_kinds = is_hidden.keys().map(|kind| {
         format!("every {kind} came between a backup and its restore, which hides any loss; lengthen the load")
     });
     let load = facts.load.and_then(|load| Some(load.end?.since(load.start)));
-    let of_load = load.filter(|load| excused(restores) > load.mul_f64(MAX_EXCUSED_SHARE)).map(|load| {
-        let excused = excused(restores);
-        format!("restores excuse the loss of {excused:.1?} of the {load:.1?} of writes; restore sooner after a backup")
+    let of_load = load.filter(|load| excused(facts) > load.mul_f64(MAX_EXCUSED_SHARE)).map(|load| {
+        let excused = excused(facts);
+        format!("restores excuse the loss of {excused:.1?} of the {load:.1?} of writes; restore less often, or sooner after a backup")
     });
-    of_kinds.chain(of_load).chain(none_checked(facts, counts)).map(Reason::shortfall).collect()
+    let shortfalls = of_kinds.chain(of_load).chain(none_checked(facts, counts)).map(Reason::shortfall);
+    shortfalls.chain(unread(restores, counts).map(|why| facts.lacks(why))).collect()
 }
 
-/// A segment that was ended early need not have a checked restore, since the last one owes every fault of the plan.
+/// Whether the plan has this `kind` only in scripts with a backup. Such a fault tests the backup, which the restore shows.
+fn only_disturbs_backups(plan: &Plan, kind: FaultKind) -> bool {
+    let is_backup =
+        |step: &Step| matches!(&step.fault, Fault::Action { name, .. } if name == BACKUP || name == RESTORE);
+    let mut scripts =
+        plan.faults.scripts.iter().filter(|script| script.steps.iter().any(|it| it.fault.kind() == kind));
+    !plan.faults.kinds.contains(&kind) && scripts.all(|script| script.steps.iter().any(is_backup))
+}
+
+/// A backup may lack just the keys that no read showed.
+fn unread(restores: &[Restore], counts: &Counts) -> Option<String> {
+    let keys = |index| counts.get(&Restore::counter(Restore::KEYS_OVERWRITTEN, index));
+    let first = (0..restores.len()).find(|&index| keys(index) > 0)?;
+    Some(format!(
+        "restore {} was not checked, since no read showed what it left in {}; see that the adapter sends no write again after its timeout",
+        first + 1,
+        count(keys(first), "key")
+    ))
+}
+
+/// A segment that was ended early need not have a restore with anything to keep, since the last one owes every fault of
+/// the plan.
 fn none_checked(facts: &Facts, counts: &Counts) -> Option<String> {
     let restores = Some(&facts.journal.restores).filter(|log| !log.is_empty() && facts.harm.is_none())?;
     if restores.unfinished.is_some() {
         return Some("a restore was left unfinished".into());
     }
-    (checked(&restores.finished, counts) == 0).then(|| match summed(counts).get(Restore::KEYS_OVERWRITTEN) {
-        0 => "no restore was checked, since no key of its backup was read afterwards; let the load run before the backup and after the restore".into(),
-        keys => format!(
-            "no restore was checked, since no read showed what was restored in {}; lengthen the load, or restore with no other fault in force",
-            count(keys, "key")
-        ),
+    let sums = summed(counts);
+    (sums.get(Restore::KEYS_READ) + sums.get(Restore::KEYS_OVERWRITTEN) == 0).then(|| {
+        "no restore was checked, since no value that its backup had to hold was read afterwards; let the load run for longer than max_staleness before the backup".into()
     })
 }
 
@@ -83,14 +107,15 @@ pub(crate) fn note(facts: &Facts, counts: &Counts) -> Option<String> {
     let restores = &facts.journal.restores.finished;
     (!restores.is_empty()).then(|| {
         format!(
-            "The run had {}, and after {} every key of the backup was read. The writes of the {:.1?} between backups and restores were allowed to be lost.",
+            "The run had {}, and after {} every key of the backup was read. The writes of {:.1?} were too recent for a backup, and were allowed to be lost.",
             count(restores.len() as u64, "restore"),
             checked(restores, counts),
-            excused(restores)
+            excused(facts)
         )
     })
 }
 
-fn excused(restores: &[Restore]) -> Duration {
-    restores.iter().map(|restore| restore.until.since(restore.backup)).sum()
+fn excused(facts: &Facts) -> Duration {
+    let (restores, lag) = (&facts.journal.restores.finished, facts.plan.backup_lag());
+    facts.load.map(|load| Restore::time_excused(restores, lag, load.start)).unwrap_or_default()
 }

@@ -74,6 +74,11 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// How stale a backup may be. A backup is a read of every key, and may be as stale as any other.
+    pub fn backup_lag(&self) -> Duration {
+        self.max_staleness.unwrap_or(self.converges_within)
+    }
+
     /// The settings that a violation must break. A pass must hold under `self`.
     pub fn for_witnesses(self) -> Settings {
         if self.restores_unknown {

@@ -1,12 +1,13 @@
 //! When the store was restored from a backup, as a setting of a model.
 
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::Time;
+use crate::{Interval, Time};
 
 /// A process that keeps being sent new lists refuses them once it holds this many restores, which take 24 MB.
 const MAX_INTERNED: usize = 1_000_000;
@@ -24,14 +25,35 @@ pub struct Restore {
 }
 
 impl Restore {
-    /// The counters of keys that a backup had to hold: those of which a read showed what the restore left, and those that
-    /// were written again before one did.
+    /// The counters of keys that a backup had to hold: those whose restored value was read back, and those of which no read
+    /// showed what the restore left.
     pub const KEYS_READ: &str = "restored_keys_read";
     pub const KEYS_OVERWRITTEN: &str = "restored_keys_overwritten";
 
     /// The name of such a `counter` for the restore with this `index`.
     pub fn counter(counter: &str, index: usize) -> String {
         format!("{counter}/{}", index + 1)
+    }
+
+    /// When the writes were made that this restore may lose, if its backup may be stale by `lag`.
+    pub fn excused(&self, lag: Duration) -> Interval {
+        let lag = i64::try_from(lag.as_nanos()).unwrap_or(i64::MAX);
+        Interval { from: Time(self.backup.0.saturating_sub(lag)), until: self.until }
+    }
+
+    /// Whether this restore excuses the loss of any write that was made during a `fault`.
+    pub fn hides(&self, fault: Interval, lag: Duration) -> bool {
+        self.excused(lag).from.0 <= fault.until.0 && fault.from.0 <= self.until.0
+    }
+
+    /// How much of the time `since` then is excused by any of the `restores`, which are in order.
+    pub fn time_excused(restores: &[Restore], lag: Duration, mut since: Time) -> Duration {
+        let mut total = Duration::ZERO;
+        for Interval { from, until } in restores.iter().map(|restore| restore.excused(lag)) {
+            total += until.since(Time(from.0.max(since.0)));
+            since = Time(since.0.max(until.0));
+        }
+        total
     }
 }
 

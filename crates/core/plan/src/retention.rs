@@ -13,6 +13,14 @@ const CLOCK_JUMP: Between = Between::millis(500, 300_000);
 const RETENTION_PER_JUMP: u32 = 4;
 
 impl Plan {
+    /// For how long before its beginning a backup may lack acknowledged writes.
+    pub fn backup_lag(&self) -> std::time::Duration {
+        match self.workload.model.group() {
+            Some(GroupModel::Eventual(settings)) => settings.backup_lag(),
+            _ => Default::default(),
+        }
+    }
+
     /// The model that the history is held to. A log's `retention` is shortened by what the clock faults can add to the age
     /// of a message. Jumps that span all of it would excuse every loss, so then a pass must hold without their help,
     /// until the run knows when they were. The same goes for restores.

@@ -14,8 +14,12 @@ pub const TOPOLOGY: Key<Topology> = Key::new("topology");
 
 /// The nodes that get no final reads, since they did not survive the incident that ended the segment.
 pub const LOST_NODES: Key<BTreeSet<NodeId>> = Key::new("lost-nodes");
-/// The nemesis writes each restore here before it touches a node, and the drivers then stop writing to the keys in use.
+/// The nemesis writes each restore here before it touches a node.
 pub const RESTORES: Key<results::journal::RestoreLog> = Key::new("faults/restores");
+/// A restore begins only once every live driver has acknowledged its notice.
+pub const RESTORE_NOTICE: Key<results::journal::RestoreNotice> = Key::new("faults/restore-notice");
+/// The number of the last notice that each driver has acknowledged, by role name.
+pub const RESTORE_ACKS: coordination::Dir<usize> = coordination::Dir::new("faults/restore-acks");
 /// The number of the run's segment, from its second on. Once this is written, an agent that is asked to admit the run gives
 /// it a new sandbox.
 pub const SEGMENT: Key<usize> = Key::new("segment");

@@ -2,49 +2,99 @@
 //!
 //! A blind write after a restore would hide that the backup lacked its key. A read before each write can't prevent that,
 //! since the restore may come between the two. So the nemesis announces each restore, and the load moves on to new keys.
-//! A driver that hears too late costs that restore its count, which the verdict takes from the record alone.
+//! The driver acknowledges the notice once its last call to an old key has ended, and the restore waits for that.
 
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coordination::Coordinator;
+use coordination::RoleContext;
 use parking_lot::Mutex;
 use plan::Plan;
+use results::journal::RestoreNotice;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+/// The driver's lease decides whether an outage of the coordination store ends it.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
 #[derive(Clone, Default)]
-pub struct Restores(Arc<Mutex<Heard>>);
+pub struct Restores(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    heard: Heard,
+    /// Has a receiver for each call that was begun since the last notice, and has not ended.
+    calls: watch::Sender<()>,
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct Heard {
     /// How many restores have been announced.
     pub announced: usize,
-    /// When the driver heard that the last of them had finished. `None` until then.
+    /// When the driver heard that the last of them was over. `None` until then.
     pub finished: Option<Instant>,
 }
 
 impl Restores {
     pub fn heard(&self) -> Heard {
-        *self.0.lock()
+        self.0.lock().heard
     }
 
-    pub async fn follow(&self, plan: &Plan, store: &Coordinator) -> ! {
+    /// No restore that has yet to be [heard](Self::heard) of begins until the result is dropped.
+    pub fn hold_back(&self) -> watch::Receiver<()> {
+        self.0.lock().calls.subscribe()
+    }
+
+    pub async fn follow(&self, plan: &Plan, context: &RoleContext) -> ! {
         if !plan.store.has_restore() {
             pending().await
         }
-        let mut changes = store.watch(&agent::RESTORES);
+        let (mut changes, ack) =
+            (context.store.watch(&agent::RESTORE_NOTICE), agent::RESTORE_ACKS.key(&context.name));
         loop {
             match changes.next().await.map(|entry| entry.map(|entry| entry.value)) {
-                Ok(Some(log)) => {
-                    let announced = log.finished.len() + log.unfinished.iter().len();
-                    *self.0.lock() =
-                        Heard { announced, finished: log.unfinished.is_none().then(Instant::now) };
+                Ok(Some(notice)) => {
+                    self.hear(notice).await;
+                    while !notice.is_over && context.store.put(&ack, &notice.number).await.is_err() {
+                        sleep(RETRY_PAUSE).await;
+                    }
                 }
                 Ok(None) => {}
-                // The driver's lease decides whether an outage of the coordination store ends it.
-                Err(_) => sleep(Duration::from_millis(100)).await,
+                Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
+    }
+
+    /// Returns once every call has ended that was begun in ignorance of this restore.
+    async fn hear(&self, RestoreNotice { number, is_over }: RestoreNotice) {
+        let earlier_calls = {
+            let mut state = self.0.lock();
+            let is_new = state.heard.announced != number;
+            state.heard = Heard { announced: number, finished: is_over.then(Instant::now) };
+            is_new.then(|| std::mem::take(&mut state.calls))
+        };
+        if let Some(calls) = earlier_calls {
+            calls.closed().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_notice_is_acknowledged_once_the_calls_before_it_have_ended() {
+        let (restores, long) = (Restores::default(), Duration::from_secs(3600));
+        let earlier = restores.hold_back();
+        let mut hearing = std::pin::pin!(restores.hear(RestoreNotice { number: 1, is_over: false }));
+        assert!(timeout(long, &mut hearing).await.is_err());
+        assert_eq!(restores.heard().announced, 1);
+        let _later = restores.hold_back();
+        drop(earlier);
+        assert!(timeout(long, hearing).await.is_ok());
     }
 }

@@ -130,7 +130,7 @@ async fn serve_as_given(
             never = driver.wait_log.run(&driver.worker_context) => never,
             never = driver.keep_renewing_clients() => never,
             never = check_readiness => never,
-            never = driver.restores.follow(&driver.settings.plan, &context.store) => never,
+            never = driver.restores.follow(&driver.settings.plan, &context) => never,
             Some(error) = errors.recv() => Err(error),
         };
         timeout(HEARTBEAT_TTL, replies.flush()).await.ok();

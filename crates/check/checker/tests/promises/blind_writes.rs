@@ -251,6 +251,20 @@ fn a_restored_key_counts_as_read_only_if_a_read_shows_what_the_restore_left() {
 }
 
 #[test]
+fn a_restore_counts_only_for_a_value_that_it_had_to_keep_and_that_was_read_back() {
+    let counted = |ops: &[Op]| {
+        let (model, mut counts) = (restored(&[[100, 200, 210], [500, 600, 610]]).into(), Counts::default());
+        checker::count(KeyHistory { model, drained: true, ops }, &mut counts);
+        Vec::from_iter(counts.iter().filter_map(|(name, _)| name.strip_prefix("restored_keys_"))).join(" ")
+    };
+    let absent = || op(700, Call::Read, 700, ok(701, Reply::Value(None)));
+    assert_eq!(counted(&[write(1, 150), absent()]), "");
+    assert_eq!(counted(&[write(1, 150), write(2, 650), read(2, 700)]), "");
+    assert_eq!(counted(&[write(1, 300), absent()]), "");
+    assert_eq!(counted(&[write(1, 150), write(2, 300), read(2, 700)]), "read/2");
+}
+
+#[test]
 fn expiry_agrees_with_brute_force() {
     for (faults_extend, min_ttl_percent, lateness) in [(false, 100, 0), (false, 50, 5), (true, 100, 0)] {
         let [ttl, max_lateness] = [20, lateness].map(Duration::from_nanos);

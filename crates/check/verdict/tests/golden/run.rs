@@ -42,7 +42,7 @@ impl Run {
         let (of_plan, lines): (Vec<_>, Vec<_>) = lines.partition(|line| line.starts_with("plan "));
         let mut plan: Json = toml::from_str(PLAN).unwrap();
         of_plan.iter().for_each(|line| overlay(&mut plan, toml::from_str(&line["plan ".len()..]).unwrap()));
-        if plan["workload"]["model"]["name"] == "transaction" {
+        if plan["workload"]["model"]["name"].is_string() {
             plan["workload"]
                 .as_object_mut()
                 .unwrap()

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch::Batch;
 pub use self::coverage::Coverage;
-pub use self::restores::RestoreLog;
+pub use self::restores::{RestoreLog, RestoreNotice};
 pub use self::summary::{Attempt, FaultReport, RecoveryWindow, last_quarter};
 use crate::Evidence;
 use crate::events::{Firing, Trace};

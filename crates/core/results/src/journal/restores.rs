@@ -12,6 +12,15 @@ pub struct RestoreLog {
     pub unfinished: Option<Restore>,
 }
 
+/// The nemesis's request that the drivers stop writing to the keys in use, since a restore is about to replace them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreNotice {
+    /// Counts the notices from 1.
+    pub number: usize,
+    /// Whether the restore has finished, or was called off.
+    pub is_over: bool,
+}
+
 impl RestoreLog {
     pub fn is_empty(&self) -> bool {
         *self == RestoreLog::default()

@@ -7,13 +7,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use agent::RESTORES;
+use agent::{RESTORE_ACKS, RESTORE_NOTICE, RESTORES};
 use anyhow::{Context, Result, bail, ensure};
-use coordination::Key;
+use coordination::timeouts::LOAD_SILENCE_TIMEOUT;
+use coordination::{Key, Role, RoleKind};
 use futures::future::try_join_all;
 use history::{NodeId, Restore, Time};
 use plan::{BACKUP, RESTORE, Renderer};
-use results::journal::Nodes;
+use results::journal::{Nodes, RestoreNotice};
 use sandbox::{Action, COMMAND_IS_RUNNING, NodeCommand};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -27,9 +28,6 @@ const TESTED_PROBES: Key<BTreeSet<String>> = Key::new("faults/tested-probes");
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// The time for the drivers to hear of a restore, and for their writes in flight to end. A write that reaches the restored
-/// store could hide a key that the backup lacks, and the verdict then does not count the restore.
-const RESTORE_NOTICE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Backup {
@@ -144,12 +142,44 @@ impl Executor {
 
     /// Kills and wipes every node, so that its next start restores the `backup`. The caller holds the nodes down.
     pub(crate) async fn restore(&self, backup: Backup) -> Result<()> {
+        self.announce_restore().await?;
+        self.outlast_skew().await;
         let (mut log, from) =
             (self.store.value(&RESTORES).await?.unwrap_or_default(), self.cluster.now().earliest);
         log.unfinished.get_or_insert(Restore { backup: backup.began, from, until: from });
         self.store.put(&RESTORES, &log).await?;
-        sleep(RESTORE_NOTICE).await;
         self.finish_restore().await
+    }
+
+    /// Returns once each driver has stopped writing to the keys in use, or has been evicted. A write that reached the
+    /// restored store could hide a key that the backup lacks.
+    async fn announce_restore(&self) -> Result<()> {
+        let number = self.store.value(&RESTORE_NOTICE).await?.unwrap_or_default().number + 1;
+        self.store.put(&RESTORE_NOTICE, &RestoreNotice { number, is_over: false }).await?;
+        let (began, limit) = (Instant::now(), LOAD_SILENCE_TIMEOUT + self.plan.workload.timeout);
+        loop {
+            let acks = self.store.list(&RESTORE_ACKS).await?;
+            let mut drivers = self.store.list(&Role::of_kind(RoleKind::Driver)).await?.into_keys();
+            let Some(late) = drivers.find(|name| acks.get(name).is_none_or(|ack| ack.value != number)) else {
+                return Ok(());
+            };
+            ensure!(began.elapsed() < limit, "{late} did not acknowledge the restore in {limit:?}");
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Lets the drivers use the old keys again, after a restore or in place of one.
+    pub(crate) async fn end_restore_notice(&self) -> Result<()> {
+        if let Some(notice) = self.store.value(&RESTORE_NOTICE).await?.filter(|notice| !notice.is_over) {
+            self.store.put(&RESTORE_NOTICE, &RestoreNotice { is_over: true, ..notice }).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps what has happened apart from what happens next, on the run's timeline too.
+    async fn outlast_skew(&self) {
+        let now = self.cluster.now();
+        sleep(now.latest.since(now.earliest)).await;
     }
 
     pub(crate) async fn has_unfinished_restore(&self) -> Result<bool> {
@@ -177,7 +207,8 @@ impl Executor {
         log.finished.push(Restore { until: self.cluster.now().latest, ..restore });
         // A second restore of one backup would excuse all that was written since the first.
         self.store.transaction().put(&RESTORES, &log).put(&LAST_BACKUP, &None).commit().await?;
-        Ok(())
+        self.outlast_skew().await;
+        self.end_restore_notice().await
     }
 
     fn renderer(&self, node: NodeId) -> Renderer<'_> {

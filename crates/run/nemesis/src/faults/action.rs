@@ -277,6 +277,9 @@ impl Mechanism for Action {
             executor.failures.note_stop(&self.nodes).await;
             return executor.finish_restore().await;
         }
+        if self.kind == ActionKind::Restore {
+            return executor.end_restore_notice().await;
+        }
         let mut nodes = self.nodes.clone();
         nodes.retain(|node| {
             self.kind == ActionKind::Command && executor.plan.store.runs_inside(&self.name, *node)

@@ -26,6 +26,7 @@ mod owed;
 mod preludes;
 mod rare_steps;
 mod rejoin;
+mod restores;
 mod rotation;
 mod rounds;
 mod search;

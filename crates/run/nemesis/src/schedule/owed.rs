@@ -1,13 +1,15 @@
 //! The faults that a run still needs when its scheduler has no more: a kind that has not reached
-//! every group, and a named target that too few of its nodes met.
+//! every group or that restores have hidden, a named target that too few of its nodes met, and a restore with values to keep.
 //!
-//! A run is invalid without those, and either may be missing by chance.
+//! A run is invalid without those, and each may be missing by chance.
 
 use std::collections::BTreeMap;
 
+use history::Interval;
 use plan::{FaultKind, NodeGroup, Plan, Script, Target};
 use results::journal::{Episode, Nodes, Origin};
 
+use super::restores::Restores;
 use super::{Schedule, Scheduler, Situation, Turn};
 
 /// After this many faults for one group or target, the run is left as it is.
@@ -18,6 +20,9 @@ pub(super) struct Owed<'a, S> {
     scheduler: S,
     /// The nodes that each confirmed kind has reached.
     reached: BTreeMap<FaultKind, Nodes>,
+    /// When each kind that the plan draws was in force, if the store has restores.
+    windows: BTreeMap<FaultKind, Vec<Interval>>,
+    restores: Restores<'a>,
     /// The named targets that enough nodes have met.
     covered: Vec<(FaultKind, Target)>,
     /// Those that too few have met at least once.
@@ -28,8 +33,8 @@ pub(super) struct Owed<'a, S> {
 
 impl<'a, S> Owed<'a, S> {
     pub fn after(scheduler: S, plan: &'a Plan) -> Self {
-        let (reached, covered, fell_short, tries) = Default::default();
-        Owed { plan, scheduler, reached, covered, fell_short, tries }
+        let (reached, windows, covered, fell_short, tries) = Default::default();
+        Owed { plan, scheduler, reached, windows, restores: Restores::new(plan), covered, fell_short, tries }
     }
 
     /// A fault that is drawn afresh for each try.
@@ -61,6 +66,12 @@ impl<'a, S> Owed<'a, S> {
         Some(turn)
     }
 
+    fn for_a_hidden_kind(&self) -> Option<Turn> {
+        let mut hidden = self.windows.iter().filter(|(_, all)| all.iter().all(|it| self.restores.hide(*it)));
+        hidden
+            .find_map(|(&kind, _)| self.draw(kind, None, format!("{kind} after the last restore"), |_| true))
+    }
+
     fn for_target(&self, kind: FaultKind, target: Target) -> Option<Turn> {
         let is_aimed = |turn: &Turn| turn.covers.iter().any(|covers| covers.target == Some(target));
         self.draw(kind, None, format!("{kind} with the target {target}"), is_aimed)
@@ -75,16 +86,28 @@ impl<S: Scheduler> Scheduler for Owed<'_, S> {
         (self.scheduler.propose(situation))
             .or_else(|| targets.find_map(|&(kind, target)| self.for_target(kind, target)))
             .or_else(|| self.reached.keys().find_map(groups))
+            .map(|turn| self.restores.paced(turn))
+            .or_else(|| {
+                self.restores.owed().filter(|turn| self.tries.get(&turn.script.name) < Some(&MAX_TRIES))
+            })
+            .or_else(|| self.for_a_hidden_kind())
     }
 
     fn observe(&mut self, episode: &Episode) {
         self.scheduler.observe(episode);
+        self.restores.observe(episode);
         if !episode.stands() {
             return;
         }
         for injection in episode.faults.iter().filter(|injection| injection.is_confirmed()) {
             let kind = injection.fault.kind();
             self.reached.entry(kind).or_default().extend(injection.affected());
+            if kind != FaultKind::Action
+                && self.plan.faults.kinds.contains(&kind)
+                && self.plan.store.has_restore()
+            {
+                self.windows.entry(kind).or_default().extend(injection.window);
+            }
             let is_short = injection.shortfall(&self.plan.store).is_some();
             let aims = if is_short { &mut self.fell_short } else { &mut self.covered };
             let aim = injection.covers.target.map(|target| (kind, target));

@@ -1,5 +1,7 @@
 //! Operator actions.
 
+mod restores;
+
 use std::path::Path;
 use std::time::Duration;
 

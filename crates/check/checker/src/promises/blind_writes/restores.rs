@@ -67,35 +67,39 @@ pub(super) fn restores_before(settings: &Settings, read: &Read) -> &'static [Res
     &all[..all.partition_point(|restore| restore.from.exact() <= read.at.latest())]
 }
 
-/// A backup is a read of every key, and may be as stale as any other.
 fn must_hold(settings: &Settings, restore: &Restore, write: &Effect) -> bool {
-    after(write.end, settings.max_staleness.unwrap_or(settings.converges_within)) < restore.backup.exact()
+    after(write.end, settings.backup_lag()) < restore.backup.exact()
+}
+
+/// The index of the first restore after `write`, if that had to keep it. If not, no later backup is known to have had it.
+fn first_to_keep(settings: &Settings, write: &Effect) -> Option<usize> {
+    let all = settings.restores.as_slice();
+    let next = all.partition_point(|restore| restore.until.exact() < write.at.earliest());
+    must_hold(settings, all.get(next)?, write).then_some(next)
 }
 
 /// Counts the key as overwritten for each restore that had to keep a value of it, if a later write may have hidden the
 /// result from every read. Counts it as read for the first such restore only, so that a night's counters stay small.
 pub(super) fn count(settings: &Settings, register: &Register, counts: &mut Counts) {
-    let Some(oldest) = register.writes.iter().min_by_key(|write| write.end) else { return };
+    let Some(first) = register.writes.iter().filter_map(|write| first_to_keep(settings, write)).min() else {
+        return;
+    };
     // A write with no answer is taken to reach only the nodes that were running when it was sent.
     let reach = |write: &Effect| if write.end == Moment::NEVER { write.at.earliest() } else { write.end };
     let last_reach = register.writes.iter().map(reach).max();
-    let all = settings.restores.as_slice().iter().enumerate();
-    for (nth, (index, restore)) in all.filter(|(_, restore)| must_hold(settings, restore, oldest)).enumerate()
-    {
+    for (index, restore) in settings.restores.as_slice().iter().enumerate().skip(first) {
         let (from, until) = (restore.from.exact(), restore.until.exact());
-        if nth > 0 && last_reach < Some(from) {
+        if index > first && last_reach < Some(from) {
             break;
         }
-        let is_shown = register.reads.iter().any(|read| {
-            read.at.earliest() > until
-                && register
-                    .write_of(read)
-                    .is_none_or(|write| write.at.earliest() < from && reach(&write) <= until)
-        });
-        match is_shown {
-            false => counts.add(Restore::counter(Restore::KEYS_OVERWRITTEN, index), 1),
-            true if nth == 0 => counts.add(Restore::counter(Restore::KEYS_READ, index), 1),
-            true => {}
+        let later = register.reads.iter().filter(|read| read.at.earliest() > until);
+        let mut restored = (later.map(|read| register.write_of(read)))
+            .filter(|write| write.is_none_or(|write| write.at.earliest() < from && reach(&write) <= until));
+        if restored.clone().next().is_none() {
+            counts.add(Restore::counter(Restore::KEYS_OVERWRITTEN, index), 1);
+        } else if index == first && restored.any(|write| write.is_some()) {
+            // `max_loss` may allow a read of nothing, which is no evidence of a backup.
+            counts.add(Restore::counter(Restore::KEYS_READ, index), 1);
         }
     }
 }

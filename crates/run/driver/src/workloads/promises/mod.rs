@@ -92,7 +92,7 @@ pub(super) fn open<M: Draw>(model: M, resources: Resources) -> Box<dyn Workload>
 
 impl<M: Draw> Promises<M> {
     fn leave_keys_to_restores(&self) {
-        let (Heard { announced, finished }, mut set_aside) = (self.restores.heard(), self.set_aside.lock());
+        let (mut set_aside, Heard { announced, finished }) = (self.set_aside.lock(), self.restores.heard());
         if std::mem::replace(&mut set_aside.restore, announced) != announced {
             set_aside.keys.extend([self.hot.take_all(), self.cold.take_all()].concat());
         }
@@ -145,6 +145,7 @@ impl<M: Draw> SessionWorkload for Promises<M> {
 
     async fn step(&self, session: &mut Session<M>, (): &mut ()) -> Result<()> {
         session.take_turn().await?;
+        let _no_restore = self.restores.hold_back();
         self.leave_keys_to_restores();
         let is_hot = session.rng().random_bool(M::HOT_SHARE);
         let key = if is_hot { &self.hot } else { &self.cold }.enter(session);
@@ -187,6 +188,7 @@ impl<M: Draw> SessionWorkload for Promises<M> {
     }
 
     async fn retry_write(&self, session: &mut Session<M>, key: Key, _: Part) -> Result<bool> {
+        let _no_restore = self.restores.hold_back();
         if !self.may_overwrite(session, key).await? {
             return Ok(false);
         }

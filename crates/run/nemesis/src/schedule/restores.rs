@@ -1,0 +1,207 @@
+//! What the episodes so far say of backups and restores.
+//!
+//! A restore excuses the loss of every write since shortly before its backup. The verdict wants one that had values to keep,
+//! and wants most of the load and each kind of fault left unexcused. A schedule that is drawn blindly can miss all three.
+
+use std::time::Duration;
+
+use history::{Interval, Restore, Time};
+use plan::{BACKUP, Fault, FaultKind, Names, Plan, RESTORE, Script, Step};
+use results::journal::{Episode, Origin};
+
+use super::Turn;
+
+/// Long enough for the load to have had writes acknowledged.
+const MIN_WRITING_TIME: Duration = Duration::from_millis(300);
+/// Lets the restore's step overlap a request.
+const STEP_LENGTH: Duration = Duration::from_millis(200);
+
+pub(super) struct Restores<'a> {
+    plan: &'a Plan,
+    /// Each excuses at least as much as the one that the verdict will see.
+    past: Vec<Restore>,
+    /// When the backup began that the next restore would use.
+    backup: Option<Time>,
+    /// From the load's start or the store's recovery from its last restore, until the end of the last episode.
+    writing: Option<Interval>,
+    has_had_values_to_keep: bool,
+}
+
+impl<'a> Restores<'a> {
+    pub fn new(plan: &'a Plan) -> Self {
+        Restores { plan, past: Vec::new(), backup: None, writing: None, has_had_values_to_keep: false }
+    }
+
+    pub fn observe(&mut self, episode: &Episode) {
+        let until = episode.ended().or(episode.last_heal()).unwrap_or(episode.began);
+        let load_start = Time(episode.began.0 - episode.script.start.unwrap_or_default().as_nanos() as i64);
+        let mut from = self.writing.map_or(load_start, |writing| writing.from);
+        let mut faults =
+            Vec::from_iter(episode.faults.iter().map(|it| (it.begun.unwrap_or(episode.began), it)));
+        faults.sort_by_key(|(begun, _)| begun.0);
+        for (begun, injection) in faults {
+            let Fault::Action { name, .. } = &injection.fault else { continue };
+            if name == BACKUP && injection.is_confirmed() {
+                self.backup = Some(begun);
+            } else if name == RESTORE {
+                // One that was not confirmed may have been carried out all the same, or may have left its backup unused.
+                let backup = self.backup.unwrap_or(begun);
+                self.backup.take_if(|_| injection.is_confirmed());
+                self.past.push(Restore { backup, from: begun, until });
+                self.has_had_values_to_keep |= episode.stands()
+                    && injection.is_confirmed()
+                    && backup.since(from) >= self.plan.backup_lag() + MIN_WRITING_TIME;
+                from = until;
+            }
+        }
+        self.writing = Some(Interval { from, until });
+    }
+
+    pub fn hide(&self, fault: Interval) -> bool {
+        self.past.iter().rev().any(|restore| restore.hides(fault, self.plan.backup_lag()))
+    }
+
+    /// `turn`, with a backup in place of each drawn restore that would excuse too much.
+    pub fn paced(&self, mut turn: Turn) -> Turn {
+        if self.plan.faults.scripts.iter().any(|script| script.name == turn.script.name) {
+            return turn;
+        }
+        let mut is_due = self.is_due_after(turn.quiet);
+        for step in &mut turn.script.steps {
+            if let Fault::Action { name, nodes } = &mut step.fault
+                && name == RESTORE
+                && !std::mem::take(&mut is_due)
+            {
+                *name = BACKUP.to_owned();
+                nodes.0.truncate(1);
+            }
+        }
+        turn
+    }
+
+    /// The next step towards a restore that has values to keep, if the run needs one and has had none.
+    pub fn owed(&self) -> Option<Turn> {
+        let Plan { store, faults, workload, seed, .. } = self.plan;
+        let is_needed =
+            store.has_restore() && faults.kinds.contains(&FaultKind::Action) || !self.past.is_empty();
+        if !is_needed || self.has_had_values_to_keep || self.plan.backup_lag() >= workload.duration {
+            return None;
+        }
+        let written = self.writing.map(|writing| writing.until.since(writing.from)).unwrap_or_default();
+        let quiet = self.min_writing_time().saturating_sub(written).max(faults.quiet.least);
+        let (name, nodes) = match self.is_due_after(quiet) {
+            true => (RESTORE, Vec::from_iter(store.node_ids())),
+            false => (BACKUP, vec![store.node_ids().find(|node| store.runs_inside(BACKUP, *node))?]),
+        };
+        let nodes = Names(nodes.iter().map(ToString::to_string).collect());
+        let step = Step::new(Duration::ZERO, STEP_LENGTH, Fault::Action { name: name.to_owned(), nodes });
+        Some(Turn {
+            script: Script {
+                name: format!("a {name} with values to keep"),
+                steps: vec![step],
+                ..Script::default()
+            },
+            origin: Origin::MissingKind,
+            covers: Vec::new(),
+            quiet,
+            is_required: true,
+            needs_named_roles: false,
+            seed: *seed,
+        })
+    }
+
+    /// A backup that is taken after this long must hold more writes than it may lack.
+    fn min_writing_time(&self) -> Duration {
+        self.plan.backup_lag().saturating_mul(2).saturating_add(MIN_WRITING_TIME)
+    }
+
+    /// Whether a restore after this much `quiet` would have enough to keep, and leave half of the load unexcused.
+    fn is_due_after(&self, quiet: Duration) -> bool {
+        let Interval { from, until } = self.writing.unwrap_or(Interval { from: Time(0), until: Time(0) });
+        let (now, lag) = (until + quiet, self.plan.backup_lag());
+        let excuses_too_much = |backup: Time| {
+            let so_far = Restore::time_excused(&self.past, lag, Time(i64::MIN));
+            so_far + lag + now.since(backup) > self.plan.workload.duration / 2
+                && now.since(backup) > backup.since(from)
+        };
+        self.backup.unwrap_or(now).since(from) >= self.min_writing_time()
+            && !self.backup.is_some_and(excuses_too_much)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use adapters::Shard;
+    use plan::Overrides;
+    use results::journal::Ending;
+    use sandbox::Evidence;
+
+    use super::*;
+    use crate::schedule::Situation;
+    use crate::schedule_state::ScheduleState;
+
+    /// The restores and the faults of a run in which every step goes as planned, and when its load ends.
+    fn run(plan: &Plan) -> (Vec<Restore>, Vec<(FaultKind, Interval)>, Time) {
+        let shards = [Shard { nodes: plan.store.node_ids().collect(), leader: plan.store.node_ids().next() }];
+        let (mut state, mut now, end) = (ScheduleState::new(plan), Time(0), Time(0) + plan.workload.duration);
+        let (mut restores, mut faults, mut backup) = (Vec::new(), Vec::new(), None);
+        while let Some(turn) = state.propose(&Situation::alone(end.since(now), &shards)) {
+            let (mut episode, _) = state.bind(&turn, &shards, now + turn.quiet);
+            state.begin(&episode);
+            let mut steps = Vec::from_iter(turn.script.steps.iter().zip(&mut episode.faults));
+            steps.sort_by_key(|(step, _)| step.at.delay);
+            for (step, injection) in steps {
+                let window = Interval {
+                    from: episode.began + step.at.delay,
+                    until: episode.began + step.until.delay.max(step.at.delay),
+                };
+                let seen = || Some(Evidence::confirmed("seen"));
+                (injection.injected, injection.held, injection.healed) = (seen(), seen(), seen());
+                (injection.begun, injection.window) = (Some(window.from), Some(window));
+                let Interval { from, until } = window;
+                match &injection.fault {
+                    Fault::Action { name, .. } if name == BACKUP => backup = Some(from),
+                    Fault::Action { .. } => {
+                        restores.push(Restore { backup: backup.take().unwrap_or(from), from, until })
+                    }
+                    fault => faults.push((fault.kind(), window)),
+                }
+                now = Time(now.0.max(until.0));
+            }
+            now = now + Duration::from_millis(100);
+            episode.ending = Some(Ending::Recovered(now));
+            state.end(&episode);
+            state.end_batch(episode.ending.as_ref());
+        }
+        (restores, faults, Time(now.0.max(end.0)))
+    }
+
+    #[test]
+    fn every_drawn_schedule_has_a_restore_with_values_to_keep_and_hides_no_kind() {
+        for (seed, staleness) in (0..100).flat_map(|seed| [(seed, "0s"), (seed, "5s")]) {
+            let text = format!(
+                r#"seed = {seed}
+                workload = {{ duration = "30s", model = {{ name = "eventual", max_staleness = "{staleness}" }} }}
+                faults.kinds = ["action", "kill", "pause", "clock-jump", "connection-reset"]
+                [store]
+                nodes = 3
+                port = 1
+                command = ["db"]
+                adapter.kind = "refstore"
+                actions = {{ backup = {{ inside = true, run = ["save"] }}, restore.run = ["load"] }}"#
+            );
+            let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
+            let ((restores, faults, end), lag) = (run(&plan), plan.backup_lag());
+            let context = format!("seed {seed}, max_staleness {staleness}: {restores:?}");
+            assert!(restores.first().is_some_and(|first| first.excused(lag).from.0 > 0), "{context}");
+            assert!(Restore::time_excused(&restores, lag, Time(0)) < end.since(Time(0)) * 3 / 4, "{context}");
+            for kind in plan.faults.kinds.iter().filter(|kind| **kind != FaultKind::Action) {
+                let mut of_kind = faults.iter().filter(|(other, _)| other == kind);
+                let is_shown = of_kind.any(|(_, window)| restores.iter().all(|it| !it.hides(*window, lag)));
+                assert!(is_shown, "every {kind} is hidden with {context}");
+            }
+        }
+    }
+}

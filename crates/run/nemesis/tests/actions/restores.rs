@@ -1,0 +1,62 @@
+//! A restore waits for the drivers.
+
+use std::time::Duration;
+
+use agent::{RESTORE_ACKS, RESTORE_NOTICE};
+use coordination::{Key, Role, RoleKind};
+use sandbox::Action;
+use tokio::time::sleep;
+
+use crate::{Run, script};
+
+fn driver() -> Key<Role> {
+    Role::key(RoleKind::Driver, &RoleKind::Driver.role(0))
+}
+
+async fn with_a_driver() -> Run {
+    let step = r#"{ at = "0s", until = "1s", fault.action = { name = "restore", nodes = "all" } }"#;
+    let tables = r#"[store.actions]
+        backup = { inside = true, run = ["save"] }
+        restore.run = ["load"]
+        [workload.model]
+        name = "eventual"
+        max_staleness = "0s""#;
+    let run = Run::new(&format!("{}{tables}", script("", step))).await;
+    let (kind, socket) = (RoleKind::Driver, ([127, 0, 0, 1], 1).into());
+    let address = rpc::Address { socket, owner: rpc::Identity::Agent, service: "driver".into() };
+    let role = Role { kind, name: kind.role(0), machine: "m1".parse().unwrap(), address };
+    run.store.put(&driver(), &role).await.unwrap();
+    run
+}
+
+fn has_restored(run: &Run) -> bool {
+    !run.model.facts().victims_of(&Action::Kill).is_empty()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_begins_once_each_driver_has_acknowledged_it_or_is_gone() {
+    for is_evicted in [false, true] {
+        let run = with_a_driver().await;
+        let _nemesis = run.start_nemesis().await;
+        sleep(Duration::from_secs(10)).await;
+        assert!(!has_restored(&run));
+        match is_evicted {
+            true => run.store.delete(&driver()).await.unwrap(),
+            false => run.store.put(&RESTORE_ACKS.key("driver-0"), &1).await.unwrap(),
+        }
+        sleep(Duration::from_millis(500)).await;
+        assert!(has_restored(&run));
+        assert!(run.store.value(&RESTORE_NOTICE).await.unwrap().unwrap().is_over);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_ends_the_notice_of_a_restore_that_never_began() {
+    let run = with_a_driver().await;
+    let lost = run.start_nemesis().await;
+    assert!(!run.store.wait_for(&RESTORE_NOTICE).await.unwrap().is_over);
+    drop(lost);
+    assert!(run.start_nemesis().await.finish().await.confirmed);
+    assert!(run.store.value(&RESTORE_NOTICE).await.unwrap().unwrap().is_over);
+    assert!(!has_restored(&run));
+}
