@@ -14,7 +14,7 @@ use results::{Phase, Status};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::warn;
 
-use crate::run::{Reports, Run};
+use crate::run::{FailureCounts, Reports, Run};
 use crate::{Mode, fallback};
 
 /// How long the nemesis may take to make its events durable, and then the copies to be saved.
@@ -26,15 +26,6 @@ const SKEW_BOUNDS_BEFORE_CHECK: u32 = 4;
 const MAX_WAIT_BEFORE_CHECK: Duration = Duration::from_secs(1);
 /// The run's state must fit in one value of the coordination store.
 const MISSES_KEPT: usize = 8;
-
-/// The failures of one segment.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct FailureCounts {
-    pub violated_keys: u64,
-    pub store_failures: u64,
-    /// Whether a reply was lost. An agent keeps a hunt's unfinished run only if that has saved a copy.
-    pub has_lost_reply: bool,
-}
 
 impl FailureCounts {
     /// Those that a predecessor's last `status` showed. The `earlier` status is the previous segment's.

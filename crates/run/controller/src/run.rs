@@ -18,7 +18,6 @@ use tracing::{info, warn};
 use verdict::segments::EarlierSegment;
 use verdict::{Circumstances, Event, Facts, Hosts, Load, RunDir};
 
-use crate::announcements::FailureCounts;
 use crate::machines::Machines;
 use crate::placement::RoleInstance;
 use crate::roles::Roles;
@@ -181,6 +180,15 @@ pub(crate) struct KnownIncidents {
     pub events: Vec<results::event_log::LoggedEvent>,
     pub incidents: results::incidents::Incidents,
     pub logged_pauses: usize,
+}
+
+/// The failures of one segment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct FailureCounts {
+    pub violated_keys: u64,
+    pub store_failures: u64,
+    /// Whether a reply was lost. An agent keeps a hunt's unfinished run only if that has saved a copy.
+    pub has_lost_reply: bool,
 }
 
 impl Run {

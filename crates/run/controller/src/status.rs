@@ -11,7 +11,7 @@ use results::{Phase, Status};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
-use crate::announcements::FailureCounts;
+use crate::run::FailureCounts;
 use crate::run::{Run, shorten};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
