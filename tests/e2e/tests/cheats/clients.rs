@@ -46,6 +46,8 @@ fn as_root_a_stale_value_that_a_late_cas_found_is_a_violation() {
         let (log, outcome) = (setup.path("run/logs/n1.log"), setup.finish());
         assert!(std::fs::read_to_string(log).unwrap().contains("planted a stale value"), "{store}");
         outcome.assert_verdict(Violation);
+        let kind = outcome.result.run_verdict.violations()[0].kind.to_string();
+        assert!(["stale-read", "lost-write"].contains(&kind.as_str()), "{store}: {kind}");
     }
 }
 
