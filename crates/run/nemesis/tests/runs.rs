@@ -744,6 +744,28 @@ async fn a_node_is_recreated_only_if_the_plan_could_have_done_as_much_to_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_window_is_held_again_after_a_miss_only_if_that_is_known() {
+    for is_known in [false, true] {
+        let mut run = Run::new(r#"kinds = ["pause"]"#).await;
+        let known = plan::KnownFailure { signature: "no-recovery".into(), note: "filed".into() };
+        run.plan.known_failures.extend(is_known.then_some(known));
+        run.load.end = Time(i64::MAX / 2);
+        run.report = DriverReport { outstanding: vec![FLOWING], ..served(Time(1), Time(1)) };
+        let _nemesis = run.start_nemesis().await;
+        let third_pause = async {
+            while run.model.facts().victims_of(&Action::Pause).len() < 3 {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(600), third_pause).await.unwrap();
+        use results::event_log::{RunEvent::Service, ServiceEvent::StoppedWaiting};
+        let stops =
+            run.log.events().into_iter().filter(|it| matches!(it.event, Service(StoppedWaiting { .. })));
+        assert_eq!(stops.count(), if is_known { 3 } else { 1 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_recovers_late_is_reported_at_once_and_gets_more_faults() {
     let mut run = Run::new(r#"kinds = ["pause"]"#).await;
     run.load.end = Time(i64::MAX / 2);

@@ -137,6 +137,29 @@ fn as_root_a_run_that_dies_on_a_fresh_cluster_keeps_the_violations_of_both() {
     assert_eq!(keys(), ["s1/k0", "k0"]);
 }
 
+#[test]
+fn as_root_the_verifier_confirms_a_run_whose_violations_were_withdrawn() {
+    require_root();
+    let store = "rm -rf /data/*; exec faultline-refstore --node=1 --peers={{ node.address }} --data=/data";
+    let plan = format!("{NO_KILLS}\nstore.nodes = 1\nstore.command = ['sh', '-c', '{store}']");
+    let run = Setup::new(&plan.replace("'partition'", "")).under_load();
+    run.store("n1").kill();
+    let outcome = run.finish();
+    outcome.assert_verdict(Verdict::Invalid);
+    assert!(outcome.result.run_verdict.keys().unknown > 0 && outcome.verify());
+}
+
+#[test]
+fn as_root_fail_fast_goes_on_after_a_known_violation_even_to_a_fresh_cluster() {
+    require_root();
+    let known = "known_failures = [{ signature = 'register/corrupt-value', note = 'filed' }]";
+    let run = Setup::new(&format!("{NO_KILLS}\n{known}")).flags(&["--fail-fast"]).under_load();
+    plant_a_value(&run);
+    run.process("n1").kill();
+    let result = run.finish().result;
+    assert_eq!((result.run_verdict.headline(), result.segments.len()), ("violation", 1));
+}
+
 fn await_load_of_segment(run: &Run, number: usize) {
     let earlier = run.folder().join(format!("segments/{}", number - 1));
     let bytes = || {
