@@ -265,8 +265,13 @@ impl Judge<'_> {
         let batches = self.facts.journal.batches();
         let begun = batches.filter(|batch| !matches!(batch.last_to_end().ending, Some(Ending::Skipped(_))));
         let owed_from = begun.clone().map(|batch| batch.owes_a_window().then_some(batch.began()));
-        let untils =
-            begun.map(|batch| batch.began()).chain(self.facts.harm.is_none().then_some(Time(i64::MAX)));
+        // A harm may come before the last window has shown anything.
+        let ended = self.facts.journal.episodes.last().map_or(Some(load.start), |last| last.ended());
+        let had_time = |harm: &results::Harm| {
+            ended.is_some_and(|at| harm.since.since(at) > 2 * self.facts.plan.store.ready.heal)
+        };
+        let owes_the_last = self.facts.harm.as_ref().is_none_or(had_time);
+        let untils = begun.map(|batch| batch.began()).chain(owes_the_last.then_some(Time(i64::MAX)));
         let lacks_window = |(from, until): (Option<Time>, Time)| {
             let from = from?;
             let next = self.accounted_for.get(self.accounted_for.partition_point(|at| at.0 < from.0));

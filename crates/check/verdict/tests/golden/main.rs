@@ -17,6 +17,7 @@
 //! `events.rs` has the short forms of common events, and `facts FIELD = VALUE` and `journal FIELD = VALUE` set anything
 //! else. Unless a script says otherwise, the store serves every request, the history is legal and the hosts are healthy.
 
+mod complications;
 mod events;
 mod load;
 mod run;

@@ -63,6 +63,11 @@ impl Run {
         if first == "counts" {
             return self.counts += &serde_json::from_value(fields(rest)).unwrap();
         }
+        if first == "violation" {
+            let witness = json!([{ "start": 0, "end": 1 }]);
+            let violation = json!({ "key": "early", "kind": rest, "explanation": "", "witness": witness });
+            return self.facts.confirmed.push(serde_json::from_value(violation).unwrap());
+        }
         let Some(during) = interval(first) else {
             return self.set(match first {
                 "facts" => fields(rest),
@@ -162,6 +167,7 @@ impl Run {
         // So a script's `confirmed` violations count, as if the last check had run out of time for their keys.
         for violation in &self.facts.confirmed {
             analysis.tally.give_up(verdict::UnknownKey { key: violation.key.clone(), reason: String::new() });
+            analysis.tally.count_as_searched();
         }
         analysis.streams.push(Summary {
             stream: StreamId(0),

@@ -9,6 +9,7 @@ use crate::run::Run;
 pub fn with_fresh_cluster(first: &Run) -> RunResult {
     let (earlier, plan) = (first.result(), &first.facts.plan);
     let mut last = Run::of(["2000..2030 load"].into_iter());
+    last.facts.plan.known_failures.clone_from(&plan.known_failures);
     last.facts.earlier.push(EarlierSegment {
         report: earlier.segments[0].clone(),
         planned: last.facts.plan.workload.duration,
