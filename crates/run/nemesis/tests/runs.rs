@@ -761,7 +761,9 @@ async fn each_window_is_held_again_after_a_miss_only_if_that_is_known() {
         use results::event_log::{RunEvent::Service, ServiceEvent::StoppedWaiting};
         let stops =
             run.log.events().into_iter().filter(|it| matches!(it.event, Service(StoppedWaiting { .. })));
-        assert_eq!(stops.count(), if is_known { 3 } else { 1 });
+        let episodes = nemesis::read_journal(&run.store).await.unwrap().episodes.len();
+        assert!(episodes > 1);
+        assert_eq!(stops.count(), if is_known { episodes } else { 1 });
     }
 }
 
