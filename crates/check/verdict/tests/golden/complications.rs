@@ -46,11 +46,12 @@ const COMPLICATIONS: [Complication; 6] = [
 ];
 
 /// The cases that a complication rightly changes.
-const EXCEPTIONS: [(&str, &str); 5] = [
+const EXCEPTIONS: [(&str, &str); 6] = [
     // The time of the first witness may be the known violation's.
     ("The message never came", "a known violation"),
     ("A violation had been confirmed before the drain", "a known violation"),
-    // The case's own kill may have caused the crash, which is then a suspicion.
+    // The case's own kill or wipe may have caused the crash, which is then a suspicion.
+    ("A wiped node may stop until it has run for 10 s in a ready store", "a known crash"),
     ("The host kills a follower's store, as the plan does", "a known crash"),
     ("The store owes no service after a harm", "a known crash"),
     // The outage that nobody saw end may have lasted until the harm.
