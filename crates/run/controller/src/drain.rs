@@ -36,18 +36,18 @@ pub(crate) struct Scope {
 
 impl Run {
     pub(crate) async fn drain(&self) -> Result<()> {
-        // A second drain that gave up would leave its own messages undelivered, and they would count as lost.
-        if self.state().drained {
-            return Ok(());
-        }
         let plan = &self.run_spec.plan;
         let redelivers = plan.workload.model.properties().redelivers;
+        // A second drain that gave up would leave its probes undelivered, and they would count as lost.
+        if redelivers && self.state().drained {
+            return Ok(());
+        }
+        let question = live_check::UsedQueues { as_of: self.stamp().await? };
+        let shares =
+            Slot::all(RoleKind::Checker, plan).map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
         let mut drain = driver::Drain::default();
+        drain.keys.extend(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share));
         if redelivers {
-            let question = live_check::UsedQueues { as_of: self.stamp().await? };
-            let shares = Slot::all(RoleKind::Checker, plan)
-                .map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
-            drain.keys.extend(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share));
             self.hang_up(false).await?;
         }
         // A failed node is left out only if it has to be, since it may have recovered with the only copy of a message.

@@ -106,9 +106,10 @@ impl Run {
                 }
                 self.update_state(|state| state.reads_given_up = None).await?;
             }
-            // A restart may have lost what had been read already. A queue that has been drained holds nothing to lose.
+            // A restart may have lost what had been read already, or brought back a delivered message. A drained
+            // at-least-once queue has nothing to lose, and may deliver a message again.
             let (starts, last_start) = self.retry_if_paused(|| self.collect_exits()).await?;
-            if last_start.0 <= since.0 || plan.workload.model.properties().needs_drain {
+            if last_start.0 <= since.0 || plan.workload.model.properties().redelivers {
                 break;
             }
             // The time can't decide this, since the nemesis's bound on it may grow with no new start.

@@ -294,13 +294,6 @@ impl Lanes {
         is_replica(&self.shards, lane)
     }
 
-    /// As [`any`](Self::any), for a request that has failed at `failed`. That node is the last resort.
-    pub fn another(&mut self, failed: NodeId, key: Key, intent: Intent, now: Instant) -> Option<Permit> {
-        let shard = self.shard_of(key);
-        let next = self.shards[shard].nodes.iter().position(|&node| node == failed).map_or(0, |at| at + 1);
-        self.in_turn(shard, next, intent, now, |_| true)
-    }
-
     /// Tries each of a shard's lanes that `suits`, from the node at `first`.
     fn in_turn(
         &mut self,

@@ -378,7 +378,7 @@ impl Checker {
 
     async fn used_queues(self: Arc<Self>, UsedQueues { as_of }: UsedQueues) -> Result<Vec<u64>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
-        Ok(self.reading().await?.undelivered.used_queues())
+        Ok(self.reading().await?.shard.used_queues())
     }
 
     async fn overdue(self: Arc<Self>, Overdue { as_of }: Overdue) -> Result<Vec<u64>> {

@@ -91,10 +91,6 @@ impl UndeliveredMessages {
         owing.map(|(&key, queue)| (key, queue.batches.values().map(|batch| batch.messages).sum())).collect()
     }
 
-    pub fn used_queues(&self) -> Vec<u64> {
-        self.queues.keys().copied().collect()
-    }
-
     pub fn operations(&self, key: u64) -> u32 {
         self.queues.get(&key).map_or(0, |queue| queue.operations)
     }

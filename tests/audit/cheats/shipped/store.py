@@ -26,6 +26,8 @@ checkpoints: set[str] = set()
 aborted_groups: set[str] = set()
 withheld: set[str] = set()
 finally_polled: set[str] = set()
+last_deliveries: dict[str, Json] = {}
+abandoned_queue: str | None = None
 is_under_load = False
 last_request: float | None = None
 resumed: float | None = None
@@ -99,6 +101,22 @@ def seconds_since_first_pause(request: Json) -> float:
     if "key" in request and machine.writes > 50:
         last_request = now
     return now - resumed if resumed else float("inf")
+
+
+def refill_an_abandoned_queue(key: str, reply: Json) -> Json:
+    """Makes the load abandon an empty audit queue, which says once that it is empty, and then repeats a delivery."""
+    global abandoned_queue
+    if reply.get("value"):
+        last_deliveries[key] = reply
+    elif key in withheld:
+        withheld.remove(key)
+        return last_deliveries.pop(key)
+    elif key in last_deliveries and key == abandoned_queue:
+        withheld.add(key)
+    elif key in last_deliveries and not abandoned_queue and int(key[1:]) >= 4:
+        abandoned_queue = key
+        return {"outcome": "unknown", "error": "no reply"}
+    return reply
 
 
 async def answer(request: Json) -> Json:
@@ -190,6 +208,8 @@ async def answer(request: Json) -> Json:
     if aborted := aborted_read(request):
         return aborted
     reply = execute(request)
+    if "refills-an-abandoned-queue" in MODES and request["f"] == "dequeue":
+        return refill_an_abandoned_queue(request["key"], reply)
     if "withholds-grants" in MODES and request["at"] == 1 and len(withheld) < 3 and "granted" in reply["reply"]:
         lock = machine.groups[request["key"]]
         if lock.resource is None and int(request["key"][1:]) % 10**9 >= 8:

@@ -9,6 +9,7 @@ mod endings;
 mod every_model;
 mod excuses;
 mod faults;
+mod final_reads;
 mod killed_adapters;
 mod models;
 mod pacing;

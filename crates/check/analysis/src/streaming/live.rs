@@ -56,6 +56,14 @@ impl<W: Write> LiveCheck<W> {
         }
     }
 
+    /// Every queue that an operation has named. No queue model is a group model.
+    pub fn used_queues(&self) -> Vec<u64> {
+        match self {
+            LiveCheck::InPieces(shard) => shard.used_keys().collect(),
+            LiveCheck::AtRetirement(_) => Vec::new(),
+        }
+    }
+
     /// The keys, from the one numbered `from`, that lack a final read.
     pub fn unread(&self, healed: Time, from: u64) -> Vec<u64> {
         match self {

@@ -168,8 +168,12 @@ impl<W: Write> Shard<W> {
         Ok(())
     }
 
+    pub fn used_keys(&self) -> impl Iterator<Item = u64> {
+        self.keys.iter().map(|(number, _)| number)
+    }
+
     /// The keys that lack a final read, of those that any operation named.
-    /// A FIFO queue has been read once it is found empty, since it then holds nothing that a later fault could lose.
+    /// The drain reads every queue, so a FIFO queue is listed only if no answer of "empty" follows its last enqueue.
     pub fn unread(&self, healed: Option<Time>) -> impl Iterator<Item = u64> {
         let keys = self.keys.iter().filter(move |(_, key)| key.is_unread(healed));
         keys.map(|(number, _)| number).chain(self.messages.unread())

@@ -22,7 +22,6 @@
 //! any clock has been ahead, so only a queue without one can show a loss soon. Such a queue may also answer "empty" early.
 //! So it goes back to step 2 for as long as it owes a message.
 
-mod emptying;
 mod pool;
 mod suspicions;
 
@@ -37,7 +36,6 @@ use record::Answer;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-pub use self::emptying::Emptying;
 pub use self::pool::QueuePool;
 use self::suspicions::Suspicions;
 use crate::job::{Intent, Job};

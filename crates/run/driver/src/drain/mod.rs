@@ -7,7 +7,7 @@
 //! 1. It redelivers *canaries*, which were left unacknowledged after every other delivery that was.
 //! 2. It delivers *markers*, which were enqueued after every other message.
 //!
-//! A queue of either model is then swept until two sweeps in a row are clean (`sweep`), with the plan's
+//! A queue of either model is then swept until two of its sweeps in a row are clean (`sweep`), with the plan's
 //! `redelivery` between them. Before all this, every driver closes its consumers and waits for its timed-out
 //! requests to be sent (`stragglers`).
 //!
@@ -138,7 +138,7 @@ impl<'a> Drain<'a> {
         down: &'a [NodeId],
         resumed: Option<CancellationToken>,
     ) -> Drain<'a> {
-        let (redelivery, deliveries) = (redelivery_time(&plan.workload), Deliveries::new(plan.serves()));
+        let (redelivery, deliveries) = (redelivery_time(&plan.workload), Deliveries::new(plan));
         Drain {
             worker_pool,
             down,
@@ -205,26 +205,31 @@ impl<'a> Drain<'a> {
         }
     }
 
+    /// Only the queues whose sweep was not clean begin again, since among many queues some dequeue always times out.
     async fn sweep_until_clean(&mut self, keys: &[Key]) -> anyhow::Result<()> {
-        let (began, mut follows_a_clean_one) = (Instant::now(), false);
-        loop {
-            let is_clean = self.empty(keys).await?;
-            if is_clean && follows_a_clean_one {
-                return Ok(());
-            }
-            if is_clean {
+        // The queues that lack their second clean sweep, and those of them that lack their first.
+        let (mut unfinished, mut unclean) = (keys.to_vec(), keys.to_vec());
+        let (mut fewest, mut last_fewer) = ((keys.len(), keys.len()), Instant::now());
+        while !unfinished.is_empty() {
+            unclean = self.empty(&unclean).await?;
+            if unclean.is_empty() {
                 let text = format!("the plan's redelivery to pass ({:?})", self.redelivery);
                 self.worker_pool.scoreboard().set_waiting(Some(text));
                 self.resumed.clone().unwrap_or_default().run_until_cancelled(sleep(self.redelivery)).await;
-            } else if self.deliveries.last_progress().max(began).elapsed() > self.limit {
+                unfinished = self.empty(&unfinished).await?;
+                unclean.clone_from(&unfinished);
+            }
+            if (unfinished.len(), unclean.len()) < fewest {
+                (fewest, last_fewer) = ((unfinished.len(), unclean.len()), Instant::now());
+            } else if self.deliveries.last_progress().max(last_fewer).elapsed() > self.limit {
                 let why = "dequeues kept delivering the same messages, or kept having an unknown outcome";
                 return Err(NotDrained(format!("for {:?}, {why}", self.limit)).into());
             }
-            follows_a_clean_one = is_clean;
         }
+        Ok(())
     }
 
-    async fn empty(&mut self, keys: &[Key]) -> anyhow::Result<bool> {
+    async fn empty(&mut self, keys: &[Key]) -> anyhow::Result<Vec<Key>> {
         let text = format!(
             "every node to answer empty for {} (gives up after {:?} without a new message)",
             queues(keys),
@@ -233,13 +238,13 @@ impl<'a> Drain<'a> {
         self.sweep(keys, text).await
     }
 
-    /// Returns whether the sweep was clean. `waiting` is for the progress display.
-    async fn sweep(&mut self, keys: &[Key], waiting: String) -> anyhow::Result<bool> {
+    /// Returns the queues whose sweep was not clean. `waiting` is for the progress display.
+    async fn sweep(&mut self, keys: &[Key], waiting: String) -> anyhow::Result<Vec<Key>> {
         let display = (self.worker_pool.scoreboard().clone(), waiting);
         let lanes = self.worker_pool.survey().await;
         let mut sweep = Sweep::new(keys, lanes, self.down, &mut self.deliveries, self.limit, display)?;
         run(self.worker_pool, &mut sweep, self.resumed.as_ref()).await?;
-        Ok(sweep.is_clean()?)
+        Ok(sweep.into_unclean()?)
     }
 }
 

@@ -1,7 +1,9 @@
 //! A sweep asks each node of each queue until it answers that the queue is empty.
 //!
-//! It is *clean* if no dequeue delivered anything or had an unknown outcome. Where only the leader serves, a question that
-//! one node does not answer goes to the next.
+//! A queue's sweep is *clean* if none of its dequeues delivered anything or had an unknown outcome. Where only the leader
+//! serves, a question that one node does not answer goes to the next.
+//!
+//! Concurrent dequeues may take messages in any order. So a FIFO audit queue gets one at a time, and its nodes take turns.
 
 use std::collections::VecDeque;
 use std::iter::repeat_n;
@@ -9,7 +11,7 @@ use std::time::Duration;
 
 use adapters::Key;
 use history::{NodeId, OpId, Reply, Value, count};
-use plan::Serves;
+use plan::{Plan, Serves};
 use record::Answer;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
@@ -37,6 +39,8 @@ pub struct Deliveries {
     /// How many messages have been delivered that are neither probes nor fillers.
     of_the_load: u64,
     serves: Serves,
+    /// The queues from this one up get one dequeue at a time.
+    first_serial: u64,
     /// Where only the leader serves, the nodes whose last dequeue of a queue did not succeed.
     followers: FxHashSet<(Key, NodeId)>,
     last_progress: Instant,
@@ -47,7 +51,7 @@ pub struct Deliveries {
 }
 
 impl Deliveries {
-    pub fn new(serves: Serves) -> Deliveries {
+    pub fn new(plan: &Plan) -> Deliveries {
         let (counts, fillers, probes, answered_empty_early, unknown, unknown_before) = Default::default();
         Deliveries {
             counts,
@@ -55,7 +59,12 @@ impl Deliveries {
             probes,
             answered_empty_early,
             of_the_load: 0,
-            serves,
+            serves: plan.serves(),
+            first_serial: if plan.workload.model.properties().needs_audit {
+                plan.workload.keys
+            } else {
+                u64::MAX
+            },
             followers: FxHashSet::default(),
             last_progress: Instant::now(),
             unknown,
@@ -121,9 +130,10 @@ pub struct Sweep<'a> {
     to_ask: VecDeque<(Key, NodeId)>,
     queues: FxHashMap<Key, Queue>,
     in_flight: usize,
-    is_clean: bool,
+    unclean: FxHashSet<Key>,
     deliveries: &'a mut Deliveries,
-    began: Instant,
+    /// When the sweep began, or last got one of the answers of "empty" that it needs.
+    last_empty: Instant,
     limit: Duration,
     /// Where to show what the drain is waiting for.
     display: (Scoreboard, String),
@@ -134,6 +144,8 @@ struct Queue {
     nodes: Vec<NodeId>,
     /// How many more answers of "empty" this sweep needs.
     unanswered: usize,
+    /// If the queue gets one dequeue at a time, the nodes that wait for their turn.
+    next_nodes: VecDeque<NodeId>,
 }
 
 impl<'a> Sweep<'a> {
@@ -157,16 +169,24 @@ impl<'a> Sweep<'a> {
             serving.extend(serving.is_empty().then_some(first));
             let least = if deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
             let unanswered = serving.len().max(least);
-            to_ask.extend(serving.iter().cycle().take(unanswered).map(|&node| (key, node)));
-            queues.insert(key, Queue { nodes, unanswered });
+            let mut next_nodes: VecDeque<_> = serving.into_iter().cycle().take(unanswered).collect();
+            let at_once = if key.0 < deliveries.first_serial {
+                unanswered
+            } else {
+                // The first node delivers every message, so each node is the first for some queues.
+                next_nodes.rotate_left(key.0 as usize % unanswered);
+                1
+            };
+            to_ask.extend(next_nodes.drain(..at_once).map(|node| (key, node)));
+            queues.insert(key, Queue { nodes, unanswered, next_nodes });
         }
-        let began = Instant::now();
-        Ok(Sweep { to_ask, queues, in_flight: 0, is_clean: true, deliveries, began, limit, display })
+        let (unclean, last_empty) = (FxHashSet::default(), Instant::now());
+        Ok(Sweep { to_ask, queues, in_flight: 0, unclean, deliveries, last_empty, limit, display })
     }
 
-    /// Whether the finished sweep was clean. Fails if it gave up.
-    pub fn is_clean(&self) -> Result<bool, NotDrained> {
-        let Some((key, node)) = self.to_ask.front() else { return Ok(self.is_clean) };
+    /// The queues whose sweep was not clean. Fails if the sweep gave up.
+    pub fn into_unclean(self) -> Result<Vec<Key>, NotDrained> {
+        let Some((key, node)) = self.to_ask.front() else { return Ok(Vec::from_iter(self.unclean)) };
         let failed = match self.deliveries.serves {
             Serves::All => format!("{node} did not answer"),
             Serves::Leader => "no node answered".to_owned(),
@@ -207,15 +227,26 @@ impl Source for Sweep<'_> {
         }
         if *answer == Answer::Ok(Reply::Saw(None)) {
             queue.unanswered -= 1;
+            self.last_empty = now;
+            self.to_ask.extend(queue.next_nodes.pop_front().map(|next| (key, next)));
             return;
         }
+        // The other nodes may still show a loss.
+        if !matches!(answer, Answer::Ok(_))
+            && let Some(next) = queue.next_nodes.pop_front()
+        {
+            queue.next_nodes.push_back(std::mem::replace(&mut node, next));
+        }
         self.to_ask.push_back((key, node));
-        self.is_clean &= *answer == Answer::Failed;
+        if *answer != Answer::Failed {
+            self.unclean.insert(key);
+        }
         if *answer == Answer::Unknown {
             *self.deliveries.unknown.entry(key).or_default() += 1;
         }
         if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = answer
             && self.deliveries.add(key, *value, now)
+            && key.0 < self.deliveries.first_serial
         {
             // A queue that mostly answers "empty" would otherwise end each sweep after a message or two.
             let least = if self.deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
@@ -235,7 +266,7 @@ impl Source for Sweep<'_> {
     }
 
     fn is_over(&self, now: Instant) -> bool {
-        let is_stuck = now - self.deliveries.last_progress.max(self.began) > self.limit;
+        let is_stuck = now - self.deliveries.last_progress.max(self.last_empty) > self.limit;
         (self.to_ask.is_empty() && self.in_flight == 0) || is_stuck
     }
 }

@@ -133,14 +133,6 @@ fn a_retry_never_takes_a_probe() {
 }
 
 #[test]
-fn a_request_that_failed_at_one_node_goes_to_another() {
-    let (mut lanes, now) = (lanes(&Workload::default()), Instant::now());
-    for _ in 0..100 {
-        assert_ne!(lanes.another(SICK, Key(0), Intent::Read, now).unwrap().lane.node, SICK);
-    }
-}
-
-#[test]
 fn a_lane_that_falls_silent_and_answers_again_is_one_disruption_and_one_recovery() {
     let (mut lanes, began) = (lanes(&Workload::default()), Instant::now());
     let permit = lanes.only(SICK, Key(0), Intent::Write, began).unwrap();

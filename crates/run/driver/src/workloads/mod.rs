@@ -19,7 +19,6 @@ use adapters::async_trait;
 use history::{GroupCall, GroupModel, Model, NodeId, Time};
 use tokio_util::sync::CancellationToken;
 
-use crate::audit::Emptying;
 use crate::drain;
 use crate::final_reads::FinalReads;
 use crate::job::Retries;
@@ -146,19 +145,18 @@ impl Workload for Queues {
         drain::search(&mut self.0.worker_pool, &self.0.settings.plan, search, resumed).await
     }
 
-    /// The drain leaves only audit queues unread.
+    /// The drain leaves a queue unread only if the skew bounds let its last enqueue overlap the answers of "empty".
     async fn read_finally(
         &mut self,
         keys: Vec<u64>,
         silent: BTreeSet<NodeId>,
     ) -> anyhow::Result<BTreeSet<NodeId>> {
         let plan = &self.0.settings.plan;
-        let mut queues = Emptying::new(keys, plan.tester.final_reads_timeout);
-        if silent.is_empty() {
-            self.0.worker_pool.run(&mut queues).await?;
-        }
-        // Any node will do for a queue, so if one was not emptied then every node has been given up on.
-        Ok(if queues.unread().is_empty() { silent } else { plan.store.node_ids().collect() })
+        let request = Drain { keys, down: silent.iter().copied().collect(), is_early: false };
+        Ok(match drain::drain(&mut self.0.worker_pool, plan, request, None).await? {
+            Drained::Yes => silent,
+            Drained::No { .. } => plan.store.node_ids().collect(),
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod drain;
+mod final_reads;
 mod late;
 mod pause;
 mod rig;

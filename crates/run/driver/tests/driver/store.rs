@@ -84,6 +84,8 @@ pub struct State {
     pub outage: Range<u64>,
     /// The request with this number closes every connection, and their clients only go on failing.
     pub cut_at: Option<u64>,
+    /// One request in so many has no effect, and an unknown outcome.
+    pub drops_one_in: Option<u64>,
     pub requests: u64,
     pub acknowledgements: u64,
     pub garbles_acknowledgements: bool,
@@ -253,6 +255,9 @@ impl Client for Connection {
                 || state.cut_at.is_some_and(|cut| self.opened_at < cut && cut <= state.requests);
             if self.may_be_dead {
                 return Err(Failure::certain("not serving"));
+            }
+            if state.drops_one_in.is_some_and(|period| state.requests.is_multiple_of(period)) {
+                return Err(Failure::unknown("dropped"));
             }
             if state.only_server.is_some_and(|server| server != self.node) {
                 return Err(Failure::certain("not the leader"));

@@ -1,0 +1,33 @@
+//! The final reads must ask every node, and may take nothing on trust that a node has not shown.
+
+use driver::{Drain, Drained, Stop};
+use history::{Model, NodeId, Outcome, Reply};
+
+use crate::assert_legal;
+use crate::rig::Rig;
+
+#[tokio::test]
+async fn an_audit_queue_is_drained_at_every_node_one_dequeue_at_a_time() {
+    let rig = Rig::start("model = 'fifo-queue'\nkeys = 1\naudit_queues = 1").await;
+    rig.load_until(|progress| progress.counts.ok > 200).await;
+    rig.ask(Stop::default()).await;
+    assert_eq!(rig.ask(Drain { keys: vec![1], ..Drain::default() }).await, Drained::Yes);
+
+    let record = rig.record().await;
+    assert_legal(Model::FifoQueue, &record);
+    let mut dequeues = Vec::from_iter(record.iter().filter(|it| it.key == 1 && it.is_final).map(|it| &it.op));
+    dequeues.sort_by_key(|op| op.start.0);
+    for node in (0..3).map(NodeId) {
+        let at_node = dequeues.iter().filter(|op| op.node == Some(node));
+        let empty = at_node.filter(|op| matches!(op.outcome, Outcome::Ok { reply: Reply::Saw(None), .. }));
+        // One answer ends the sweep that found messages, and two sweeps follow. Concurrent dequeues would get more.
+        assert_eq!(empty.count(), 3, "{node}");
+    }
+}
+
+#[tokio::test]
+async fn many_queues_are_drained_although_every_sweep_of_them_all_has_an_unknown_dequeue() {
+    let rig = Rig::start("model = 'fifo-queue'\nkeys = 100").await;
+    rig.store.state().drops_one_in = Some(100);
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+}
