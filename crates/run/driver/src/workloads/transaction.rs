@@ -11,6 +11,7 @@ use adapters::{Key, async_trait};
 use anyhow::Result;
 use history::transaction::{Call, Isolation, Mix, Reply, Settings, Step, StepResult, Writes};
 use history::{NodeId, Value};
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
@@ -36,6 +37,17 @@ pub(super) struct Transactions {
     hot: ActiveGroups<LastSeen>,
     cold: ActiveGroups<LastSeen>,
     varies: bool,
+    /// Those of this batch of final reads, by unfinished group. Writes and restarts may follow an earlier batch's.
+    markers: Mutex<FxHashMap<Key, Marker>>,
+}
+
+/// A group's marker is written once, or a replica that lags by more than one try would never be seen to catch up.
+#[derive(Default)]
+struct Marker {
+    /// More than one if a write had an unknown outcome.
+    values: Vec<Value>,
+    /// The results of the transaction that wrote it, or found it written.
+    results: Option<Vec<StepResult>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +72,13 @@ impl Transactions {
         let (hot, cold) = groups_in_use(workload);
         let writes = u64::from(workload.list_length) * u64::from(settings.group_keys) / 2;
         let groups = |count: u64| ActiveGroups::new((count / drivers) as usize, writes.max(1));
-        Transactions { settings, hot: groups(hot), cold: groups(cold), varies: workload.vary }
+        Transactions {
+            settings,
+            hot: groups(hot),
+            cold: groups(cold),
+            varies: workload.vary,
+            markers: Mutex::default(),
+        }
     }
 
     /// Half of the groups are random. The pattern is apart from that of the kinds of write.
@@ -135,6 +153,55 @@ impl Transactions {
             Writes::Conditional | Writes::Both => Step::Cas { expect: seen.0.get(&key).cloned(), key, value },
         }
     }
+
+    /// Whether the last of `results` wrote or read one of this batch's markers.
+    fn has_marker(&self, group: Key, results: &[StepResult]) -> bool {
+        match results.last() {
+            Some(StepResult::List(values)) => self
+                .markers
+                .lock()
+                .get(&group)
+                .is_some_and(|own| values.iter().any(|it| own.values.contains(it))),
+            last => last == Some(&StepResult::Written),
+        }
+    }
+
+    /// Makes the `reads` and writes the group's marker, unless this batch has done so. Returns the results.
+    async fn write_marker(
+        &self,
+        session: &mut TransactionSession,
+        group: Key,
+        reads: &[Step],
+    ) -> Result<Option<Vec<StepResult>>> {
+        if let Some(results) = &self.markers.lock().entry(group).or_default().results {
+            return Ok(Some(results.clone()));
+        }
+        let mut seen = LastSeen::default();
+        for _ in 0..MARKER_READS {
+            let write = self.write(session, group, self.settings.marker_key().into(), &seen);
+            self.markers
+                .lock()
+                .entry(group)
+                .or_default()
+                .values
+                .extend(write.written().map(|it| it.1.clone()));
+            let steps = [reads, &[write]].concat();
+            let answer = session.call(To::Any, group, Call::Txn { steps: steps.clone() }).await?;
+            let Some(reply) = answer.ok() else { break };
+            if reply.refused && !self.has_marker(group, &reply.results) {
+                seen.learn(&steps, &reply);
+                continue;
+            }
+            let mut markers = self.markers.lock();
+            let marker = markers.entry(group).or_default();
+            // No earlier append can replace this one by arriving late.
+            if let Some(Step::Append { value, .. }) = steps.last() {
+                marker.values = vec![value.clone()];
+            }
+            return Ok(Some(marker.results.insert(reply.results).clone()));
+        }
+        Ok(None)
+    }
 }
 
 /// How many hot and cold groups all the drivers use at a time.
@@ -187,6 +254,10 @@ impl SessionWorkload for Transactions {
         Ok(())
     }
 
+    fn begin_final_reads(&self) {
+        self.markers.lock().clear();
+    }
+
     /// A level that ignores real time lets a node answer from any old state. So there, once the faults are healed, a marker
     /// is written first, and each node must show it. The last transaction writes too, so that it takes the path of those
     /// that write. It may go to any node, since a replica may be read-only.
@@ -194,36 +265,32 @@ impl SessionWorkload for Transactions {
         let keys = i64::from(self.settings.group_keys);
         // A group that has retired wrote one more key as it did so.
         let written = keys + i64::from(session.is_healed());
-        let reads_and = |last: Step| {
-            (0..written).map(|key| Step::Read { key: key.into() }).chain([last]).collect::<Vec<_>>()
-        };
+        let key_reads = Vec::from_iter((0..written).map(|key| Step::Read { key: key.into() }));
+        let reads_and = |last: Step| [&key_reads[..], &[last]].concat();
         // What was written before the last heal can't serve as a marker after it, so each has a key of its own.
         let (marker, last) = (self.settings.marker_key(), if session.is_healed() { keys + 2 } else { keys });
         let nodes = session.nodes_to_read(group);
         let may_lag = session.is_healed() && !self.settings.isolation.respects_real_time();
         let mut current = Vec::new();
         if may_lag {
-            let write = self.write(session, group, marker.into(), &LastSeen::default());
-            let Some(reply) = session.call(To::Any, group, Call::Txn { steps: reads_and(write) }).await?.ok()
-            else {
+            let Some(results) = self.write_marker(session, group, &key_reads).await? else {
                 return Ok(false);
             };
             // With no snapshots, a node may show the marker before it has caught up on the other keys.
             if self.settings.isolation == Isolation::ReadCommitted {
-                current = reply.results;
+                current = results;
             }
         }
         let leader = (may_lag && nodes.is_empty()).then_some(None);
         let reads = reads_and(Step::Read { key: marker.into() });
+        let has_marker = |results: &[StepResult]| self.has_marker(group, results);
         let has_caught_up = |results: &[StepResult]| {
             let is_same =
                 |(due, seen): (&StepResult, &StepResult)| !matches!(due, StepResult::List(_)) || due == seen;
-            !may_lag
-                || results.last() != Some(&StepResult::List(Vec::new()))
-                    && current.iter().zip(results).all(is_same)
+            !may_lag || has_marker(results) && current.iter().zip(results).all(is_same)
         };
         for node in nodes.into_iter().map(Some).chain(leader) {
-            if !read_at(session, node, group, &reads, has_caught_up).await? {
+            if !read_at(session, node, group, &reads, has_caught_up, has_marker).await? {
                 return Ok(false);
             }
         }
@@ -234,7 +301,11 @@ impl SessionWorkload for Transactions {
             let call = Call::Txn { steps: steps.clone() };
             match session.call_final(To::Any, group, call).await?.ok() {
                 Some(reply) if may_lag && reply.refused => seen.learn(&steps, &reply),
-                reply => return Ok(reply.is_some()),
+                Some(_) => {
+                    self.markers.lock().remove(&group);
+                    return Ok(true);
+                }
+                None => return Ok(false),
             }
             session.sleep(MARKER_INTERVAL).await?;
         }
@@ -267,6 +338,7 @@ async fn read_at(
     group: Key,
     reads: &[Step],
     has_caught_up: impl Fn(&[StepResult]) -> bool,
+    shows_marker: impl Fn(&[StepResult]) -> bool,
 ) -> Result<bool> {
     let mut has_marker = false;
     for _ in 0..MARKER_READS {
@@ -277,7 +349,7 @@ async fn read_at(
         if has_caught_up(&reply.results) {
             return Ok(true);
         }
-        has_marker = reply.results.last() != Some(&StepResult::List(Vec::new()));
+        has_marker = shows_marker(&reply.results);
         session.sleep(MARKER_INTERVAL).await?;
     }
     Ok(has_marker)

@@ -2,7 +2,8 @@
 //!
 //! A swap expects what its own session last read, so a store that has lost a write is soon asked to replace the value before it, and
 //! that shows as two swaps from one value. No read is known to be current, so a key's final read first writes a marker, and then reads
-//! until that shows.
+//! until that shows. A marker would also repair a copy of a register that had been lost, so it expects the value that every node has
+//! shown, and its success proves that they were all current.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -89,6 +90,30 @@ impl WeakReads {
         Ok((answer == Answer::Ok(Reply::Written)).then_some(value))
     }
 
+    /// The register's value, if all of the `nodes` show the same.
+    async fn agreed_value(
+        &self,
+        session: &mut Session<Settings>,
+        key: Key,
+        nodes: Vec<NodeId>,
+    ) -> Result<Option<Reply>> {
+        let mut copies = Vec::new();
+        for node in nodes {
+            let Some(copy) = self.read(session, &mut Client::at(node), key).await? else { return Ok(None) };
+            copies.push(copy);
+        }
+        copies.dedup();
+        if copies.len() == 1 {
+            return Ok(copies.pop());
+        }
+        // The register has been written, so this swap repairs nothing: it is refused, or proves that writes were lost.
+        if copies.contains(&Reply::Value(None)) {
+            let client = &mut Client::at(session.any_node(key));
+            self.write(session, client, key, Reply::Value(None)).await?;
+        }
+        Ok(None)
+    }
+
     /// Whether a read by `client` soon shows one of the `markers`.
     async fn read_until(
         &self,
@@ -142,18 +167,24 @@ impl SessionWorkload for WeakReads {
         Ok(())
     }
 
+    /// A node may have restarted since an earlier batch wrote its markers.
+    fn begin_final_reads(&self) {
+        self.markers.lock().clear();
+    }
+
     async fn final_read(&self, session: &mut Session<Settings>, key: Key) -> Result<bool> {
-        // The marker would replace a damaged copy of a register.
-        if self.data == Data::Register {
-            for node in session.nodes_to_read(key) {
-                if self.read(session, &mut Client::at(node), key).await?.is_none() {
-                    return Ok(false);
-                }
+        let (nodes, mut agreed) = (session.nodes_to_read(key), None);
+        if self.data == Data::Register && !nodes.is_empty() {
+            agreed = self.agreed_value(session, key, nodes).await?;
+            if agreed.is_none() {
+                return Ok(false);
             }
         }
         let client = &mut Client::at(session.any_node(key));
         let Some(seen) = self.read(session, client, key).await? else { return Ok(false) };
-        let Some(marker) = self.write(session, client, key, seen).await? else { return Ok(false) };
+        let Some(marker) = self.write(session, client, key, agreed.unwrap_or(seen)).await? else {
+            return Ok(false);
+        };
         let attempt = (key, session.is_healed());
         self.markers.lock().entry(attempt).or_default().push(marker);
         let markers = self.markers.lock()[&attempt].clone();

@@ -1,10 +1,11 @@
 //! The final reads must ask every node, and may take nothing on trust that a node has not shown.
 
+use adapters::Key;
 use driver::{Drain, Drained, Stop};
-use history::{Model, NodeId, Outcome, Reply};
+use history::{Model, NodeId, Outcome, Reply, transaction};
 
-use crate::assert_legal;
 use crate::rig::Rig;
+use crate::{assert_legal, read_finally};
 
 #[tokio::test]
 async fn an_audit_queue_is_drained_at_every_node_one_dequeue_at_a_time() {
@@ -30,4 +31,28 @@ async fn many_queues_are_drained_although_every_sweep_of_them_all_has_an_unknown
     let rig = Rig::start("model = 'fifo-queue'\nkeys = 100").await;
     rig.store.state().drops_one_in = Some(100);
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+}
+
+#[tokio::test]
+async fn a_marker_does_not_repair_a_register_that_a_node_has_lost() {
+    let rig = Rig::start("model = 'weak-reads'").await;
+    rig.ask(read_finally(7..8)).await;
+    rig.store.state().empty_node = Some(NodeId(2));
+    rig.ask(read_finally(7..8)).await;
+    let final_reads = rig.record().await.iter().filter(|timed| timed.is_final).count();
+    assert_eq!((final_reads, rig.store.state().empty_node), (1, Some(NodeId(2))));
+}
+
+#[tokio::test]
+async fn each_final_read_of_a_group_of_transactions_has_a_marker_of_its_own() {
+    let rig =
+        Rig::start("model = { name = 'transaction', isolation = 'serializable', writes = 'conditional' }")
+            .await;
+    rig.store.state().rows = Some([].into());
+    let row = (Key(7), transaction::Settings::default().marker_key().into());
+    let marker = async || {
+        rig.ask(read_finally(7..8)).await;
+        rig.store.state().rows.as_ref().unwrap()[&row].clone()
+    };
+    assert_ne!(marker().await, marker().await);
 }

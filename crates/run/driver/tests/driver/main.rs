@@ -332,8 +332,8 @@ async fn a_groups_second_final_read_ends_with_a_write_too() {
     }
     assert_eq!(
         BTreeSet::from_iter(written.iter().map(|it| format!("{it:?}"))).len(),
-        4,
-        "one marker, and three last writes: {written:?}"
+        6,
+        "three markers, and three last writes: {written:?}"
     );
 }
 

@@ -49,7 +49,7 @@ pub struct State {
     pub answers_reads: bool,
     /// If set, no transaction aborts, and these are the keys' values. It takes only reads and conditional writes.
     pub rows: Option<HashMap<(Key, Value), Value>>,
-    /// So many of the next transactions on `rows` that write are refused, whatever they expect.
+    /// So many of the next transactions on `rows` that write more than a marker are refused, whatever they expect.
     pub stale_refusals: usize,
     /// How many values the aborted transactions have read.
     pub aborted_reads: usize,
@@ -86,6 +86,8 @@ pub struct State {
     pub cut_at: Option<u64>,
     /// One request in so many has no effect, and an unknown outcome.
     pub drops_one_in: Option<u64>,
+    /// This node reads every register as null, until the next swap.
+    pub empty_node: Option<NodeId>,
     pub requests: u64,
     pub acknowledgements: u64,
     pub garbles_acknowledgements: bool,
@@ -164,6 +166,7 @@ impl Store {
             Request::Cas { expect, .. } if expect != first.as_deref() => return Ok(Response::Found(first)),
             Request::Cas { value, .. } => {
                 *held = [entry(value)].into();
+                state.empty_node = None;
                 return Ok(Response::Swapped);
             }
             Request::Enqueue { .. } if state.enqueues_to_lose > 0 => state.enqueues_to_lose -= 1,
@@ -259,6 +262,9 @@ impl Client for Connection {
             if state.drops_one_in.is_some_and(|period| state.requests.is_multiple_of(period)) {
                 return Err(Failure::unknown("dropped"));
             }
+            if state.empty_node == Some(self.node) && matches!(request, Request::Read { .. }) {
+                return Ok(Response::Value(None));
+            }
             if state.only_server.is_some_and(|server| server != self.node) {
                 return Err(Failure::certain("not the leader"));
             }
@@ -301,8 +307,9 @@ impl Client for Connection {
         }
         if let GroupCall::Transaction(call) = call {
             let mut state = self.store.state();
-            let is_stale =
-                state.stale_refusals > 0 && call.steps().iter().any(|step| step.written().is_some());
+            let marker = transaction::Settings::default().marker_key().into();
+            let mut written = call.steps().iter().filter_map(transaction::Step::written);
+            let is_stale = state.stale_refusals > 0 && written.any(|(key, _)| *key != marker);
             state.stale_refusals -= usize::from(is_stale);
             if let Some(rows) = &mut state.rows {
                 return Ok(transact(rows, key, call.steps(), is_stale).into());
