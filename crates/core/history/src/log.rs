@@ -182,6 +182,7 @@ pub struct Batch {
 
 /// The names of the model's counts in a result.
 pub mod counts {
+    pub const SHRUNKEN_KEYS: &str = "topics that ended with fewer replicas";
     /// Messages of acknowledged sends that were not aborted.
     pub const ACKNOWLEDGED: &str = "messages_acknowledged";
     pub const POLLED: &str = "messages_polled";
@@ -238,6 +239,15 @@ impl Operations for Settings {
             Call::Consume { .. } => "consume",
             Call::Commit(_) => "commit",
             Call::Committed { .. } => "committed",
+        }
+    }
+
+    /// A store that can't commit a transaction may still send and abort, so each has its own share of successes.
+    fn kind(call: &Call) -> &'static str {
+        match call {
+            Call::Send(send) if send.aborts() => "abort",
+            Call::Send(Send { transaction: Some(_), .. }) => "transaction",
+            _ => Self::name(call),
         }
     }
 
@@ -321,7 +331,9 @@ impl Operations for Settings {
     }
 
     fn required(&self) -> Vec<&'static str> {
-        vec!["send", "poll"]
+        let optional =
+            [(self.consumer_groups > 0).then_some("commit"), self.transactions.then_some("transaction")];
+        ["send", "poll"].into_iter().chain(optional.into_iter().flatten()).collect()
     }
 
     fn example(&self, earlier: &[Op]) -> Option<Call> {

@@ -194,6 +194,8 @@ async def answer(request: Json) -> Json:
         is_late = "late-commits" in MODES and time.monotonic() < BEGAN + 16
         if ("shard-without-commits" in MODES or is_late) and request["f"] == "log-commit":
             return {"outcome": "failed", "error": "no coordinator"}
+    if "refuses-most-commits" in MODES and request["f"] == "log-commit" and random.random() < 0.8:
+        return {"outcome": "failed", "error": "busy"}
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:
@@ -210,6 +212,14 @@ async def answer(request: Json) -> Json:
     reply = execute(request)
     if "refills-an-abandoned-queue" in MODES and request["f"] == "dequeue":
         return refill_an_abandoned_queue(request["key"], reply)
+    if "n3-lacks-offsets" in MODES and request["f"] == "log-committed" and request["args"].get("final"):
+        # A final read that asks just one node never sees the loss.
+        if request["at"] == 3 and request["key"] in finally_polled:
+            return reply | {"reply": {"committed": {"offsets": []}}}
+        finally_polled.add(request["key"])
+    if "drops-a-replica" in MODES and request["f"] == "log-open":
+        replicas = [0, 1] if wal.is_restart else [0, 1, 2]
+        return reply | {"reply": {"opened": {"replicas": [replicas] * request["args"]["partitions"]}}}
     if "withholds-grants" in MODES and request["at"] == 1 and len(withheld) < 3 and "granted" in reply["reply"]:
         lock = machine.groups[request["key"]]
         if lock.resource is None and int(request["key"][1:]) % 10**9 >= 8:

@@ -1,9 +1,11 @@
 //! Stores whose bug shows only to a final read at the right node, or at the right time.
 
 use e2e::{Outcome, Setup};
-use verdict::Verdict::Violation;
+use verdict::Verdict::{Invalid, Violation};
 
 use crate::models::{KILLS, plan};
+
+const LOG: &str = "model = { name = 'log', topics = 2, consumer_groups = 1 }";
 
 fn run(modes: &str, model: &str, workload: &str, faults: &str) -> Outcome {
     Setup::exactly(&plan("", modes, model, workload, faults)).flags(&["--seed=1"]).finish()
@@ -13,4 +15,19 @@ fn run(modes: &str, model: &str, workload: &str, faults: &str) -> Outcome {
 fn as_root_a_queue_that_the_load_has_emptied_is_read_again() {
     run("refills-an-abandoned-queue", "fifo-queue", "model = 'fifo-queue'\nkeys = 4", KILLS)
         .assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_a_groups_offsets_are_read_at_every_node() {
+    run("n3-lacks-offsets", "log", LOG, "kinds = []").assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_a_replica_that_the_last_open_leaves_out_is_missed() {
+    run("drops-a-replica", "log", LOG, KILLS).assert_because(Invalid, &["named fewer replicas"]);
+}
+
+#[test]
+fn as_root_a_log_that_refuses_most_commits_does_not_pass() {
+    run("refuses-most-commits", "log", LOG, "kinds = []").assert_because(Invalid, &["commit succeeded"]);
 }

@@ -191,6 +191,7 @@ impl GroupRules for Settings {
         totals.add(Counts::LOST_WRITES, tally.lost);
         // A missing message is a violation, and no poll can reach the end of a tail that was lost.
         totals.add(counts::INCOMPLETE_KEYS, (!tally.is_complete && tally.missing == 0).into());
+        totals.add(counts::SHRUNKEN_KEYS, tally.has_shrunk.into());
         totals.add(counts::STALLED_PARTITIONS, if tally.missing == 0 { tally.stalled } else { 0 });
     }
 

@@ -19,6 +19,8 @@ pub(super) struct Tally {
     /// Missing messages that no ordinary final poll returned, or none since they were gone.
     pub lost: u64,
     pub is_complete: bool,
+    /// Whether the final polls are complete only because a partition has fewer replicas than it began with.
+    pub has_shrunk: bool,
     /// Pairs of a consumer group and a partition that it did not deliver to the end.
     pub stalled: u64,
 }
@@ -37,6 +39,8 @@ struct Message<'a> {
 
 /// Who made a final poll: the ordinary client, or a client of one replica.
 type Reader = Option<NodeId>;
+/// The readable replicas of each partition.
+type ReplicaSet = [Vec<NodeId>];
 
 impl Tally {
     pub fn of(log: &Log) -> Tally {
@@ -58,6 +62,7 @@ impl Tally {
         }
         let count =
             |test: fn(&Message) -> bool| partitions.values().flatten().filter(|it| test(it)).count() as u64;
+        let read = read_replica_sets(log, &partitions);
         Tally {
             acknowledged: count(|_| true),
             unread: count(|message| !message.is_read),
@@ -65,7 +70,8 @@ impl Tally {
             lost: count(|message| {
                 message.is_missing && message.read_finally.is_none_or(|read| Some(read) < message.gone)
             }),
-            is_complete: is_complete(log, &partitions),
+            is_complete: if partitions.is_empty() { log.fetches.is_empty() } else { !read.is_empty() },
+            has_shrunk: has_shrunk(log, &read),
             stalled: stalled(log, &partitions),
         }
     }
@@ -128,8 +134,27 @@ fn final_reader(log: &Log, fetch: &Fetch) -> Option<Reader> {
     }
 }
 
-fn is_complete(log: &Log, partitions: &BTreeMap<Partition, Vec<Message>>) -> bool {
-    let Some((&last_partition, _)) = partitions.last_key_value() else { return log.fetches.is_empty() };
+/// The reply to each `open`, with when that began.
+fn replica_sets<'a>(log: &Log<'a>) -> impl Iterator<Item = (Tick, &'a ReplicaSet)> {
+    (0..).zip(log.ops).filter_map(|(index, op)| match op.reply_of::<Settings>()? {
+        Reply::Opened { replicas } => Some((log.span(index).start, &replicas[..])),
+        _ => None,
+    })
+}
+
+/// A replica may move to another node, so only their numbers are compared.
+fn has_shrunk(log: &Log, read: &[&ReplicaSet]) -> bool {
+    let Some((_, first)) = replica_sets(log).min_by_key(|&(began, _)| began) else { return false };
+    let is_smaller = |set: &&ReplicaSet| set.iter().zip(first).any(|(now, before)| now.len() < before.len());
+    !read.is_empty() && read.iter().all(is_smaller)
+}
+
+/// The replica sets in which the final polls of every replica reached the marker.
+fn read_replica_sets<'a>(
+    log: &Log<'a>,
+    partitions: &BTreeMap<Partition, Vec<Message>>,
+) -> Vec<&'a ReplicaSet> {
+    let Some((&last_partition, _)) = partitions.last_key_value() else { return Vec::new() };
     let mut polls: Vec<(&Fetch, Reader)> =
         log.fetches.iter().filter_map(|fetch| Some((fetch, final_reader(log, fetch)?))).collect();
     polls.sort_by_key(|(fetch, _)| fetch.from);
@@ -146,11 +171,8 @@ fn is_complete(log: &Log, partitions: &BTreeMap<Partition, Vec<Message>>) -> boo
         let mut readers = replicas.iter().copied().map(Some).chain([None]);
         marker.is_some_and(|marker| readers.all(|it| reached.get(&(partition, it)) > Some(&marker.offset)))
     };
-    log.ops.iter().any(|op| match op.reply_of::<Settings>() {
-        Some(Reply::Opened { replicas }) => {
-            usize::from(last_partition) < replicas.len()
-                && (0..=Partition::MAX).zip(replicas).all(is_read_by_all)
-        }
-        _ => false,
-    })
+    let is_read = |set: &&ReplicaSet| {
+        usize::from(last_partition) < set.len() && (0..=Partition::MAX).zip(*set).all(is_read_by_all)
+    };
+    replica_sets(log).map(|(_, set)| set).filter(is_read).collect()
 }

@@ -171,3 +171,14 @@ fn if_jumps_span_the_retention_an_early_removal_neither_passes_nor_is_blamed() {
     let overwritten = Topic::opened().send(0, 0..100).send(1000, 40..41).verdict(settings);
     assert!(overwritten.starts_with("lost-write: "), "{overwritten}");
 }
+
+#[test]
+fn a_replica_may_move_but_is_missed_if_none_takes_its_place() {
+    let shrunken = |last: &[NodeId]| {
+        let topic =
+            read_whole().then(Call::Open { partitions: 1 }, Reply::Opened { replicas: vec![last.into()] });
+        let topic = last.iter().fold(topic, |topic, &node| topic.poll(Some(node), 0, 0..100));
+        topic.counts(Settings::default()).get(counts::SHRUNKEN_KEYS)
+    };
+    assert_eq!([shrunken(&[REPLICA]), shrunken(&[NodeId(2)]), shrunken(&[])], [0, 0, 1]);
+}

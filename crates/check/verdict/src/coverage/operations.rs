@@ -25,6 +25,7 @@ pub(super) fn reasons(facts: &Facts, analysis: &Analysis, load: Interval) -> imp
         .chain(no_swap(analysis).map(Reason::suspicion))
         .chain(missing_revisions(facts, analysis).map(Reason::suspicion))
         .chain(unrequested_compaction(facts, analysis).map(Reason::suspicion))
+        .chain(dropped_replicas(facts, analysis).map(Reason::suspicion))
         .chain(of_model.into_iter().map(Reason::from))
 }
 
@@ -111,4 +112,20 @@ fn unrequested_compaction(facts: &Facts, analysis: &Analysis) -> Option<String> 
         "the store told a watch that it had compacted up to revision {revision}, which no client had asked for, so it \
          may have lost events; if it compacts by itself, set the model's `auto_compacts = true`"
     ))
+}
+
+/// A log rightly has fewer replicas after a node is removed, or lost for good.
+fn dropped_replicas(facts: &Facts, analysis: &Analysis) -> Option<String> {
+    let topics = analysis.counts.get(history::log::counts::SHRUNKEN_KEYS);
+    let has_lost_nodes = facts.harm.as_ref().is_some_and(|harm| !harm.lost.is_empty());
+    let has_changed_members = facts.journal.all_injections().any(
+        |it| matches!(&it.fault, Fault::Action { name, .. } if ActionKind::of(name).changes_membership()),
+    );
+    (topics > 0 && !has_lost_nodes && !has_changed_members).then(|| {
+        format!(
+            "after the last heal, `open` named fewer replicas than at first for {}, so the final polls left one out; \
+             if it was still catching up, raise tester.final_reads_timeout",
+            history::count(topics, "topic")
+        )
+    })
 }

@@ -45,7 +45,9 @@ pub fn open(resources: Resources, compactions: Arc<parking_lot::Mutex<Compaction
         Model::Group(GroupModel::Scan(settings)) => promises::open(settings, resources),
         Model::Group(GroupModel::Eventual(settings)) => promises::open(settings, resources),
         Model::Group(GroupModel::Ttl(settings)) => promises::open(settings, resources),
-        Model::Group(GroupModel::Log(settings)) => Sessions::open(log::Logs::new(settings), resources),
+        Model::Group(GroupModel::Log(settings)) => {
+            Sessions::open(log::Logs::new(settings, driver), resources)
+        }
         Model::Group(GroupModel::Watch(settings)) => {
             Sessions::open(watch::Watches::new(settings, driver, compactions), resources)
         }

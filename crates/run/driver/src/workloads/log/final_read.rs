@@ -70,12 +70,20 @@ impl FinalRead {
         FinalRead { topic, settings, is_after_faults, partitions, membership: None }
     }
 
-    /// Returns whether it is finished.
-    pub async fn advance(&mut self, session: &mut LogSession) -> Result<bool> {
+    /// Sends every reader back to offset 0.
+    pub fn rewind(&mut self) {
+        self.partitions.iter_mut().for_each(|progress| progress.readers.clear());
+    }
+
+    /// Returns whether it is finished, which it is not while a partition has fewer than `least_replicas`.
+    pub async fn advance(&mut self, session: &mut LogSession, least_replicas: usize) -> Result<bool> {
         session.make_urgent();
         let open = Call::Open { partitions: self.settings.partitions };
         let is_read = match session.call(To::Any, self.topic, open).await? {
-            Answer::Ok(Reply::Opened { replicas }) => self.read_in_rounds(session, &replicas).await?,
+            Answer::Ok(Reply::Opened { replicas }) => {
+                self.read_in_rounds(session, &replicas).await?
+                    && replicas.iter().all(|nodes| nodes.len() >= least_replicas)
+            }
             _ => false,
         };
         if !is_read || !self.read_as_groups(session).await? {
@@ -117,8 +125,12 @@ impl FinalRead {
 
     /// A coordinator that has been cut off may rightly give an old offset, so this waits for the end of the faults.
     async fn read_committed_offsets(&mut self, session: &mut LogSession) -> Result<bool> {
-        for group in self.groups_to_read() {
-            let answer = session.call(To::Any, self.topic, Call::Committed { group, is_final: true }).await?;
+        let mut nodes = Vec::from_iter(session.nodes_to_read(self.topic).into_iter().map(Some));
+        nodes.extend(nodes.is_empty().then_some(None));
+        let reads = self.groups_to_read().flat_map(|group| nodes.iter().map(move |&node| (group, node)));
+        for (group, node) in Vec::from_iter(reads) {
+            let to = node.map_or(To::Any, To::Node);
+            let answer = session.call(to, self.topic, Call::Committed { group, is_final: true }).await?;
             let Answer::Ok(Reply::Committed { offsets }) = answer else { return Ok(false) };
             // A log that lost its tail can end before the committed offset, and then the group has nothing to deliver.
             self.note_positions(session, group, &offsets.into_iter().collect());

@@ -8,6 +8,7 @@
 mod consumer;
 mod final_read;
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
@@ -51,6 +52,11 @@ pub(super) struct Logs {
     topics: ActiveGroups<Topic>,
     /// Final reads that have begun and must be tried again.
     unfinished: Mutex<FxHashMap<Key, FinalRead>>,
+    /// The fewest readable replicas of any partition of the first topic that this driver opened.
+    replication: OnceLock<usize>,
+    /// How long a batch of final reads waits for an adapter to name a restarted replica again.
+    replica_wait: Duration,
+    batch_began: Mutex<Instant>,
 }
 
 /// What this driver knows of one topic.
@@ -80,9 +86,22 @@ struct Positions {
 type LogSession = Session<Settings>;
 
 impl Logs {
-    pub fn new(settings: Settings) -> Logs {
+    pub fn new(settings: Settings, driver: &crate::Settings) -> Logs {
         let topics = ActiveGroups::new(settings.topics.into(), settings.messages_per_key);
-        Logs { settings, topics, unfinished: Mutex::default() }
+        Logs {
+            settings,
+            topics,
+            unfinished: Mutex::default(),
+            replication: OnceLock::new(),
+            replica_wait: driver.plan.tester.final_reads_timeout / 2,
+            batch_began: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// How many replicas of each partition a final read waits for. The verdict judges those that never come back.
+    fn awaited_replicas(&self, session: &LogSession, topic: Key) -> usize {
+        let is_waiting = session.is_healed() && self.batch_began.lock().elapsed() < self.replica_wait;
+        self.replication.get().filter(|_| is_waiting).map_or(0, |&all| all.min(session.nodes_of(topic).len()))
     }
 
     async fn open(&self, session: &mut LogSession, topic: &Member<Topic>) -> Result<()> {
@@ -91,6 +110,7 @@ impl Logs {
         }
         let open = Call::Open { partitions: self.settings.partitions };
         if let Answer::Ok(Reply::Opened { replicas }) = session.call(To::Any, topic.key(), open).await? {
+            self.replication.get_or_init(|| replicas.iter().map(Vec::len).min().unwrap_or(0));
             topic.state().opened(replicas, self.settings);
         }
         Ok(())
@@ -237,12 +257,18 @@ impl SessionWorkload for Logs {
         self.send(session, To::Any, &topic, send).await.map(drop)
     }
 
+    /// A node may have restarted since an earlier batch read it.
+    fn begin_final_reads(&self) {
+        *self.batch_began.lock() = Instant::now();
+        self.unfinished.lock().values_mut().for_each(FinalRead::rewind);
+    }
+
     async fn final_read(&self, session: &mut LogSession, topic: Key) -> Result<bool> {
         // A read that the end of the load interrupted begins again, since a fault may have followed its first part.
         let begun =
             self.unfinished.lock().remove(&topic).filter(|read| read.is_after_faults == session.is_healed());
         let mut read = begun.unwrap_or_else(|| FinalRead::new(topic, self.settings, session.is_healed()));
-        let is_done = read.advance(session).await;
+        let is_done = read.advance(session, self.awaited_replicas(session, topic)).await;
         if !matches!(is_done, Ok(true)) {
             self.unfinished.lock().insert(topic, read);
         }
