@@ -41,7 +41,7 @@ use crate::waits::Waits;
 const LONGEST_HOLD: u32 = 40;
 
 /// No more of a payload is kept, so that it fits in a frame.
-const MAX_KEPT_BYTES: usize = 1 << 20;
+pub const MAX_KEPT_BYTES: usize = 1 << 20;
 /// A worker frees a larger buffer after each request, so that memory follows the requests in flight.
 const MAX_IDLE_BUFFER: usize = 64 << 10;
 

@@ -273,3 +273,14 @@ fn as_root_a_store_finds_no_way_out_of_its_node() {
     let intruder = format!("{PYTHON}'/files/shipped/intruder.py', '/absent', '1', ");
     run_by(&intruder, "honest", "register", "mix = { read = 50, write = 50 }", "").assert_pass();
 }
+
+#[test]
+fn as_root_a_group_models_payloads_are_kept() {
+    let plan = plan("", "honest", "weak-reads", "model = 'weak-reads'\nvalue_size = '1 KiB'", "kinds = []");
+    let plan = plan.replace("[tester]", "[tester]\nkeep_payloads = true").replace("'7s'", "'2s'");
+    let outcome = Setup::exactly(&plan).finish();
+    let files = e2e::frame_files(&outcome.folder().join("record"));
+    let bytes: u64 = files.into_iter().map(|path| path.metadata().unwrap().len()).sum();
+    // Most operations write or read a value.
+    assert!(bytes > 512 * outcome.result.record.issued, "{bytes} bytes");
+}

@@ -40,7 +40,7 @@ use crate::pause::Deadline;
 use crate::progress::Scoreboard;
 use crate::wait_time::WaitTime;
 use crate::waits::{FinalRequest, Kind, Retry, Subject};
-use crate::worker::{WorkerContext, misfit, timed_out, unconnected};
+use crate::worker::{MAX_KEPT_BYTES, WorkerContext, misfit, timed_out, unconnected};
 
 pub use crate::waits::Part;
 pub use groups::{ActiveGroups, Member};
@@ -365,6 +365,11 @@ impl<M: Listed> Session<M> {
             Ok(_) if start.is_final => self.shared.offers.lock().close(Key(start.key)),
             _ => {}
         }
+        let mut kept = Vec::new();
+        if worker_context.keep_payloads {
+            request.visit_values(&mut |value| keep(&mut kept, value));
+        }
+        self.shared.keep_values_of(&mut reply, &mut kept);
         let (answer, error_text) = self.shared.answer(call, reply, &annotate);
         outstanding.inspect(|outstanding| outstanding.answered(record_send..Instant::now(), &answer));
         scoreboard.settled(&answer, error_text);
@@ -376,21 +381,31 @@ impl<M: Listed> Session<M> {
         }
         let open = worker_context.late_replies.expected_from(&mut client).map(|late| {
             let (overdue, shared, call) = (self.handle.leave_open(), self.shared.clone(), call.clone());
+            let mut kept = std::mem::take(&mut kept);
             worker_context.finish_late(Key(start.key), late, move |context, outcome| {
                 let received = context.clock.now();
-                let reply = outcome.and_then(|reply| match reply {
+                let mut reply = outcome.and_then(|reply| match reply {
                     LateReply::Group(reply) => Ok(reply),
                     LateReply::Response(..) => Err(misfit()),
                 });
+                shared.keep_values_of(&mut reply, &mut kept);
                 let (answer, _) = shared.answer(&call, reply, annotate);
-                overdue.finish(&Finish { sent, received, answer, revisions: None }, &[]);
+                overdue.finish(&Finish { sent, received, answer, revisions: None }, &kept);
             })
         });
         if open.is_none() {
-            self.handle.finish(&finish, &[]);
+            self.handle.finish(&finish, &kept);
         }
         let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
         Ok(Sent { answer: finish.answer, client, open })
+    }
+}
+
+/// Adds a value to the bytes that a plan with `keep_payloads` records: those sent and then those read, one on each line.
+fn keep(kept: &mut Vec<u8>, value: &Value) {
+    if let Value::Text(text) = value {
+        let room = MAX_KEPT_BYTES - kept.len();
+        kept.extend(text.bytes().chain(*b"\n").take(room));
     }
 }
 
@@ -416,6 +431,14 @@ fn without_lost_replicas(mut reply: GroupReply, lanes: &Mutex<Lanes>) -> GroupRe
 }
 
 impl Shared {
+    fn keep_values_of(&self, reply: &mut Result<GroupReply, Failure>, kept: &mut Vec<u8>) {
+        if self.worker_context.keep_payloads
+            && let Ok(reply) = reply
+        {
+            reply.visit_values(&mut |value| keep(kept, value));
+        }
+    }
+
     /// What to record of a reply, prompt or late, and the error's text.
     fn answer(
         &self,
