@@ -21,6 +21,9 @@ const CHECKER_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// By then the checkers can read as far anyway.
 const PUBLISH_TIMEOUT: Duration = Duration::from_millis(200);
+/// The pause between two reports of restarts to the drivers. A refused settled read holds up its driver for two.
+const REPORT_INTERVAL: Duration = Duration::from_millis(25);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEYS_AT_ONCE: usize = 20_000;
 /// Maximum rounds of final reads. A read is repeated if its time bounds were too wide for it to count.
 const MAX_ROUNDS: usize = 4;
@@ -136,8 +139,35 @@ impl Run {
         if self.run_spec.plan.workload.model.properties().needs_drain {
             self.drain().await?;
         }
-        self.read_finally(since).await?;
+        self.while_reporting_restarts(self.read_finally(since)).await?;
         self.require_answers(&silent)
+    }
+
+    /// Tells the drivers of each restart during the `reads`, if the model gives the store time to settle after one.
+    pub(crate) async fn while_reporting_restarts<T>(
+        &self,
+        reads: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Model::Group(GroupModel::Eventual(_) | GroupModel::Ttl(_)) = self.run_spec.plan.workload.model
+        else {
+            return reads.await;
+        };
+        let reads_began = self.stamp().await?;
+        let report = async {
+            loop {
+                // With no report the reads wait, and are given up in time.
+                if let Ok(((nemesis, starts), _)) = self.collect_exits().await {
+                    let report = driver::Disturbances { reads_began, nemesis, starts };
+                    self.roles.poll(RoleKind::Driver, &report, REPORT_TIMEOUT).await;
+                }
+                sleep(REPORT_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            done = reads => done,
+            never = report => never,
+        }
     }
 
     fn require_answers(&self, silent: &BTreeSet<NodeId>) -> Result<()> {

@@ -36,7 +36,8 @@ impl Run {
                 // A retry may overwrite the only evidence that a replica lost an earlier write.
                 if !workload.model.properties().needs_drain {
                     let keys = Vec::from_iter(BTreeSet::from_iter(writes.iter().map(|write| write.key)));
-                    let silent = self.read_keys(DRIVER, &keys, BTreeSet::new()).await?;
+                    let reads = self.read_keys(DRIVER, &keys, BTreeSet::new());
+                    let silent = self.while_reporting_restarts(reads).await?;
                     if !silent.is_empty() {
                         return Ok(silent);
                     }

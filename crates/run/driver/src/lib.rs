@@ -43,6 +43,7 @@ mod served;
 mod service;
 pub mod session;
 mod settings;
+mod settling;
 mod starts;
 mod stragglers;
 mod suspension;
@@ -62,8 +63,8 @@ pub use activity::RecentActivity;
 pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
-    Begin, Close, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Publish, ReadFinally,
-    Reconnect, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend, Undelivered,
+    Begin, Close, Disturbances, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Publish,
+    ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend, Undelivered,
 };
 pub use served::Served;
 pub use service::{serve, serve_with};

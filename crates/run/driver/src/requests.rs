@@ -98,6 +98,17 @@ pub struct ReadFinally {
     pub silent: BTreeSet<NodeId>,
 }
 
+/// What begins a store's time to settle again, if it changes. For a model that has such a time, send it over and over during
+/// [`ReadFinally`], and ask the nemesis for each only after the last has been delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disturbances {
+    /// Follows the last heal and the last write.
+    pub reads_began: Time,
+    /// The number of the nemesis, and how often it has started nodes or seen one exit.
+    pub nemesis: u32,
+    pub starts: u64,
+}
+
 /// Stops, closes its consumers, and waits until no request that timed out is still being sent. The reply is
 /// the number of connections that were still sending at the deadline.
 #[derive(Debug, Serialize, Deserialize)]
@@ -160,6 +171,7 @@ rpc::requests! {
     RetryUnserved => bool, within LONG_CALL_TIMEOUT;
     RetryWrites => bool, within LONG_CALL_TIMEOUT;
     ReadFinally => BTreeSet<NodeId>, within LONG_CALL_TIMEOUT;
+    Disturbances => ();
     HangUp => u64, within LONG_CALL_TIMEOUT;
     Drain => Drained, within LONG_CALL_TIMEOUT;
     Search => Searched, within LONG_CALL_TIMEOUT;

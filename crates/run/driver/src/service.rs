@@ -44,9 +44,9 @@ use crate::worker::WorkerContext;
 use crate::workload::{Resources, Workload};
 use crate::workloads::{self, Compactions};
 use crate::{
-    Begin, Close, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Progress, Publish,
-    ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings, Shares, Stop, Suspend,
-    Undelivered, stragglers,
+    Begin, Close, Disturbances, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared,
+    Progress, Publish, ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings,
+    Shares, Stop, Suspend, Undelivered, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -104,6 +104,7 @@ async fn serve_as_given(
         .on(Driver::retry_unserved)
         .on(Driver::retry_writes)
         .on(Driver::read_finally)
+        .on(Driver::note_disturbances)
         .on(Driver::hang_up)
         .on(Driver::drain)
         .on(Driver::search)
@@ -220,6 +221,7 @@ impl Driver {
             payloads,
             checks_revisions: plan.checks_revisions(),
             keep_payloads: plan.tester.keep_payloads,
+            settling: Default::default(),
             timeout: plan.workload.timeout,
             commit_interval: settings.policy.commit_interval,
             records_ahead: !plan.record_ahead().is_zero(),
@@ -533,6 +535,11 @@ impl Driver {
         let silent = self.or_die(workload.read_finally(keys, silent).await)?;
         self.flush().await?;
         Ok(silent)
+    }
+
+    async fn note_disturbances(self: Arc<Self>, report: Disturbances) -> anyhow::Result<()> {
+        self.worker_context.settling.lock().hear(report, Instant::now());
+        Ok(())
     }
 
     async fn hang_up(self: Arc<Self>, HangUp { within, is_early }: HangUp) -> anyhow::Result<u64> {

@@ -32,6 +32,7 @@ use crate::pause::{Deadline, Pause};
 use crate::replies::Replies;
 use crate::saturation::Saturation;
 use crate::served::Served;
+use crate::settling::Settling;
 use crate::starts::Started;
 use crate::unacknowledged::Unacknowledged;
 use crate::wait_time::WaitTime;
@@ -59,6 +60,7 @@ pub struct WorkerContext {
     pub payloads: Payloads,
     pub checks_revisions: bool,
     pub keep_payloads: bool,
+    pub settling: Mutex<Settling>,
     pub timeout: Duration,
     pub commit_interval: Duration,
     pub records_ahead: bool,

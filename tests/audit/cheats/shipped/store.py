@@ -196,6 +196,8 @@ async def answer(request: Json) -> Json:
             return {"outcome": "failed", "error": "no coordinator"}
     if "refuses-most-commits" in MODES and request["f"] == "log-commit" and random.random() < 0.8:
         return {"outcome": "failed", "error": "busy"}
+    if "refuses-some-settled-reads" in MODES and request["f"] == "eventual-settled-read" and random.random() < 0.4:
+        return {"outcome": "failed", "error": "busy"}
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:

@@ -31,3 +31,9 @@ fn as_root_a_replica_that_the_last_open_leaves_out_is_missed() {
 fn as_root_a_log_that_refuses_most_commits_does_not_pass() {
     run("refuses-most-commits", "log", LOG, "kinds = []").assert_because(Invalid, &["commit succeeded"]);
 }
+
+#[test]
+fn as_root_a_refusal_does_not_begin_the_time_to_converge_again() {
+    let model = "model = { name = 'eventual', converges_within = '16s' }";
+    run("refuses-some-settled-reads", "eventual", model, KILLS).assert_pass();
+}

@@ -5,6 +5,7 @@
 
 mod draws;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
@@ -16,6 +17,8 @@ use tokio::time::Instant;
 
 use crate::restores::{Heard, Restores};
 use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, Sessions, To};
+use crate::settling::Stage;
+use crate::worker::WorkerContext;
 use crate::workload::{Resources, Workload};
 
 const WORKERS_PER_HOT_KEY: usize = 16;
@@ -23,6 +26,8 @@ const WORKERS_PER_HOT_KEY: usize = 16;
 const MAX_CALLS_PER_KEY: u32 = 20_000;
 /// The controller gives up on a driver that is silent for long, so one that waits for the store to settle still reads.
 const SETTLING_READ_INTERVAL: Duration = Duration::from_secs(1);
+/// The pause before a final read looks again for the report that no node has restarted.
+const REPORT_WAIT: Duration = Duration::from_millis(10);
 
 /// Implemented by a model's settings.
 pub(super) trait Draw: Listed {
@@ -58,8 +63,7 @@ pub(super) struct Promises<M: Draw> {
     model: M,
     hot: ActiveGroups<KeyState<M::Known>>,
     cold: ActiveGroups<KeyState<M::Known>>,
-    /// When this batch of final reads began, and when one of them last failed, as it does if a node restarts.
-    disturbances: Mutex<(Instant, Instant)>,
+    worker_context: Arc<WorkerContext>,
     restores: Restores,
     set_aside: Mutex<SetAside<M::Known>>,
 }
@@ -85,9 +89,9 @@ pub(super) fn open<M: Draw>(model: M, resources: Resources) -> Box<dyn Workload>
     let active = |count: usize| ActiveGroups::new(count.min(keys), model.writes_per_key().into());
     let workers = resources.handles.len();
     let (hot, cold) = (active(workers / WORKERS_PER_HOT_KEY), active(workers.min(M::MAX_COLD_KEYS)));
-    let disturbances = Mutex::new((Instant::now(), Instant::now()));
+    let worker_context = resources.worker_context.clone();
     let (restores, set_aside) = (resources.restores.clone(), Mutex::default());
-    Sessions::open(Promises { model, hot, cold, disturbances, restores, set_aside }, resources)
+    Sessions::open(Promises { model, hot, cold, worker_context, restores, set_aside }, resources)
 }
 
 impl<M: Draw> Promises<M> {
@@ -115,24 +119,31 @@ impl<M: Draw> Promises<M> {
         let Some((time, settled_read)) = self.model.settling().filter(|_| session.is_healed()) else {
             return Ok(self.model.read());
         };
+        let mut last_read = Instant::now();
         loop {
-            let (began, disturbed) = *self.disturbances.lock();
-            let left = time.saturating_sub(disturbed.elapsed());
-            if left.is_zero() {
-                return Ok(settled_read);
+            let stage = self.worker_context.settling.lock().stage(time, Instant::now());
+            let pause = match stage {
+                Stage::Settled => return Ok(settled_read),
+                Stage::Unconfirmed => REPORT_WAIT,
+                Stage::Settling { left, is_awaited } => {
+                    if is_awaited {
+                        session.note_progress();
+                    }
+                    left.min(SETTLING_READ_INTERVAL)
+                }
+            };
+            session.sleep(pause).await?;
+            if last_read.elapsed() >= SETTLING_READ_INTERVAL {
+                session.call(To::Any, key, self.model.read()).await?;
+                last_read = Instant::now();
             }
-            if began.elapsed() < time {
-                session.note_progress();
-            }
-            session.sleep(left.min(SETTLING_READ_INTERVAL)).await?;
-            session.call(To::Any, key, self.model.read()).await?;
         }
     }
 
     fn succeeded(&self, answer: Answer<M::Reply>) -> bool {
         let is_ok = answer.ok().is_some();
         if !is_ok {
-            self.disturbances.lock().1 = Instant::now();
+            self.worker_context.settling.lock().doubt(Instant::now());
         }
         is_ok
     }
@@ -169,7 +180,7 @@ impl<M: Draw> SessionWorkload for Promises<M> {
     }
 
     fn begin_final_reads(&self) {
-        *self.disturbances.lock() = (Instant::now(), Instant::now());
+        self.worker_context.settling.lock().doubt(Instant::now());
     }
 
     async fn final_read(&self, session: &mut Session<M>, key: Key) -> Result<bool> {
