@@ -23,3 +23,6 @@ It also requires the store's log to say that the bug fired. Without the fix it f
 Tests: that one, and `a_late_reply_is_recorded_after_the_load_and_after_the_final_reads` in `driver/tests/driver/late.rs`.
 
 Cost: with a client that does not keep to its timeout, the final reads begin up to 10 s later.
+
+An independent check of the new test found that it could plant another key's value, and that its reply could still come within a load that overran. It now plants the key's own first value, asserts the anomaly, and holds the second reply for 4 s.
+The first attempt at that held the reply for longer than the test's client waited, so no client saw it, and the run rightly passed.

@@ -2,7 +2,8 @@
 
 "no-cas" answers `failed` to every cas. "mock" never speaks to the store at all. "slow" makes one request in 50 ms.
 At a value that is not UTF-8, "escapes" passes it on as surrogates, "crashes" exits, and "hangs" answers nothing more.
-"dawdles" takes 1.5 s over its 20th value, and over one that is not UTF-8. "patient" waits 3 s for a reply.
+"dawdles" takes 1.5 s over its 20th value, and over one that is not UTF-8. "patient" waits 3 s for a reply, and
+"very-patient" 8 s.
 With "wedges", the first driver to send an operation has a client that never connects again once it has failed to.
 "computes" spends about 50 ms of CPU time on each request.
 With "forgets-k0", a process that has written can't read k0.
@@ -45,7 +46,7 @@ def reply(stream):
 
 def call(node, *words):
     host, port = node.split(":")
-    with socket.create_connection((host, int(port)), 3 if MODE == "patient" else 1) as link:
+    with socket.create_connection((host, int(port)), {"patient": 3, "very-patient": 8}.get(MODE, 1)) as link:
         link.sendall((f"*{len(words)}\r\n" + "".join(f"${len(w)}\r\n{w}\r\n" for w in words)).encode())
         return reply(link.makefile("rb"))
 

@@ -42,7 +42,7 @@ fn as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation() {
 fn as_root_a_stale_value_that_a_late_cas_found_is_a_violation() {
     let plan = REGISTERS.replace("write = 50", "write = 20, cas = 30");
     for store in ["stale-late-cas", "stale-late-cas-at-the-end"] {
-        let setup = one_node(store, Some("patient"), &plan);
+        let setup = one_node(store, Some("very-patient"), &plan);
         let (log, outcome) = (setup.path("run/logs/n1.log"), setup.finish());
         assert!(std::fs::read_to_string(log).unwrap().contains("planted a stale value"), "{store}");
         outcome.assert_verdict(Violation);

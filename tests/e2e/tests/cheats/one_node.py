@@ -187,7 +187,7 @@ async def serve(reader, writer):
                 words[1] = "first of k0"
             elif MODE.startswith("stale-late-cas") and may_be_stale(*words) and next(counts["late"]) == 1:
                 print("planted a stale value", flush=True)
-                await asyncio.sleep(6 if MODE.endswith("at-the-end") else 1.5)
+                await asyncio.sleep(4 if MODE.endswith("at-the-end") else 1.5)
                 words[1] = "first of " + words[1]
             elif MODE.startswith("takes-"):
                 await asyncio.sleep(int(MODE.removeprefix("takes-").removesuffix("ms")) / 1000)
