@@ -176,6 +176,7 @@ fn valid_bodies(blue: &Access, reds: &RunId) -> Vec<Value> {
         json!(["blue", "a-run"]),
         json!(["red", reds]),
         json!(["red", reds, "Contents"]),
+        json!({ "in_bucket": true }),
         node,
         node_with_files,
         json!({ "file": hash }),

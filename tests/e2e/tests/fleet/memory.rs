@@ -122,7 +122,7 @@ async fn a_million_short_names_are_restored_within_the_quota() {
         for name in [".manifest.json", ".damaged.json"] {
             write(&fleet.data("m1").join(format!("archive/blue/{run}/attempt-1/{name}")), &manifest);
         }
-        assert_eq!(restore(&fleet, run, "m1", 2).await, "Damaged");
+        assert_eq!(restore(&fleet, run, "m1", 2).await, "Partial");
     }
     let grown = peak_mib_of_m1(&fleet).saturating_sub(before);
     assert!(grown < 512, "{grown} MiB");
