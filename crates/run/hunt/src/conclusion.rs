@@ -89,7 +89,7 @@ impl Tally {
         if runs < needed && *missed > 0 {
             let missed = count(*missed, "run");
             let why = format!(
-                "{runs} of the {needed} runs that confirm the fix were made, since {step} never took effect in {missed}; \
+                "{runs} of the {needed} runs that confirm the fix were made, since {step} never occurred in {missed}; \
                  see that this build still has the events that the plan waits for"
             );
             return unsaved.into_iter().chain([why]).collect();

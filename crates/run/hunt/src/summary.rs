@@ -34,7 +34,7 @@ pub struct Summary {
     pub load: Duration,
     /// Whether the run fell short of its load or its faults on a saturated machine, and showed nothing but known failures.
     pub is_starved: bool,
-    /// A step of the plan's scripts that took effect in no episode. Such a run confirms no fix.
+    /// A step or an event of the plan's scripts that occurred in no episode. Such a run confirms no fix.
     pub missed_step: Option<String>,
     pub kinds_left_out: BTreeMap<FaultKind, String>,
     pub operations: Counts,
@@ -112,6 +112,12 @@ impl Summary {
     pub fn note_missed_step(&mut self, Facts { plan, journal, .. }: &Facts) {
         let missed_in = |script: &Script| {
             let episodes = journal.episodes.iter().filter(|episode| episode.script == *script);
+            // A step that names its nodes is injected even if its event never occurs.
+            let waits = episodes.clone().flat_map(|episode| &episode.waits);
+            let has_occurred = |event| waits.clone().any(|wait| wait.event == event && wait.occurred);
+            if let Some(wait) = waits.clone().find(|wait| !has_occurred(wait.event.clone())) {
+                return Some(clip(&format!("the event `{}` of the script \"{}\"", wait.event, script.name)));
+            }
             let took_effect =
                 |step| episodes.clone().any(|it| it.faults.get(step).is_some_and(Injection::is_confirmed));
             let step = (0..script.steps.len()).find(|step| !took_effect(*step))?;
