@@ -18,8 +18,7 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 use verdict::{ConfirmedSoFar, RunDir};
 
-use crate::replacement::ENDED;
-use crate::run::read_circumstances;
+use crate::run::{ENDED, read_circumstances};
 use crate::world::on_other_thread;
 use crate::{LEADER_KEY, Mode, RunSpec, WORK};
 

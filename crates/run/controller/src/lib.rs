@@ -98,7 +98,8 @@ async fn serve_in<W: World + 'static>(
         replacement::complete(&context, &store).await?;
         let run_spec = RunSpec::load(&store).await?.context("the run has no spec")?;
         let world = Box::new(start_world(&context, run_spec.policy())?);
-        lead(Run::take_over(context.clone(), store.clone(), run_spec, world).await?).await?;
+        // A leader's futures are too large to be moved about on a thread's stack.
+        Box::pin(lead(Run::take_over(context.clone(), store.clone(), run_spec, world).await?)).await?;
     }
 }
 
@@ -111,11 +112,11 @@ async fn lead(run: Run) -> Result<()> {
         Err(error) = run.evict_silent_roles() => Err(error),
         Err(error) = run.world.maintain_record() => Err(error),
         Err(error) = run.publish_statuses() => Err(error),
-        never = run.announce_failures() => match never {},
+        never = Box::pin(run.announce_failures()) => match never {},
         Err(error) = run.date_logs() => Err(error),
         Err(error) = run.watch_health() => Err(error),
         never = run.watch_availability() => match never {},
         Err(error) = run.watch_disk_room() => Err(error),
-        ended = run.run_phases() => ended,
+        ended = Box::pin(run.run_phases()) => ended,
     }
 }

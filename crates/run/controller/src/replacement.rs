@@ -22,7 +22,7 @@ use verdict::Event;
 use crate::fallback::COPY_REQUEST;
 use crate::placement::{Placement, RoleInstance, tester_machines};
 use crate::provision::set_up_machine;
-use crate::run::{COUNTS, STATE, State};
+use crate::run::{COUNTS, ENDED, STATE, State};
 use crate::segment_files::ENDING;
 use crate::{RunSpec, STATUS};
 
@@ -33,9 +33,6 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const MAX_SET_UPS: usize = 30;
 /// Longer than an agent waits for the old sandbox's requests and nodes to end.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// How many segments have ended. It is written whenever a cluster's keys are deleted.
-pub(crate) const ENDED: coordination::Key<usize> = coordination::Key::new("segments-ended");
 
 /// A machine, and the nodes that it is to host.
 type Assignment = (Machine, Vec<NodeId>);

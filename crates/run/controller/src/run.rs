@@ -25,6 +25,8 @@ use crate::world::World;
 use crate::{RunSpec, STATUS};
 
 pub(crate) const STATE: Key<State> = Key::new("state");
+/// How many segments have ended. It is written whenever a cluster's keys are deleted.
+pub(crate) const ENDED: coordination::Key<usize> = coordination::Key::new("segments-ended");
 /// Each driver's counts, by its name. The verdict needs them, and a lost driver can't be asked again.
 pub(crate) const COUNTS: Key<BTreeMap<String, Counts>> = Key::new("driver-counts");
 // These limits keep the state within one value of the coordination store, which may have 1.5 MiB.

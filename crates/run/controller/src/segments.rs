@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use verdict::segments::{EarlierSegment, MAX_SEGMENTS, SegmentReport, time_lost};
 use verdict::{ConfirmedSoFar, Facts, RunResult, Verdict, WAS_CANCELLED};
 
-use crate::replacement::{ENDED, Replacement};
-use crate::run::{Run, shorten};
+use crate::replacement::Replacement;
+use crate::run::{ENDED, Run, shorten};
 use crate::world::blocking;
 use crate::{OnFailure, RunSpec, fallback, segment_files};
 

@@ -165,7 +165,7 @@ impl Injector {
                     self.fleet.oracle.leader(RoleKind::Controller).filter(|_| self.chance(0.6)).or(any);
                 self.clone().inflict(Failure::Kill(role.unwrap())).await;
 
-                while read(&self.fleet.store, &crate::replacement::ENDED).is_none() {
+                while read(&self.fleet.store, &crate::run::ENDED).is_none() {
                     sleep(Duration::from_millis(100)).await;
                 }
                 sleep(Duration::from_secs(4)).await;

@@ -141,11 +141,15 @@ impl Process {
             RoleKind::Controller => tokio::select! {
                 biased;
                 ended = crate::serve_in(context.clone(), |_, _| Ok(self.in_present_segment())) => ended,
-                never = self.keep_copies(&context) => match never {},
+                never = Box::pin(self.keep_copies(&context)) => match never {},
             },
             RoleKind::Nemesis => {
-                nemesis::serve_in(&context, |_, _| Ok(self.clone()), async |router| self.listen(router).await)
-                    .await
+                Box::pin(nemesis::serve_in(
+                    &context,
+                    |_, _| Ok(self.clone()),
+                    async |router| self.listen(router).await,
+                ))
+                .await
             }
             RoleKind::Driver => Driver::serve(self).await,
             RoleKind::Checker => self.serve_as_checker(context).await,
@@ -156,9 +160,7 @@ impl Process {
     /// This process as a controller's world. The first controller to lead a segment begins its record.
     fn in_present_segment(&self) -> Process {
         let (record, mut log) = (&mut *self.record.lock(), self.fleet.log.lock());
-        if read(&self.fleet.store, &crate::replacement::ENDED)
-            .is_some_and(|ended| ended > record.earlier.len())
-        {
+        if read(&self.fleet.store, &crate::run::ENDED).is_some_and(|ended| ended > record.earlier.len()) {
             let (flaw, mut earlier) = (record.flaw, std::mem::take(&mut record.earlier));
             earlier.push(std::mem::take(record));
             (*record, *log) = (Record { flaw, earlier, ..Record::default() }, MemoryLog::default());
@@ -177,7 +179,7 @@ impl Process {
         let earlier = async {
             let mut copied = None;
             loop {
-                let ended = read(store, &crate::replacement::ENDED);
+                let ended = read(store, &crate::run::ENDED);
                 if std::mem::replace(&mut copied, ended) != ended {
                     copier.copy_earlier_segments().await;
                 }
