@@ -80,6 +80,13 @@ impl Specification {
         entries.into_iter().map(|(_, entry)| entry).collect()
     }
 
+    /// Whether a read was answered after the first acknowledged write began, if there is one.
+    fn has_a_test(&self, ops: &[Operation]) -> bool {
+        let answered =
+            |is_read| ops.iter().filter(move |op| op.kind == "ok" && self.reads.contains(&op.f) == is_read);
+        answered(true).map(|read| read.end).max() > answered(false).map(|write| write.start).min()
+    }
+
     /// Returns how many histories were left undecided.
     fn compare(&self) -> u64 {
         let (mut passed, mut violated, mut undecided) = (0, 0, 0);
@@ -90,10 +97,10 @@ impl Specification {
             let checked = check_file(Cursor::new(&file), &options, Default::default(), None, &()).unwrap().0;
             let is_legal = self.is_legal("", &ops.iter().filter(|op| op.kind != "fail").collect::<Vec<_>>());
             match (checked.run_verdict.verdict(), is_legal) {
-                (Verdict::Pass, true) => passed += 1,
+                (Verdict::Pass, true) if self.has_a_test(&ops) => passed += 1,
                 (Verdict::Violation, false) => violated += 1,
                 (Verdict::Unknown, _) => undecided += 1,
-                (Verdict::Invalid, true) if ops.iter().all(|op| op.kind != "ok") => {}
+                (Verdict::Invalid, true) if !self.has_a_test(&ops) => {}
                 (verdict, _) => panic!("seed {seed}: {verdict}, and legal is {is_legal}:\n{file}"),
             }
         }

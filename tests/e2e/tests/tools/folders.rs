@@ -5,7 +5,7 @@ use e2e::{SMALL_PLAN, repository};
 use crate::user_dir::UserDir;
 
 const HISTORY: &str =
-    "{:process 0 :type :invoke :f :write :value 1} {:process 0 :type :ok :f :write :value 1}";
+    "{:process 0 :type :invoke :f :read :value nil} {:process 0 :type :ok :f :read :value nil}";
 
 /// Runs `command`, and asserts that everything under `folder` stays as it was.
 #[track_caller]
