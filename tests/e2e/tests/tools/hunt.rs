@@ -97,10 +97,11 @@ fn a_known_failure_is_still_a_violation_and_only_a_new_one_fails_with_allow_know
     assert!(user_dir.text("r/summary.md").contains("known: KV-7"));
     run(SIGNATURE, "", 1);
     run("register/stale-read", "--allow-known", 1);
-    // A run that ended at its known failure has not shown that there is no other.
-    let stopped = run(SIGNATURE, "--allow-known --fail-fast --duration 10m", 5);
+    // Only a new failure ends a run early.
+    run(SIGNATURE, "--allow-known --fail-fast", 0);
+    let stopped = run("register/stale-read", "--allow-known --fail-fast --duration 10m", 1);
     assert_eq!(stopped["headline"], "violation, in a run that stopped early");
-    // Nor has one whose known failure left no key checked to its end.
+    // A run whose known failure left no key checked to its end has not shown that there is no other.
     let result = run_on(20, 2, SIGNATURE, "--allow-known", 3);
     assert!(result["notes"].to_string().contains("--allow-known needs 50%"), "{result:#}");
 }
