@@ -187,3 +187,6 @@ impl<'a> ScheduleState<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -3,6 +3,7 @@
 pub(crate) mod events;
 pub(crate) mod node_commands;
 mod operations;
+mod relay_lags;
 mod running;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use self::relay_lags::RelayLags;
 use self::running::RunningEpisodes;
 pub(crate) use self::running::{RunningEpisode, StepContext};
 use crate::cluster::Cluster;
@@ -34,7 +36,6 @@ use crate::supervise::failed_checks::FailedChecks;
 use crate::supervise::failures::Failures;
 use crate::supervise::machine_monitor::MachineMonitor;
 use crate::supervise::open_checks::OpenChecks;
-use crate::supervise::relays::RelayLags;
 use crate::supervise::watchdog::Watchdog;
 use crate::suspension::Suspension;
 use crate::windows::Windows;

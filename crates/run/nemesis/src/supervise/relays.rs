@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use history::{Interval, Time};
-use parking_lot::Mutex;
 use plan::Network;
 use results::event_log::{HealthEvent, RunEvent};
 use tokio::time::{sleep, timeout};
@@ -17,16 +16,6 @@ use crate::executor::Executor;
 /// The heartbeat's interval is a tenth of the plan's limit on latency, within these bounds.
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_INTERVAL: Duration = Duration::from_millis(100);
-
-/// When the last lag ended, or the greatest time while it lasts.
-#[derive(Default)]
-pub(crate) struct RelayLags(Mutex<Option<Time>>);
-
-impl RelayLags {
-    pub fn any_since(&self, time: Time) -> bool {
-        self.0.lock().is_some_and(|ended| ended.0 >= time.0)
-    }
-}
 
 impl Executor {
     pub(crate) async fn keep_watching_relays(&self) -> ! {
