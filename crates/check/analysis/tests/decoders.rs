@@ -84,7 +84,9 @@ impl Specification {
     fn has_a_test(&self, ops: &[Operation]) -> bool {
         let answered =
             |is_read| ops.iter().filter(move |op| op.kind == "ok" && self.reads.contains(&op.f) == is_read);
-        answered(true).map(|read| read.end).max() > answered(false).map(|write| write.start).min()
+        // Each operation of a mutex both reads and writes.
+        answered(!self.reads.is_empty()).map(|read| read.end).max()
+            > answered(false).map(|write| write.start).min()
     }
 
     /// Returns how many histories were left undecided.

@@ -73,9 +73,11 @@ impl<'a> Output<'a> {
         *issued += 1;
         if let Outcome::Ok { end, reply } = &outcome {
             let start = origin.start.0;
-            match shows_state(&call, reply) || revisions != Revisions::NONE {
-                true => self.observe(*end),
-                false => self.first_write = Some(self.first_write.map_or(start, |first| first.min(start))),
+            if shows_state(&call, reply) || revisions != Revisions::NONE {
+                self.observe(*end);
+            }
+            if call == Call::Delete || call.service(reply).write {
+                self.first_write = Some(self.first_write.map_or(start, |first| first.min(start)));
             }
         }
         let revisions = revisions.boxed().filter(|_| matches!(outcome, Outcome::Ok { .. }));
