@@ -39,7 +39,7 @@ impl Run {
         let plan = &self.run_spec.plan;
         let redelivers = plan.workload.model.properties().redelivers;
         // A second drain that gave up would leave its probes undelivered, and they would count as lost.
-        if redelivers && self.state().drained {
+        if self.state().drained {
             return Ok(());
         }
         let question = live_check::UsedQueues { as_of: self.stamp().await? };

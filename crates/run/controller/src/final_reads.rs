@@ -118,6 +118,9 @@ impl Run {
             // The time can't decide this, since the nemesis's bound on it may grow with no new start.
             has_unread_restart = pass == MAX_PASSES && starts_before.as_ref() != Some(&starts);
             starts_before = Some(starts);
+            if plan.workload.model.properties().needs_drain && pass < MAX_PASSES {
+                self.update_state(|state| state.drained = false).await?;
+            }
             // Only a key's last read is marked as final. Its other replicas may have been asked before the restart.
             since = self.stamp().await?;
         }
