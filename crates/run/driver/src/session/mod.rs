@@ -283,8 +283,9 @@ impl<M: Listed> Session<M> {
             To::Any | To::Node(_) => shared.pool.lock().take(permit.lane),
         };
         let (part, observes) = ((shared.part_of)(&call), call.observes());
-        let final_request = (self.phase.writes.is_none())
-            .then(|| FinalRequest::new(group, part, call.kind(), observes, permit.lane.node, shared.serves));
+        let final_request = (self.phase.writes.is_none()).then(|| {
+            FinalRequest::new(group, part, waits::kind_of(&call), observes, permit.lane.node, shared.serves)
+        });
         shared.note_issue(&subjects, final_request, permit.lane.node, permit.granted);
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };

@@ -107,7 +107,7 @@ impl Shared {
     ) {
         let (mut waits, now) = (self.worker_context.waits.lock(), Instant::now());
         if let record::Answer::Ok(_) = answer {
-            waits.note_served_kind(call.kind());
+            waits.note_served_kind(if let Call::Group(call) = call { kind_of(call) } else { call.kind() });
         }
         final_request.inspect(|&request| waits.settled_finally(request, issued, Outcome::of(answer), now));
         for &(subject, retry) in subjects {
@@ -126,4 +126,10 @@ impl Shared {
             }
         }
     }
+}
+
+/// The kind of request that a call of a final read waits as. A log's transactions wait as sends, since its final read
+/// [notes their outcomes](Session::note_outcome) itself, under a name that says what was refused.
+pub(super) fn kind_of(call: &GroupCall) -> &'static str {
+    if let GroupCall::Log(_) = call { call.name() } else { call.kind() }
 }
