@@ -14,7 +14,8 @@ impl Hunt {
         summary
             .leads
             .retain(|it| is_of_search && it.failure.known.is_none() && tally.runs_with(&it.outcome()) == 0);
-        let suspicion = summary.suspicion.take().filter(|_| is_of_search && summary.failures.is_empty());
+        let has_new_failure = summary.failures.iter().any(|it| it.known.is_none());
+        let suspicion = summary.suspicion.take().filter(|_| is_of_search && !has_new_failure);
         if summary.failures.is_empty() && summary.leads.is_empty() && suspicion.is_none() {
             return false;
         }

@@ -557,6 +557,21 @@ fn a_failure_stands_although_its_run_turns_up_only_after_the_hunt_has_passed() {
 }
 
 #[test]
+fn a_late_runs_known_failure_does_not_hide_its_suspicion() {
+    let mut world = World::new(0, settings(100), 2, 0.0);
+    let order = world.hunt.assign(Duration::ZERO, "cut-off", 1, &world.plans).remove(0);
+    world.hunt.lose("cut-off", &Loss::Lost("it was silent".into()));
+    let (World { mut hunt, .. }, ..) = world.run(|_, _| Fate::Passes);
+
+    let run = Run { order, fate: Fate::Fails, ends_s: 20, is_cancelled: false, saved_s: None };
+    let mut summary =
+        Summary { suspicion: Some("a reply was unreadable".into()), ..run.summary(Fate::Fails) };
+    summary.failures[0].known = Some("KV-7".into());
+    hunt.add_late_run(run.order.name(), summary);
+    assert_eq!(hunt.ledger().tally.problems.len(), 1);
+}
+
+#[test]
 fn a_suspicion_rules_out_a_pass_even_if_its_run_is_lost_or_preempted() {
     let was_unsaved = |seed| {
         let world = World::new(seed, settings(100), 4, 0.004);
