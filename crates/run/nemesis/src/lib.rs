@@ -37,6 +37,7 @@ mod episode {
     mod readiness;
     mod recovery;
     mod recovery_window;
+    mod relays;
     mod script;
     mod slew;
     mod step;
@@ -58,7 +59,6 @@ mod supervise {
     pub mod holds;
     pub mod machine_monitor;
     pub mod open_checks;
-    pub mod relays;
     pub mod watchdog;
 }
 
