@@ -82,6 +82,7 @@ impl Specification {
 
     /// Whether a read was answered after the first acknowledged write began, if there is one.
     fn has_a_test(&self, ops: &[Operation]) -> bool {
+        let ops = Vec::from_iter(ops.iter().filter(|op| op.f != "append" || !op.value.is_empty()));
         let answered =
             |is_read| ops.iter().filter(move |op| op.kind == "ok" && self.reads.contains(&op.f) == is_read);
         // Each operation of a mutex both reads and writes.
