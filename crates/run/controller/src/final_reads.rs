@@ -24,6 +24,8 @@ const PUBLISH_TIMEOUT: Duration = Duration::from_millis(200);
 /// The pause between two reports of restarts to the drivers. A refused settled read holds up its driver for two.
 const REPORT_INTERVAL: Duration = Duration::from_millis(25);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A machine that takes longer to list its nodes' exits may have stood still.
+const LONGEST_PROMPT_ANSWER: Duration = Duration::from_secs(1);
 const KEYS_AT_ONCE: usize = 20_000;
 /// Maximum rounds of final reads. A read is repeated if its time bounds were too wide for it to count.
 const MAX_ROUNDS: usize = 4;
@@ -157,10 +159,14 @@ impl Run {
         };
         let reads_began = self.stamp().await?;
         let report = async {
+            let mut stalls = 0;
             loop {
+                let (asked, exits) = (tokio::time::Instant::now(), self.collect_exits().await);
+                // A node whose machine stood still has had no time to settle, just as if it had been restarted.
+                stalls += u64::from(exits.is_err() || asked.elapsed() > LONGEST_PROMPT_ANSWER);
                 // With no report the reads wait, and are given up in time.
-                if let Ok(((nemesis, starts), _)) = self.collect_exits().await {
-                    let report = driver::Disturbances { reads_began, nemesis, starts };
+                if let Ok(((nemesis, starts), _)) = exits {
+                    let report = driver::Disturbances { reads_began, nemesis, starts: starts + stalls };
                     self.roles.poll(RoleKind::Driver, &report, REPORT_TIMEOUT).await;
                 }
                 sleep(REPORT_INTERVAL).await;
