@@ -140,9 +140,18 @@ impl Example {
             let (start, mut request) = (now(), call.clone());
             request.visit_values(&mut encode);
             self.relay.take_requests();
+            let mut before_loss = Vec::new();
             let answer = match lost.filter(|lost| lost.call == ops.len()) {
                 Some(lost) => {
-                    self.perform_losing(client.as_mut(), group, &request, lost, &mut was_lost).await
+                    self.perform_losing(
+                        client.as_mut(),
+                        group,
+                        &request,
+                        lost,
+                        &mut was_lost,
+                        &mut before_loss,
+                    )
+                    .await
                 }
                 None => within(ANSWER_TIMEOUT, client.perform_call(group, &request)).await,
             };
@@ -169,8 +178,13 @@ impl Example {
                 sleep(RETRY_WAIT).await;
                 client = self.connect().await?;
             }
-            let requests = self.relay.take_requests();
-            let copies = |value: &[u8]| requests.windows(value.len()).filter(|bytes| *bytes == value).count();
+            // A client may follow a redirection, so a copy counts only if there is one on each side of the lost reply.
+            let sides = [before_loss, self.relay.take_requests()];
+            let copies = |value: &[u8]| {
+                let on_side =
+                    |side: &Vec<u8>| side.windows(value.len()).filter(|bytes| *bytes == value).count();
+                sides.iter().map(on_side).min().unwrap_or(0)
+            };
             copies_sent.push(blind_write(&request).map_or(0, |value| copies(value.as_bytes())));
             let (id, call) = (OpId { worker: 0, seq: ops.len() as u64 }, Call::Group(call.into()));
             ops.push(Op {
@@ -206,6 +220,7 @@ impl Example {
         request: &GroupCall,
         lost: LostReply,
         was_lost: &mut bool,
+        before_loss: &mut Vec<u8>,
     ) -> Result<GroupReply, Failure> {
         let Some(reply) = lost.reply else {
             let answer = within(self.answer_wait, client.perform_call(group, request));
@@ -220,6 +235,7 @@ impl Example {
                 answer = &mut answer => return answer,
                 Some(held) = replies.recv() => {
                     if seen == reply {
+                        *before_loss = self.relay.take_requests();
                         *was_lost = held.lose(lost.loss);
                     }
                     seen += 1;
