@@ -41,10 +41,9 @@ impl Sigterms {
     /// What is known of a signal from outside, for a process that has ended with `status`.
     pub fn at_exit(&self, status: &ExitStatus) -> OutsideSignal {
         // A store may survive these: a SIGKILL may hit a helper, and the others may ask for a reload or a dump.
-        let was_ended = match status.is_sigkill() {
-            true => self.has_seen(Signal::SIGKILL),
-            false => status.is_orderly() && (self.has_seen(Signal::SIGHUP) || self.has_seen(Signal::SIGQUIT)),
-        };
+        let was_ended = [Signal::SIGKILL, Signal::SIGHUP, Signal::SIGQUIT]
+            .into_iter()
+            .any(|signal| is_death_by(status, signal) && self.has_seen(signal));
         let was_asked = self.has_seen(Signal::SIGTERM) || self.has_seen(Signal::SIGINT);
         if was_ended || was_asked || self.handled.count() > self.sent.count() {
             OutsideSignal::Seen
@@ -62,4 +61,10 @@ impl Sigterms {
     pub fn has_seen(&self, signal: Signal) -> bool {
         self.from_host.as_ref().is_some_and(|from_host| from_host.has(signal))
     }
+}
+
+/// A shell passes a signal on as 128 plus its number.
+fn is_death_by(status: &ExitStatus, signal: Signal) -> bool {
+    *status == ExitStatus::Code(128 + signal as u8)
+        || matches!(status, ExitStatus::Signal(name) if name == signal.as_str())
 }

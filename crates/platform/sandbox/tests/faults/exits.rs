@@ -645,3 +645,16 @@ fn as_root_a_stopped_store_counts_as_paused_only_if_the_host_stopped_it() {
     assert!(eventually(|| !rig.probe(Condition::Running).confirmed));
     assert_eq!(state(), State::Running);
 }
+
+#[test]
+fn as_root_a_sighup_that_the_store_survived_does_not_account_for_its_exit() {
+    let rig =
+        Rig::running(1, serving("trap echo HUP; echo; until rm go 2>/dev/null; do sleep 0.01; done; exit 0"));
+    assert_has_bpf(&rig);
+    rig.await_lines(N1, 1);
+    signal(rig.store(N1), "HUP");
+    rig.await_lines(N1, 2);
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| exits(&rig) == [ExitStatus::Code(0)]));
+    assert!(!had_outside_sigterm(&rig));
+}
