@@ -10,3 +10,5 @@ The cost is that such an episode takes twice as long, and that `timing.longest_r
 
 A slew of 10% stretches the store's timers by 11%, and is awaited only in a plan with objectives. A clock that ran over 50% fast slews at 10% for up to nine times as long as its fault, and that is never awaited.
 So a store that is within 11% of a limit can still miss it there.
+
+The whole wait hid slow recoveries, so [G-91](G-91-slew-hides-a-slow-recovery.md) shortened it.

@@ -8,7 +8,7 @@
 //! was answered in time. They are taken to have been due at the rate at which they were sent otherwise, so a backlog of the
 //! tester's own adds nothing. Each share of the keys gives a few bits for each tick, and the shares merge exactly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -83,11 +83,13 @@ impl Stalls {
     }
 
     /// The requests that stalls kept from being sent, in the `fault_free` intervals and in the `timed` ones. `others` are the
-    /// writes if these are the reads, and the reverse.
+    /// writes if these are the reads, and the reverse. A store may say that it is ready before it answers, so the time from a
+    /// recovery to the first prompt answer is left to the limits on recovery.
     pub(crate) fn held_up(
         &self,
         others: &Stalls,
         [fault_free, timed]: [&[Interval]; 2],
+        after_recoveries: &[Interval],
         limit: Duration,
         workers: usize,
     ) -> [Latencies; 2] {
@@ -102,8 +104,13 @@ impl Stalls {
         };
         let flowing = ticks(fault_free).filter(|tick| !is_stalled(tick)).count();
         let due_in_a_tick = self.fault_free.otherwise as f64 / flowing.max(1) as f64;
+        let recovering =
+            BTreeSet::from_iter(after_recoveries.iter().flat_map(|it| {
+                Stalls::ticks(it, limit).take_while(|&tick| !self.has(tick, |page| page.prompt))
+            }));
         [(fault_free, self.fault_free), (timed, self.timed)].map(|(intervals, sent)| {
-            let stalled = Vec::from_iter(ticks(intervals).filter(is_stalled));
+            let stalled =
+                Vec::from_iter(ticks(intervals).filter(is_stalled).filter(|tick| !recovering.contains(tick)));
             let stalls = stalled.chunk_by(|tick, next| tick + 1 == *next);
             let stalled =
                 stalls.filter(|it| (it.len() as f64 + ahead as f64) * due_in_a_tick >= MIN_DUE).flatten();

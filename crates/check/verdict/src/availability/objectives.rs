@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use history::{Interval, thousands};
+use plan::Fault;
 use results::event_log::{HealthEvent, RunEvent};
 use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
@@ -44,9 +45,30 @@ pub(crate) fn timed_intervals(facts: &Facts, load: Interval) -> Vec<Interval> {
     let prompt = lags
         .map(|logged| logged.during)
         .chain(relay_lags(facts))
+        .chain(slews(facts))
         .collect::<Spans>()
         .gaps_after(Duration::ZERO);
-    facts.fault_free(load).into_iter().flat_map(|interval| prompt.within(interval)).collect()
+    without_crashes(facts, &facts.fault_free(load))
+        .into_iter()
+        .flat_map(|interval| prompt.within(interval))
+        .collect()
+}
+
+/// A crash is reported as such, and the recovery from it is no second failure.
+fn without_crashes(facts: &Facts, intervals: &[Interval]) -> Vec<Interval> {
+    let timeline = facts.timeline();
+    let recoveries: Spans = timeline.unaccounted().map(|exit| timeline.recovery_from(exit.during)).collect();
+    let running = recoveries.gaps_after(Duration::ZERO);
+    intervals.iter().flat_map(|&interval| running.within(interval)).collect()
+}
+
+/// When a clock that had run fast ran slow to pay back its lead, which stretches the store's timers.
+fn slews(facts: &Facts) -> impl Iterator<Item = Interval> {
+    let faults = facts.journal.episodes.iter().flat_map(|episode| &episode.faults);
+    faults.filter(|it| matches!(it.fault, Fault::ClockRate { percent: 1.., .. })).filter_map(|it| {
+        let (begun, healed) = it.begun.zip(it.healed_at)?;
+        Some(Interval { from: healed, until: healed + healed.since(begun) })
+    })
 }
 
 /// When the tester's relays cut nodes off, each with as long again for the store to get over that.
@@ -61,9 +83,11 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
     let (mut all, mut timed, questions) =
         (counted.all_latencies, counted.latencies, coverage::questions(facts));
     let ([writes, reads], workers) = (&counted.stalls, facts.plan.workload.workers as usize);
+    let mut after_recoveries = without_crashes(facts, &questions.fault_free);
+    after_recoveries.retain(|it| facts.load.is_some_and(|load| load.start.0 < it.from.0));
     for (own, others) in [(writes, reads), (reads, writes)] {
         let [of_all, of_timed] =
-            own.held_up(others, [&questions.fault_free, &questions.timed], limit, workers);
+            own.held_up(others, [&questions.fault_free, &questions.timed], &after_recoveries, limit, workers);
         all += of_all;
         timed += of_timed;
     }
@@ -93,7 +117,8 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
         ))));
     }
     if excess <= 0.0 {
-        let advice = match sample == timed {
+        let has_lagged = facts.log.iter().any(|it| it.event == RunEvent::Health(HealthEvent::DriverLagged));
+        let advice = match sample == timed || !(has_lagged || relay_lags(facts).next().is_some()) {
             true => "If they met the end of a fault, raise faults.quiet",
             false => "The drivers were short of CPU time, which may be why, so give the tester more",
         };

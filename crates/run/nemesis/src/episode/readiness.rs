@@ -25,12 +25,12 @@ impl Executor {
         }
     }
 
-    /// Logs when the store is ready again after an exit between two faults, since no limit counts the time until then.
+    /// Logs when the store is ready again after an exit or a pause between two faults, since no limit counts the time until then.
     pub(crate) async fn keep_checking_after_exits(&self) -> ! {
         loop {
             sleep(WATCH_INTERVAL).await;
             let window = self.windows.ready_at();
-            if window.is_none() || self.failures.has_recovered_from_exits() {
+            if window.is_none() || self.failures.has_recovered() {
                 continue;
             }
             let check = || async {

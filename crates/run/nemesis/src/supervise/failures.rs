@@ -35,6 +35,8 @@ pub(crate) struct Failures {
     /// The damaged nodes and the killed. A successor replays every episode's, so they are logged only with the next event.
     budget: Mutex<(Nodes, Nodes)>,
     starts: Mutex<Starts>,
+    /// When a node that was found paused or stopped was last made to run, unless the store has been ready since.
+    revived: Mutex<Option<Instant>>,
 }
 
 /// The times that this nemesis was about to start a node, or saw an exit, after which a supervisor may start the server.
@@ -65,6 +67,7 @@ impl Failures {
                 any_by_nemesis: false,
                 by_supervisors: BTreeMap::new(),
             }),
+            revived: Mutex::new(None),
             plan: plan.clone(),
             cluster,
             log,
@@ -148,6 +151,11 @@ impl Failures {
         }
     }
 
+    /// Call it once the incident of a node that was found paused or stopped is in the journal.
+    pub fn note_revival(&self) {
+        *self.revived.lock() = Some(Instant::now());
+    }
+
     /// The check that found the store ready began at `asked`. `is_changing` is whether a change of members has yet to be
     /// finished.
     pub async fn note_ready(&self, asked: Instant, is_changing: bool) {
@@ -162,6 +170,7 @@ impl Failures {
             self.log.append(Interval { from, until: latest }, incident);
         }
         self.append(during, ProcessEvent::StoreReady { is_changing });
+        self.revived.lock().take_if(|at| *at <= asked);
         if is_awaited {
             self.flush_or_warn().await;
         }
@@ -310,8 +319,9 @@ impl Failures {
         self.timeline.lock().kills().unrecovered_since().is_some()
     }
 
-    pub fn has_recovered_from_exits(&self) -> bool {
-        self.timeline.lock().has_recovered_from_exits()
+    /// Whether the store has been found ready since the last exit, and since the last revival of a node.
+    pub fn has_recovered(&self) -> bool {
+        self.revived.lock().is_none() && self.timeline.lock().has_recovered_from_exits()
     }
 
     /// Whether the store may still be recovering from a kill by a host. That incident is logged only once it has ended.

@@ -271,6 +271,7 @@ impl Watchdog {
         if let Some(found) = found {
             let what = format!("the store was found {found}, and {outcome} ({})", revival.detail);
             self.incidents.report(node, what).await;
+            self.failures.note_revival();
         }
     }
 }

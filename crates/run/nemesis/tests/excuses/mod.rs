@@ -351,11 +351,43 @@ async fn a_relay_that_stands_still_is_logged() {
 
 #[tokio::test(start_paused = true)]
 async fn a_recovery_begins_only_once_a_steep_slew_is_over() {
-    for (percent, slew_s) in [(50, 4), (10, 0), (-50, 0)] {
+    for (percent, limit_s, slew_s) in [(50, 5, 4), (50, 2, 2), (10, 5, 0), (-50, 5, 0)] {
         let fault = format!("clock-rate = {{ nodes = 'n1', percent = {percent} }}");
-        let run =
+        let mut run =
             Run::with_store("tolerates.clock_rate_percent = 50", &script("", &step(0, 4100, &fault))).await;
+        run.plan.store.ready.heal = Duration::from_secs(limit_s);
         let journal = run.run_once().await;
         assert_eq!(journal.episodes[0].recovery_time().unwrap().as_secs(), slew_s, "{percent}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slew_delays_a_recovery_limit_by_no_more_than_it_can_cost() {
+    for (percent, delay_s) in [(50, 2), (1, 0)] {
+        let fault = format!("clock-rate = {{ nodes = 'n1', percent = {percent} }}");
+        let mut run =
+            Run::with_store("tolerates.clock_rate_percent = 50", &script("", &step(0, 4100, &fault))).await;
+        run.plan.store.objectives.recovery = Some(Duration::from_millis(2100));
+        let journal = run.run_once().await;
+        assert_eq!(journal.episodes[0].recovery_time().unwrap().as_secs(), delay_s, "{percent}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_store_is_found_ready_again_after_its_host_paused_it() {
+    let run = Run::new("").await;
+    let _nemesis = run.start_nemesis().await;
+    let checks = || {
+        let events = run.log.events().into_iter();
+        events
+            .filter(|it| {
+                matches!(it.event, RunEvent::Process(results::event_log::ProcessEvent::StoreReady { .. }))
+            })
+            .count()
+    };
+    sleep(Duration::from_secs(1)).await;
+    let before = checks();
+    run.model.facts().states.insert(N1, State::Paused);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(checks(), before + 1);
 }
