@@ -99,7 +99,10 @@ fn first_trouble(
         let printed =
             event.output.lines().next_back().map(|line| format!(": {line:.300}")).unwrap_or_default();
         let evidence = &failure.evidence;
-        let is_settling = event.ending.is_failure() && during.from.since(from) < check.settle;
+        let is_wrong_value =
+            !check.reads.is_empty() && event.ending == CheckEnding::Exited(Check::WRONG_VALUE);
+        let is_settling =
+            event.ending.is_failure() && !is_wrong_value && during.from.since(from) < check.settle;
         if is_settling || event.ending == CheckEnding::Stalled {
             failing_since = (is_settling && !event.was_stalled).then_some(from);
             let why = Reason::shortfall(format!("{evidence}, and was not run again in time{printed}"));
@@ -115,9 +118,7 @@ fn first_trouble(
             failing_since = event.is_inherited.then_some(from);
         } else if !event.ending.is_failure() {
             return Some(Err(Reason::suspicion(format!("{evidence}{printed}"))));
-        } else if !has_passed
-            && (check.reads.is_empty() || event.ending != CheckEnding::Exited(Check::WRONG_VALUE))
-        {
+        } else if !has_passed && !is_wrong_value {
             return Some(Err(Reason::suspicion(format!(
                 "a check must pass before any fault, and {evidence}{printed}"
             ))));

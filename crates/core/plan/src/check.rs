@@ -19,8 +19,7 @@ const LONGEST: Duration = Duration::from_secs(3600);
 pub struct Check {
     /// Exits with 0 if the cluster is correct. Its `node` is the first that serves clients.
     pub run: Vec<Template>,
-    /// In place of a command: keys that are read through the adapter, each with the digest of its value. Runs write these
-    /// for `store.start_from`.
+    /// Only in the stored plans of earlier versions, whose runs read a sample of the saved keys in place of a command.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schemars(extend("readOnly" = true))]
     pub reads: BTreeMap<String, String>,

@@ -1,23 +1,21 @@
 //! A start from the disks that an earlier run saved.
 //!
-//! The checker takes every key to begin empty, so the new run uses keys that the earlier one did not. A sample of the
-//! earlier keys is read back by a check instead, since a release that drops its predecessor's data must not pass.
+//! The checker takes every key to begin empty, so the new run writes only keys that the earlier one did not. It reads the
+//! earlier keys too, since a release that drops its predecessor's data must not pass.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use history::{Model, NodeId};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::rules::{Checked, require};
-use crate::{Check, Plan, PlanError, Store};
+use crate::{Plan, PlanError, Store};
 
 const FIELD: &str = "store.start_from";
-const CHECK: &str = "saved-data";
-/// A read may fail while the store settles.
-const CHECK_SETTLE: Duration = Duration::from_secs(3);
-const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The digests of the values that a key may hold: its final one, and those of its writes with no answer. `None` is absence.
+pub type AllowedValues = BTreeSet<Option<String>>;
 
 /// What a folder of saved disks holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,17 +23,46 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct SavedKeys {
     /// No request has named this key, or a later one.
     pub next_key: u64,
-    /// As [`Check::reads`].
-    pub digests: BTreeMap<String, String>,
+    /// By the store's number for each key.
+    pub values: BTreeMap<u64, AllowedValues>,
+    /// The user's word that a run may pass with no old value to read.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_no_values: bool,
+}
+
+/// What earlier versions wrote in place of [`SavedKeys::values`]: one digest each for a sample of the keys, by name.
+#[derive(Deserialize)]
+struct Sample {
+    #[serde(default)]
+    digests: BTreeMap<String, String>,
 }
 
 impl SavedKeys {
     pub const FILE: &str = "keys.json";
+    /// A run's number for the store's key 0, if that is a saved one. The load's own keys are numbered from 0.
+    pub const FIRST_IN_A_RUN: u64 = 1_000_000_000_000_000;
 
-    /// What the run of `store` began with.
-    pub fn inherited_by(store: &Store) -> SavedKeys {
-        let digests = store.checks.get(CHECK).map(|check| check.reads.clone()).unwrap_or_default();
-        SavedKeys { next_key: store.first_key.unwrap_or(0), digests }
+    fn read(folder: &Path) -> std::io::Result<SavedKeys> {
+        SavedKeys::parse(&std::fs::read(folder.join(SavedKeys::FILE))?)
+    }
+
+    pub fn parse(json: &[u8]) -> std::io::Result<SavedKeys> {
+        let mut saved: SavedKeys = serde_json::from_slice(json)?;
+        for (name, digest) in serde_json::from_slice::<Sample>(json)?.digests {
+            let key = name.strip_prefix('k').and_then(|number| number.parse().ok());
+            let key = key.ok_or_else(|| std::io::Error::other(format!("{name:?} is no key's name")))?;
+            saved.values.insert(key, [Some(digest)].into());
+        }
+        let is_in_range = saved.next_key < SavedKeys::FIRST_IN_A_RUN
+            && saved.values.keys().all(|key| *key < saved.next_key);
+        is_in_range
+            .then_some(saved)
+            .ok_or_else(|| std::io::Error::other("next_key must be above every key, and below 10^15"))
+    }
+
+    /// The store's number for the run's `key`, if that is a saved one.
+    pub fn in_the_store(key: u64) -> Option<u64> {
+        key.checked_sub(SavedKeys::FIRST_IN_A_RUN)
     }
 }
 
@@ -55,6 +82,14 @@ impl Store {
         Some(format!("{}/{}", self.start_from.as_ref()?.file_name()?.display(), disk_archive(node)))
     }
 
+    /// What the run began with, from the copy that an agent has put in a role's `folder`.
+    pub fn saved_keys(&self, folder: &Path) -> Result<SavedKeys, PlanError> {
+        let read = self.start_from.as_ref().map(|_| SavedKeys::read(folder)).transpose();
+        Ok(read
+            .map_err(|error| PlanError::at(FIELD, format!("{}: {error}", SavedKeys::FILE)))?
+            .unwrap_or_default())
+    }
+
     /// Call it before the shipped files are looked for.
     pub(crate) fn ship_saved_disks(&mut self, plan_file: &Path) -> Checked {
         let Some(folder) = &self.start_from else { return Ok(()) };
@@ -72,6 +107,8 @@ impl Store {
 
     /// Call it once the shipped files have been found.
     pub(crate) fn read_saved_keys(&mut self) -> Checked {
+        // The plan of an earlier version's run has its sample as a check.
+        self.checks.retain(|_, check| check.reads.is_empty());
         let Some(name) = self.start_from.as_ref().and_then(|folder| folder.file_name()) else {
             return Ok(());
         };
@@ -85,18 +122,18 @@ impl Store {
             );
         }
         // Without the list, the run could reuse a key and blame the store for the value that it finds there.
-        let read =
-            || std::io::Result::Ok(serde_json::from_slice(&std::fs::read(folder.join(SavedKeys::FILE))?)?);
-        let SavedKeys { next_key, digests } = read().map_err(|error| {
+        let SavedKeys { next_key, values, has_no_values } = SavedKeys::read(&folder).map_err(|error| {
             let remedy = "save the disks again, or write `{}` there if no run of Faultline wrote to them";
             PlanError::at(FIELD, format!("{}: {error}; {remedy}", SavedKeys::FILE))
         })?;
         self.first_key = Some(next_key);
-        if !digests.is_empty() {
-            let check =
-                Check { run: Vec::new(), reads: digests, timeout: CHECK_TIMEOUT, settle: CHECK_SETTLE };
-            self.checks.insert(CHECK.to_owned(), check);
-        }
+        require!(
+            next_key == 0 || has_no_values || values.values().any(|allowed| !allowed.contains(&None)),
+            FIELD,
+            "{} lists no key that must have a value, so a store that dropped its data would pass; save the disks again \
+             with more workload.keys, or add `\"has_no_values\": true` there",
+            SavedKeys::FILE
+        );
         Ok(())
     }
 }
@@ -118,4 +155,30 @@ pub(crate) fn validate(plan: &Plan) -> Checked {
     let has_name = store.start_from.as_ref().is_none_or(|folder| folder.file_name().is_some());
     require!(has_name, FIELD, "give a folder of saved disks, as in \"runs/old/disks/final\"");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OF_AN_EARLIER_VERSION: &str = r#"{"next_key": 9, "digests": {"k7": "5f3c"}}"#;
+
+    #[test]
+    fn the_sample_of_an_earlier_version_is_a_list_with_one_value_a_key() {
+        let saved = SavedKeys::parse(OF_AN_EARLIER_VERSION.as_bytes()).unwrap();
+        assert_eq!(saved, SavedKeys::parse(br#"{"next_key": 9, "values": {"7": ["5f3c"]}}"#).unwrap());
+        assert_eq!(saved.values[&7], [Some("5f3c".into())].into());
+    }
+
+    #[test]
+    fn no_change_of_one_byte_gives_a_list_whose_keys_the_load_would_write() {
+        for json in [OF_AN_EARLIER_VERSION, r#"{"next_key": 9, "values": {"7": [null, "5f3c"]}}"#] {
+            for (place, byte) in (0..json.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
+                let mut json = json.as_bytes().to_vec();
+                json[place] = byte;
+                let saved = SavedKeys::parse(&json).unwrap_or_default();
+                assert!(saved.values.keys().all(|key| *key < saved.next_key));
+            }
+        }
+    }
 }

@@ -257,14 +257,6 @@ impl Operator {
     /// Runs one of the plan's checks, and returns its exit code and the end of what it printed. The agent keeps a
     /// command's code under this `id`.
     pub async fn run_check(&self, name: &str, id: u64) -> Result<(u8, String)> {
-        if let Some(check) = self.plan.store.checks.get(name).filter(|check| !check.reads.is_empty()) {
-            let nodes = self.topology().serving(&self.plan.store);
-            return Ok(match crate::saved_keys::read_back(&*self.adapter, &nodes, &check.reads).await {
-                Ok(None) => (0, String::new()),
-                Ok(Some(loss)) => (plan::Check::WRONG_VALUE, loss),
-                Err(error) => (1, format!("{error:#}")),
-            });
-        }
         let command = self.plan.check_command(name, &self.topology(), sandbox::node_address)?;
         let (status, output, errors) = ending_of(self.launcher.launch_and_keep_code(&command, id)?).await?;
         let code = status.code().with_context(|| format!("the command's sandbox ended with {status}"))?;

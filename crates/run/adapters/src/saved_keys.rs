@@ -1,54 +1,12 @@
-//! The keys of a store that was started from saved disks: the earlier run's are read back, and the new run's follow them.
+//! The keys of a store that was started from saved disks: the new run's follow the earlier run's.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::Result;
 use async_trait::async_trait;
-use futures::future::join_all;
 use history::{GroupCall, GroupReply, NodeId, Revisions};
 
 use crate::{Adapter, Client, Failure, FailureReport, Key, LateResponse, Request, Response, Shard};
-
-/// Describes the first key that lacks the bytes with its digest. The nodes take turns, and the next is asked if one refuses.
-pub(crate) async fn read_back(
-    adapter: &dyn Adapter,
-    nodes: &[NodeId],
-    digests: &BTreeMap<String, String>,
-) -> Result<Option<String>> {
-    let connect = async |node: NodeId| Some((node, adapter.connect(node).await.ok()?));
-    let mut clients: Vec<_> =
-        join_all(nodes.iter().copied().map(connect)).await.into_iter().flatten().collect();
-    for (name, digest) in digests {
-        let key = Key(record::key_number(name).with_context(|| format!("{name} is no key's name"))?);
-        match read(&mut clients, key).await.with_context(|| format!("can't read {name}"))? {
-            (_, Response::Value(Some(bytes))) if results::payload_digest(&bytes) == *digest => {}
-            (node, Response::Value(None)) => {
-                return Ok(Some(format!("{name} was on the saved disks, and is absent at {node}")));
-            }
-            (node, _) => {
-                return Ok(Some(format!(
-                    "{name} has another value at {node} than it had on the saved disks"
-                )));
-            }
-        }
-    }
-    Ok(None)
-}
-
-async fn read(clients: &mut Vec<(NodeId, Box<dyn Client>)>, key: Key) -> Result<(NodeId, Response)> {
-    let mut refusal = anyhow!("no node accepts a connection");
-    while let Some((node, mut client)) = clients.pop() {
-        match client.perform(Request::Read { key }).await {
-            Ok(response) => {
-                clients.insert(0, (node, client));
-                return Ok((node, response));
-            }
-            Err(failure) => refusal = anyhow!("{node}: {failure}"),
-        }
-    }
-    Err(refusal)
-}
 
 /// An adapter or a client of registers, whose key 0 is the store's key `first`. A method that it left to the trait's
 /// default would silently replace the inner one, so the lint refuses that.
@@ -59,7 +17,7 @@ pub(crate) struct Shifted<T> {
 
 impl<T> Shifted<T> {
     fn shift(&self, Key(key): Key) -> Key {
-        Key(key.wrapping_add(self.first))
+        Key(plan::SavedKeys::in_the_store(key).unwrap_or(key.wrapping_add(self.first)))
     }
 }
 

@@ -207,6 +207,9 @@ pub enum SurvivingState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Launch {
     pub role: RoleId,
+    /// The shipped folder of saved disks, if the role needs a copy of its list of keys.
+    #[serde(default)]
+    pub saved_disks: Option<String>,
     /// The team may put anything here, so a role takes no path or privilege from it.
     pub settings: serde_json::Value,
 }

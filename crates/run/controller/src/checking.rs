@@ -357,7 +357,13 @@ impl Run {
                 "{node}'s was not fetched from its machine"
             );
         }
-        blocking(|| crate::saved_keys::write(plan, self.run_dir.folder()))
+        blocking(|| {
+            crate::saved_keys::write(
+                plan,
+                self.run_dir.folder(),
+                plan.store.saved_keys(&self.context.folder)?,
+            )
+        })
     }
 
     /// Copies the logs and the disks of the failed nodes to the run's folder.

@@ -140,7 +140,7 @@ impl Run {
 
     /// Makes any retries that are still owed, and reads every key that has had no final read `since` then.
     pub(crate) async fn read_everything(&self, since: Time) -> Result<()> {
-        let silent = self.retry_unserved().await?;
+        let silent = &self.retry_unserved().await? | &self.read_old_keys().await?;
         if self.run_spec.plan.workload.model.properties().needs_drain {
             self.drain().await?;
         }

@@ -181,7 +181,11 @@ impl RoleInstance {
     }
 
     pub fn launch(&self, run_spec: &RunSpec) -> Result<Launch> {
-        Ok(Launch { role: self.id(), settings: self.settings(run_spec)? })
+        let needs_keys = matches!(self.slot.kind, RoleKind::Driver | RoleKind::Controller);
+        let start_from = run_spec.plan.store.start_from.as_ref().filter(|_| needs_keys);
+        let saved_disks =
+            start_from.and_then(|folder| Some(folder.file_name()?.to_string_lossy().into_owned()));
+        Ok(Launch { role: self.id(), saved_disks, settings: self.settings(run_spec)? })
     }
 
     fn settings(&self, run_spec: &RunSpec) -> serde_json::Result<Value> {

@@ -1,45 +1,117 @@
-//! What a run's saved disks hold, for a later run that starts from them.
+//! The keys of saved disks: the final reads of those that a run started from, and the list of those that it leaves.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::Path;
 
-use anyhow::Result;
-use history::{Call, Outcome, Reply, Value};
-use plan::{Plan, SavedKeys};
+use anyhow::{Result, ensure};
+use coordination::RoleKind;
+use futures::future::try_join_all;
+use history::{Call, Moment, NodeId, Op, Outcome, Reply, Value};
+use plan::{AllowedValues, Plan, SavedKeys};
 use record::{Record, Timed};
 use results::{FINAL_DISKS, Payloads};
 
-/// The later run reads these after each of its recoveries.
-const MAX_SAMPLED_KEYS: usize = 128;
-const MAX_SAMPLED_BYTES: usize = 128 << 20;
+use crate::placement::Slot;
+use crate::run::Run;
+
+impl Run {
+    /// The checkers know only of those that the load has sampled. Returns the nodes that were given up on.
+    pub(crate) async fn read_old_keys(&self) -> Result<BTreeSet<NodeId>> {
+        let saved = self.run_spec.plan.store.saved_keys(&self.context.folder)?;
+        let keys = Vec::from_iter(saved.values.into_keys().map(|key| SavedKeys::FIRST_IN_A_RUN + key));
+        let drivers = Vec::from_iter(Slot::all(RoleKind::Driver, &self.run_spec.plan));
+        let parts = keys.chunks(keys.len().div_ceil(drivers.len()).max(1)).zip(drivers);
+        let reads = Vec::from_iter(parts.map(|(keys, driver)| self.read_keys(driver, keys, BTreeSet::new())));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+}
+
+/// What one key may hold once the run has ended. `None` is absence.
+#[derive(Default)]
+struct Ending {
+    last_read: Option<(Moment, Option<Value>)>,
+    /// A write with no answer may take effect even after the final read.
+    unanswered: Vec<Option<Value>>,
+}
+
+impl Ending {
+    fn add(&mut self, op: &Op, is_final: bool) {
+        match (&op.call, op.reply()) {
+            (_, Some(Reply::Saw(value))) if is_final => {
+                self.last_read.take_if(|(began, _)| *began < op.earliest());
+                self.last_read.get_or_insert((op.earliest(), value.clone()));
+            }
+            _ if op.outcome != Outcome::Unknown => {}
+            (Call::Write(value) | Call::Cas { value, .. }, _) => self.unanswered.push(Some(value.clone())),
+            (Call::Delete, _) => self.unanswered.push(None),
+            _ => {}
+        }
+    }
+
+    /// `None` if the key had no final read, or held a damaged value. Its run has not passed then.
+    fn allowed(self, payloads: Payloads) -> Option<AllowedValues> {
+        let mut payload = Vec::new();
+        let digest = |value| match value {
+            Some(Value::Text(_)) => None,
+            Some(Value::Int(value)) => {
+                payloads.write(value, &mut payload);
+                Some(Some(results::payload_digest(&payload)))
+            }
+            None => Some(None),
+        };
+        self.unanswered.into_iter().chain([self.last_read?.1]).map(digest).collect()
+    }
+}
 
 /// Writes the list beside the disks. The run's whole record must be in its `folder`.
-pub(crate) fn write(plan: &Plan, folder: &Path) -> Result<()> {
-    let (mut last_key, mut finals, mut unsure) = (0, BTreeMap::new(), BTreeSet::new());
+pub(crate) fn write(plan: &Plan, folder: &Path, old: SavedKeys) -> Result<()> {
+    let mut endings = BTreeMap::<u64, Ending>::new();
     let Ok(reading) =
         Record::open(&folder.join(Record::FOLDER))?.each(|Timed { key, op, is_final, .. }| {
-            last_key = last_key.max(*key);
-            match op.reply() {
-                Some(Reply::Saw(Some(Value::Int(value)))) if *is_final => drop(finals.insert(*key, *value)),
-                // Such a write may take effect even after the final read.
-                None if op.outcome == Outcome::Unknown && op.call != Call::Read => drop(unsure.insert(*key)),
-                _ => {}
+            if SavedKeys::in_the_store(*key).is_none() {
+                endings.entry(*key).or_default().add(op, *is_final);
             }
             Ok::<_, Infallible>(())
         });
-    finals.retain(|key, _| !unsure.contains(key) && reading.gaps.is_empty());
+    ensure!(reading.gaps.is_empty(), "the record has a gap, so what the disks hold is not known");
 
-    let SavedKeys { next_key: first, mut digests } = SavedKeys::inherited_by(&plan.store);
-    let (payloads, mut payload, mut bytes) = (Payloads::of(&plan.workload), Vec::new(), 0);
-    for (key, value) in finals.iter().step_by(finals.len().div_ceil(MAX_SAMPLED_KEYS).max(1)) {
-        payloads.write(*value, &mut payload);
-        bytes += payload.len();
-        if bytes > MAX_SAMPLED_BYTES {
-            break;
+    let (first, payloads) = (plan.store.first_key.unwrap_or(0), Payloads::of(&plan.workload));
+    let next_key = first + endings.last_key_value().map_or(0, |(key, _)| *key) + 1;
+    let new = endings.into_iter().filter_map(|(key, ending)| Some((first + key, ending.allowed(payloads)?)));
+    let saved =
+        SavedKeys { next_key, values: old.values.into_iter().chain(new).collect(), has_no_values: false };
+    Ok(std::fs::write(folder.join(FINAL_DISKS).join(SavedKeys::FILE), serde_json::to_vec(&saved)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use history::{OpId, Skew, Time};
+
+    use super::*;
+
+    #[test]
+    fn a_key_may_hold_its_last_final_value_or_that_of_a_write_with_no_answer() {
+        let (payloads, mut ending) = (Payloads::of_size(16), Ending::default());
+        let ok = |reply| Outcome::Ok { end: Time(99), reply };
+        for (at, call, outcome, is_final) in [
+            (1, Call::Write(1.into()), ok(Reply::Done), false),
+            (2, Call::Write(2.into()), Outcome::Unknown, false),
+            (3, Call::Delete, Outcome::Failed, false),
+            (9, Call::Read, ok(Reply::Saw(Some(5.into()))), true),
+            (8, Call::Read, ok(Reply::Saw(Some(1.into()))), true),
+        ] {
+            let (id, start, skew) = (OpId { worker: at, seq: 0 }, Time(at), Skew(0));
+            ending.add(
+                &Op { id, call, start, outcome, skew, host: None, node: None, revisions: None },
+                is_final,
+            );
         }
-        digests.insert(record::key_name(first + key), results::payload_digest(&payload));
+        let digest = |value| {
+            let mut payload = Vec::new();
+            payloads.write(value, &mut payload);
+            Some(results::payload_digest(&payload))
+        };
+        assert_eq!(ending.allowed(payloads), Some([2, 5].map(digest).into()));
     }
-    let saved = SavedKeys { next_key: first + last_key + 1, digests };
-    Ok(std::fs::write(folder.join(FINAL_DISKS).join(SavedKeys::FILE), serde_json::to_vec_pretty(&saved)?)?)
 }

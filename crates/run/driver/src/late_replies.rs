@@ -56,7 +56,8 @@ impl WorkerContext {
                 late = late => late.ok(),
                 () = context.late_replies.given_up.cancelled() => None,
             };
-            let Some(Late { outcome, values }) = late else { return finish(&context, timed_out()) };
+            let Some(Late { outcome, mut values }) = late else { return finish(&context, timed_out()) };
+            values.retain(|it| context.old_keys.seen(key, Some(it.value.as_bytes())) != Some(None));
             context.replies.note_late_answer(context.payloads, key, values);
             finish(&context, outcome);
         })

@@ -39,6 +39,7 @@ mod requests;
 mod rereads;
 mod restores;
 mod saturation;
+mod saved_keys;
 mod served;
 mod service;
 pub mod session;

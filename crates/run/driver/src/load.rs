@@ -23,6 +23,7 @@ use crate::pace::Pace;
 use crate::pause::ProbeRate;
 use crate::progress::{Counts, Scoreboard};
 use crate::rereads::{Reread, Rereads};
+use crate::saved_keys::OldKeySample;
 use crate::waits::{Due, Kind, Outcome, Retry, Subject};
 use crate::worker::WorkerContext;
 use crate::write_once::WriteOnceKeys;
@@ -44,6 +45,7 @@ pub struct Load {
     audit: AuditQueues,
     rereads: Rereads,
     outsiders: Outsiders,
+    old_keys: OldKeySample,
     retries: Retries,
     /// When the load was paused, as of the last tick.
     paused: Option<Instant>,
@@ -88,6 +90,7 @@ impl Load {
             audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),
             rereads: Rereads::new(rate, workers, rng()),
             outsiders: Outsiders::new(plan, rng(), now),
+            old_keys: OldKeySample::new(&plan.store, rng()),
             retries: Retries::of(&plan.workload),
             paused: None,
             probe_rate: ProbeRate::new(plan, workers),
@@ -146,6 +149,7 @@ impl Load {
                     at_risk.into_iter().for_each(|key| self.generator.hold(key));
                 }
                 Change::Recovered(replica) => {
+                    self.old_keys.recovered(replica.node);
                     self.rereads.recovered(replica, lanes.shard_count(), now);
                     self.worker_context.waits.lock().recovered(now);
                     if replica.leads {
@@ -171,6 +175,21 @@ impl Load {
         let (key, permit) = sent?;
         self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
         Some(self.job(key, read, permit))
+    }
+
+    fn read_old_key_after_a_start(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        loop {
+            let (node, key) = self.old_keys.next_after_a_start(&self.worker_context.old_keys)?;
+            if let Some(permit) = lanes.healthy_at(node, key, Intent::Read, now) {
+                self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
+                return Some(self.job(key, Intent::Read, permit));
+            }
+        }
+    }
+
+    fn read_old_key(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let key = self.old_keys.next_of_the_load(&self.worker_context.old_keys)?;
+        Some(self.job(key, Intent::Read, lanes.any(key, Intent::Read, now)?))
     }
 
     fn retry(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
@@ -260,7 +279,11 @@ impl Load {
         if !self.pace.is_due() {
             return None;
         }
-        let job = self.audit.next(lanes, now, self.elapsed).or_else(|| self.draw(lanes, now));
+        let job = self
+            .audit
+            .next(lanes, now, self.elapsed)
+            .or_else(|| self.read_old_key(lanes, now))
+            .or_else(|| self.draw(lanes, now));
         self.is_refused = job.is_none() && self.pace.is_due();
         job
     }
@@ -310,7 +333,7 @@ impl Load {
             intent,
             permit,
             is_final: false,
-            at_home: self.generator.is_at_home(key),
+            at_home: !self.worker_context.old_keys.has(key) && self.generator.is_at_home(key),
             chases: false,
             can_wait: false,
         }
@@ -328,12 +351,16 @@ impl Source for Load {
         if let Some(paused) = self.paused {
             return self.probe(lanes, paused, now);
         }
-        let job = self.reread(lanes, now).or_else(|| {
-            let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
-            self.pace.spend();
-            Some(job)
-        });
-        job.inspect(|job| self.generator.sending(job.key, job.intent))
+        let job =
+            self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now)).or_else(|| {
+                let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
+                self.pace.spend();
+                Some(job)
+            });
+        if let Some(job) = job.filter(|job| !self.worker_context.old_keys.has(job.key)) {
+            self.generator.sending(job.key, job.intent);
+        }
+        job
     }
 
     fn depart(&mut self, job: &Job, lanes: &Lanes) {
@@ -351,6 +378,8 @@ impl Source for Load {
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant) {
         let Job { key, intent, permit, .. } = *job;
         match answer {
+            // The generator would go on to write a key that it had learned of.
+            _ if self.worker_context.old_keys.has(key) => {}
             _ if self.audit.has(key) => self.audit.settle(job, id, answer, now),
             Answer::Ok(reply) => self.generator.learn(key, intent, id, reply, now),
             Answer::Failed | Answer::Unknown if !intent.observes() => {

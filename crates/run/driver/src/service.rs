@@ -33,6 +33,7 @@ use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::replies::Replies;
 use crate::restores::Restores;
+use crate::saved_keys::OldKeys;
 use crate::served::Served;
 use crate::suspension::Suspension;
 use crate::unacknowledged::Unacknowledged;
@@ -219,6 +220,7 @@ impl Driver {
             )?,
             clock,
             payloads,
+            old_keys: OldKeys::of(plan.store.saved_keys(&context.folder)?),
             checks_revisions: plan.checks_revisions(),
             keep_payloads: plan.tester.keep_payloads,
             settling: Default::default(),

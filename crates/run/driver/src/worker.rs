@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use adapters::{Adapter, AdapterFailure, Client, Failure, LateReply, Received, Request, Response};
+use adapters::{Adapter, AdapterFailure, Client, Failure, Key, LateReply, Received, Request, Response};
 use clock::{Clock, Local};
 use clock_sync::Follower;
 use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
@@ -31,6 +31,7 @@ use crate::outstanding::Outstanding;
 use crate::pause::{Deadline, Pause};
 use crate::replies::Replies;
 use crate::saturation::Saturation;
+use crate::saved_keys::OldKeys;
 use crate::served::Served;
 use crate::settling::Settling;
 use crate::starts::Started;
@@ -58,6 +59,7 @@ pub struct WorkerContext {
     pub follower: Follower,
     pub clock: Clock,
     pub payloads: Payloads,
+    pub old_keys: OldKeys,
     pub checks_revisions: bool,
     pub keep_payloads: bool,
     pub settling: Mutex<Settling>,
@@ -139,10 +141,10 @@ impl Assignment {
         let received = context.clock.now();
 
         let revisions = match (&client, &response) {
-            (Ok(client), Ok(_)) if context.checks_revisions => client.revisions().boxed(),
+            (Ok(client), Ok(_)) if context.has_revisions(job.key) => client.revisions().boxed(),
             _ => None,
         };
-        let (answer, error_text) = context.answer(job.intent, &response);
+        let (answer, error_text) = context.answer(job.key, job.intent, &response);
         context.outstanding.answered(record_send..Instant::now(), &answer);
         let mut finish = Finish { sent, received, answer, revisions };
         let withheld = (job.intent == Intent::EnqueueFiller && matches!(finish.answer, Answer::Ok(_)))
@@ -152,7 +154,7 @@ impl Assignment {
                 let overdue = writer.handle(id.worker).leave_open();
                 let written = if context.keep_payloads { worker.value.clone() } else { Vec::new() };
                 context.finish_late(job.key, late, move |context, outcome| {
-                    context.record_late(overdue, job.intent, sent, &written, outcome)
+                    context.record_late(overdue, job.key, job.intent, sent, &written, outcome)
                 });
             }
             None => writer.finish(
@@ -217,6 +219,7 @@ impl WorkerContext {
     fn record_late(
         &self,
         overdue: OverdueHandle,
+        key: Key,
         intent: Intent,
         sent: Local,
         written: &[u8],
@@ -228,12 +231,12 @@ impl WorkerContext {
             Ok(LateReply::Response(Response::Delivered(_), _)) => (timed_out(), None),
             Ok(_) if intent == Intent::EnqueueFiller => (timed_out(), None),
             Ok(LateReply::Response(response, revisions)) => {
-                (Ok(response), revisions.boxed().filter(|_| self.checks_revisions))
+                (Ok(response), revisions.boxed().filter(|_| self.has_revisions(key)))
             }
             Ok(LateReply::Group(_)) => (Err(misfit()), None),
             Err(failure) => (Err(failure), None),
         };
-        let (answer, _) = self.answer(intent, &response);
+        let (answer, _) = self.answer(key, intent, &response);
         let payload = if self.keep_payloads { kept(&response, written) } else { &[] };
         overdue.finish(&Finish { sent, received, answer, revisions }, payload);
     }
@@ -308,9 +311,19 @@ impl WorkerContext {
         self.adapter.connect(node).await.map_err(|error| Failure::certain(error.context("connecting")))
     }
 
-    fn answer(&self, intent: Intent, response: &Result<Response, Failure>) -> (Answer, Option<String>) {
+    /// An old key's revisions are those of writes that the record lacks.
+    fn has_revisions(&self, key: Key) -> bool {
+        self.checks_revisions && !self.old_keys.has(key)
+    }
+
+    fn answer(
+        &self,
+        key: Key,
+        intent: Intent,
+        response: &Result<Response, Failure>,
+    ) -> (Answer, Option<String>) {
         let reply = response.as_ref().map_err(Failure::clone);
-        self.outcome(reply.and_then(|response| self.reply(intent, response).ok_or_else(misfit)))
+        self.outcome(reply.and_then(|response| self.reply(key, intent, response).ok_or_else(misfit)))
     }
 
     /// What to record, and the error's text. A reply that can't be recorded is unknown, and rules out a pass.
@@ -348,12 +361,14 @@ impl WorkerContext {
         }
     }
 
-    fn reply(&self, intent: Intent, response: &Response) -> Option<Reply> {
+    fn reply(&self, key: Key, intent: Intent, response: &Response) -> Option<Reply> {
         use Intent::{Append, Cas, Delete, Dequeue, Enqueue, EnqueueFiller, Read, ReadList, Write};
         let read = |bytes: &[u8]| self.payloads.read(bytes);
         Some(match (intent, response) {
             (Write | Delete | Append | Enqueue | EnqueueFiller, Response::Done) => Reply::Done,
-            (Read | Dequeue, Response::Value(value)) => Reply::Saw(value.as_deref().map(read)),
+            (Read | Dequeue, Response::Value(value)) => Reply::Saw(
+                self.old_keys.seen(key, value.as_deref()).unwrap_or_else(|| value.as_deref().map(read)),
+            ),
             (Dequeue, Response::Delivered(value)) => Reply::Saw(Some(read(value))),
             (ReadList, Response::List(values)) => {
                 Reply::List(values.iter().map(|value| read(value)).collect())

@@ -125,7 +125,7 @@ async fn populate(access: &Access, run: &RunId, agent: &Agent) -> Role {
 }
 
 fn clock(number: u32) -> Launch {
-    Launch { role: RoleId { kind: RoleKind::Clock, number }, settings: ().into() }
+    Launch { role: RoleId { kind: RoleKind::Clock, number }, saved_disks: None, settings: ().into() }
 }
 
 async fn start_node(agent: &Agent, command: &[&str]) {

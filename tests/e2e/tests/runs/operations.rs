@@ -1,8 +1,10 @@
 //! What operators do: commands inside a node, backups and restores, repairs, and starts from saved disks.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use e2e::{Outcome, Scratch, Setup, repository};
+use serde_json::json;
 use verdict::Verdict;
 
 const STORE: &str = "exec faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data/store";
@@ -142,7 +144,25 @@ fn a_run_starts_from_saved_disks_and_finds_a_release_that_drops_their_data() {
     let start = format!("store.start_from = {:?}", old.folder().join("disks/final"));
     setup("test -d /data/empty || exit", &start).finish().assert_pass();
     let dropped = setup("rm -r /data/store", &start).finish();
-    dropped.assert_because(Verdict::StoreFailure, &["saved-data"]);
+    dropped.assert_verdict(Verdict::Violation);
+    let mut violations = dropped.result.run_verdict.all_violations();
+    assert!(violations.all(|it| it.explanation.contains("nothing in place of the saved value")));
+    assert!(dropped.verify());
+
+    let list = old.folder().join("disks/final/keys.json");
+    let saved = plan::SavedKeys::parse(&fs::read(&list).unwrap()).unwrap();
+    let with_values = saved.values.iter().filter(|(_, allowed)| !allowed.contains(&None));
+    assert!(with_values.clone().count() > 0);
+    let wrongly_absent = dropped.result.run_verdict.keys().violated;
+    assert_eq!(wrongly_absent, with_values.clone().count() as u64, "every old key is read");
+
+    // Earlier versions listed one digest for each key of a sample, which could be empty.
+    let certain = with_values.filter(|(_, allowed)| allowed.len() == 1);
+    let digests = BTreeMap::from_iter(certain.map(|(key, allowed)| (format!("k{key}"), allowed.first())));
+    fs::write(&list, json!({ "next_key": saved.next_key, "digests": digests }).to_string()).unwrap();
+    setup("true", &start).finish().assert_pass();
+    fs::write(&list, json!({ "next_key": saved.next_key, "digests": {} }).to_string()).unwrap();
+    assert!(setup("true", &start).refusal().contains("lists no key that must have a value"));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The run that this machine hosts: its sandbox, its files and its roles.
 
+mod saved_keys;
 pub(super) mod segment;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -516,11 +517,13 @@ impl HostedRun {
 
     async fn launch(self: &Arc<Self>, Start(launch, credentials): Start) -> anyhow::Result<()> {
         ensure!(credentials.team()? == self.claim.value.team, "a role must have its own team's credentials");
-        let Launch { role, settings } = launch;
+        let Launch { role, settings, saved_disks } = launch;
         let client = role.client()?;
         let network =
             self.at_sandbox(move |sandbox| client.map(|id| sandbox.add_client(id)).transpose()).await?;
         let shipped = self.installed.lock().await.shipped.clone();
+        let of_disks = |name| shipped.get(&name).cloned().context("the saved disks were not shipped");
+        let saved_disks = saved_disks.map(of_disks).transpose()?;
         let adapter = network.clone().map(|network| AdapterSpec {
             cpu: self.adapters_cpu.clone(),
             exit_codes: Default::default(),
@@ -542,7 +545,7 @@ impl HostedRun {
             agent_pid: Some(std::process::id()),
             settings,
         };
-        let role = self.spawn(&assignment, adapter).await?;
+        let role = self.spawn(&assignment, adapter, saved_disks).await?;
         tokio::spawn(self.clone().revoke_lease_on_exit(role, client));
         Ok(())
     }
@@ -551,13 +554,15 @@ impl HostedRun {
         &self,
         assignment: &Assignment,
         adapter: Option<AdapterSpec>,
+        saved_disks: Option<PathBuf>,
     ) -> anyhow::Result<Arc<RoleProcess>> {
         let open = self.sandbox.read().await;
         ensure!(open.is_some(), "the run has left this machine");
         let (run, own) = (self.folder.clone(), assignment.folder.clone());
         let log = run.join("logs").join(format!("{}.log", assignment.name));
         let log = blocking(move || {
-            folder::open_to_role(&run, own)?;
+            folder::open_to_role(&run, own.clone())?;
+            saved_disks.map_or(Ok(()), |disks| saved_keys::copy(&disks, &own))?;
             Ok(File::options().create(true).append(true).open(log)?)
         })
         .await?;

@@ -4,6 +4,7 @@ mod ahead;
 mod drain;
 mod final_reads;
 mod late;
+mod old_keys;
 mod pause;
 mod rig;
 mod store;

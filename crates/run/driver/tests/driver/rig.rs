@@ -49,6 +49,15 @@ impl Rig {
         rig
     }
 
+    /// As if the store had started from disks with this list of keys.
+    pub async fn with_saved_keys(list: &str) -> Rig {
+        let folder = TempDir::new().unwrap();
+        std::fs::write(folder.path().join(plan::SavedKeys::FILE), list).unwrap();
+        let rig = Rig::in_folder(folder, "all", ", start_from = 'final'", "", None, "").await;
+        rig.start_recorders().await;
+        rig
+    }
+
     pub async fn without_recorders(workload: &str) -> Rig {
         Rig::with_tester("", workload).await
     }
@@ -59,6 +68,17 @@ impl Rig {
     }
 
     async fn new(
+        serves: &str,
+        store: &str,
+        tester: &str,
+        listener: Option<SocketAddr>,
+        workload: &str,
+    ) -> Rig {
+        Rig::in_folder(TempDir::new().unwrap(), serves, store, tester, listener, workload).await
+    }
+
+    async fn in_folder(
+        folder: TempDir,
         serves: &str,
         store: &str,
         tester: &str,
@@ -78,7 +98,7 @@ impl Rig {
         let address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
         settings.target.nodes.fill(listener.unwrap_or(SocketAddr::from((address, 0))));
         let store = Store::new(settings.target.clone());
-        let (test_cluster, folder) = (TestCluster::start().await.unwrap(), TempDir::new().unwrap());
+        let test_cluster = TestCluster::start().await.unwrap();
 
         let clock =
             test_cluster.context(RoleKind::Clock, "clock-1", "here", folder.path(), &()).await.unwrap();

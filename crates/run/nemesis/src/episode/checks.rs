@@ -85,12 +85,9 @@ impl Executor {
                 Err(_) => (CheckEnding::TimedOut, String::new()),
             };
             let was_stalled = !stalls.total().is_zero() || self.relay_lags.any_since(run.from);
-            // The nemesis reads saved keys by itself, so its own stall makes those reads time out.
-            let has_answered = ending.is_failure()
-                && (check.reads.is_empty() || ending == CheckEnding::Exited(Check::WRONG_VALUE));
             match ending {
                 CheckEnding::PASSED => (ending, String::new(), was_stalled),
-                _ if was_stalled && !has_answered => (CheckEnding::Stalled, output, was_stalled),
+                _ if was_stalled && !ending.is_failure() => (CheckEnding::Stalled, output, was_stalled),
                 _ => (ending, output, was_stalled),
             }
         })

@@ -123,7 +123,7 @@ impl Executor {
             windows: Windows::new(cluster.clone(), log.clone(), !episodes.is_empty()).await?,
             leaders,
             network: Network::of(&plan),
-            open_checks: OpenChecks::of(&plan, log.read(0).await?),
+            open_checks: OpenChecks::of(log.read(0).await?),
             plan,
             store,
             relay_lags: RelayLags::default(),

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 
 use history::Interval;
 use parking_lot::Mutex;
-use plan::Plan;
 use results::event_log::{CheckEnding, CheckEvent, CheckStart, LoggedEvent, RunEvent};
 
 use crate::cluster::Cluster;
@@ -23,14 +22,11 @@ struct OpenCheck {
 }
 
 impl OpenChecks {
-    pub fn of(plan: &Plan, log: Vec<LoggedEvent>) -> OpenChecks {
-        // A nemesis reads saved keys by itself, so no agent knows how that ended.
-        let is_command =
-            |name: &String| plan.store.checks.get(name).is_some_and(|check| check.reads.is_empty());
+    pub fn of(log: Vec<LoggedEvent>) -> OpenChecks {
         let (mut open, mut ended) = (BTreeMap::new(), Vec::new());
         for LoggedEvent { source, during, event } in log {
             match event {
-                RunEvent::CheckBegins(CheckStart { name, id }) if is_command(&name) => {
+                RunEvent::CheckBegins(CheckStart { name, id }) => {
                     open.insert(id, OpenCheck { name, nemesis: source, began: during });
                 }
                 RunEvent::Check(event) => ended.push(event.id),
