@@ -343,7 +343,8 @@ class Truth(threading.Thread):
                 return {"values": ["<"] * 12, "length": 900_000}
             return {"values": list(self.lists[key])}
         if f in ("append", "enqueue"):
-            if self.wants("lost") or self.wants("lost-shared") and key == "k0":
+            # Of 4 shared queues and 2,000 more, k0 is the busiest, and every fourth from k1004 replaces it in turn.
+            if self.wants("lost") or self.wants("lost-shared") and int(key[1:]) in (0, *range(1004, 2004, 4)):
                 self.plant(m, value=m["value"])
             elif f == "append":
                 self.lists[key].append(m["value"])

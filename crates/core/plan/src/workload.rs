@@ -1,5 +1,6 @@
 //! What the clients do.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -14,9 +15,11 @@ use crate::{Adapter, Plan, PlanError};
 /// The allowance where a queue costs nothing until it is used: far more than any schedule of faults can use
 /// up.
 const AUDIT_QUEUES_A_SECOND: u64 = 1000;
-/// The allowance where each queue may have to be created before the load: one for each second of it, within
+/// The allowance where each queue may have to be created before the load: two for each second of it, within
 /// these limits.
-const PREPARED_AUDIT_QUEUES: (u64, u64) = (64, 1000);
+const PREPARED_AUDIT_QUEUES: (u64, u64) = (2 * MIN_AUDIT_KEYS, 2000);
+/// So much of the allowance goes to the audit before any queue is kept as a spare.
+const MIN_AUDIT_KEYS: u64 = 64;
 
 /// The load that is offered to the store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -160,7 +163,20 @@ impl Plan {
         self.workload.model == Model::Register && self.workload.revisions.unwrap_or(by_default)
     }
 
-    /// How many audit queues the run may use. They are numbered on from `workload.keys`.
+    /// The audit queues, each of which one driver has to itself.
+    pub fn audit_keys(&self) -> Range<u64> {
+        self.workload.keys..self.spare_keys().start
+    }
+
+    /// The queues that replace the plan's own FIFO queues after an unknown dequeue.
+    pub fn spare_keys(&self) -> Range<u64> {
+        let allowance = self.audit_queues();
+        let spares = (allowance / 2).min(allowance.saturating_sub(MIN_AUDIT_KEYS));
+        let end = self.workload.keys + allowance;
+        if self.workload.model.properties().needs_audit { end - spares..end } else { end..end }
+    }
+
+    /// How many audit queues and spare queues the run may use. They are numbered on from `workload.keys`.
     pub fn audit_queues(&self) -> u64 {
         let workload = &self.workload;
         if !workload.model.properties().needs_drain || workload.mix().dequeue == 0 {
@@ -169,7 +185,7 @@ impl Plan {
         let (seconds, (least, most)) = (workload.duration.as_secs().max(1), PREPARED_AUDIT_QUEUES);
         workload.audit_queues.unwrap_or(match self.store.adapter {
             Adapter::Refstore { .. } | Adapter::RedisSentinel { .. } => seconds * AUDIT_QUEUES_A_SECOND,
-            _ if workload.model.properties().needs_audit => seconds.clamp(least, most),
+            _ if workload.model.properties().needs_audit => (2 * seconds).clamp(least, most),
             _ => 0,
         })
     }

@@ -57,10 +57,9 @@ impl Run {
             return Ok(Vec::new());
         }
         // As during the load, an audit queue is not retried.
-        let keys_below =
-            if plan.workload.model.properties().needs_drain { plan.workload.keys } else { u64::MAX };
+        let except = plan.audit_keys();
         let awaited = verdict::abandoned_writes(&self.log.read(0).await?);
-        let question = LostDriversWrites { live, keys_below, awaited, as_of: self.stamp().await? };
+        let question = LostDriversWrites { live, except, awaited, as_of: self.stamp().await? };
         let shares =
             Slot::all(RoleKind::Checker, plan).map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
         Ok(FailedWrite::latest(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share)))

@@ -92,10 +92,12 @@ impl Run {
         let longest_overrun = nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
         let (mut paced, mut failed) = (None, None);
         let mut undelivered = driver::Undelivered { oldest: None };
+        let mut retired_queues = driver::RetiredQueues::default();
         let mut shares = shares::initial(plan).map(|shares| (shares, Instant::now()));
         loop {
             driven = if self.drive(&load).await { time.stopwatch() } else { driven };
             self.share_undelivered(&mut undelivered).await;
+            self.share_retired_queues(&mut retired_queues).await;
             if let Some((current, _)) = shares.as_ref().filter(|(_, at)| at.elapsed() > shares::INTERVAL) {
                 shares = Some((self.share_load(current).await, Instant::now()));
             }
@@ -216,6 +218,22 @@ impl Run {
         if let Some(history::GroupModel::Watch(_)) = self.run_spec.plan.workload.model.group() {
             let drivers = self.roles.poll(RoleKind::Driver, &*undelivered, POLL_TIMEOUT).await;
             undelivered.oldest = drivers.into_iter().filter_map(|(_, oldest)| oldest).min();
+        }
+    }
+
+    /// One driver's unknown dequeue could explain the loss of any driver's message, so all must leave its queue.
+    async fn share_retired_queues(&self, retired: &mut driver::RetiredQueues) {
+        if self.run_spec.plan.spare_keys().is_empty() {
+            return;
+        }
+        let before = retired.0.clone();
+        let drivers = self.roles.poll(RoleKind::Driver, &*retired, POLL_TIMEOUT).await;
+        for (queue, times) in drivers.into_iter().flat_map(|(_, own)| own) {
+            let known = retired.0.entry(queue).or_default();
+            *known = times.max(*known);
+        }
+        if retired.0 != before {
+            self.roles.poll(RoleKind::Driver, &*retired, POLL_TIMEOUT).await;
         }
     }
 

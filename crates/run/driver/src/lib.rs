@@ -45,6 +45,7 @@ mod service;
 pub mod session;
 mod settings;
 mod settling;
+mod shared_queues;
 mod starts;
 mod stragglers;
 mod suspension;
@@ -65,7 +66,8 @@ pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Disturbances, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Publish,
-    ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend, Undelivered,
+    ReadFinally, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend,
+    Undelivered,
 };
 pub use served::Served;
 pub use service::{serve, serve_with};

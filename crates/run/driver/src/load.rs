@@ -246,7 +246,7 @@ impl Load {
         self.service_probes += 1;
         let mut suitable = None;
         for _ in 0..PROBE_DRAWS {
-            let Draw { key, intent, .. } = self.generator.draw(&self.load_shape, self.elapsed);
+            let Draw { key, intent, .. } = self.draw_operation();
             if node.is_none_or(|node| lanes.nodes_of(key).contains(&node)) {
                 // A swap that is refused is no write, and the mix may have few operations of this kind.
                 suitable = Some((key, observes.map_or(intent, |observes| self.retries.intent(observes))));
@@ -291,7 +291,7 @@ impl Load {
     fn draw(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         let mut refusals = 0;
         while refusals < DRAWS && self.pace.is_due() {
-            let Draw { key, intent, chases, is_spare } = self.generator.draw(&self.load_shape, self.elapsed);
+            let Draw { key, intent, chases, is_spare } = self.draw_operation();
             if is_spare && self.rereads.replaces_a_read() {
                 self.pace.spend();
             } else if let Some(permit) = self.outsiders.draw(lanes, key, intent, now) {
@@ -313,6 +313,28 @@ impl Load {
             }
         }
         None
+    }
+
+    /// The generator knows a shared queue only by its rank.
+    fn draw_operation(&mut self) -> Draw {
+        let draw = self.generator.draw(&self.load_shape, self.elapsed);
+        let Some(queues) = &self.worker_context.shared_queues else { return draw };
+        Draw { key: queues.lock().route(draw.key, draw.intent, self.elapsed), ..draw }
+    }
+
+    fn settle_drawn(&mut self, &Job { mut key, intent, .. }: &Job, id: OpId, answer: &Answer, now: Instant) {
+        if let Some(queues) = &self.worker_context.shared_queues {
+            let Some(rank) = queues.lock().settle(key, intent, answer, self.elapsed) else { return };
+            key = rank;
+        }
+        match answer {
+            Answer::Ok(reply) => self.generator.learn(key, intent, id, reply, now),
+            Answer::Failed | Answer::Unknown if !intent.observes() => {
+                self.generator.unacknowledged(key);
+                self.rereads.unacknowledged(key);
+            }
+            Answer::Failed | Answer::Unknown => {}
+        }
     }
 
     fn can_wait(&self, job: &Job, lanes: &Lanes) -> bool {
@@ -377,16 +399,11 @@ impl Source for Load {
 
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant) {
         let Job { key, intent, permit, .. } = *job;
-        match answer {
+        match self.audit.has(key) {
             // The generator would go on to write a key that it had learned of.
             _ if self.worker_context.old_keys.has(key) => {}
-            _ if self.audit.has(key) => self.audit.settle(job, id, answer, now),
-            Answer::Ok(reply) => self.generator.learn(key, intent, id, reply, now),
-            Answer::Failed | Answer::Unknown if !intent.observes() => {
-                self.generator.unacknowledged(key);
-                self.rereads.unacknowledged(key);
-            }
-            Answer::Failed | Answer::Unknown => {}
+            true => self.audit.settle(job, id, answer, now),
+            false => self.settle_drawn(job, id, answer, now),
         }
         self.rereads.settled(key, permit.granted);
         self.worker_context.waits.lock().settled(subject(job), permit.granted, Outcome::of(answer), now);

@@ -1,6 +1,6 @@
 //! The controller's requests to a driver, in the order in which they are made. Each may be repeated.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coordination::timeouts::LONG_CALL_TIMEOUT;
@@ -65,6 +65,11 @@ pub struct Poll;
 pub struct Undelivered {
     pub oldest: Option<u64>,
 }
+
+/// For FIFO queues: tells the driver how often each of the plan's queues has been replaced after an unknown dequeue. The reply
+/// adds the driver's own replacements.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RetiredQueues(pub BTreeMap<u64, u64>);
 
 /// Ends the load, waits for the operations in flight and for late replies, and closes every connection to the store.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -167,6 +172,7 @@ rpc::requests! {
     Poll => Progress;
     Publish => ();
     Undelivered => Option<u64>;
+    RetiredQueues => BTreeMap<u64, u64>;
     Stop => Progress, within Duration::from_secs(120);
     RetryUnserved => bool, within LONG_CALL_TIMEOUT;
     RetryWrites => bool, within LONG_CALL_TIMEOUT;

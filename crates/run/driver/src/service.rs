@@ -1,6 +1,6 @@
 //! The driver's main loop: it sets up, and then serves the controller's requests.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -35,6 +35,7 @@ use crate::replies::Replies;
 use crate::restores::Restores;
 use crate::saved_keys::OldKeys;
 use crate::served::Served;
+use crate::shared_queues::SharedQueues;
 use crate::suspension::Suspension;
 use crate::unacknowledged::Unacknowledged;
 use crate::wait_log::WaitLog;
@@ -46,8 +47,8 @@ use crate::workload::{Resources, Workload};
 use crate::workloads::{self, Compactions};
 use crate::{
     Begin, Close, Disturbances, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared,
-    Progress, Publish, ReadFinally, Reconnect, RetryUnserved, RetryWrites, Search, Searched, Settings,
-    Shares, Stop, Suspend, Undelivered, stragglers,
+    Progress, Publish, ReadFinally, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Searched,
+    Settings, Shares, Stop, Suspend, Undelivered, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -101,6 +102,7 @@ async fn serve_as_given(
         .on(Driver::poll)
         .on(Driver::publish)
         .on(Driver::undelivered)
+        .on(Driver::retire_queues)
         .on(Driver::stop)
         .on(Driver::retry_unserved)
         .on(Driver::retry_writes)
@@ -224,6 +226,7 @@ impl Driver {
             checks_revisions: plan.checks_revisions(),
             keep_payloads: plan.tester.keep_payloads,
             settling: Default::default(),
+            shared_queues: SharedQueues::new(plan).map(Into::into),
             timeout: plan.workload.timeout,
             commit_interval: settings.policy.commit_interval,
             records_ahead: !plan.record_ahead().is_zero(),
@@ -537,6 +540,14 @@ impl Driver {
         let silent = self.or_die(workload.read_finally(keys, silent).await)?;
         self.flush().await?;
         Ok(silent)
+    }
+
+    async fn retire_queues(
+        self: Arc<Self>,
+        RetiredQueues(retired): RetiredQueues,
+    ) -> anyhow::Result<BTreeMap<u64, u64>> {
+        let queues = self.worker_context.shared_queues.as_ref().context("the plan has no spare queues")?;
+        Ok(queues.lock().merge(retired))
     }
 
     async fn note_disturbances(self: Arc<Self>, report: Disturbances) -> anyhow::Result<()> {

@@ -34,6 +34,7 @@ use crate::saturation::Saturation;
 use crate::saved_keys::OldKeys;
 use crate::served::Served;
 use crate::settling::Settling;
+use crate::shared_queues::SharedQueues;
 use crate::starts::Started;
 use crate::unacknowledged::Unacknowledged;
 use crate::wait_time::WaitTime;
@@ -63,6 +64,7 @@ pub struct WorkerContext {
     pub checks_revisions: bool,
     pub keep_payloads: bool,
     pub settling: Mutex<Settling>,
+    pub shared_queues: Option<Mutex<SharedQueues>>,
     pub timeout: Duration,
     pub commit_interval: Duration,
     pub records_ahead: bool,

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use driver::session::Part;
 use history::{Call, Moment, Reply};
@@ -84,11 +85,11 @@ impl FailedWrites {
         }
     }
 
-    /// The [latest](FailedWrite::latest) writes of the drivers that are not `live`, of the keys below `keys_below`.
+    /// The [latest](FailedWrite::latest) writes of the drivers that are not `live`, of all keys `except` these.
     pub fn of_lost_drivers(
         &self,
         live: &BTreeSet<u32>,
-        keys_below: u64,
+        except: Range<u64>,
         awaited: &BTreeSet<(u64, Part)>,
     ) -> Vec<FailedWrite> {
         let writes = self.by_part.iter().filter_map(|(&(key, part), failures)| {
@@ -100,7 +101,7 @@ impl FailedWrites {
                 was_awaited: awaited.contains(&(key, part)),
             })
         });
-        FailedWrite::latest(writes.filter(|write| write.key < keys_below))
+        FailedWrite::latest(writes.filter(|write| !except.contains(&write.key)))
     }
 }
 
@@ -131,7 +132,7 @@ mod tests {
         let mut writes = FailedWrites::new(WORKERS);
         writes.note(ops);
         writes
-            .of_lost_drivers(&[1].into(), keys_below, &[].into())
+            .of_lost_drivers(&[1].into(), keys_below..u64::MAX, &[].into())
             .iter()
             .map(|it| (it.key, it.part))
             .collect()
@@ -168,7 +169,7 @@ mod tests {
         writes.note(&Vec::from_iter(
             (0..5000).map(|key| timed(key, LOST, key as i64, Call::Delete, Outcome::Failed)),
         ));
-        let listed = writes.of_lost_drivers(&[1].into(), u64::MAX, &[(7, 0), (9000, 0)].into());
+        let listed = writes.of_lost_drivers(&[1].into(), 0..0, &[(7, 0), (9000, 0)].into());
         assert_eq!([listed[0].key, listed[1].key], [7, 4999]);
     }
 

@@ -12,6 +12,7 @@ mod undelivered;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -114,7 +115,8 @@ pub struct ConfirmLosses {
 pub struct LostDriversWrites {
     /// The numbers of the drivers that are not lost.
     pub live: BTreeSet<u32>,
-    pub keys_below: u64,
+    /// The keys that are not retried.
+    pub except: Range<u64>,
     /// The parts of keys that lost drivers were known to be retrying.
     pub awaited: BTreeSet<(u64, u16)>,
     pub as_of: Time,
@@ -395,10 +397,10 @@ impl Checker {
 
     async fn lost_drivers_writes(
         self: Arc<Self>,
-        LostDriversWrites { live, keys_below, awaited, as_of }: LostDriversWrites,
+        LostDriversWrites { live, except, awaited, as_of }: LostDriversWrites,
     ) -> Result<Vec<FailedWrite>> {
         self.read_up_to(as_of).await?;
-        Ok(self.reading().await?.failed_writes.of_lost_drivers(&live, keys_below, &awaited))
+        Ok(self.reading().await?.failed_writes.of_lost_drivers(&live, except, &awaited))
     }
 
     async fn served(self: Arc<Self>, Served { waits, as_of }: Served) -> Result<ServiceAnswers> {

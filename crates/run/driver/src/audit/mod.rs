@@ -36,7 +36,7 @@ use record::Answer;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-pub use self::pool::QueuePool;
+pub use self::pool::{QueuePool, released};
 use self::suspicions::Suspicions;
 use crate::job::{Intent, Job};
 use crate::lanes::{Lanes, Permit};

@@ -29,12 +29,12 @@ impl QueuePool {
     /// The pool of the driver that has this `number`, replacements included.
     pub fn new(plan: &Plan, number: u32) -> QueuePool {
         let (drivers, number) = (u64::from(plan.role_counts().drivers), u64::from(number));
-        let slot = number % drivers;
+        let (slot, keys) = (number % drivers, plan.audit_keys());
         QueuePool {
             redelivers: plan.workload.model.properties().redelivers,
-            first: plan.workload.keys + slot,
+            first: keys.start + slot,
             stride: drivers,
-            size: plan.audit_queues().saturating_sub(slot).div_ceil(drivers),
+            size: (keys.end - keys.start).saturating_sub(slot).div_ceil(drivers),
             duration: plan.workload.duration,
             used: (number < drivers).then_some(0),
             reusable: Vec::new(),
@@ -49,7 +49,7 @@ impl QueuePool {
     /// An empty queue with no unknown dequeue, if there is one `elapsed` after the load began.
     pub fn take(&mut self, elapsed: Duration) -> Option<Key> {
         self.reusable.pop().or_else(|| {
-            let released = self.released(elapsed);
+            let released = released(self.size, elapsed, self.duration);
             let used = self.used.get_or_insert(released);
             let key = (*used < released).then_some(Key(self.first + *used * self.stride))?;
             *used += 1;
@@ -60,10 +60,10 @@ impl QueuePool {
     pub fn put_back(&mut self, key: Key) {
         self.reusable.push(key);
     }
+}
 
-    fn released(&self, elapsed: Duration) -> u64 {
-        let share =
-            RELEASED_AT_THE_START + (1.0 - RELEASED_AT_THE_START) * elapsed.div_duration_f64(self.duration);
-        self.size.min((self.size as f64 * share).ceil() as u64)
-    }
+/// How many of `size` queues may have been used `elapsed` into a load of this `duration`.
+pub fn released(size: u64, elapsed: Duration, duration: Duration) -> u64 {
+    let share = RELEASED_AT_THE_START + (1.0 - RELEASED_AT_THE_START) * elapsed.div_duration_f64(duration);
+    size.min((size as f64 * share).ceil() as u64)
 }

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::iter::repeat_n;
+use std::ops::Range;
 use std::time::Duration;
 
 use adapters::Key;
@@ -39,8 +40,8 @@ pub struct Deliveries {
     /// How many messages have been delivered that are neither probes nor fillers.
     of_the_load: u64,
     serves: Serves,
-    /// The queues from this one up get one dequeue at a time.
-    first_serial: u64,
+    /// The queues that get one dequeue at a time.
+    serial: Range<u64>,
     /// Where only the leader serves, the nodes whose last dequeue of a queue did not succeed.
     followers: FxHashSet<(Key, NodeId)>,
     last_progress: Instant,
@@ -60,11 +61,7 @@ impl Deliveries {
             answered_empty_early,
             of_the_load: 0,
             serves: plan.serves(),
-            first_serial: if plan.workload.model.properties().needs_audit {
-                plan.workload.keys
-            } else {
-                u64::MAX
-            },
+            serial: if plan.workload.model.properties().needs_audit { plan.audit_keys() } else { 0..0 },
             followers: FxHashSet::default(),
             last_progress: Instant::now(),
             unknown,
@@ -170,7 +167,7 @@ impl<'a> Sweep<'a> {
             let least = if deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
             let unanswered = serving.len().max(least);
             let mut next_nodes: VecDeque<_> = serving.into_iter().cycle().take(unanswered).collect();
-            let at_once = if key.0 < deliveries.first_serial {
+            let at_once = if !deliveries.serial.contains(&key.0) {
                 unanswered
             } else {
                 // The first node delivers every message, so each node is the first for some queues.
@@ -246,7 +243,7 @@ impl Source for Sweep<'_> {
         }
         if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = answer
             && self.deliveries.add(key, *value, now)
-            && key.0 < self.deliveries.first_serial
+            && !self.deliveries.serial.contains(&key.0)
         {
             // A queue that mostly answers "empty" would otherwise end each sweep after a message or two.
             let least = if self.deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };

@@ -153,6 +153,22 @@ async fn a_node_that_is_down_is_not_waited_for() {
 }
 
 #[tokio::test]
+async fn the_load_leaves_a_shared_queue_after_an_unknown_dequeue() {
+    let rig = Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1").await;
+    rig.store.state().drops_one_in = Some(7);
+    rig.load_until(|progress| progress.counts.ok > 300).await;
+    rig.ask(Stop::default()).await;
+    let queues = by_key(&rig.record().await);
+    let mut ops = queues[&0].clone();
+    ops.sort_by_key(|op| op.id.seq);
+    let is_excuse = |op: &history::Op| op.call == history::Call::Dequeue && !op.is_ok();
+    let later = &ops[ops.iter().position(is_excuse).unwrap()..];
+    // An enqueue that had failed before may still be retried there.
+    let enqueued = later.iter().filter(|op| matches!(op.call, history::Call::Enqueue(_)) && op.is_ok());
+    assert!(enqueued.count() <= 1);
+}
+
+#[tokio::test]
 async fn queues_whose_followers_refuse_clients_are_drained_at_the_leader() {
     for (model, workload) in [(Model::AtLeastOnceQueue, QUEUES), (Model::FifoQueue, FIFO_QUEUES)] {
         let rig = Rig::serving("leader", workload).await;
