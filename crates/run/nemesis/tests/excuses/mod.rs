@@ -375,15 +375,13 @@ async fn a_slew_delays_a_recovery_limit_by_no_more_than_it_can_cost() {
 
 #[tokio::test(start_paused = true)]
 async fn the_store_is_found_ready_again_after_its_host_paused_it() {
+    use results::event_log::{ProcessEvent, RunEvent};
+
     let run = Run::new("").await;
     let _nemesis = run.start_nemesis().await;
     let checks = || {
         let events = run.log.events().into_iter();
-        events
-            .filter(|it| {
-                matches!(it.event, RunEvent::Process(results::event_log::ProcessEvent::StoreReady { .. }))
-            })
-            .count()
+        events.filter(|it| matches!(it.event, RunEvent::Process(ProcessEvent::StoreReady { .. }))).count()
     };
     sleep(Duration::from_secs(1)).await;
     let before = checks();
