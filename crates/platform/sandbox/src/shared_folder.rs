@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -16,6 +16,10 @@ use crate::{Beneath, SHARED};
 
 /// The entry of [`SharedFolder::path`] that commands see.
 const CURRENT: &str = "current";
+/// Exists if a restore or a repair has mounted [`CURRENT`].
+const PIN: &str = "pin";
+/// The last such copy to be replaced. Its command may still be reading it.
+const PINNED: &str = "pinned";
 const INCOMING: &str = "incoming";
 const EXPORTED: &str = "exported.tar";
 const IMPORTED: &str = "imported.tar";
@@ -39,6 +43,11 @@ impl SharedFolder {
         let current = self.path.join(CURRENT);
         fs::create_dir_all(&current)?;
         hand_over(&current).map(|()| current)
+    }
+
+    /// Keeps the present copy from being deleted by an import, until a later copy has been pinned.
+    pub(crate) fn pin(&self) -> io::Result<()> {
+        fs::create_dir_all(self.path.join(PIN))
     }
 
     /// The next part of an archive of the folder, which is made at `offset` 0. The part is empty at the archive's end.
@@ -69,6 +78,10 @@ impl SharedFolder {
         let give = |path: &Path| path.ancestors().take_while(|it| *it != incoming).try_for_each(hand_over);
         unpack_plain_entries(BufReader::new(archive), &incoming, give)
             .with_context(|| format!("cannot unpack {SHARED}"))?;
+        if fs::remove_dir(self.path.join(PIN)).is_ok() {
+            self.remove(PINNED)?;
+            fs::rename(self.path.join(CURRENT), self.path.join(PINNED))?;
+        }
         self.remove(CURRENT)?;
         Ok(fs::rename(&incoming, self.path.join(CURRENT))?)
     }
@@ -77,10 +90,21 @@ impl SharedFolder {
         let current = Beneath::open(&self.path)?.directory(CURRENT)?;
         let mut archive = tar::Builder::new(BufWriter::new(File::create(self.path.join(EXPORTED))?));
         archive.sparse(false);
-        for path in current.files(Path::new("."))? {
-            archive.append_file(&path, &mut current.read(&path)?)?;
+        for path in current.tree(Path::new("."))? {
+            let metadata = current.inspect(&path)?.metadata()?;
+            if !metadata.is_file() && !metadata.is_dir() {
+                continue;
+            }
+            let modified = format!("{}.{:09}", metadata.mtime(), metadata.mtime_nsec());
+            archive.append_pax_extensions([("mtime", modified.as_bytes())])?;
+            if metadata.is_file() {
+                archive.append_file(&path, &mut current.read(&path)?)?;
+            } else {
+                let mut header = tar::Header::new_gnu();
+                header.set_metadata(&metadata);
+                archive.append_data(&mut header, &path, io::empty())?;
+            }
         }
-        crate::inside::append_directories(&mut archive, &current.empty_directories(Path::new("."))?)?;
         archive.into_inner()?.flush()
     }
 
@@ -94,7 +118,7 @@ impl SharedFolder {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::symlink;
+    use std::os::unix::fs::{PermissionsExt, symlink};
 
     use super::*;
 
@@ -103,6 +127,45 @@ mod tests {
         let folder = SharedFolder::in_sandbox(sandbox.path());
         folder.create().unwrap();
         (sandbox, folder)
+    }
+
+    fn transfer(from: &SharedFolder, to: &SharedFolder) {
+        let mut offset = 0;
+        loop {
+            let chunk = from.export(offset).unwrap();
+            to.import(offset, &chunk).unwrap();
+            offset += chunk.len() as u64;
+            if chunk.is_empty() {
+                break;
+            }
+        }
+    }
+
+    #[test]
+    fn a_copy_has_the_times_and_modes_of_files_and_directories() {
+        let ((_one, from), (_other, to)) = (folder(), folder());
+        let (source, copy) = (from.path.join(CURRENT), to.path.join(CURRENT));
+        fs::create_dir(source.join("backup")).unwrap();
+        fs::write(source.join("backup/db"), "").unwrap();
+        let time = std::time::UNIX_EPOCH + std::time::Duration::new(1_000_000, 123_456_789);
+        for name in ["backup/db", "backup"] {
+            File::open(source.join(name)).unwrap().set_modified(time).unwrap();
+            fs::set_permissions(source.join(name), fs::Permissions::from_mode(0o770)).unwrap();
+        }
+        transfer(&from, &to);
+        for metadata in ["backup/db", "backup"].map(|name| copy.join(name).metadata().unwrap()) {
+            assert_eq!((metadata.modified().unwrap(), metadata.mode() & 0o777), (time, 0o770));
+        }
+    }
+
+    #[test]
+    fn imports_leave_a_restore_the_copy_that_it_has_mounted() {
+        let ((_one, from), (_other, to)) = (folder(), folder());
+        fs::write(to.path.join(CURRENT).join("backup"), "").unwrap();
+        to.pin().unwrap();
+        let mounted = Beneath::open(to.path.join(CURRENT)).unwrap();
+        (0..2).for_each(|_| transfer(&from, &to));
+        assert!(mounted.read("backup").is_ok() && !to.path.join(CURRENT).join("backup").exists());
     }
 
     #[test]
@@ -115,15 +178,7 @@ mod tests {
         symlink("backup/db", source.join("link")).unwrap();
         fs::write(copy.join("older"), "").unwrap();
 
-        let mut offset = 0;
-        loop {
-            let chunk = from.export(offset).unwrap();
-            to.import(offset, &chunk).unwrap();
-            offset += chunk.len() as u64;
-            if chunk.is_empty() {
-                break;
-            }
-        }
+        transfer(&from, &to);
         assert!(fs::read(copy.join("backup/db")).unwrap() == large && copy.join("backup/empty").is_dir());
         assert_eq!(fs::read_dir(copy).unwrap().count(), 1);
     }

@@ -4,11 +4,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use tar::EntryType;
+
+use super::saved_disk::Attributes;
 
 /// An entry's `name` with no `.` in it. Fails if it is absolute, or has `..`.
 pub fn plain_path(name: &Path) -> Result<PathBuf> {
@@ -26,6 +27,7 @@ pub fn unpack_plain_entries(
     root: &Path,
     finish: impl Fn(&Path) -> Result<()>,
 ) -> Result<()> {
+    let mut made = Vec::new();
     for entry in tar::Archive::new(archive).entries()? {
         let mut entry = entry?;
         let name = plain_path(&entry.path()?)?;
@@ -33,20 +35,23 @@ pub fn unpack_plain_entries(
         if name.as_os_str().is_empty() {
             continue;
         }
+        let mut attributes = Attributes::of(&mut entry, None)?;
+        // This runs as root, and outside the node.
+        attributes.mode &= 0o777;
         match entry.header().entry_type() {
             EntryType::Directory => fs::create_dir_all(&path)?,
             EntryType::Regular => {
                 path.parent().map_or(Ok(()), fs::create_dir_all)?;
-                let mode = entry.header().mode()? & 0o777;
-                let mut file =
-                    File::options().write(true).create(true).truncate(true).mode(mode).open(&path)?;
+                let mut file = File::create(&path)?;
                 ensure!(io::copy(&mut entry, &mut file)? == entry.size(), "{name:?} is cut short");
             }
             _ => bail!("{name:?} is neither a regular file nor a directory"),
         }
         finish(&path)?;
+        made.push((path, attributes));
     }
-    Ok(())
+    // Each new entry changes its directory's time.
+    made.iter().rev().try_for_each(|(path, attributes)| attributes.apply_to(path))
 }
 
 pub fn append_directories(archive: &mut tar::Builder<impl Write>, paths: &[PathBuf]) -> io::Result<()> {

@@ -39,7 +39,7 @@ struct Tail {
     kept: Vec<u8>,
 }
 
-/// Lets this node's commands [see the shared folder](reveal_shared_folder) later.
+/// Lets this node's commands [see the shared folder](mount_shared_folder) later.
 pub fn add_shared_folder(sandbox_folder: &Path, root: &Root) -> Result<()> {
     std::fs::create_dir(root.path(SHARED)).or_else(|error| match error.kind() {
         // The image has one, which the store goes on seeing.
@@ -49,8 +49,14 @@ pub fn add_shared_folder(sandbox_folder: &Path, root: &Root) -> Result<()> {
     root::bind(sandbox_folder, &root.path(SANDBOX_FOLDER))
 }
 
-/// Mounts the shared folder for this process and its children alone. Call it in a fork.
+/// As [`mount_shared_folder`], for a restore or a repair. Other nodes' actions don't wait for those to end.
 pub fn reveal_shared_folder() -> Result<()> {
+    SharedFolder::in_sandbox(Path::new(SANDBOX_FOLDER)).pin()?;
+    mount_shared_folder()
+}
+
+/// Mounts the shared folder for this process and its children alone. Call it in a fork.
+fn mount_shared_folder() -> Result<()> {
     unshare(CloneFlags::CLONE_NEWNS)?;
     root::bind(&SharedFolder::in_sandbox(Path::new(SANDBOX_FOLDER)).create()?, Path::new(SHARED))
         .with_context(|| format!("cannot mount {SHARED}"))
@@ -65,7 +71,7 @@ impl SideCommand {
         let become_command = || -> Result<Infallible> {
             dup2_stdout(&to_stdout).and(dup2_stderr(&to_stderr))?;
             setpgid(Pid::from_raw(0), Pid::from_raw(0))?;
-            confine().and_then(|()| reveal_shared_folder())?;
+            confine().and_then(|()| mount_shared_folder())?;
             launch::drop_privilege(program)?;
             launch::exec(program, None)
         };

@@ -57,7 +57,7 @@ use std::process::ExitCode;
 
 pub use adapter::{WATCH_CHILDREN, confine, confine_within};
 pub(crate) use adapter::{wait_for_either, watch};
-pub(crate) use archive::{append_directories, unpack_plain_entries};
+pub(crate) use archive::unpack_plain_entries;
 pub use disk::{lacks_at_most_mapped_pages, seems_intact};
 pub use image::{check_volume, check_working_directory};
 pub(crate) use launch::TESTER_FAILURE;

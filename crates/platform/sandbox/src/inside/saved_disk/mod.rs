@@ -162,15 +162,15 @@ fn write_file(entry: &mut Entry<impl Read>, path: &Path, is_sparse: bool) -> Res
     Ok(file.set_len(length)?)
 }
 
-struct Attributes {
-    mode: u32,
+pub(super) struct Attributes {
+    pub mode: u32,
     modified: Option<Timespec>,
     is_sparse: bool,
 }
 
 impl Attributes {
     /// `previous` is the time of the entry before.
-    fn of(entry: &mut Entry<impl Read>, previous: Option<Timespec>) -> Result<Attributes> {
+    pub fn of(entry: &mut Entry<impl Read>, previous: Option<Timespec>) -> Result<Attributes> {
         let (mode, seconds) = (entry.header().mode()? & 0o7777, entry.header().mtime().unwrap_or(0));
         let mut modified = (seconds != 0).then(|| within_second(seconds.cast_signed(), previous));
         let mut is_sparse = false;
@@ -183,7 +183,7 @@ impl Attributes {
         Ok(Attributes { mode, modified, is_sparse })
     }
 
-    fn apply_to(&self, path: &Path) -> Result<()> {
+    pub fn apply_to(&self, path: &Path) -> Result<()> {
         if !path.is_symlink() {
             fs::set_permissions(path, Permissions::from_mode(self.mode))?;
         }
