@@ -81,8 +81,11 @@ impl Mechanism for LinkHold {
 
     async fn probe(&self, step: &StepContext<'_>) -> Outcome {
         let answer = step.cluster().probe(&self.senders, self.condition(HoldState::HasPackets)).await;
-        if self.are_victims_the_senders(step) {
+        if self.are_victims_the_senders(step) && answer.iter().flatten().any(|piece| piece.confirmed) {
             note_met(step, &self.senders, &answer);
+            // A live sender may have nothing for these links, as a Raft follower has nothing for other followers.
+            let live = &self.senders - &step.holds().held_nodes();
+            step.note(|injection| injection.met.extend(live));
         }
         self.confirm(step, Outcome::at(&self.senders, answer, |_| true)).await
     }

@@ -24,6 +24,18 @@ async fn a_hold_does_not_count_for_a_sender_that_sent_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hold_counts_for_a_live_and_silent_sender_if_it_held_anothers_packets() {
+    let hold = step(200, 600, "link-hold = { from = 'n1 n2', to = 'rest', one_way = true }");
+    let run = Run::new(&script("", &hold)).await;
+    run.model.facts().silent_senders = [NodeId(1)].into();
+    run.assert_valid(&run.run_once().await);
+
+    let run = Run::new(&script("", &hold)).await;
+    run.model.facts().silent_senders = [NodeId(0), NodeId(1)].into();
+    run.assert_invalid(&run.run_once().await.journal, "the store never reached link-hold");
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_an_optional_script_damages_a_file_that_it_did_not_name() {
     let script = script("", &step(0, 50, "bit-flip = { nodes = 'n1 n2', bits = 1, files = ['wal'] }"));
     for (lacking, why) in [(0..1, "only n2 met it"), (0..2, "the store never reached bit-flip")] {

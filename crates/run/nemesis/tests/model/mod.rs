@@ -58,6 +58,8 @@ pub struct Facts {
     pub diskless: Nodes,
     /// No pattern matches a file of these nodes.
     pub lack_named_files: Nodes,
+    /// These nodes send nothing over a held link.
+    pub silent_senders: Nodes,
     pub exits_on_disk_errors: bool,
     /// The status of an exit that is under way at the next kill. Init dates such an exit by that kill.
     pub exiting: Option<ExitStatus>,
@@ -320,7 +322,8 @@ impl Cluster for Model {
             }
             Condition::ConnectionsReset => facts.states[node] == State::Running,
             Condition::Hold { state, .. } => {
-                facts.states[node] == State::Running || state == sandbox::HoldState::Released
+                facts.states[node] == State::Running && !facts.silent_senders.contains(node)
+                    || state == sandbox::HoldState::Released
             }
             Condition::Running | Condition::CpuStarved => facts.states[node] == State::Running,
             Condition::Dead => matches!(facts.states[node], State::Stopped | State::Exited(_)),
