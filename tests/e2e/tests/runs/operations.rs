@@ -186,9 +186,9 @@ fn a_saved_disk_is_whole_or_its_run_does_not_pass() {
 fn an_upgrade_renders_the_files_that_it_changes_and_a_saved_disk_has_those_that_the_store_changed() {
     let run = |changes: &str| {
         let setup = Setup::new(&format!(
-            "store.command = ['sh', '-c', 'echo saw $(cat /config/build /config/state).; printf x >> /config/state; {STORE}']
+            "store.command = ['sh', '-c', 'echo saw $(cat /config/build /data/state).; printf x | tee -a /config/build >> /data/state; {STORE}']
             store.builds = ['old', 'new']
-            store.files = {{ build = '{{{{ node.build }}}}', state = '-' }}
+            store.files = {{ build = '{{{{ node.build }}}}', '/data/state' = '-' }}
             workload.duration = '3s'
             {changes}"
         ));

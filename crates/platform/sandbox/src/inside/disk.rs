@@ -141,8 +141,8 @@ impl NodeDisk {
         outdated.iter().try_for_each(|name| place(name).map(|path| _ = self.outdated.insert(path)))
     }
 
-    /// Returns whether there were any. The store must be dead, and may have left links anywhere.
-    pub fn rewrite_outdated(&mut self) -> Result<bool> {
+    /// Returns their paths. The store must be dead, and may have left links anywhere.
+    pub fn rewrite_outdated(&mut self) -> Result<Vec<PathBuf>> {
         for (path, text) in self.rendered.iter().filter(|(path, _)| self.outdated.contains(*path)) {
             let write = || {
                 let (parent, name) = path.parent().zip(path.file_name()).context("the path has no name")?;
@@ -158,7 +158,27 @@ impl NodeDisk {
             write().with_context(|| format!("cannot write {}", path.display()))?;
             self.installed.insert(path.clone(), text.clone());
         }
-        Ok(!std::mem::take(&mut self.outdated).is_empty())
+        Ok(Vec::from_iter(std::mem::take(&mut self.outdated)))
+    }
+
+    /// Syncs the `changed` paths and their directories. A power loss can still drop the store's own unsynced data.
+    pub fn sync_only(&self, changed: &[PathBuf]) -> Result<()> {
+        let sync = || {
+            let root = Beneath::open("/")?;
+            for path in BTreeSet::from_iter(changed.iter().flat_map(|path| path.ancestors().take(2))) {
+                // A link or a removal is synced with its directory.
+                if let Ok(directory) = root.directory(path) {
+                    rustix::fs::fsync(&directory)?;
+                } else if let Ok(file) = root.read(path) {
+                    file.sync_all()?;
+                }
+            }
+            Ok(())
+        };
+        match self.fuse() {
+            Some(fuse) => fuse.daemon.expedited(SlowedSyncs::Finish, sync),
+            None => sync(),
+        }
     }
 
     pub fn fuse(&self) -> Option<&Fuse> {
@@ -248,7 +268,7 @@ impl NodeDisk {
     /// Archives all that a later node needs to go on from this disk, or fails. The store must be dead.
     ///
     /// That node has its own plan's configuration and its own image's files, so this one's are left out unless the
-    /// store has changed them.
+    /// store has changed them. A rendered file outside `/data` is left out even then, or it would override that plan's.
     pub fn save_whole(&self, limit: u64, to: impl Write) -> Result<()> {
         let (root, mut paths) = (Beneath::open("/")?, Vec::new());
         for directory in writable() {
@@ -260,7 +280,7 @@ impl NodeDisk {
             root.read(path).and_then(read).is_ok_and(|found| found == *text)
         };
         paths.retain(|path| match self.installed.get(path) {
-            Some(text) => !is_as_rendered(path, text),
+            Some(text) => path.starts_with(DATA) && !is_as_rendered(path, text),
             None => !image::is_unchanged(path) && !image::has_same_link(path),
         });
         saved_disk::pack(&root, &paths, limit, to)

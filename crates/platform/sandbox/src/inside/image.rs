@@ -44,8 +44,8 @@ pub fn mount(image: &Image, builds: &[Image], hosts: &Path, root: &Root) -> Resu
 /// Replaces the node's image with that of the build with this `index`. No process of the store may be alive.
 ///
 /// A store may be installed under `/var`, so the old image's copies on the disk give way to the new one's. What the store
-/// has written stays, and so does all that is in `/data` and the `volumes`. Returns whether the disk has changed.
-pub fn switch_to(index: usize, volumes: &[PathBuf]) -> Result<bool> {
+/// has written stays, and so does all that is in `/data` and the `volumes`. Returns the paths that it removed or made.
+pub fn switch_to(index: usize, volumes: &[PathBuf]) -> Result<Vec<PathBuf>> {
     let is_kept =
         |path: &Path| path.starts_with(DATA) || volumes.iter().any(|volume| path.starts_with(volume));
     let root = Beneath::open("/")?;
@@ -56,12 +56,9 @@ pub fn switch_to(index: usize, volumes: &[PathBuf]) -> Result<bool> {
         root.directory(parent)?.remove(name)?;
     }
     replace_mounts(index)?;
-    writable().try_for_each(|directory| populate_except(directory, &is_kept))?;
-    Ok(!old.is_empty() || writable().any(|directory| !is_kept(directory) && has_entries(directory)))
-}
-
-fn has_entries(directory: &Path) -> bool {
-    fs::read_dir(original(directory)).is_ok_and(|mut entries| entries.next().is_some())
+    let mut made = Vec::new();
+    writable().try_for_each(|directory| populate_except(directory, &is_kept, &mut made))?;
+    Ok([old, made].concat())
 }
 
 fn replace_mounts(index: usize) -> Result<()> {
@@ -154,10 +151,10 @@ fn require_no_links(image: &Image, inside: &Path) -> Result<()> {
 
 /// Copies what the image has in a writable `directory` to the disk. It replaces nothing and follows no link.
 pub fn populate(directory: &Path) -> Result<()> {
-    populate_except(directory, &|_| false)
+    populate_except(directory, &|_| false, &mut Vec::new())
 }
 
-fn populate_except(directory: &Path, is_kept: &dyn Fn(&Path) -> bool) -> Result<()> {
+fn populate_except(directory: &Path, is_kept: &dyn Fn(&Path) -> bool, made: &mut Vec<PathBuf>) -> Result<()> {
     let is_directory = |path: &Path| path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
     if !directory.ancestors().all(|path| is_directory(&original(path))) {
         return Ok(());
@@ -170,11 +167,14 @@ fn populate_except(directory: &Path, is_kept: &dyn Fn(&Path) -> bool) -> Result<
         }
         match copy(&entry, &target) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            copied => copied.with_context(|| format!("cannot copy {} from the image", target.display()))?,
+            copied => {
+                copied.with_context(|| format!("cannot copy {} from the image", target.display()))?;
+                made.push(target.clone());
+            }
         }
         hand_over(&target)?;
         if is_directory(&target) {
-            populate_except(&target, is_kept)?;
+            populate_except(&target, is_kept, made)?;
         }
     }
     Ok(())

@@ -417,8 +417,8 @@ impl Init {
 
     /// Puts the next build's image and files in place, durably, since a power loss must not undo half of an upgrade.
     fn install_build(&mut self) -> Result<()> {
-        let has_changed_disk = self.store.switch_image()? | self.disk.rewrite_outdated()?;
-        if has_changed_disk { self.disk.flush() } else { Ok(()) }
+        let changed = [self.store.switch_image()?, self.disk.rewrite_outdated()?].concat();
+        if changed.is_empty() { Ok(()) } else { self.disk.sync_only(&changed) }
     }
 
     fn command(&mut self, command: NodeCommand) -> Result<Evidence> {
@@ -516,7 +516,7 @@ impl Init {
     }
 
     /// A store that waits for a stalled sync may read no clock, like a paused one. As for that one, a heal needs no witness.
-    /// If the store has other threads, one of them is still worth waiting for.
+    /// If the store has other threads, one of them is still worth waiting for. An injection always waits, as the sync may end.
     fn unless_stalled(&self, seen: Observation, is_heal: bool) -> Result<Observation> {
         let has_slowed_call = self.traps.next_slowed_sync().is_some();
         if seen.settled || !(has_slowed_call || self.disk.ask_daemon(Command::HoldsSlowedSync)?) {
@@ -524,7 +524,7 @@ impl Init {
         }
         let threads: usize = list_processes()?.iter().map(|process| process.threads.len()).sum();
         let evidence = Evidence { confirmed: is_heal, detail: WAITS_FOR_DISK.into() };
-        Ok(Observation { evidence, settled: threads == 1 })
+        Ok(Observation { evidence, settled: is_heal && threads == 1 })
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
+use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -144,19 +145,19 @@ impl Store {
         self.next_image = index;
     }
 
-    /// Returns whether that changed the disk. No process of the store may be alive.
-    pub fn switch_image(&mut self) -> Result<bool> {
-        let Some(index) = self.next_image.take() else { return Ok(false) };
+    /// Returns the paths of the disk that have changed. No process of the store may be alive.
+    pub fn switch_image(&mut self) -> Result<Vec<PathBuf>> {
+        let Some(index) = self.next_image.take() else { return Ok(Vec::new()) };
         let next =
             self.program.build_images.get(index).ok_or_else(|| anyhow!("the node has no image {index}"))?;
         let Some(current) = self.program.image.as_ref().filter(|current| current.root != next.root) else {
-            return Ok(false);
+            return Ok(Vec::new());
         };
         let volumes = [&current.volumes[..], &next.volumes].concat();
-        let has_changed_disk = self.expedited(SlowedSyncs::Finish, || image::switch_to(index, &volumes))?;
+        let changed = self.expedited(SlowedSyncs::Finish, || image::switch_to(index, &volumes))?;
         self.program.image = Some(next.clone());
         log::note("changed the node's image");
-        Ok(has_changed_disk)
+        Ok(changed)
     }
 
     pub fn begin_side_command(&mut self, command: Vec<String>) -> Result<Evidence> {

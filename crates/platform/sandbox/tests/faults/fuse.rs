@@ -6,8 +6,8 @@ use std::fs;
 use std::time::Duration;
 
 use sandbox::{
-    Action, Clock, Condition, Disk, DiskFault, DiskFaultKind, DiskOperation, Firing, FuseSpec, Incarnation,
-    NodeSpec, Persistence, Reaction, State, Survival, Trigger, When, seems_intact,
+    Action, Clock, Condition, Configuration, Disk, DiskFault, DiskFaultKind, DiskOperation, Firing, FuseSpec,
+    Incarnation, NodeSpec, Persistence, Reaction, State, Survival, Trigger, When, seems_intact,
 };
 
 use crate::rig::*;
@@ -457,4 +457,34 @@ fn as_root_a_clock_fault_waits_for_a_store_whose_only_thread_is_in_a_stalled_syn
     assert_refuted(rig.attempt(Action::SetClock(jump)), sandbox::WAITS_FOR_DISK);
     assert_refuted(rig.probe(Condition::Clock(jump)), sandbox::WAITS_FOR_DISK);
     rig.act(&[N1], Action::SetClock(Clock::True));
+}
+
+#[test]
+fn as_root_a_clock_fault_waits_for_a_slow_sync_to_end() {
+    let store = r#"exec perl -MIO::Handle -e 'open F, ">log"; while (1) { F->sync; $now = time }'"#;
+    let rig =
+        Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), settable_clock: true, ..script(store) });
+    rig.act(&[N1], Action::InjectDiskFault(DiskFault::Slow { latency: Duration::from_secs(1) }));
+    assert!(eventually(|| rig.probe(Condition::DiskFaultMet(DiskFaultKind::Slow)).confirmed));
+    assert_confirmed(rig.attempt(Action::SetClock(Clock::Offset { millis: 10_000 })));
+}
+
+#[test]
+fn as_root_an_upgrade_syncs_its_own_files_and_not_the_stores() {
+    for persistence in MODELS {
+        let shell = Shell::on(fuse(persistence));
+        shell.run("touch checkpoint; sync checkpoint .; echo unsynced > checkpoint");
+        let next = Configuration {
+            init: Vec::new(),
+            command: program(OBEDIENT).command,
+            env: program(OBEDIENT).env,
+            rendered: [("build".into(), "new".into())].into(),
+            outdated: vec!["build".into()],
+            image: None,
+        };
+        shell.0.act(&[N1], Action::Configure(next));
+        shell.restart_after(Action::Kill);
+        shell.restart_after(Action::PowerLoss { seed: DROP_ALL });
+        assert_eq!(shell.run("cat /config/build checkpoint"), "0 new", "{persistence:?}");
+    }
 }
