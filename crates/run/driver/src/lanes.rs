@@ -254,9 +254,13 @@ impl Lanes {
         &self.shards[self.shard_of(key)].nodes
     }
 
+    pub fn leader_of(&self, key: Key) -> Option<NodeId> {
+        self.shards[self.shard_of(key)].leader
+    }
+
     /// The key's leader, for `leader_share` of the draws.
     pub fn draw_leader(&mut self, key: Key) -> Option<NodeId> {
-        self.shards[self.shard_of(key)].leader.filter(|_| self.rng.random_bool(self.leader_share))
+        self.leader_of(key).filter(|_| self.rng.random_bool(self.leader_share))
     }
 
     /// A permit for any node that serves the key and can take the request.

@@ -171,7 +171,10 @@ impl<'a> Sweep<'a> {
                 unanswered
             } else {
                 // The first node delivers every message, so each node is the first for some queues.
-                next_nodes.rotate_left(key.0 as usize % unanswered);
+                // A follower that does not serve never is, since its unknown answer would excuse a loss.
+                let leader = lanes.leader_of(key).filter(|_| deliveries.serves == Serves::Leader);
+                let first = next_nodes.iter().position(|&node| Some(node) == leader);
+                next_nodes.rotate_left(first.unwrap_or(key.0 as usize % unanswered));
                 1
             };
             to_ask.extend(next_nodes.drain(..at_once).map(|node| (key, node)));
