@@ -74,7 +74,7 @@ impl Summary {
         };
         let suspicion = run_verdict.reasons().iter().find(is_suspicion).map(|reason| clip(&reason.why));
         let only_fell_short = match result.failures.as_slice() {
-            [] => result.only_lacks_coverage,
+            [] => result.only_lacks_coverage && leads.is_empty(),
             failures => {
                 failures.iter().all(|failure| failure.known.is_some())
                     && suspicion.is_none()
