@@ -1,6 +1,6 @@
 # B-105 Any long episode explained a hung client
 
-Status: fixed.
+Status: fixed in part.
 
 An independent test of the promises found it. A client hung for good at a damaged value from n1 while n3's clock was wrong for 8 s, and the run passed. The rule looked only at the episode's times.
 

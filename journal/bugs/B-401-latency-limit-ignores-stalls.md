@@ -1,6 +1,6 @@
 # B-401 A limit on latency ignored the requests that a stall held up
 
-Status: fixed.
+Status: fixed in part.
 
 An independent test of the operator's features found it. A store that answered nothing for 0.8 s in every 9 s passed "99% within 100 ms", with a reported p99 of 3 ms.
 Only the 50 operations that the workers held in each stall were slow. The rest were sent late or dropped, which is coordinated omission.

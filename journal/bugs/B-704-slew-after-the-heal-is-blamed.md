@@ -1,6 +1,6 @@
 # B-704 A clock that was still slow after its heal got a store blamed
 
-Status: fixed.
+Status: fixed in part.
 
 An independent test of the faults found it. After a `clock-rate` of +50% the clock runs at half speed to pay back its lead, and the limits were judged meanwhile. A store that needs 3 s of its 5 s got a
 `no-recovery`, and one with writes of 30 ms missed a limit of 50 ms.

@@ -1,6 +1,6 @@
 # G-2 A watch need not deliver an update that had timed out
 
-Status: fixed.
+Status: fixed in part.
 
 An independent test of the core found it. A store told its watches of an update only after it had replied. Reads showed 17 updates that no watch had delivered, and the run passed.
 

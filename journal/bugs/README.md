@@ -484,3 +484,217 @@ The letter of an id names the review that found the bug.
 | [D-821](D-821-buffered-appends-blamed.md) | Fixed | At read committed, a store that buffers appends until the commit got a violation |
 | [D-822](D-822-failed-check-not-recorded.md) | Fixed | The nemesis went on before a check command's failure was recorded, so losing it later could give a pass |
 | [D-823](D-823-one-writer-counted-twice.md) | Fixed | `faultline-verify` refused a right aborted read whose writer sent one value to two keys |
+
+## Known at `54e36c6a`, and found since
+
+Every id of the lists that were made at `54e36c6a` is here, and so is each bug that was found since. `=` joins reports of one bug.
+
+| Bug | Status | What happened |
+| --- | --- | --- |
+| [B-102](B-102-emptied-queue-never-read-again.md) | Fixed | A FIFO queue that the load had emptied was never read after the last heal |
+| [B-103 = B-503](B-103-late-failed-is-dropped.md) | Fixed | A late `failed` was recorded as unknown, and so were many late replies |
+| [B-104](B-104-unreadable-ack.md) | Fixed | An unreadable answer to an `ack` was only counted |
+| [B-105](B-105-any-fault-explains-a-hang.md) | Fixed in part | Any long episode explained a hung client |
+| [B-106](B-106-corrupt-delivery-withdrawn.md) | Fixed | A later kill withdrew a corrupt delivery |
+| [B-107](B-107-notes-of-the-last-segment.md) | Fixed | A pass had only its last segment's notes |
+| [B-108](B-108-fail-fast-ignores-a-corrupt-delivery.md) | Open | `--fail-fast` does not stop at a corrupt delivery from an at-least-once queue |
+| [B-109](B-109-lost-driver-hides-a-slow-recovery.md) | Fixed | A lost driver hid a slow recovery |
+| [B-201](B-201-supervised-server-kills-itself.md) | Fixed | A supervisor hid a SIGKILL from inside the node |
+| [B-202](B-202-expected-exit-long-after-its-fault.md) | Fixed | An expected exit was excused long after its fault |
+| [B-203](B-203-expected-exit-in-the-next-episode.md) | Fixed | An expected exit just after its heal was a crash |
+| [B-204](B-204-one-exit-ends-the-latency-limit.md) | Fixed | One expected exit ended the limit on latency |
+| [B-205](B-205-fail-fast-stops-at-a-known-failure.md) | Fixed | `--fail-fast` cut a run short for a known failure |
+| [B-206](B-206-restart-splits-the-recovery-limit.md) | Fixed | The restart after a disk fault began the recovery limit again |
+| [B-207](B-207-known-miss-recurs.md) | Fixed | A known missed limit was inconclusive when it recurred |
+| [B-208 = B-407](B-208-slow-readiness-is-no-slow-recovery.md) | Fixed | A store that was slow to become ready was never blamed |
+| [B-209](B-209-host-kill-after-a-full-disk.md) | Fixed | A kill by the host after a full disk was blamed on the store |
+| [B-210 = B-803](B-602-dead-run-loses-its-earlier-segments.md) | Fixed | A run that died on a fresh cluster lost the violations of its earlier segments |
+| [B-211](B-211-tolerated-kill-is-an-incident-to-the-end.md) | Fixed | A tolerated kill by the host was an incident until the load ended |
+| [B-212](B-212-verifier-rejects-withdrawn-violations.md) | Fixed | The verifier rejected a run whose violations were rightly withdrawn |
+| [B-213](B-213-node-is-never-recreated-on-one-machine.md) | Open | On one machine with directory disks, a node whose init the host killed is not made again, which costs 90 s |
+| [B-214](B-214-store-stopped-by-the-host.md) | Fixed | A store that the host stopped was blamed for not recovering |
+| [B-215](B-215-headline-of-the-last-segment.md) | Fixed | A slow run's headline was a bare pass after a fresh cluster |
+| [B-301](B-301-unknown-write-excuses-later-losses.md) | Fixed | Under `eventual`, one unknown write excused every later loss of its key |
+| [B-302](B-302-bank-money-from-nowhere.md) | Fixed | A bank could hold money from nowhere |
+| [B-303](B-303-restart-during-converges-within.md) | Fixed | A node that restarted during `converges_within` was read too soon |
+| [B-304](B-304-stale-read-called-lost.md) | Open | A stale read of a set or a counter can be called a lost write |
+| [B-305](B-305-witness-lacks-the-write.md) | Open | Witnesses of `set`, `eventual` and `ttl` lack the writes of the values that they saw |
+| [B-306](B-306-refused-final-reads.md) | Fixed | A correct store that refused some requests could not pass `eventual` |
+| [B-307](B-307-own-retries-pile-up-unknown-writes.md) | Open | Retries add unknown writes to an own model's key, until a correct store is `unknown` |
+| [B-308 = B-801 = E-8](B-308-lua-call-outlasts-its-limits.md) | Fixed | A model's Lua could loop in C, past every limit |
+| [B-310](B-310-unknown-write-excuses-every-expiry.md) | Fixed | Under `ttl`, one unknown write excused every later early expiry of its key |
+| [B-311](B-311-bank-undecided-under-skew.md) | Open | With 50 ms of clock skew, a correct bank is `unknown` |
+| [B-312](B-312-stale-count-called-wrong-sum.md) | Open | A counter's stale read is called `wrong-sum`, and the wrong read is blamed |
+| [B-313](B-313-refusals-extend-converges-within.md) | Fixed | Refused reads extended `converges_within` |
+| [B-401](B-401-latency-limit-ignores-stalls.md) | Fixed in part | A limit on latency ignored the requests that a stall held up |
+| [B-402](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
+| [B-403 = B-501](B-403-saved-disks-drop-late-values.md) | Fixed | With `start_from`, the values of late answers were not checked |
+| [B-404](B-404-saved-disks-lose-links.md) | Fixed | Saved disks lost their symbolic links |
+| [B-405](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
+| [B-406](B-406-schedule-hides-faults.md) | Fixed | The schedule hid every fault of a kind behind a restore |
+| [B-408](B-408-frozen-nemesis-with-a-recovery-limit.md) | Fixed | A frozen nemesis made a quick recovery invalid |
+| [B-409](B-409-saved-disks-silently-partial.md) | Fixed | Saved disks silently lacked what was beyond 256 MiB |
+| [B-410](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
+| [B-411](B-411-a-group-is-never-upgraded.md) | Fixed | One group's upgrade counted for all |
+| [B-412](B-412-spare-joins-with-the-old-build.md) | Open | After an upgrade, `add-member` starts the spare with the oldest build |
+| [B-413](B-413-new-nemesis-retests-a-probe.md) | Open | A new nemesis tests an action's probe again, which makes the run `invalid` |
+| [B-414](B-414-frozen-relay-blames-the-store.md) | Fixed | A frozen agent got a store in regions blamed |
+| [B-415](B-415-stopped-adapter-blames-the-store.md) | Fixed | Stopped adapters got a quick store blamed for its latency |
+| [B-416](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
+| [B-417](B-417-stall-forgets-a-failed-check.md) | Fixed | A failed check was forgotten if the nemesis stalled |
+| [B-418](B-418-rolling-restart-times-only-its-last-node.md) | Fixed | A rolling restart timed the recovery of only its last node |
+| [B-419](B-419-saved-disks-reverse-file-times.md) | Fixed | Saved disks reversed the order of their files' times |
+| [B-502](B-502-stop-iteration-is-unknown.md) | Fixed | The Python library took a `StopIteration` for an unknown outcome |
+| [B-504](B-504-conform-accepts-made-up-answers.md) | Fixed | `conform` accepted a client that answers `ok` at a timeout |
+| [B-505](B-505-conform-misses-group-retries.md) | Fixed | `conform` missed a repeated blind write of a group model |
+| [B-506](B-506-conform-passes-a-hang.md) | Fixed | `conform` accepted a client that hangs or exits at a lost reply |
+| [B-507](B-507-shared-connection-drops-damage.md) | Fixed | An unreadable frame on a shared connection was dropped |
+| [B-508](B-508-dead-pooled-clients.md) | Fixed | The libraries' dead connections were charged to the store's recovery |
+| [B-509](B-509-redis-replicas-never-read.md) | Fixed | `eventual` never read a Redis replica |
+| [B-510](B-510-nats-node-counts.md) | Open | The NATS adapters are never ready on one server, or on seven |
+| [B-511](B-511-rabbitmq-behind-a-proxy.md) | Open | The RabbitMQ adapter is never ready behind proxies |
+| [B-512](G-24-settings-that-the-adapter-lacks.md) | Fixed | A plan could ask for settings that its adapter lacks |
+| [B-513](B-513-unknown-errors-as-a-list.md) | Fixed | A list of `unknown_errors` left requests unanswered |
+| [B-601](B-601-hunt-deletes-its-only-copy.md) | Fixed | A fleet's hunt deleted the only copy of a violation that it could not archive |
+| [B-602](B-602-dead-run-loses-its-earlier-segments.md) | Fixed | A run that died on a fresh cluster lost the violations of its earlier segments |
+| [B-603](B-603-corpus-replays-under-other-limits.md) | Fixed | A corpus replayed a failure in a plan that does not allow its faults |
+| [B-604](B-604-hunt-passes-with-an-unreplayed-crash.md) | Fixed | A hunt passed although a crash at speed had never been replayed |
+| [B-605](B-605-dead-run-unreadable-after-an-upgrade.md) | Fixed | A run that had died could not be archived after an upgrade |
+| [B-606](B-606-hunt-forgets-a-cut-off-machines-failure.md) | Fixed | A hunt deleted the failure of a machine that was cut off, and passed |
+| [B-607](B-607-hunt-passes-after-a-restore.md) | Fixed | A hunt that had announced a crash passed after a restore of etcd |
+| [B-608 = B-804](B-608-dead-run-loses-its-crash.md) | Fixed | A run that died lost the crash that it had announced |
+| [B-609](B-609-known-failure-stops-a-starved-runs-repeat.md) | Fixed | A starved run was not made again if it had a known failure |
+| [B-610](B-610-preempted-run-forgets-an-unreadable-reply.md) | Fixed | A hunt forgot the unreadable reply of a run that was preempted |
+| [B-701](B-701-damage-misses-the-named-file.md) | Fixed | A bit flip whose `files` matched nothing damaged another file |
+| [B-702](B-702-event-nodes-exceed-tolerance.md) | Fixed | A step on an event's nodes failed more disks than the store tolerates |
+| [B-703](B-703-crash-point-cuts-the-leaders-power.md) | Fixed | Drawn crash points cut the power of a leader that the plan spared |
+| [B-704](B-704-slew-after-the-heal-is-blamed.md) | Fixed in part | A clock that was still slow after its heal got a store blamed |
+| [B-705](B-705-clock-fault-during-a-stalled-sync.md) | Fixed | A clock fault during a stalled sync was never confirmed |
+| [B-706](B-706-pause-of-dead-nodes-counts.md) | Fixed | A pause counted on nodes that were dead throughout |
+| [B-707](B-707-crash-point-after-24-names.md) | Fixed | A trigger never saw a directory's 25th name |
+| [B-708](B-708-hold-saves-a-stalled-sync.md) | Fixed | An event's hold saved the sync that a slow disk had stalled |
+| [B-709](B-709-late-step-runs-out-of-order.md) | Fixed | A script counted although its steps ran in the wrong order |
+| [B-710](B-710-partition-that-cuts-nothing.md) | Fixed | A node was cut off from itself, and that was confirmed |
+| [B-711](B-711-file-event-without-a-disk-fault.md) | Fixed | A script that waited for a file operation got a disk that sees none |
+| [B-712](B-712-syncfs-ends-a-stall.md) | Fixed | A `syncfs` ended the stall of a slow disk |
+| [B-713](B-713-pattern-beyond-240-bytes.md) | Fixed | A trigger saw only the first 240 bytes of a line |
+| [B-802](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
+| [B-805](B-805-kv-appends-exhaust-memory.md) | Open | Reading Porcupine's appends ignores `--memory`: a file of 2.8 MB takes 3.5 GB |
+| [B-806](B-806-bad-number-in-a-folder-aborts-check.md) | Open | One huge number in a run's folder makes `check` or `report` abort or spin |
+| [B-807](B-807-violation-printed-before-it-was-saved.md) | Fixed | A violation was printed before it was saved |
+| [B-808](B-808-summaries-quote-whole-values.md) | Open | Summaries quote whole values, and can have many megabytes |
+| [B-809](B-809-unread-message-is-known.md) | Fixed | A new panic got the signature of a known silent abort |
+| [B-901](B-901-never-read-passes.md) | Fixed | Another tool's file passed although nothing was read |
+| [B-902](B-902-unanswered-final-reads-blame-counter.md) | Fixed | A counter was blamed when its final reads went unanswered |
+| [B-903](B-903-table-cut-in-last-value.md) | Fixed | A table that was cut within its last number was taken as whole |
+| [B-904](B-904-jepsen-log-refused.md) | Open | A `jepsen.log` that has any other lines is refused |
+| [B-905](B-905-etcd-read-of-future-revision.md) | Fixed | In etcd's report, a read of a revision that did not yet exist passed |
+| [B-906](B-906-etcd-key-outside-range.md) | Fixed | In etcd's report, a range could return keys that it had not asked for |
+| [B-907](B-907-etcd-watches-skipped.md) | Fixed | The watches of etcd's report were skipped |
+| [B-908](B-908-ordinary-ids-refused.md) | Open | In Jepsen's files, an id that is a float, a map or at least 2^63 is refused |
+| [B-909](B-909-bank-nil-balance-refused.md) | Open | A `nil` balance in Jepsen's bank is called a malformed file |
+| [B-910](B-910-bank-vector-reads-refused.md) | Open | A Jepsen bank whose reads are vectors is refused |
+| [B-911](B-911-loss-put-down-to-retention.md) | Open | A log's lost messages are put down to retention, although it has none |
+| [B-912](B-912-skipped-message-called-lost.md) | Open | In a Kafka history, a skipped message can be called lost |
+| [E-1 = B-309](E-1-etcd-rounds-a-lease.md) | Fixed | etcd's longer lease was called a late expiry |
+| [E-2](E-2-choose-drops-nil.md) | Open | In an own model, `choose({ value, nil })` drops the `nil` |
+| [E-3](E-3-etcd-lease-after-an-election.md) | Fixed | etcd got `late-expiry` after an election, in spite of `faults_extend` |
+| [E-4](E-4-garage-example-reads-one-page.md) | Fixed | The Garage example read one page of a listing |
+| [E-5](E-5-mongodb-example-reads-secondaries.md) | Fixed | The MongoDB example read at secondaries |
+| [E-6](E-6-cancelled-error-is-never-answered.md) | Fixed | The Python library never answered a request that raised `CancelledError` |
+| [E-7](E-7-valkey-example-with-a-new-redis-py.md) | Fixed | The Valkey example followed no redirection with a current redis-py |
+| [G-1](G-1-read-committed-replica-loses-everything.md) | Fixed | At `read-committed`, a node that had lost every write passed |
+| [G-2](G-2-watch-misses-timed-out-updates.md) | Fixed in part | A watch need not deliver an update that had timed out |
+| [G-3](G-3-timed-out-commit-excuses-later-losses.md) | Fixed | A commit that timed out excused the loss of every later commit |
+| [G-4](G-4-offsets-read-at-one-node.md) | Fixed | The final read of a group's offsets asked one node |
+| [G-5](G-5-group-models-count-no-unobserved-write.md) | Open | `writes.unobserved` is 0 for locks and blind transactions |
+| [G-6](G-6-keep-payloads-ignored-by-group-models.md) | Fixed | `keep_payloads` recorded nothing for a group model |
+| [G-7](G-7-marker-repairs-a-lost-register.md) | Fixed | The marker of `weak-reads` repaired a replica that had come back empty |
+| [G-8](B-103-late-failed-is-dropped.md) | Fixed | A late `failed` was recorded as unknown, and so were many late replies |
+| [G-9](G-9-lost-driver-takes-its-unreadable-reply.md) | Fixed | An unreadable reply waited a second to be logged, and was lost with its driver |
+| [G-10](G-10-replica-left-out-of-the-last-open.md) | Fixed | A log's replica was never read if the last `open` left it out |
+| [G-11](G-11-supervised-restart-in-the-final-reads.md) | Fixed | A supervised server's orderly restart did not repeat the final reads |
+| [G-12](G-12-audit-queue-emptied-at-one-node.md) | Fixed | A FIFO audit queue's final read stayed at one node |
+| [G-13](G-13-sighup-from-the-host.md) | Fixed | A SIGHUP from the host was a crash |
+| [G-14](G-14-log-commits-have-no-success-floor.md) | Fixed | `min_success` did not apply to a log's commits and transactions |
+| [G-15](G-15-one-timeout-restarts-the-drain.md) | Fixed | One unknown dequeue began the sweep of every queue again |
+| [G-20](G-20-session-client-kept-after-failed.md) | Fixed | The libraries kept a client whose transaction had failed |
+| [G-21](G-21-read-of-no-bytes.md) | Fixed | The Python library took a read of 0 bytes for a closed connection |
+| [G-22](G-22-nodes-that-share-nothing.md) | Fixed | Three reference stores that shared nothing passed as one cluster |
+| [G-23](G-23-conform-misses-changed-values-and-wrong-meanings.md) | Open | `conform` accepts a client that changes a set's values, or uses a stack as a queue or one register for every key |
+| [G-24](G-24-settings-that-the-adapter-lacks.md) | Fixed | A plan could ask for settings that its adapter lacks |
+| [G-25](B-103-late-failed-is-dropped.md) | Fixed | A late `failed` was recorded as unknown, and so were many late replies |
+| [G-26](G-26-edn-export-drops-an-early-drain.md) | Open | The EDN export drops a drain during the load, and with it a confirmed loss |
+| [G-27](G-27-prepare-gets-the-timeout-of-one-operation.md) | Open | The Python library's `prepare` has one operation's time for all nodes, so 15 slow ones are never ready |
+| [G-28](G-28-documented-prepare-fails-for-group-models.md) | Open | The documented `prepare` of the Python library fails under a group model |
+| [G-29](G-29-summaries-of-a-batch-hide-a-short-rate.md) | Open | A batch's summaries do not say that its runs passed at a fraction of the planned rate |
+| [G-30](G-30-report-calls-every-store-failure-a-crash.md) | Open | The report's banner calls a missed latency limit a crash |
+| [G-31](G-31-redirected-webhook-is-lost-silently.md) | Open | A webhook that answers 301 loses its notice, with no warning |
+| [G-32](G-32-redis-drops-stray-bytes.md) | Fixed | The Redis adapter ignored garbage that followed a reply |
+| [G-33](G-33-conform-misses-early-ok-and-failed-timeouts.md) | Open | Under a group model, `conform` accepts an `ok` that does not wait, and a timeout that is called `failed` |
+| [G-40](G-40-agent-restart-empties-shared.md) | Open | A restart of an agent empties `/shared`, which breaks incremental backups |
+| [G-41](G-41-upgrade-keeps-old-files.md) | Fixed | An upgrade kept the old build's rendered files |
+| [G-42](G-42-upgrade-keeps-old-var.md) | Fixed | An upgrade kept the old image's `/var` |
+| [G-43](G-43-saved-disks-lose-empty-directories.md) | Fixed | Saved disks lost empty directories outside `/data` |
+| [G-44](G-44-shared-deleted-under-a-restore.md) | Fixed | An action deleted `/shared` under another machine's restore |
+| [G-45](G-45-shared-loses-times.md) | Fixed | A fleet's copies of `/shared` lost their files' times |
+| [G-46](G-46-pruning-trusts-a-buckets-manifest.md) | Fixed | Machines pruned the last copy of files that the bucket had lost |
+| [G-47](G-47-one-bad-file-stops-all-repair.md) | Fixed | One damaged log left a whole archived run with a single copy |
+| [G-48](G-48-confirm-without-the-causing-step.md) | Fixed | `--confirm` confirmed a fix with runs that never had the failure's cause |
+| [G-49](G-49-interrupted-repair-never-ends.md) | Open | A `repair` that a planned kill interrupts is run again, and may then fail for ever |
+| [G-50](G-50-saved-disks-lose-rewritten-files.md) | Fixed in part | Saved disks lost the state that a store kept in a rendered file |
+| [G-51](G-51-no-repair-after-a-restore.md) | Fixed | An archived run was never repaired once etcd had lost its entry |
+| [G-61](G-61-lagging-replica-is-invalid.md) | Fixed | The fix of G-1 made a lagging replica `invalid` |
+| [G-62](G-62-watch-still-drops-timed-out-updates.md) | Open | With `compact = false`, a watch can drop an update that timed out |
+| [G-63](G-63-verifier-rejects-a-shortfall.md) | Fixed | The verifier rejected a pass whose replaced cluster had a shortfall |
+| [G-64](G-64-unread-sets-still-pass.md) | Fixed | A Jepsen set was judged by an earlier read if its final read had failed |
+| [G-65](G-65-table-insert-costs-more-instructions.md) | Fixed | The fix of B-308 made `table.insert` cost a model more instructions |
+| [G-66](G-66-etcd-watch-invents-a-delete.md) | Fixed | In etcd's report, a watch could invent the delete of an absent key |
+| [G-80](G-80-frozen-machine-uses-up-the-settling-time.md) | Fixed | A frozen machine used up its node's time to converge |
+| [G-81](G-81-drain-asks-followers-first.md) | Fixed | A FIFO drain asked followers first, and their unknown answers excused losses |
+| [G-82](G-82-clock-jump-explains-a-hang.md) | Open | A clock jump at a node explains a client that hangs at that node's damaged reply |
+| [G-83](G-83-rolled-back-primary-is-no-longer-a-violation.md) | Open | A `weak-reads` primary that loses an idle key's last write gets `invalid`, and no violation |
+| [G-84](G-84-conform-takes-a-redirection-for-a-retry.md) | Fixed | `conform` took a redirection for a repeated write |
+| [G-90](G-90-end-of-a-recovery-is-a-stall.md) | Fixed | The end of a recovery was a latency failure |
+| [G-91](G-91-slew-hides-a-slow-recovery.md) | Fixed | A slew hid a slow recovery |
+| [G-92](G-92-survived-sighup-excuses-an-exit.md) | Fixed | A SIGHUP that the store survived excused a later exit |
+| [G-93](G-93-brief-sigstop-ends-the-latency-limit.md) | Fixed | A brief SIGSTOP from the host suspended the latency limit |
+| [G-94](G-94-known-crash-is-a-latency-failure.md) | Fixed | A known crash made a new latency failure |
+| [G-101](G-101-known-failure-hides-a-late-suspicion.md) | Fixed | A late run's known failure hid its unreadable reply |
+| [G-102](G-102-partial-archive-is-never-adopted.md) | Open | After a restore of etcd, an archived run that has lost a file is neither listed nor repaired |
+| [G-103](G-103-agent-restart-just-after-a-crash.md) | Open | A hunt can pass if an agent is restarted just after a node's crash |
+| [G-104](G-104-starved-run-drops-its-lead.md) | Fixed | A hunt discarded a starved run together with its lead |
+| [G-110](G-110-upgrade-syncs-the-whole-disk.md) | Fixed | An upgrade synced the store's own files |
+| [G-111](G-111-clock-jump-within-a-slow-sync.md) | Fixed | A clock jump within a slow sync was never reached |
+| [G-112](G-112-upgrade-replaces-files-of-the-stores-data.md) | Open | An upgrade to another image replaces the unchanged files of a data directory that the image seeded under `/var` |
+| [G-113](G-113-upgrade-keeps-the-old-images-directories.md) | Open | An upgrade to another image leaves an emptied directory where the new image has a link |
+| [G-114](G-114-saved-disk-overrides-configuration.md) | Fixed | A saved disk overrode the later plan's configuration |
+| [G-115](G-115-one-way-hold-of-a-silent-follower.md) | Fixed | A one-way hold from a silent follower was always invalid |
+| [G-116](G-116-fault-before-a-backup-counts-though-excused.md) | Open | A script's fault that ends just before its backup counts, although the restore excuses its losses |
+| [J-1 = W-1](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
+| [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
+| [J-4 = W-7](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
+| [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
+| [J-45 = W-47](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
+| [J-49 = W-59](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [V-1 = B-101](V-1-fresh-cluster-erases-a-loss.md) | Fixed | A fresh cluster erased a lost transaction |
+| [V-2](V-2-empty-restore-passes.md) | Fixed | A restore that brought back nothing passed |
+| [V-3](V-3-supervised-server-killed-for-its-leak.md) | Fixed | A supervised server that the host killed for its leak passed |
+| [V-4](V-4-one-wipe-excuses-every-abort.md) | Fixed | One wipe excused every later abort of its node |
+| [V-5 = W-19](V-5-any-action-excuses-a-compaction.md) | Fixed | Any operator action excused every unrequested compaction |
+| [V-6](V-6-known-miss-hides-a-new-failure.md) | Fixed | A known missed limit hid a new failure |
+| [V-7](V-7-hunt-drops-suspicious-replays.md) | Fixed | A hunt dropped the replays that had seen something suspicious, and passed |
+| [V-8](V-2-empty-restore-passes.md) | Fixed | A restore that brought back nothing passed |
+| [V-9](V-9-pass-with-half-of-the-load.md) | Fixed | A run passed with half of its load outside incidents |
+| [V-10](V-10-harm-dated-too-early.md) | Fixed | A late kill by the host erased an earlier missed limit |
+| [V-11](V-11-check-and-fresh-cluster.md) | Fixed | A plan with a check could not survive a fresh cluster |
+| [V-12](V-12-lost-tester-machine-excuses-every-check.md) | Fixed | A lost machine of the tester's excused every later check |
+| [V-13](V-13-two-problems-excuse-all-between.md) | Fixed | Two brief problems of a host excused everything between them |
+| [V-14](V-14-unaudited-fault-in-a-harmed-segment.md) | Fixed | An unaudited fault in a harmed FIFO segment made the whole run invalid |
+| [V-15](V-15-known-violation-vouches-for-others.md) | Fixed | A known violation let the host's losses stand as a new failure |
+| [V-16](V-16-further-anomaly-withdrawn.md) | Fixed | A key's second anomaly gave no reason once its first was withdrawn |
+| [V-17](V-17-lead-lacks-its-message.md) | Fixed | A crash's lead never matched its replay |
+| [W-3](W-3-unknown-dequeues-excuse-losses.md) | Fixed in part | An unknown dequeue excused the loss of any later message of a shared FIFO queue |
+| [W-36](W-36-segment-on-one-machine.md) | Fixed | An ended segment was lost with the one machine that had it |
+| [G-60](G-60-overloaded-store-blamed-for-one-key.md) | Open | A store that fails most requests at random can get a store failure for one key |
+| B-1, E-9, E-10, J-3 = W-4, J-5 = W-8, J-7, J-8, J-9 = W-21, J-10 = W-16, J-11, J-12, J-13, J-14 = W-11, J-15, J-16 = W-22, J-17, J-18, J-19 = W-15, J-20, J-21 = W-20, J-22 = W-10, J-23, J-24, J-25, J-26, J-27 = W-35, J-28, J-29 = W-41, J-30 = W-38, J-31, J-32 = W-37, J-33 = W-40, J-34 = W-42, J-35, J-36, J-37, J-38, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-44, J-46, J-47, J-48 = W-66, J-50, J-51, J-52 = W-64, J-53 = W-63, J-54, J-55, J-56, J-57 = W-60, J-58, J-59 = W-45, J-60, J-61, J-62 = W-57, J-63 = W-62, J-64 = W-65, J-65, J-66, J-67 = W-70, J-68 = W-69, J-69 = W-73, J-70, J-71, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-94, J-95, J-96 = W-94, J-97, J-98, J-99, J-100, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-108, J-109, J-110, J-111 = W-61, J-112, J-113, J-114, W-6, W-9, W-12, W-13, W-14, W-17, W-18, W-23, W-24, W-25, W-26, W-27, W-28, W-29, W-30, W-31, W-34, W-39, W-43, W-44, W-46, W-48, W-49, W-52, W-54, W-55, W-56, W-58, W-67, W-68, W-71, W-72, W-76, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-92, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

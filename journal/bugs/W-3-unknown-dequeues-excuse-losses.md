@@ -1,6 +1,6 @@
 # W-3 An unknown dequeue excused the loss of any later message of a shared FIFO queue
 
-Status: fixed.
+Status: fixed in part.
 
 - **Found by** a review of the known limits, and reproduced by an independent test of the promises.
 - **How it showed.** A store dropped 10 acknowledged messages of a shared queue and ignored 10 dequeues. It passed, with `writes.excused` 10.

@@ -1,17 +1,213 @@
-# Open bugs that have no test yet
+# Suspected bugs that have no test yet
 
 Status: open.
 
-| Effect | Case | Likely fix |
-| --- | --- | --- |
-| A wrong pass | `start_from` samples only keys that had no write with an unknown outcome. With few keys it samples none, and a release that drops all old data passes | Accept the final value or any unknown write's, and refuse an empty sample |
-| A wrong pass | A hunt on a fleet can miss a failure from a lost machine's last 2 s | Record the failure in etcd as soon as the hunter sees it |
-| A wrong pass | A pass needs only one checked restore, so a flaw in another may go unseen. Found by reading | |
-| A wrong `invalid` | A hunt's short runs lack the sample that a latency limit needs, and may lack a checked restore | Only a hunt's first run should owe them |
-| A wrong `invalid` | The last segment alone owes the whole sample of latencies | Add up the segments' samples |
-| A wrong `invalid` | Restores excuse most of a segment that a host's kill cut short | Leave that time uncounted |
-| A wrong `invalid` | Two of 17 correct runs in the trial of 24 runs at once | |
-| A wrong `invalid` | `examples/nightly.toml` overloads five one-core tester machines | `multiplex = true` in its adapter held the rate |
-| A refusal | `faultline export` exits with 2 for a run whose segments have different restores | |
+These come from reading the code and the documents, or were seen once. Each is still to be reproduced and fixed, or shown to be impossible.
 
-`scripts/stores` expects `zookeeper-repair.toml` to pass, and it has twice given a violation. In the run that was read, a node with a corrupted snapshot loaded an empty one and the later logs, and served nulls. That points at ZooKeeper, but is not confirmed.
+## A wrong pass
+
+| Id | What may happen |
+| --- | --- |
+| J-3 = W-4 | A hunt can pass if a machine is out of reach from its run's failure until the hunt ends. A machine that returns sooner [hands the failure in](README.md#known-at-54e36c6a-and-found-since), since the fix of B-606. |
+| J-5 = W-8 | A helper that aborts, or that handles SIGSEGV and then aborts as a JVM does, is no crash, even with root. An engine behind a proxy may abort or exit with an error at every restart and pass. |
+| J-7 | A built-in adapter reads nothing after its timeout. A store whose corrupt or stale replies are all slow passes. |
+| J-8 | A damaged reply is an ordinary `unknown` if the adapter says so without a reason, raises a plain `RuntimeError`, or lists its library's base class in `unknown_errors`. A program that does not fill `received` hides wrong values that its failed calls read. |
+| J-9 = W-21 | Damage to a reply's length looks like a stall, and passes. So does a damaged HTTP/2 frame from etcd while no call is open, and in Go a header line that has lost its colon and the rest. |
+| J-10 = W-16 | Recovery limits are soft: a recovery may take two limits, up to 30 s of the tester's silence do not count, and a store that was already down gets a fresh limit after an outage. A lost driver takes up to an eighth of a limit of a key's wait with it. |
+| J-11 | A store that polls its free space counts as having noticed every `disk-full`, so an unrelated abort during it, or in the 10 s after the heal, is excused. A node that was created again, or does not answer the probe, keeps the excuse too. |
+| J-12 | With `syncs = false`, a node that is created again while a power-cutting crash point is armed has its exits excused as if that had fired. |
+| J-13 | `--allow-known` exits with 0 for a new crash that is silent and comes within 2 s of a known panic that the store survived, and for an assertion that differs from a known one only in numbers and operators. |
+| J-14 = W-11 | `--allow-known` exits with 0 for a second bug with the same anomaly as a known one, and for an anomaly that shows only in replies that are already illegal. |
+| J-15 | An abort between init's look for `CoreDumping` and its kill is lost. A crash point at a named log line or a file operation can also pre-empt a crash that is under way. |
+| J-16 = W-22 | A node's crash is lost if its machine's disk is lost before the next poll: 250 ms, or a whole failover of the nemesis. An agent that pushed each exit would narrow that. |
+| J-17 | A driver's abort at a damaged reply goes unseen if its machine is lost before the agent commits it. A driver that is killed as a wrong reply arrives leaves that operation `unknown`. |
+| J-18 | A verdict goes ahead without an agent that does not answer within 5 s. If only that agent could have noticed a restore of etcd, a fact that etcd alone held, such as a driver's crash, may be missing from a pass. |
+| J-19 = W-15 | An adapter that sleeps looks like a slow store, so a run passes with as little as `min_rate`, a quarter, of its load. The headline gives the median rate. |
+| J-20 | A FIFO queue's loss that needs a depth of over 4,096 messages can be excused by unknown dequeues. A dequeue of the last retries adds one more excuse. |
+| J-21 = W-20 | A log may lose any message that lived through a large clock jump, up to 10% of all. With all clock faults only a loss before 45% of `retention` is caught, and a gap among expired messages never is. |
+| J-22 = W-10 | Group models miss some failures: a lease that never expires, a store at `stale` that refuses every swap from a value, a consumer group that is given no assignment until the next fault, and up to 5% of updates that no watch delivered and a later one overwrote. |
+| J-23 | A `weak-reads` store that misses only the first read of each key after an outage passes on 1 seed of 10, since a new session can use up the wrong answer. |
+| J-24 | An operator action that connects and does nothing is confirmed. So is an `add-member` whose spare never serves, if another fault lasts until its removal. |
+| J-25 | A step for `current-leader` can come 2 s late after a pause, a cut or a crash point, and miss the moment of a bug. It falls on a deposed leader that the adapter names for over 2 s, and still counts. |
+| J-26 | A fetch that finds a damaged file exits with an error, but leaves a `result.json` that may say pass, for CI or an index to read. |
+| J-27 = W-35 | Folders of earlier builds can show a pass that they should not: one that was archived unfinished and trimmed, a check's folder after a refused check, and a record whose manifest names no run. |
+| J-28 | A pass of a Jepsen set, counter or bank file rests on the decoder, since the verifier sees only the reads that it chose. A bug there would pass unchecked. |
+| W-6 | A driver that is cut off from the store as the load ends drops the keys that were failing for it, so their missed recovery is never judged. |
+| W-9 | Any panic or abort is excused until 10 s after the heal of a disk error or a noticed full disk, and on a damaged disk until its repair. Without `tolerates.repairs` the damage lasts for the run. |
+| W-12 | The brief wants each planned fault confirmed, or `invalid`. A run passes with faults "not reached", a kind of `"all"` that never took effect, an optional script that did nothing, or a step that met just over half of its nodes. A late fault may hold for half of its time. Only a hunt's first run owes every kind. |
+| W-13 | A run that does not owe every kind, as in a hunt, can pass although each fault of a kind overlapped a skew above the limit. D106 is thus fixed only for plans that owe every kind. |
+| W-14 | `faultline-verify` ignores probes and coverage, so it confirms a forged pass of a run that was `invalid` for those. It shares the checker's readers, and during a run the verifier compares only a count and a checksum of ids with the record. One decoding bug fools both. |
+| W-17 | After a fault keys are sampled. A shard that gets no write in the window is not tested, and a replica that is wrong about an old key passes unless it is asked while it leads. |
+| W-18 | A Jepsen bank file with a lost transfer passes by default. |
+| W-23 | Latency limits leave out failed operations, so a store that fails its slow requests meets its percentile. |
+| W-24 | The disks lose less than real ones. A store that trusts cached pages after a failed sync and a restart passes unless `syncs = false`. Nothing is reordered across a truncation. `sync`, `syncfs` and mapped pages get no errors. With only `power-loss` and no named model, nothing is torn. |
+| W-25 | On `ext4`, a `sync` elsewhere on the host saves the node's unsynced writes, and the power loss still counts unless there were five in 2 s. |
+| W-26 | By default the disk saves everything at first readiness, so a store that never syncs its new folder passes. `cheats.md` calls that the plan's own setting, but it is the default. |
+| W-27 | A store that ignores SIGTERM passes a `restart`, which is then really a kill, so its orderly stop was never tested. |
+| W-28 | Above 32 nodes a partition is confirmed from a sample of pairs. Standing links are not probed between faults. The audit never undid a single node's rules. |
+| W-29 | A store that is served from outside its node, over UDP or through a relay, passes the pause probe. |
+| W-30 | Revisions and unique ids are compared only within a key, so two keys that get one store revision pass. |
+| W-31 | `eventual` checks convergence only after the last heal, and has no bound on staleness by default. A restore hides whatever other faults lost since its backup, for up to 75% of the load. |
+| W-34 | A hunt as a gate passes by default on about one episode a minute, against a usual 20 or more. The guide only tells users to raise it. |
+
+## Lost data
+
+| Id | What may happen |
+| --- | --- |
+| J-29 = W-41 | A record with no manifest is not checked at all, although its frames are on disk. After a killed command or the loss of both controllers, a violation that no live checker had confirmed is never found. |
+| J-30 = W-38 | A finished copy that loses its manifest before a keeper lists it is taken for unfinished, and removed. It may hold the only result with a violation. |
+| J-31 | With no entry in etcd, a fetch does not name a finished attempt on a machine that is away. With an entry, a replaced copy is listed only once it is `--keep` old. Either fetch lacks a result and says nothing. |
+| J-32 = W-37 | An agent can delete its archive if that is mounted into a folder during its removal, or has a second name that the mount table does not show, such as another name of one NFS server. |
+| J-33 = W-40 | If all agents share one archive directory a run has one copy, so one damaged file is lost for good. An agent of an earlier build still deletes from such a directory. |
+| J-34 = W-42 | When no keeper answers, logs and recorders' files are fetched with no hash, and so is every file if the leader could not write `hashes.json`. Damage is then called whole. |
+| J-35 | In a bucket, an attempt with a damaged manifest is named, but no command can fetch its files. |
+| J-36 | A run of over 12 hours can outlast its agents' certificate, and etcd's is never checked. Such a run ends `incomplete` and is not archived. |
+| J-37 | A confirmed violation is withdrawn if any clock broke the drift limit and the record, or that part of it, is then lost. |
+| J-38 | An operator's files that are put in `cache`, `disks` or `.scratch` after the agent has taken its data folder are deleted. |
+| W-39 | A write that a restore of the fleet's etcd dropped goes unnoticed if its agent is lost too, as in J-18. The other half, the failures of the last 10 s, was fixed with B-807. |
+| W-43 | A recorder checks its files through the page cache, so a copy that is bad on the medium counts as one of the two. |
+| W-44 | A hunt deletes the record and logs of all but three runs with each outcome. Two bugs can share one, so 14 real violations could never be traced. |
+
+## Security
+
+| Id | What may happen |
+| --- | --- |
+| J-39 = W-53 | An adapter's memory limit misses a `memfd` and other unmapped memory, and several adapters add up. One team can leave it to the kernel what is killed on a shared machine. |
+| J-40 = W-51 | The dead runs of two teams can fill a machine's disk. One dead run may keep seven eighths of the reserve until someone deletes it. |
+| J-41 | The rate of a team's calls is not limited. An agent's sweeping, pruning and trimming read a team's manifests of up to 80 MiB, charged to no quota. |
+| J-42 = W-50 | A team can make its role begin a TLS handshake with any port of any machine of the fleet. |
+| J-43 | Deleting a run's files takes time in proportion to their number, while the machine is listed as healthy. A store with millions of files can hold up the next team's run. |
+| J-44 | Init keeps descriptors of the parent cgroup and of the folder of the run's directory disks, as roots of detached mounts. No way for a store to reach them is known. |
+| J-46 | `result.json` and the nodes' logs keep a store's or an adapter's terminal escapes, which reach a terminal through other programs. |
+| J-47 | `faultline check` trusts the violations in `facts.json` without a witness in the record. `faultline-verify` confirms a folder in which every file names a weaker model, and does not compare `plan.toml`. |
+| W-46 | Before Linux 7.0, a store in a local run can open a vsock socket through `io_uring` or `socketcall`. `SECURITY.md` itself calls reaching the host's network a vulnerability. |
+| W-48 | A run's network is plain VXLAN. Anyone who reaches the UDP port can inject frames with no certificate, and so forge replies or cross a partition. |
+| W-49 | Only two flags of etcd keep teams out of it. The documents name no check that the operator set them. |
+| W-52 | All agents share one identity, so root on one machine acts as any agent. A stolen certificate can't be revoked, and lasts a year. |
+| W-54 | An agent without root runs roles as its own user, which owns its credentials. |
+| W-55 | The port of `--metrics` has no authentication, and the container image needs `--privileged`. |
+
+## A correct store blamed
+
+| Id | What may happen |
+| --- | --- |
+| J-48 = W-66 | `zookeeper-repair.toml` should pass, and has twice given a violation. A node with a corrupted snapshot loaded an empty one and served nulls. That points at ZooKeeper, but is not traced. |
+| J-50 | With BPF, a signal from the host is still missed if there is no version 2 cgroup and the sender runs as `nobody`, or if the node has over 16,384 tasks. |
+| J-51 | A node's death is logged only when its machine returns. If the run ends first, a violation that the death explains stands. |
+| J-52 = W-64 | If both etcd and the record are lost just after trouble on a host, the violation is kept and its excuse is not. |
+| J-53 = W-63 | In a traced store (a JVM, PostgreSQL or any shell wrapper), a lone ignored signal cuts short `sendfile`, `splice` or a transfer with a timeout, or gives `EINTR` as a thread changes its mask. No deviation is recorded, so a resulting failure is blamed. |
+| J-54 | A recorded deviation excuses only a crash or a hang. Data that a correct store loses after an early timer, or after an `EINTR` or a short write that Linux rules out, can still be a violation. |
+| J-55 | A socket's timeout is forgotten when the process that set it closes the socket. A child that inherited it times out early on a slow clock, with no deviation. |
+| J-56 | Under a clock fault an absolute deadline in `io_uring` is wrong by the whole offset. If init can't read the ring, a wrong answer can be blamed. `docs/results/limits.md` says that a hang can too, and `journal/deviations.md` that it is excused. |
+| J-57 = W-60 | A store that stops writing with over 40% of its disk free gets `store-failure`. |
+| J-58 | A store that outgrows ext4 is blamed if the refusal goes unseen: through a mapping or `io_submit` beside a polled ring, a direct write before Linux 6.4, or space that is freed within 100 ms before Linux 5.19 or off x86-64. |
+| J-59 = W-45 | System V memory or a writable mapping that is first made after the last poll is lost with the agent, while the node counts as only killed. So is a segment of up to 64 bytes. |
+| J-60 | A full queue gets `store-failure` in the drain if it long hides a message that a lost driver had not acknowledged, or whose enqueue was unknown. A message that is hidden for longer than the drain waits is called lost. |
+| J-61 | A RabbitMQ policy with a low delivery limit overrides the adapter's, so the tester's own timeouts use a message up and it is called lost. |
+| J-62 = W-57 | A server behind a wrapper that neither passes SIGTERM on nor ends is killed after 10 s of a `restart`, like one that needs over 10 s. What it had yet to save is a violation, even in a plan with no kills. |
+| J-63 = W-62 | An adapter that answers every call only after its timeout gets the store a `store-failure`. |
+| J-64 = W-65 | On a kernel that can't destroy closed sockets, a server without `SO_REUSEADDR` fails to start after a power loss. Only `faultline doctor` warns. |
+| J-65 | A power loss does not reset `/proc/uptime`, and a container that mounts its own `/proc` sees the host's boot id. A store that detects a reboot in either way trusts its unsynced files. |
+| J-66 | A driver's clock that strays and returns between two exchanges, and is never caught in the run, can give a false violation. |
+| W-56 | CPU starvation of a host is not measured, so a starved store can get a store failure. Nor are a network failure under 3 s, a disk that is full under 100 ms, silent corruption, or brief I/O errors off ext4. |
+| W-58 | A dead driver does not close its connections. A queue that holds their deliveries past the drain's wait is said to have lost them. |
+| W-67 | The `ttl` model accepts clock jumps and strobes, and `eventual` accepts them with no `max_loss`. A store that goes by its wall clock then gets a violation, and only the manual warns. |
+| W-68 | At `store.speed` above 1, a rewritten call can crash a Go store. That gives a false lead. |
+
+## A crash, a hang or no verdict
+
+| Id | What may happen |
+| --- | --- |
+| B-1 | `examples/nats-power-loss.toml` should be a violation, and was `invalid` in 1 run of 9: a dequeue had an unknown outcome in each of 10 attempts. Its seed did not repeat it. |
+| E-9 | No wrong verdict. With the documented rights a run can't be deleted from the bucket, and each keeper that dies during an upload leaves parts that are paid for |
+| E-10 | No wrong verdict. Each refused read is `unknown` instead of `failed`, with an `AttributeError` as its reason |
+| J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
+| J-68 = W-69 | `examples/nightly.toml` overloads five one-core tester machines, and is `invalid`. `multiplex = true` in its adapter held the rate, and the example still lacks it. |
+| J-69 = W-73 | A hunt's short runs are `invalid` for want of the sample that a latency limit needs, or of a checked restore. Only the first run should owe them. |
+| J-70 | The last segment alone owes the whole sample of latencies, so a short one makes a long run `invalid`. Add up the segments' samples. |
+| J-71 | Restores may excuse 75% of a load. That also applies to a segment that a host's kill cut short, which makes the run `invalid`. |
+| J-72 = W-74 | `faultline export` exits with 2 for a run whose segments have different restores. Its message wrongly names clock faults. |
+| J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
+| J-74 | Before a kill, init reads the server's `/proc`. If the server ends just then with a mapped file to write back, init could deadlock with the FUSE disk, and the node is lost. |
+| J-75 = W-75 | One loss in the tester can cost the pass: the nemesis's machine during a check command, the nemesis during a check with `reads`, a node's machine after its last final read, or the controller during a restart that is owed in the final reads. |
+| J-76 | A run ends with no pass if both controllers take over 15 s to start, if a launch's replies are lost and neither started, or if both clocks are lost. It is not set up again. One whose etcd is lost while it is saved is `incomplete`. |
+| J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
+| J-78 = W-86 | On a shared host about 1 fault in 100 is unconfirmed. If it was to overlap an upgrade, no retry is possible and the run is `invalid`. |
+| J-79 | A correct store is `invalid` if it exits as expected in all three passes of the final reads, needs over `ready.heal` after an outage, shows a read-only shard only episodes after its disk error, or keeps a lost driver's transaction open for over the limit. |
+| J-80 | A plan whose mix seldom sends a write, a read or a request to some node can be `invalid` on a healthy store. |
+| J-81 | A correct lock store with writes of up to 1.2 s and a limit of 4 s was `invalid` in 1 run of 8. |
+| J-82 | Correct replies can count as unreadable: a Go client's bare `io.EOF`, a Python client that reads in another thread, a lost connection that libpq words differently, a Kafka `fetch.max.bytes` under 256 KiB, an etcd response over 64 MiB, or any reply still over 6 MiB in the record. |
+| J-83 = W-78 | A real violation or crash is only `invalid` after any kill that the plan does not cover, however much later. A store that sends itself SIGKILL, or without BPF exits with 0, is `invalid` too. |
+| J-84 = W-79 | A deviation holds until the store stops, so later real crashes and hangs are `invalid`. That probably covers PostgreSQL under `clock-rate`. Before Linux 6.15 a child that ended well passes its deviation on. |
+| J-85 = W-80 | A dead key or store is `invalid`, and no `store-failure`, if the window had an outage of over 30% of the limit, if the limit ended in a failover, or on a small ext4 disk that is a tenth full. |
+| J-86 = W-87 | A key can be `unknown` although it is illegal: after one clock contradiction if it is over `key_memory` or stale by under 0.2 s, or if its witness needs over 100,000 operations. A tangled history at snapshot isolation can time out, legal or not. |
+| J-87 | On a fleet, the disks of the store's machines are not watched for room, so they can fill without the orderly early end. |
+| J-88 | A Jepsen set, counter or bank file is held in memory whole. So is an export to Jepsen's format if a suspect clock went 65 s without an exchange, and in the verifier a register whose excerpt excuses its witness. A night's data could exhaust memory. |
+| J-89 | A run is not archived over a link under 0.53 MB/s, with over about 400,000 files, if two slow machines in a row fail, or if its only copy of a file is damaged. Fetches can exit with 70 for good once a keeper or a disk is gone. |
+| J-90 | A template that fits the command's stack and not a role's ends that role. A very deep tree with a file at each level can outlast a request to its node. |
+| J-91 | On old kernels a correct store can be `invalid`: before 6.15 if a supervised server can't be traced or ends within 200 ms of an `exec`, and on 5.12 and 5.13 without root if it is not dumpable. |
+| J-92 | Under `clock-rate` three RabbitMQ nodes take 78 s to start, not 40 to 50, and may miss `ready.start`. On a fleet that does not confine vsock, a store that needs `io_uring` can't start. |
+| W-71 | Final reads are not paced. They kept timing out at a slow node for 30 s, and a correct run was `invalid`. |
+| W-72 | With 24 runs, all reported that etcd did not answer for 39 s, although it went on committing. The cause is unknown. Thirty runs, and six hours, have never been tried. |
+| W-76 | `setup` runs twice if the nemesis is replaced during it. The manual's own `CREATE DATABASE test` would then fail, which ends the run. |
+| W-77 | The run ends without a pass if only the store's network is down past `ready.heal`, after 10 segments or 3 false starts, or if a node restarts in each of three passes of final reads. |
+| W-81 | A lost transaction at a level that ignores real time, a weak-reads replica that never converges, and a damaged value that only a failed call read give `invalid` with no witness. |
+| W-82 | A correct store gets no pass if its adapter crashes once, its watches lag by over 5%, or, before Linux 6.15, its supervised server exits. Without BPF, so does a host's kill of an adapter's child. |
+| W-83 | Memory is not bounded. A checker grew from 170 to 240 MB in two hours at a twentieth of the rate, and to 508 MB after a restart. `check` holds a whole key beyond `--memory`. The verifier can need more `$TMPDIR` than the record. |
+| W-84 | Losing both controllers with no command attached leaves the run `incomplete`. Losing both recorders of a stream leaves a gap until the end, though their disks are intact. A checker that is lost late delays the verdict by a whole reading. |
+| W-85 | Many runs that start at once on one machine are refused after 60 s. A path that drops only large packets is never found sick. |
+| W-88 | A hunt that runs have wholly preempted does not resume unless a command is attached. |
+
+## A wrong figure or message
+
+| Id | What may happen |
+| --- | --- |
+| J-93 | A second interrupt while the fleet is unreachable says "interrupted before the run began", although the run may have begun. |
+| J-94 | A real loss whose order the witness does not show is called `stale-read`. A plan that lists stale reads as known would presumably excuse it. |
+| J-95 | `writes.unobserved` is too low in a run with violations. So are the tolerated reorderings and early nulls of a queue with over a million operations. A long run may have fewer enqueues than its mix says. |
+| J-96 = W-94 | One ZooKeeper crash has two signatures, one seeded bug can have several, and a fatal line 1.8 to 2 s before an exit may be left out of its signature. |
+| J-97 | `faultline-verify` does not check that a witness is minimal if a clock broke the drift limit, although a minimal witness is promised. |
+| J-98 | After a crash point fires, a supervised server runs on for 2 to 62 ms, by its number of threads, so the kill is later than reported. `log: *` may fire after its `nth` event. |
+| J-99 | `--fail-fast` does not stop for a log's loss that looks like retention under clock jumps. |
+| J-100 | A plan that an earlier version saved accepts `--var` for a variable that was used both in a field and in a template, and applies it only to the template. |
+| J-101 | The index counts the folder of a refused run, or of a fetch of a wrong id, as not passed. An interrupted withdrawal stays listed as `unarchived`, and a killed export leaves a `.draft-*` file. |
+| J-102 = W-90 | The README's known issues name two remainders and `open.md`, and the index of bugs marks all others as fixed, although most rows of this page come from those entries. |
+| J-103 | A run of 121 nodes on four cores had no verdict when it was stopped after 130 s. Another, and one of 10,000 workers, ended `incomplete` with no operations, for a cause that is only presumed. |
+| J-104 | `valkey-replicas` should show a lost write, and did not in the last run of `scripts/stores`. |
+| J-105 | Two fixes rest on inferred causes: a correct lock store's "no read succeeded" (`group-end-lock`, seed 3), and a read-only shard that had no `store-failure` in 4 runs of 9 on a busy machine. That code has since been replaced. |
+| J-106 | No whole night of lists, queues or a group model has been run. An at-least-once night's final check, the final reads of a night's groups and a drain of over an hour were never timed. |
+| J-107 | No kernel before 6.15 has been tried, only imitations. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
+| J-108 | No test covers the whole path from the record to the retry of a lost driver's keys. A free lock that such a driver was refused with `busy` is not retried, and each 32 keys get a limit of their own. |
+| J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
+| J-110 | `as_root_a_fault_that_no_request_met_does_not_count` passes without the rule that it is named for, so only a simulation and a test of the verdict cover that promise. |
+| J-111 = W-61 | Blame for a key rests on thresholds (6 probes, 14 times the others', twice as long) that were changed several times after stores that serve in bursts were blamed. Other patterns of bursts may defeat them. |
+| J-112 | Writes that time out at one node can use up all but one of a driver's idle readers there. Losing the last one once let ZooKeeper's stale reads pass, and only the pools are tested. |
+| J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
+| J-114 | Transaction witnesses that were not minimal showed only at 100,000 random cases, and then by a second path in 34 of 221,000. Larger runs of the other differential tests may find more. |
+| W-89 | An `own` model's witness may not be minimal (14 of 38 for a list), which breaks the brief. P4 still says that every model's witnesses are checked for that. |
+| W-91 | `PROMISES.md` shows seven failed rows from before their fixes, and records no whole run since. The fixes: D48, dbfcf346; D52, 30d98cf2; D100 and D102, that with b35a4ff9 and 24d7bcd1; D106, 299e57ed (partial); D120, 62e2ab1a (partial); D123, bb75818d. D83, D84, D85, D99 and D122 are not checked at all. |
+| W-92 | A run charged the tester with 68% of a segment's load, although that ran at about 32,000 of 40,000 op/s. |
+| W-93 | A lost write that is soon overwritten is called a stale read. The report can rank the wrong fault first, and stops reading after 500 million of a night's 860. |
+| W-95 | The live view omits some reasons that rule out a pass. A missing store program is found only when its node starts. |
+
+## Leads with no id
+
+Independent testers had no time for these.
+
+- A log that lost its last 0.3 s of commits at a restart passed in 2 runs of 4.
+- `writes.lost` was 0 for lost writes of locks and transactions.
+- `nats-log` across regions that are 75 to 190 ms apart was `invalid` in 4 runs of 4.
+- `prepare` is told `keys = 100`, but 92% of one register run's writes went to other keys.
+- The export of a cancelled run with no final reads passes `check`. By reading, an export also keeps `drained_at` when a message may be hidden.
+- By reading, Go's `prepare` has one deadline of 1 s for all nodes, RabbitMQ's queues may have fewer replicas than `tolerates` assumes, and `conform` does not check that a named leader leads.
+- With `repairs = true`, damage that a store finds just after it is ready never gets its `repair`, and the store is blamed.
+- By reading, a fleet's `/shared` loses its directories' modes, a later hunt with the same `--build` replaces that build's failures, and `--against` accepts another plan's hunt.
+- By reading, `tune.kill` does not limit a drawn crash point's kills, power cuts that follow one another are not limited, and validation takes a current leader for n1.
+- By reading, a node keeps its old files if its agent dies during an upgrade.
+- `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
+- On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
+- With 1% of answers late, an at-least-once drain was `invalid` in 1 run of 2. With 3% it had not ended after 280 s.
+- By reading, a long partition explains a hung client at any node, and a supervised restart that the sandbox can't see does not begin a settling time again.
+- By reading, a SIGINT that the store survives excuses a later exit, one node that refuses requests hides a stall of all the others, and a new nemesis does not check readiness after its predecessor resumed a node.
+- Each exception in `verdict/tests/golden/complications.rs` skips all three of its properties, where one would do.
+- Saved disks lack the store's changes to a rendered file outside `/data`, and a changed one under `/data` overrides the later plan's.
