@@ -17,7 +17,7 @@ use super::operation::{Namer, Operation};
 use super::protocol::{Alert, SlowedSyncs};
 use crate::channel::Channel;
 use crate::events::Watch;
-use crate::filesystem::{self, BLOCK, Error, FileSystem, Ino, Seq};
+use crate::filesystem::{self, BLOCK, Error, FileSystem, Ino, Kind, Seq};
 use crate::health::{Cause, Problem, ProblemLog, low_space};
 use crate::{DiskFault, DiskFaultKind, DiskOperation, Reaction, When};
 
@@ -342,6 +342,10 @@ impl Disk {
             }
             Operation::Probe if fails => return Err(Errno::EIO),
             Operation::Store(_) => self.fs.sync(ino, until),
+            // Init syncs a directory only for the names that it has made there itself.
+            Operation::Init if self.fs.inode(ino).attributes.kind == Kind::Directory => {
+                self.fs.sync(ino, until)
+            }
             Operation::Init | Operation::Probe => self.fs.sync_data(ino, until),
         };
         saved.unwrap_or_else(|error| fail(error));
