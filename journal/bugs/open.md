@@ -211,3 +211,5 @@ Independent testers had no time for these.
 - By reading, a SIGINT that the store survives excuses a later exit, one node that refuses requests hides a stall of all the others, and a new nemesis does not check readiness after its predecessor resumed a node.
 - Each exception in `verdict/tests/golden/complications.rs` skips all three of its properties, where one would do.
 - Saved disks lack the store's changes to a rendered file outside `/data`, and a changed one under `/data` overrides the later plan's.
+- One `hunt --confirm` had not ended after 200 s. By reading, one `invalid` run disables its early end.
+- By reading, an agent does not keep a hunt's cut-off run whose verdict is `unknown`, and a run's saved list of missed recoveries only grows.
