@@ -1,11 +1,21 @@
-# G-112 An upgrade to another image replaces the unchanged files of a data directory that the image seeded under `/var`
+# G-112 An upgrade replaced the unchanged files of a data directory that the image had seeded
 
-Status: open.
+Status: fixed.
 
-An independent test of the fixes of the faults found it. An image upgrade replaces the unchanged files of a data directory that the image seeded under `/var`, and keeps the others. The store rightly refuses the mixture.
+An independent test of the fix of [G-42](G-42-upgrade-keeps-old-var.md) found it. Both images had their own `/var/lib/db/id`. The upgrade replaced that and kept the store's log, and the store was blamed for refusing the mixture.
 
-What it takes: plain use (`build_images`, and data outside any volume).
+G-42's fix decided whose a file is one file at a time. The rule is in `sandbox/src/inside/ownership.rs`: a change belongs to whoever made it, and a seeded directory in which the store has changed a file is the store's as a whole, as a volume would be. A directory with a program in it or below is an installation, and is still replaced.
 
-Where the cause is: sandbox/src/inside/image.rs:54. Keep the files of a directory that the store has written in. Line numbers are those of the build that was tested.
+| Rule | Fails for |
+| --- | --- |
+| Keep all of `/var` | A store that is installed there (G-42) |
+| Keep each changed file | A seeded data directory |
+| Keep each directory that was written in, as the finder proposed | An installation with a pid file, and a data directory's untouched subdirectories |
 
-The fix of G-42 caused it, and stays, since that was an unearned pass. No fix has been tried. [Its test](../../tests/known-bugs/fault-fixes/known_bug_g_112_upgrade_replaces_files_of_the_stores_data.py) is expected to fail.
+`db/id` beside the store's `db/wal/` looks just like `app/settings` beside its `app/data/`, and no tester can tell them apart. Such a file is replaced, so that no pass rests on an old build. The node records a deviation, so a crash or hang is `invalid` and says to declare the volume.
+
+Saved disks had the same mistake. They left out a data directory's unchanged files, and the later run took those, and any that the store had removed, from its own image. Such a directory is saved whole, and replaces the image's.
+
+The tests are in `sandbox/tests/faults/upgrades.rs`. `an_upgrade_keeps_all_of_a_data_directory_that_the_image_seeded` and `an_upgrade_that_replaces_what_may_be_data_is_a_deviation` failed before the fix. The finder's script passes.
+
+Cost: settings in the same directory as the store's data stay the old image's, as they would in a volume. Seeded data in the same directory as the store's program is still replaced: no volume could separate the two either.

@@ -1,11 +1,9 @@
-# G-113 An upgrade to another image leaves an emptied directory where the new image has a link
+# G-113 An upgrade left an emptied directory where the new image has a link
 
-Status: open.
+Status: fixed.
 
-An independent test of the fixes of the faults found it. The old image's emptied directories stay in `/var`, so the new image's link of the same name is never made.
+An independent test of the fix of [G-42](G-42-upgrade-keeps-old-var.md) found it. The new build did not find its settings, and was blamed for exiting.
 
-What it takes: plain use (a directory that becomes a link).
+The upgrade removed the old image's files and links, and no directory. It also removes each of that image's directories that is left empty and is no directory in the new image.
 
-Where the cause is: sandbox/src/inside/image.rs:54,172. Remove the old image's directories that are left empty. Line numbers are those of the build that was tested.
-
-The fix of G-42 caused it, and stays, since that was an unearned pass. No fix has been tried. [Its test](../../tests/known-bugs/fault-fixes/known_bug_g_113_upgrade_keeps_the_old_images_directories.py) is expected to fail.
+The test is `an_upgrade_replaces_a_directory_with_a_link` in `sandbox/tests/faults/upgrades.rs`, which failed before the fix. The finder's script passes.

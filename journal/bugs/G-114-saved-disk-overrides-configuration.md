@@ -4,6 +4,4 @@ Status: fixed.
 
 An independent test of the fix of [G-50](G-50-saved-disks-lose-rewritten-files.md) found it. A store had added a comment to its file under `/config`. That copy replaced the later plan's text, which turned on a bug, and the run passed.
 
-That fix is undone outside `/data`, since an unearned pass is worse than the false blame that it removed. The test is `an_upgrade_renders_the_files_that_it_changes_and_a_saved_disk_has_those_that_the_store_changed`.
-
-State that a store keeps in a rendered file outside `/data` is not saved, and a changed one under `/data` still replaces the later plan's. Saving the rendered text too, and refusing a plan whose text differs, would settle both. That was not tried.
+That fix was first undone outside `/data`, since an unearned pass is worse than the false blame that it removed. Under `/data` the store's copy still won. The store's changes and the plan's are merged wherever the file is: G-50's entry has the fix and the test.

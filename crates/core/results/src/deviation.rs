@@ -24,6 +24,8 @@ pub enum DeviationKind {
     UnreadRing,
     /// Init sent SIGTERM to a server whose wrapper may have passed the first on.
     SecondSigterm,
+    /// An upgrade replaced files of the old image that may be part of the store's data.
+    MixedFiles,
 }
 
 impl DeviationKind {
@@ -50,6 +52,10 @@ impl fmt::Display for DeviationKind {
             Self::RingDeadline => "an absolute deadline in an io_uring does not follow a clock's jump or rate",
             Self::SecondSigterm => {
                 "the server may have had a second SIGTERM, since its wrapper caught the first and did not wait for it"
+            }
+            Self::MixedFiles => {
+                "an upgrade replaced files of the old image that may be part of the store's data; add the store's \
+                 data directory to store.volumes"
             }
             Self::UnreadRing => {
                 "the store used an io_uring that could not be read, whose absolute deadlines do not follow a \

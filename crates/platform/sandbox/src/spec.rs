@@ -20,7 +20,8 @@ pub const CONFIG: &str = "/config";
 pub const FILES: &str = "/files";
 /// Where a [command inside a node](crate::NodeCommand) sees a folder that no fault reaches, and that lasts for the run.
 pub const SHARED: &str = "/shared";
-/// A built-in program for [`Program::init`]. It unpacks the saved disk that its argument names.
+/// A built-in program for [`Program::init`]. It unpacks the saved disk that its first argument names. The others name
+/// the [rendered](NodeSpec::rendered) files.
 pub const UNPACK_DISK: &str = "faultline:unpack-disk";
 
 /// The specification of a sandbox. It names paths on the host, so it must come from the agent.
@@ -200,6 +201,14 @@ impl fmt::Display for Persistence {
             Persistence::OwnName => "own-name",
             Persistence::Strict => "strict",
         })
+    }
+}
+
+impl Program {
+    /// Which of the [`build_images`](Self::build_images) is the [`image`](Self::image).
+    pub(crate) fn image_index(&self) -> Option<usize> {
+        let image = self.image.as_ref()?;
+        self.build_images.iter().position(|build| build.root == image.root)
     }
 }
 

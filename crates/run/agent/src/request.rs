@@ -113,7 +113,8 @@ pub fn configuration(plan: &Plan, node: NodeId, topology: &Topology) -> anyhow::
         plan.renderer(node, topology, sandbox::node_address).launch()?;
     let init = match plan.store.saved_disk_of(node) {
         Some(archive) if topology.founding && topology.members.contains(&node) => {
-            vec![sandbox::UNPACK_DISK.to_owned(), format!("{}/{archive}", sandbox::FILES)]
+            let command = [sandbox::UNPACK_DISK.to_owned(), format!("{}/{archive}", sandbox::FILES)];
+            command.into_iter().chain(files.keys().cloned()).collect()
         }
         _ => init,
     };

@@ -188,7 +188,7 @@ fn an_upgrade_renders_the_files_that_it_changes_and_a_saved_disk_has_those_that_
         let setup = Setup::new(&format!(
             "store.command = ['sh', '-c', 'echo saw $(cat /config/build /data/state).; printf x | tee -a /config/build >> /data/state; {STORE}']
             store.builds = ['old', 'new']
-            store.files = {{ build = '{{{{ node.build }}}}', '/data/state' = '-' }}
+            store.files = {{ build = \"{{{{ node.build }}}}\\nkept\", '/data/state' = '-' }}
             workload.duration = '3s'
             {changes}"
         ));
@@ -199,9 +199,9 @@ fn an_upgrade_renders_the_files_that_it_changes_and_a_saved_disk_has_those_that_
     let upgrade = "{ at = '0s', until = '100ms', fault.action = { name = 'upgrade', nodes = 'n1' } }";
     let first =
         run(&format!("tester.save_disks = true\nfaults.scripts = [{{ name = 'up', steps = [{upgrade}] }}]"));
-    assert!(log(&first, "n1").contains("saw new-x."));
+    assert!(log(&first, "n1").contains("saw new kept-x."));
     let later = run(&format!("store.start_from = {:?}", first.folder().join("disks/final")));
-    assert!(log(&later, "n1").contains("saw old-xx."));
+    assert!(log(&later, "n1").contains("saw old keptx-xx."));
 }
 
 #[test]

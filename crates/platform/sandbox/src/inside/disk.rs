@@ -23,6 +23,8 @@ use serde::de::DeserializeOwned;
 use super::archive::append_directories;
 use super::ext4::{self, Ext4};
 use super::fuse::{Daemon, Fuse};
+use super::image::Switch;
+use super::installed::Installed;
 use super::launch::hand_over;
 use super::pause::Freezer;
 use super::root::{self, DISK, Root, WRITABLE, writable};
@@ -46,10 +48,7 @@ pub const CANARY: &str = "canary";
 pub struct NodeDisk {
     medium: Medium,
     rendered: BTreeMap<PathBuf, String>,
-    /// Those files as they were last written.
-    installed: BTreeMap<PathBuf, String>,
-    /// Those that differ in the build that starts next.
-    outdated: BTreeSet<PathBuf>,
+    installed: Installed,
     /// False if an earlier incarnation of the node left the disk.
     is_new: bool,
     in_memory: Vec<&'static Path>,
@@ -74,6 +73,7 @@ impl NodeDisk {
     /// triggers.
     pub fn create(
         node: &NodeSpec,
+        installed: Option<Installed>,
         folder: &Path,
         root: &Root,
         daemon: Option<Daemon>,
@@ -110,11 +110,16 @@ impl NodeDisk {
                 )?)
             }
         };
+        let mut installed = installed.unwrap_or_default();
+        node.persistent.iter().try_for_each(|folder| installed.keep_in(folder))?;
+        if installed.files.is_empty() {
+            installed.files = rendered.clone();
+        }
+        installed.image = node.program.image_index();
         Ok(NodeDisk {
             medium,
-            installed: rendered.clone(),
+            installed,
             rendered,
-            outdated: BTreeSet::new(),
             is_new,
             in_memory: boot::memory_directories(&node.program),
         })
@@ -138,12 +143,34 @@ impl NodeDisk {
     /// Sets the files that the next wipe renders. Those that are `outdated` don't wait for one.
     pub fn configure(&mut self, rendered: &BTreeMap<String, String>, outdated: &[String]) -> Result<()> {
         self.rendered = placed(rendered)?;
-        outdated.iter().try_for_each(|name| place(name).map(|path| _ = self.outdated.insert(path)))
+        for name in outdated {
+            self.installed.outdated.insert(place(name)?);
+        }
+        self.installed.save()
     }
 
-    /// Returns their paths. The store must be dead, and may have left links anywhere.
-    pub fn rewrite_outdated(&mut self) -> Result<Vec<PathBuf>> {
-        for (path, text) in self.rendered.iter().filter(|(path, _)| self.outdated.contains(*path)) {
+    /// The disk has been given the image of the build with this `index`.
+    pub fn note_image(&mut self, index: Option<usize>, switch: Switch) -> Result<()> {
+        self.sync_only(&switch.changed)?;
+        if let Some(path) = switch.unclear {
+            log::note(format_args!("replaced {}, which may be part of the store's data", path.display()));
+            self.installed.may_be_mixed = true;
+        }
+        self.installed.image = index;
+        self.installed.save()
+    }
+
+    pub fn may_be_mixed(&self) -> bool {
+        self.installed.may_be_mixed
+    }
+
+    /// The store must be dead, and may have left links anywhere.
+    pub fn rewrite_outdated(&mut self) -> Result<()> {
+        let outdated = Vec::from_iter(self.installed.outdated.iter().cloned());
+        if outdated.is_empty() {
+            return Ok(());
+        }
+        for (path, text) in self.rendered.iter().filter(|(path, _)| outdated.contains(path)) {
             let write = || {
                 let (parent, name) = path.parent().zip(path.file_name()).context("the path has no name")?;
                 let parent = Beneath::open("/")?.directory(parent)?;
@@ -156,13 +183,15 @@ impl NodeDisk {
                 hand_over(path)
             };
             write().with_context(|| format!("cannot write {}", path.display()))?;
-            self.installed.insert(path.clone(), text.clone());
+            self.installed.files.insert(path.clone(), text.clone());
         }
-        Ok(Vec::from_iter(std::mem::take(&mut self.outdated)))
+        self.sync_only(&outdated)?;
+        self.installed.outdated.clear();
+        self.installed.save()
     }
 
     /// Syncs the `changed` paths and their directories. A power loss can still drop the store's own unsynced data.
-    pub fn sync_only(&self, changed: &[PathBuf]) -> Result<()> {
+    fn sync_only(&self, changed: &[PathBuf]) -> Result<()> {
         let sync = || {
             let root = Beneath::open("/")?;
             for path in BTreeSet::from_iter(changed.iter().flat_map(|path| path.ancestors().take(2))) {
@@ -266,24 +295,9 @@ impl NodeDisk {
     }
 
     /// Archives all that a later node needs to go on from this disk, or fails. The store must be dead.
-    ///
-    /// That node has its own plan's configuration and its own image's files, so this one's are left out unless the
-    /// store has changed them. A rendered file outside `/data` is left out even then, or it would override that plan's.
     pub fn save_whole(&self, limit: u64, to: impl Write) -> Result<()> {
-        let (root, mut paths) = (Beneath::open("/")?, Vec::new());
-        for directory in writable() {
-            paths.push(directory.to_owned());
-            paths.extend(root.tree(directory)?);
-        }
-        let is_as_rendered = |path: &Path, text: &String| {
-            let read = |file: File| io::read_to_string(file.take(text.len() as u64 + 1));
-            root.read(path).and_then(read).is_ok_and(|found| found == *text)
-        };
-        paths.retain(|path| match self.installed.get(path) {
-            Some(text) => path.starts_with(DATA) && !is_as_rendered(path, text),
-            None => !image::is_unchanged(path) && !image::has_same_link(path),
-        });
-        saved_disk::pack(&root, &paths, limit, to)
+        let root = Beneath::open("/")?;
+        saved_disk::pack(&root, &saved_disk::Contents::of(&root, &self.installed.files)?, limit, to)
     }
 
     /// A directory has no problems of its own, apart from those of the host's file system.
@@ -328,7 +342,9 @@ impl NodeDisk {
             };
             write().with_context(|| format!("cannot write {}", path.display()))?;
         }
-        (self.installed, self.outdated) = (self.rendered.clone(), BTreeSet::new());
+        (self.installed.files, self.installed.may_be_mixed) = (self.rendered.clone(), false);
+        self.installed.outdated.clear();
+        self.installed.save()?;
         // Populate after rendering, so that no rendered file is written through one of the image's links.
         writable().try_for_each(image::populate)?;
         // Otherwise a power loss would undo the set-up too.
@@ -488,7 +504,7 @@ fn placed(files: &BTreeMap<String, String>) -> Result<BTreeMap<PathBuf, String>>
     files.iter().map(|(name, text)| Ok((place(name)?, text.clone()))).collect()
 }
 
-fn place(name: &str) -> Result<PathBuf> {
+pub fn place(name: &str) -> Result<PathBuf> {
     let path = Path::new(name);
     match path.strip_prefix(DATA) {
         Ok(rest) => root::beneath(DATA, rest),

@@ -4,7 +4,7 @@
 //! fault of the disk. Its volumes are directories of the disk, which begin as copies of what the image has there.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -13,11 +13,12 @@ use nix::mount::{MntFlags, umount2};
 
 use super::disk;
 use super::launch::hand_over;
+use super::ownership::{Ownership, is_directory, is_for_state, is_same};
 use super::root::{self, PRIVATE, Root, WRITABLE, bind_read_only, writable};
 use crate::{Beneath, DATA, FILES, Image, SHARED};
 
 /// Where init sees the image as it was unpacked.
-const PRISTINE: &str = "/.faultline/image";
+pub const PRISTINE: &str = "/.faultline/image";
 /// Directories that a node has of its own, whatever the image has there.
 const RESERVED: [&str; 5] = ["/proc", "/sys", "/dev", FILES, PRIVATE];
 
@@ -41,24 +42,38 @@ pub fn mount(image: &Image, builds: &[Image], hosts: &Path, root: &Root) -> Resu
     expose(|inside| root.path(inside))
 }
 
+/// What a change of image did to the disk.
+pub struct Switch {
+    /// The paths that were removed or made.
+    pub changed: Vec<PathBuf>,
+    /// One of those that may be part of the store's data.
+    pub unclear: Option<PathBuf>,
+}
+
 /// Replaces the node's image with that of the build with this `index`. No process of the store may be alive.
 ///
-/// A store may be installed under `/var`, so the old image's copies on the disk give way to the new one's. What the store
-/// has written stays, and so does all that is in `/data` and the `volumes`. Returns the paths that it removed or made.
-pub fn switch_to(index: usize, volumes: &[PathBuf]) -> Result<Vec<PathBuf>> {
-    let is_kept =
+/// A store may be installed under `/var`, so the old image's copies on the disk give way to the new one's. What is
+/// [the store's](super::ownership) stays, and so does all that is in `/data` and the `volumes`.
+pub fn switch_to(index: usize, volumes: &[PathBuf]) -> Result<Switch> {
+    let is_in_volume =
         |path: &Path| path.starts_with(DATA) || volumes.iter().any(|volume| path.starts_with(volume));
-    let root = Beneath::open("/")?;
-    let trees = writable().filter(|directory| !is_kept(directory)).map(|directory| root.tree(directory));
-    let mut old = trees.collect::<io::Result<Vec<_>>>()?.concat();
-    old.retain(|path| !is_kept(path) && (is_unchanged(path) || has_same_link(path)));
-    for (parent, name) in old.iter().filter_map(|path| path.parent().zip(path.file_name())) {
-        root.directory(parent)?.remove(name)?;
+    let (root, next) = (Beneath::open("/")?, Beneath::open(of_build(index))?);
+    let Ownership { of_image, data_directories, unclear } =
+        Ownership::of(&root, &Beneath::open(PRISTINE)?, is_in_volume, is_for_state)?;
+    let unclear = unclear.into_iter().find(|path| !is_same(&root, &next, path));
+    let mut changed = Vec::new();
+    for path in of_image.into_iter().rev() {
+        let is_needed =
+            is_directory(&root, &path) && (is_directory(&next, &path) || !root.tree(&path)?.is_empty());
+        if let Some((parent, name)) = path.parent().zip(path.file_name()).filter(|_| !is_needed) {
+            root.directory(parent)?.remove(name)?;
+            changed.push(path);
+        }
     }
     replace_mounts(index)?;
-    let mut made = Vec::new();
-    writable().try_for_each(|directory| populate_except(directory, &is_kept, &mut made))?;
-    Ok([old, made].concat())
+    let is_kept = |path: &Path| is_in_volume(path) || data_directories.contains(path);
+    writable().try_for_each(|directory| populate_except(directory, &is_kept, &mut changed))?;
+    Ok(Switch { changed, unclear })
 }
 
 fn replace_mounts(index: usize) -> Result<()> {
@@ -194,29 +209,8 @@ fn copy(entry: &fs::DirEntry, target: &Path) -> io::Result<()> {
 
 /// Whether a file on the disk is still as the image has it, and so was not written by the store.
 pub fn is_unchanged(file: &Path) -> bool {
-    let compare = || {
-        let (mut original, mut found) =
-            (Beneath::open(PRISTINE)?.read(file)?, Beneath::open("/")?.read(file)?);
-        let mut left = original.metadata()?.len();
-        if found.metadata()?.len() != left {
-            return Ok(false);
-        }
-        let (mut ours, mut theirs) = (vec![0; 1 << 16], vec![0; 1 << 16]);
-        while left > 0 && ours == theirs {
-            let length = left.min(ours.len() as u64) as usize;
-            original.read_exact(&mut ours[..length])?;
-            found.read_exact(&mut theirs[..length])?;
-            left -= length as u64;
-        }
-        io::Result::Ok(ours == theirs)
-    };
-    compare().unwrap_or(false)
-}
-
-/// As [`is_unchanged`], for a symbolic link.
-pub fn has_same_link(path: &Path) -> bool {
-    let target = |root| Beneath::open(root)?.read_link(path);
-    target(PRISTINE).is_ok_and(|original| target("/").is_ok_and(|found| found == original))
+    let roots = Beneath::open(PRISTINE).ok().zip(Beneath::open("/").ok());
+    roots.is_some_and(|(image, disk)| is_same(&image, &disk, file))
 }
 
 fn original(inside: &Path) -> PathBuf {

@@ -19,14 +19,17 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::{dup2_stdin, setsid};
+use results::DeviationKind;
 use serde::Serialize;
 
 use super::boot::Boot;
 use super::clock::NodeClock;
 use super::command::{self, SideCommand};
+use super::deviations::Scope;
 use super::disk::{self, NodeDisk};
 use super::exits::Exits;
 use super::fuse::Daemon;
+use super::installed::Installed;
 use super::mappings::Mappings;
 use super::pause::Freezer;
 use super::processes::list_processes;
@@ -98,7 +101,7 @@ fn reply<T: Serialize>(channel: &mut Channel, outcome: Result<T>) -> Result<()> 
 }
 
 impl Init {
-    fn build(InitConfig { sandbox, node }: InitConfig, daemon: Option<Daemon>) -> Result<Init> {
+    fn build(InitConfig { sandbox, mut node }: InitConfig, daemon: Option<Daemon>) -> Result<Init> {
         // Detach from the user's terminal and its Ctrl-C.
         setsid()?;
         umask(Mode::S_IWGRP | Mode::S_IWOTH);
@@ -108,9 +111,15 @@ impl Init {
         unshare(CloneFlags::CLONE_NEWNS)?;
         let freezer = Arc::new(Freezer::best());
         let exits = Exits::saved_at(&sandbox.exits_file(node.id))?;
+        // A node that died during an upgrade begins with the image that its disk has, and changes it at its next start.
+        let (installed, next_image) =
+            (node.persistent.as_deref().and_then(Installed::read), node.program.image_index());
+        if let Some(image) = installed.as_ref().and_then(|it| node.program.build_images.get(it.image?)) {
+            node.program.image = Some(image.clone());
+        }
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
         command::add_shared_folder(&sandbox.folder, &root)?;
-        let mut disk = NodeDisk::create(&node, &sandbox.folder, &root, daemon, freezer.clone())?;
+        let mut disk = NodeDisk::create(&node, installed, &sandbox.folder, &root, daemon, freezer.clone())?;
         let boot = Boot::open(node.persistent.as_deref(), &root)?;
         let mappings = node.persistent.as_deref().zip(disk.fuse());
         let mappings =
@@ -126,10 +135,12 @@ impl Init {
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
         let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone(), next_survey: None };
         let traps = Traps::new(clock, daemon.clone(), disk.space_watch().cloned(), tracer);
+        let mut store = Store::new(node, exits, freezer.clone(), daemon)?;
+        store.choose_image(next_image);
         Ok(Init {
             preparation,
-            throttle: Throttle::new(freezer.clone()),
-            store: Store::new(node, exits, freezer, daemon)?,
+            throttle: Throttle::new(freezer),
+            store,
             disk,
             mappings,
             boot,
@@ -417,8 +428,13 @@ impl Init {
 
     /// Puts the next build's image and files in place, durably, since a power loss must not undo half of an upgrade.
     fn install_build(&mut self) -> Result<()> {
-        let changed = [self.store.switch_image()?, self.disk.rewrite_outdated()?].concat();
-        if changed.is_empty() { Ok(()) } else { self.disk.sync_only(&changed) }
+        if let Some(switch) = self.store.switch_image()? {
+            self.disk.note_image(self.store.image_index(), switch)?;
+        }
+        if self.disk.may_be_mixed() {
+            deviations::record(DeviationKind::MixedFiles, Scope::Node, Instant::now());
+        }
+        self.disk.rewrite_outdated()
     }
 
     fn command(&mut self, command: NodeCommand) -> Result<Evidence> {

@@ -23,6 +23,7 @@ mod hold;
 mod host_signals;
 mod image;
 mod init;
+mod installed;
 #[cfg(target_arch = "x86_64")]
 mod interruption;
 mod io_errors;
@@ -31,6 +32,7 @@ mod limits;
 mod log;
 mod mappings;
 mod orphans;
+mod ownership;
 mod pause;
 mod processes;
 mod root;

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -24,6 +23,7 @@ use super::core_dump::CoreDumps;
 use super::exceptions::Exceptions;
 use super::exits::Exits;
 use super::fuse::Daemon;
+use super::image::Switch;
 use super::io_errors::IoErrors;
 use super::limits::Limiter;
 use super::log::{self, Output};
@@ -145,19 +145,24 @@ impl Store {
         self.next_image = index;
     }
 
-    /// Returns the paths of the disk that have changed. No process of the store may be alive.
-    pub fn switch_image(&mut self) -> Result<Vec<PathBuf>> {
-        let Some(index) = self.next_image.take() else { return Ok(Vec::new()) };
+    /// The index of the build whose image is in place, if the builds have different images.
+    pub fn image_index(&self) -> Option<usize> {
+        self.program.image_index()
+    }
+
+    /// `None` if the chosen image is in place already. No process of the store may be alive.
+    pub fn switch_image(&mut self) -> Result<Option<Switch>> {
+        let Some(index) = self.next_image.take() else { return Ok(None) };
         let next =
             self.program.build_images.get(index).ok_or_else(|| anyhow!("the node has no image {index}"))?;
         let Some(current) = self.program.image.as_ref().filter(|current| current.root != next.root) else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         let volumes = [&current.volumes[..], &next.volumes].concat();
-        let changed = self.expedited(SlowedSyncs::Finish, || image::switch_to(index, &volumes))?;
+        let switch = self.expedited(SlowedSyncs::Finish, || image::switch_to(index, &volumes))?;
         self.program.image = Some(next.clone());
         log::note("changed the node's image");
-        Ok(changed)
+        Ok(Some(switch))
     }
 
     pub fn begin_side_command(&mut self, command: Vec<String>) -> Result<Evidence> {

@@ -30,6 +30,7 @@ mod speed;
 mod standing_links;
 mod throttle;
 mod traced;
+mod upgrades;
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;

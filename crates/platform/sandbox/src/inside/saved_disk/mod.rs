@@ -4,6 +4,8 @@
 //! out: one is of no use without its process. An archive is unpacked inside the node and with the store's privileges, so a
 //! link in it leads nowhere that the store could not write itself.
 
+mod contents;
+mod merge;
 #[cfg(test)]
 mod tests;
 
@@ -19,21 +21,39 @@ use nix::sys::stat::{Mode, umask};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 use tar::{Entry, EntryType, Header};
 
+pub use self::contents::Contents;
+use self::merge::merge;
 use super::archive::plain_path;
-use super::disk::{OMITTED, TAR_BLOCK};
+use super::disk::{OMITTED, TAR_BLOCK, place};
 use super::root::writable;
 use crate::Beneath;
 
 /// The pax record of a file that has holes. Other readers of tar ignore a comment.
 const SPARSE: (&str, &str) = ("comment", "sparse");
+/// The pax record of a directory that takes the place of the later image's.
+const WHOLE: (&str, &str) = ("comment", "whole");
+/// The pax record of an empty entry that stands for a rendered file which the store has removed.
+const REMOVED: (&str, &str) = ("comment", "removed");
+/// In a pax comment, this comes before the text that a file was rendered with, as a JSON string.
+const RENDERED: &str = "rendered ";
 /// The unit in which a sparse file's zeros become holes again.
 const HOLE_BYTES: u64 = 64 << 10;
 
-/// Archives the `paths` under `root`, which have each directory before what it holds. Fails if they exceed `limit` bytes.
-pub fn pack(root: &Beneath, paths: &[PathBuf], limit: u64, to: impl Write) -> Result<()> {
+/// Archives the `contents` of `root`. Fails if they exceed `limit` bytes.
+pub fn pack(root: &Beneath, contents: &Contents, limit: u64, to: impl Write) -> Result<()> {
     let (mut archive, mut room) = (tar::Builder::new(to), limit);
     let mut first_names = HashMap::new();
-    for path in paths {
+    let as_comment = |text: &String| format!("{RENDERED}{}", serde_json::json!(text));
+    for (path, text) in contents.rendered.iter().filter(|(path, _)| root.inspect(path).is_err()) {
+        let comment = as_comment(text);
+        archive
+            .append_pax_extensions([("comment", comment.as_bytes()), (REMOVED.0, REMOVED.1.as_bytes())])?;
+        let mut header = Header::new_gnu();
+        header.set_mode(0);
+        header.set_size(0);
+        archive.append_data(&mut header, path.strip_prefix("/")?, io::empty())?;
+    }
+    for path in &contents.paths {
         let (name, metadata) = (path.strip_prefix("/")?, root.inspect(path)?.metadata()?);
         let first_name = *first_names.entry((metadata.dev(), metadata.ino())).or_insert(name);
         let size = if metadata.is_file() && first_name == name { metadata.len() } else { 0 };
@@ -45,7 +65,10 @@ pub fn pack(root: &Beneath, paths: &[PathBuf], limit: u64, to: impl Write) -> Re
         }
         let modified = format!("{}.{:09}", metadata.mtime(), metadata.mtime_nsec());
         let sparse = (metadata.blocks() * 512 < size).then_some(SPARSE);
-        let records = [("mtime", modified.as_str())].into_iter().chain(sparse);
+        let whole = contents.data_directories.contains(path).then_some(WHOLE);
+        let rendered = contents.rendered.get(path).map(as_comment);
+        let comments = [sparse, whole, rendered.as_deref().map(|text| ("comment", text))];
+        let records = [("mtime", modified.as_str())].into_iter().chain(comments.into_iter().flatten());
         archive.append_pax_extensions(records.map(|(key, value)| (key, value.as_bytes())))?;
 
         let mut header = Header::new_gnu();
@@ -80,15 +103,16 @@ fn append_symlink(
 
 /// The built-in command [`UNPACK_DISK`](crate::UNPACK_DISK). Call it in a fork that has dropped its privileges. An image
 /// need not have `tar` or `zstd`.
-pub fn unpack_and_exit(archives: &[String]) -> Result<Infallible> {
+pub fn unpack_and_exit(arguments: &[String]) -> Result<Infallible> {
+    let (archive, names) = arguments.split_first().context("the command names no saved disk")?;
+    let rendered = names.iter().map(|name| place(name)).collect::<Result<Vec<_>>>()?;
     // This closes the error pipe too, which tells init that the command has begun.
     super::launch::close_descriptors_but(None)?;
     // An archive need not list its directories, and some stores refuse one that others can read.
     umask(Mode::S_IRWXG | Mode::S_IRWXO);
     let is_on_disk = |path: &Path| writable().any(|directory| path.starts_with(directory));
-    let unpack = |path| unpack(zstd::Decoder::new(File::open(path)?)?, Path::new("/"), is_on_disk);
-    let outcome =
-        archives.iter().try_for_each(|path| unpack(path).with_context(|| format!("cannot unpack {path}")));
+    let unpack = || unpack(zstd::Decoder::new(File::open(archive)?)?, Path::new("/"), &rendered, is_on_disk);
+    let outcome = unpack().with_context(|| format!("cannot unpack {archive}"));
     if let Err(error) = &outcome {
         // Init's second thread may have held the lock of `stderr` at the fork.
         let _ = nix::unistd::write(io::stderr(), format!("{error:#}\n").as_bytes());
@@ -97,7 +121,13 @@ pub fn unpack_and_exit(archives: &[String]) -> Result<Infallible> {
     unsafe { libc::_exit(outcome.is_err().into()) }
 }
 
-fn unpack(archive: impl Read, root: &Path, is_on_disk: impl Fn(&Path) -> bool) -> Result<()> {
+/// `rendered` are the paths of the files that the later plan has put under `root`.
+fn unpack(
+    archive: impl Read,
+    root: &Path,
+    rendered: &[PathBuf],
+    is_on_disk: impl Fn(&Path) -> bool,
+) -> Result<()> {
     let (mut directories, mut previous) = (Vec::new(), None);
     for entry in tar::Archive::new(archive).entries()? {
         let mut entry = entry?;
@@ -114,15 +144,44 @@ fn unpack(archive: impl Read, root: &Path, is_on_disk: impl Fn(&Path) -> bool) -
         }
         let attributes = Attributes::of(&mut entry, previous)?;
         previous = attributes.modified;
+        let texts = attributes.rendered.as_ref().filter(|_| rendered.contains(&path));
+        let texts = texts.map(|base| fs::read_to_string(&path).map(|later| (base, later))).transpose()?;
         create(&mut entry, root, &path, attributes.is_sparse)
             .with_context(|| format!("cannot make {name:?}"))?;
+        if attributes.is_removed {
+            fs::remove_file(&path)?;
+        } else if attributes.is_whole && is_directory {
+            empty_except(&path, rendered)?;
+        }
+        if let Some((base, later)) = texts.filter(|(base, later)| *base != later) {
+            let merged = fs::read_to_string(&path).ok().and_then(|found| merge(base, &later, &found));
+            let conflict = format!(
+                "the store and this plan have both changed the same lines of {}; \
+                 render them as the plan that saved the disks did",
+                path.display()
+            );
+            fs::write(&path, merged.context(conflict)?)?;
+        }
         match is_directory {
             true => directories.push((path, attributes)),
+            false if attributes.is_removed => {}
             false => attributes.apply_to(&path)?,
         }
     }
     // Each new entry changes its directory's time, and a directory's mode may forbid new entries.
     directories.iter().rev().try_for_each(|(path, attributes)| attributes.apply_to(path))
+}
+
+fn empty_except(directory: &Path, kept: &[PathBuf]) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if !kept.iter().any(|file| file.starts_with(&path)) {
+            crate::remove_tree(&path)?;
+        } else if !kept.contains(&path) {
+            empty_except(&path, kept)?;
+        }
+    }
+    Ok(())
 }
 
 fn create(entry: &mut Entry<impl Read>, root: &Path, path: &Path, is_sparse: bool) -> Result<()> {
@@ -166,6 +225,9 @@ pub(super) struct Attributes {
     pub mode: u32,
     modified: Option<Timespec>,
     is_sparse: bool,
+    is_whole: bool,
+    is_removed: bool,
+    rendered: Option<String>,
 }
 
 impl Attributes {
@@ -173,14 +235,20 @@ impl Attributes {
     pub fn of(entry: &mut Entry<impl Read>, previous: Option<Timespec>) -> Result<Attributes> {
         let (mode, seconds) = (entry.header().mode()? & 0o7777, entry.header().mtime().unwrap_or(0));
         let mut modified = (seconds != 0).then(|| within_second(seconds.cast_signed(), previous));
-        let mut is_sparse = false;
+        let (mut is_sparse, mut is_whole, mut is_removed, mut rendered) = (false, false, false, None);
         for record in entry.pax_extensions()?.into_iter().flatten().flatten() {
             match (record.key().unwrap_or_default(), record.value().unwrap_or_default()) {
                 ("mtime", text) => modified = Some(parse_time(text).context("an entry's time is malformed")?),
-                record => is_sparse |= record == SPARSE,
+                SPARSE => is_sparse = true,
+                WHOLE => is_whole = true,
+                REMOVED => is_removed = true,
+                ("comment", text) if text.starts_with(RENDERED) => {
+                    rendered = Some(serde_json::from_str(&text[RENDERED.len()..])?);
+                }
+                _ => {}
             }
         }
-        Ok(Attributes { mode, modified, is_sparse })
+        Ok(Attributes { mode, modified, is_sparse, is_whole, is_removed, rendered })
     }
 
     pub fn apply_to(&self, path: &Path) -> Result<()> {

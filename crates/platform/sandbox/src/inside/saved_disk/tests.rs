@@ -22,12 +22,14 @@ fn packed(script: &str, limit: u64) -> (TempDir, Result<Vec<u8>>) {
     shell(&folder, script);
     let (root, data) = (Beneath::open(&folder).unwrap(), Path::new("/data"));
     let paths = [vec![data.to_owned()], root.tree(data).unwrap()].concat();
-    (folder, pack(&root, &paths, limit, &mut archive).map(|()| archive))
+    let rendered = ["/data/log", "/data/gone"].map(|path| (path.into(), "text\n".into())).into();
+    let contents = Contents { paths, rendered, data_directories: [data.to_owned()].into() };
+    (folder, pack(&root, &contents, limit, &mut archive).map(|()| archive))
 }
 
 fn unpacked(archive: &[u8]) -> Result<TempDir> {
     let folder = tempdir()?;
-    unpack(archive, folder.path(), |path| path.starts_with(folder.path().join("data")))?;
+    unpack(archive, folder.path(), &[], |path| path.starts_with(folder.path().join("data")))?;
     Ok(folder)
 }
 

@@ -1,0 +1,45 @@
+//! What a saved disk holds: the store's changes, and nothing that the later run has from its own plan and image.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use crate::inside::image::PRISTINE;
+use crate::inside::ownership::{Ownership, is_directory, is_for_state};
+use crate::inside::root::{WRITABLE, writable};
+use crate::{Beneath, DATA};
+
+#[derive(Default)]
+pub struct Contents {
+    /// With each directory before what it holds.
+    pub paths: Vec<PathBuf>,
+    /// The text that was rendered, for each file that the store has changed or removed since.
+    pub rendered: BTreeMap<PathBuf, String>,
+    /// The directories that take the place of the later image's.
+    pub data_directories: BTreeSet<PathBuf>,
+}
+
+impl Contents {
+    pub fn of(root: &Beneath, rendered: &BTreeMap<PathBuf, String>) -> io::Result<Contents> {
+        let mut contents = Contents { rendered: rendered.clone(), ..Contents::default() };
+        contents.rendered.retain(|path, text| {
+            let read = |file: File| io::read_to_string(file.take(text.len() as u64 + 1));
+            !root.read(path).and_then(read).is_ok_and(|found| found == *text)
+        });
+        for directory in writable() {
+            contents.paths.push(directory.to_owned());
+            contents.paths.extend(root.tree(directory)?);
+        }
+        contents.paths.retain(|path| !rendered.contains_key(path) || contents.rendered.contains_key(path));
+        if let Ok(image) = Beneath::open(PRISTINE) {
+            let volumes = || writable().skip(WRITABLE.len()).chain([Path::new(DATA)]);
+            let may_hold_data = |path: &Path| is_for_state(path) || volumes().any(|it| path.starts_with(it));
+            let ownership = Ownership::of(root, &image, |path| rendered.contains_key(path), may_hold_data)?;
+            let of_image = BTreeSet::from_iter(ownership.of_image);
+            contents.paths.retain(|path| !of_image.contains(path) || is_directory(root, path));
+            contents.data_directories = ownership.data_directories;
+        }
+        Ok(contents)
+    }
+}
