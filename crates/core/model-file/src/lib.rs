@@ -10,6 +10,7 @@
 mod data;
 mod definition;
 mod example;
+mod option_lists;
 mod sandbox;
 
 use std::cell::RefCell;

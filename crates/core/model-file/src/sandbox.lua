@@ -3,7 +3,7 @@
 -- The list names what is allowed. It leaves out I/O, clocks and random numbers; `pcall`, which could catch the end of the
 -- instruction limit; metatables, whose finalizers run outside that limit; and patterns, `string.rep` and `table.move`,
 -- which can loop in C, where instructions are not counted.
-local pick, null = ...
+local pick, last_place, null = ...
 
 local function read_only(fields, prefix)
   local function missing(_, name)
@@ -89,14 +89,29 @@ local function sorted_pairs(t)
   end
 end
 
+-- Follows the last option of a list that is written out in a call of `choose`: see `option_lists.rs`.
+local end_mark = {}
+
+-- An option may be `nil`, and `#` may stop at any of those.
 local function choose(options)
-  if type(options) ~= "table" or #options == 0 then error("`choose` needs a list that is not empty", 2) end
-  return options[pick(#options)]
+  local count = type(options) == "table" and last_place(options) or 0
+  if count > 0 and options[count] == end_mark then count = count - 1 end
+  if count == 0 then error("`choose` needs a list that is not empty", 2) end
+  return options[pick(count)]
+end
+
+local pack, unpack = table.pack, table.unpack
+
+local function last_options(callee, ...)
+  if callee ~= choose then return ... end
+  local options = pack(...)
+  options[options.n + 1] = end_mark
+  return unpack(options, 1, options.n + 1)
 end
 
 return read_only({
   assert = assert, error = error, ipairs = ipairs, select = select, tonumber = tonumber, type = type,
-  pairs = sorted_pairs, tostring = printable_tostring, choose = choose, null = null,
+  pairs = sorted_pairs, tostring = printable_tostring, choose = choose, _last_options = last_options, null = null,
   math = restricted(math, "math.", { "abs", "ceil", "floor", "huge", "max", "maxinteger", "min", "mininteger", "tointeger" }),
   string = restricted(string, "string.", { "byte", "char", "format", "len", "lower", "reverse", "sub", "upper" }),
   table = restricted(table, "table.", { "concat", "insert", "remove", "sort", "unpack" }),

@@ -12,6 +12,8 @@ use mlua::{
     VmState,
 };
 
+use crate::option_lists;
+
 const MAX_INSTRUCTIONS: u32 = 2_000_000;
 /// The clock is read only in the hook, and one instruction on the largest string or list takes about 0.1 s.
 const INSTRUCTIONS_PER_HOOK: u32 = 100;
@@ -62,10 +64,16 @@ impl Sandbox {
         lua.set_hook(triggers, move |lua, _| counted.count_instructions(lua))?;
         let pick = lua.create_function(move |_, options: u32| chosen.pick(options))?;
         ["insert", "remove"].into_iter().try_for_each(|name| limit_to_lists(&lua, name))?;
-        let globals = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call((pick, Value::NULL))?;
+        let globals = lua.load(include_str!("sandbox.lua")).set_name("=sandbox").call((
+            pick,
+            lua.create_function(last_place)?,
+            Value::NULL,
+        ))?;
         let source = source.strip_prefix('\u{feff}').unwrap_or(source);
-        let chunk = lua.load(source).set_name(format!("={CHUNK}")).set_mode(ChunkMode::Text);
-        let chunk = chunk.set_environment(globals).into_function()?;
+        let chunk = |text: String| lua.load(text).set_name(format!("={CHUNK}")).set_mode(ChunkMode::Text);
+        // A mistake is reported in the author's own text.
+        chunk(source.to_owned()).into_function()?;
+        let chunk = chunk(option_lists::mark_ends(source)).set_environment(globals).into_function()?;
         Ok((Sandbox { lua, call }, chunk))
     }
 
@@ -91,6 +99,16 @@ impl Sandbox {
         }
         Err(format!("one step has more than {MAX_OUTCOMES} outcomes; give `choose` fewer options").into())
     }
+}
+
+/// The greatest integer key, or 0. A loop in Lua would use up the model's instructions.
+fn last_place(_: &Lua, list: Table) -> mlua::Result<i64> {
+    let mut last = 0;
+    list.for_each(|key: Value, _: Value| {
+        last = key.as_integer().map_or(last, |place| place.max(last));
+        Ok(())
+    })?;
+    Ok(last)
 }
 
 /// Wraps a function of `table` that shifts every place up to the table's length in C. A table with holes can have any length.

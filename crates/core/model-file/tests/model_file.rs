@@ -175,6 +175,67 @@ fn a_step_has_one_outcome_for_each_distinct_way_to_choose() {
 }
 
 #[test]
+fn nil_is_an_option_wherever_it_stands() {
+    for options in [
+        "({ 1, nil })",
+        "({ nil, 1 })",
+        "{ 1, args.absent }",
+        "({ nil, 1, nil, nil, })",
+        "({ name = 2; 1; nil; })",
+        "({ table.unpack({ 1 }, 1, 2) })",
+        "({ 1, state == 7 and 2 or nil })",
+        "({ choose({ 1, nil }) })",
+        "({ 1, nil -- }\n })",
+        "({ [2] = 1 })",
+    ] {
+        let mut replies = replies(&format!("return state, choose{options}"), json!({"present": 1}));
+        replies.sort();
+        assert_eq!(replies, ["1", "null"], "{options}");
+    }
+    assert_eq!(replies("return state, choose({ nil })", json!([])), ["null"]);
+}
+
+#[test]
+fn no_option_is_made_up_and_a_models_own_choose_gets_its_list_unchanged() {
+    for body in [
+        "return state, choose({ 1, table.unpack({}) })",
+        "return state, (choose({ function(a, b) return 1, 2 end })())",
+        "local choose = function(list) return #list end return state, choose({ 5 })",
+        "local own = { choose = function(list) return #list end } return state, own.choose({ 5 })",
+        "return state, #'choose({ 1 })' - 12",
+    ] {
+        assert_eq!(replies(body, json!([])), ["1"], "{body}");
+    }
+}
+
+proptest::proptest! {
+    #[test]
+    fn strings_and_comments_among_the_options_hide_none(
+        items in proptest::collection::vec((0..5, r#"(choose|end|é|--|[{}(),;="'\\\[\] ]){0,6}"#, 0..4), 1..5),
+    ) {
+        let (mut list, mut expected) = (String::new(), std::collections::BTreeSet::new());
+        for (kind, text, separator) in items {
+            let (item, value) = match kind {
+                0 => ("nil".to_owned(), Json::Null),
+                1 => (json!(text).to_string(), json!(text)),
+                2 => (format!("[=======[{text}]=======]"), json!(text)),
+                3 => ("1 <= 2".to_owned(), json!(true)),
+                _ => ("{ a = 1 }".to_owned(), json!({"a": 1})),
+            };
+            list += &match separator {
+                0 => format!("{item},"),
+                1 => format!("{item} ;\r\n"),
+                2 => format!("{item} -- {text}\n,"),
+                _ => format!("{item}, --[=======[{text}]=======]"),
+            };
+            expected.insert(value.to_string());
+        }
+        let replies = replies(&format!("return state, choose({{{list}}})"), json!([]));
+        proptest::prop_assert_eq!(std::collections::BTreeSet::from_iter(replies), expected);
+    }
+}
+
+#[test]
 fn a_file_from_windows_loads_and_its_settings_name_its_hash_and_operations() {
     let dir = tempfile::tempdir().unwrap();
     let (path, written) = (dir.path().join("m.lua"), Written { file: "m.lua".into(), ..Written::default() });
