@@ -76,22 +76,44 @@ fn file(shape: Shape, writes: &[Write], reads: &[Read]) -> String {
     entries.into_iter().map(|(_, entry)| entry).collect()
 }
 
+fn verdict(file: &str, shape: Shape, linearizable: bool) -> Verdict {
+    let options = Options { model: Some(shape), linearizable, ..Options::default() };
+    check_file(Cursor::new(file), &options, Default::default(), None, &()).unwrap().0.run_verdict.verdict()
+}
+
+/// Whether the transfers can have moved as much between a bank's first read and any one time as its last read shows.
+fn has_snapshot_last(writes: &[Write], reads: &[Read]) -> bool {
+    let first = reads.iter().min_by_key(|read| read.end).unwrap();
+    let last = reads.iter().max_by_key(|read| read.start).unwrap();
+    (0..last.end).any(|time| {
+        let bound = |uncertain: fn(i64, i64) -> i64| -> i64 {
+            let by = |write: &Write, time| match write.kind {
+                _ if time <= write.start => [0, 0],
+                "fail" => [0, 0],
+                "ok" if write.end < time => [write.value; 2],
+                _ => [0, write.value],
+            };
+            let change = |write| {
+                let ([one, other], [_, seen_first]) = (by(write, time), by(write, first.end));
+                uncertain(one, other) + uncertain(0, -seen_first)
+            };
+            writes.iter().map(change).sum()
+        };
+        (bound(i64::min)..=bound(i64::max)).contains(&(balances(last)[1] - balances(first)[1]))
+    })
+}
+
 fn compare(shape: Shape, keeps_rule: fn(&Read, &[Write], &[Read]) -> bool) {
     let (mut only_stale, mut violated, mut undecided) = (0, 0, 0);
     for seed in 0..CASES {
         let (writes, reads) = history(shape, &mut SmallRng::seed_from_u64(seed));
         let file = file(shape, &writes, &reads);
-        let verdict = |linearizable| {
-            let options = Options { model: Some(shape), linearizable, ..Options::default() };
-            check_file(Cursor::new(&file), &options, Default::default(), None, &())
-                .unwrap()
-                .0
-                .run_verdict
-                .verdict()
-        };
+        let verdict = |linearizable| verdict(&file, shape, linearizable);
+        let may_have_lost = shape == Shape::Bank && !has_snapshot_last(&writes, &reads);
         match (verdict(false), reads.iter().all(|read| keeps_rule(read, &writes, &reads)), verdict(true)) {
             (Verdict::Pass, true, Verdict::Pass) => {}
-            (Verdict::Pass, true, Verdict::Violation) => only_stale += 1,
+            (Verdict::Pass, true, Verdict::Violation) if !may_have_lost => only_stale += 1,
+            (Verdict::Unknown, true, Verdict::Violation) if may_have_lost => {}
             (Verdict::Violation, false, Verdict::Violation) => violated += 1,
             (Verdict::Unknown, true, Verdict::Violation) if shape == Shape::Counter => undecided += 1,
             other => panic!("seed {seed}: {other:?}\n{file}"),
@@ -140,4 +162,53 @@ fn a_banks_balances_must_add_up_and_not_be_negative() {
         let [first, second] = balances(read);
         first >= 0 && second >= 0 && first + second == balances(&reads[0]).iter().sum::<i64>()
     });
+}
+
+/// Five clients make 400 transfers among 8 accounts. Reads lag by up to `lag` transfers, and the last entry is `last_f`.
+fn simulated_bank(seed: u64, lag: usize, loses: bool, last_f: &str) -> String {
+    let (mut rng, mut file, mut states) = (SmallRng::seed_from_u64(seed), String::new(), vec![[10_000; 8]]);
+    let mut open = [const { None::<(&str, &str, String)> }; 5];
+    for turn in 0..=405 {
+        let process = if turn < 400 { rng.random_range(0..5) } else { turn % 5 };
+        let mut entry = |process: usize, kind: &str, f: &str, value: &str| {
+            file += &format!("{{:process {process} :type :{kind} :f :{f} :value {value}}}\n");
+        };
+        if let Some((kind, f, value)) = open[process].take() {
+            entry(process, kind, f, &value);
+        }
+        if turn % 15 == 0 {
+            let state = states[(states.len() - 1).saturating_sub(rng.random_range(0..=lag))];
+            let balances: String = (0..8).map(|account| format!("{account} {} ", state[account])).collect();
+            let f = if turn == 405 { last_f } else { "read" };
+            entry(5, "invoke", f, "nil");
+            entry(5, "ok", f, &format!("{{{balances}}}"));
+        } else if turn < 400 {
+            let (from, is_lost) = (rng.random_range(0..8), loses && turn == 200);
+            let (to, amount) =
+                ((from + rng.random_range(1..8)) % 8, if is_lost { 500 } else { rng.random_range(1..6) });
+            let kind = if !is_lost && rng.random_ratio(1, 20) { "info" } else { "ok" };
+            let mut state = states[states.len() - 1];
+            (state[from], state[to]) = (state[from] - amount, state[to] + amount);
+            states.extend((!is_lost && (kind == "ok" || rng.random())).then_some(state));
+            let value = format!("{{:from {from} :to {to} :amount {amount}}}");
+            entry(process, "invoke", "transfer", &value);
+            open[process] = Some((kind, "transfer", value));
+        }
+    }
+    file
+}
+
+#[test]
+fn a_bank_may_lag_and_may_not_lose_a_transfer() {
+    for seed in 0..100 {
+        for (lag, loses, last_f, expected) in [
+            (0, false, "final-read", Verdict::Pass),
+            (100, false, "read", Verdict::Pass),
+            (0, true, "final-read", Verdict::Violation),
+            (0, true, "read", Verdict::Unknown),
+        ] {
+            let file = simulated_bank(seed, lag, loses, last_f);
+            assert_eq!(verdict(&file, Shape::Bank, false), expected, "seed {seed}, {lag}, {loses}, {last_f}");
+        }
+    }
 }

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::bank_bounds::{is_current, is_snapshot};
 use super::stale_reads::{Chosen, Held, StaleReads};
 use super::{Completion, Decoder, Operation, misfit};
 use crate::bank::{Account, Call, Reply, Settings};
@@ -133,7 +134,32 @@ fn choose(ops: &[Held<Settings>], overdrafts: bool) -> Chosen {
     let negative = || {
         reads.clone().find(|(_, balances)| !overdrafts && balances.iter().any(|&(_, balance)| balance < 0))
     };
-    Chosen::Decisive(
-        wrong.or_else(negative).map(|(index, _)| index).into_iter().chain([first_index]).collect(),
-    )
+    match wrong.or_else(negative) {
+        Some((index, _)) => Chosen::Decisive(vec![first_index, index]),
+        None => choose_last(ops, first_index),
+    }
+}
+
+/// A final read must have every acknowledged transfer. Any other may be stale, and need not follow real time. So if it has
+/// a later transfer and lacks an earlier one, the file can't tell whether that one was lost.
+fn choose_last(ops: &[Held<Settings>], first: usize) -> Chosen {
+    let reads = ops.iter().enumerate().filter(|(_, op)| op.call == Call::Read);
+    let has_final_reads = reads.clone().any(|(_, read)| read.is_final);
+    let answered = reads.filter(|(_, read)| read.reply.is_some());
+    let deciding = answered.clone().filter(|(_, read)| read.is_final == has_final_reads);
+    match deciding.max_by_key(|(_, read)| read.origin.start.0) {
+        None => Chosen::Decisive(Vec::new()),
+        Some((last, read)) if has_final_reads && !is_current(ops, &ops[first], read) => {
+            // The reads on either side of the loss give a witness that is short enough to be minimized.
+            let earlier = Vec::from_iter(answered.map(|(index, _)| index).take_while(|&index| index <= last));
+            let after = earlier.partition_point(|&index| !is_current(ops, &ops[index], read));
+            let around = earlier[after.saturating_sub(1)..].iter().take(2).copied();
+            Chosen::Decisive(around.chain([first, last]).collect())
+        }
+        Some((last, read)) if !has_final_reads && !is_snapshot(ops, &ops[first], read) => Chosen::Sufficient(
+            vec![first, last],
+            "its last read shows the bank as it never was, so a transfer was lost or took effect out of order",
+        ),
+        Some(_) => Chosen::Decisive(vec![first]),
+    }
 }

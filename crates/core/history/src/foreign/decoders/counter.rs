@@ -54,6 +54,7 @@ impl Decoder for Counters {
 /// The first read that is out of bounds, or else one that shows just the adds that had been acknowledged. Final reads must
 /// also be sums of whole adds, which only the checker's search can tell.
 fn choose(ops: &[Held<Settings>]) -> Chosen {
+    const UNDECIDED: &str = "its reads are within Jepsen's bounds, and not linearizable";
     let begun = running_sums(ops, |add| (!add.has_failed).then_some(add.origin.start.0));
     let acknowledged = running_sums(ops, |add| add.reply.map(|_| add.origin.end.0));
     let has_final_reads = ops.iter().any(|op| op.is_final && op.call == Call::Read);
@@ -68,9 +69,9 @@ fn choose(ops: &[Held<Settings>]) -> Chosen {
         reads.push(index);
     }
     match exact {
-        _ if has_final_reads => Chosen::Sufficient(reads),
+        _ if has_final_reads => Chosen::Sufficient(reads, UNDECIDED),
         Some(read) => Chosen::Decisive(vec![read]),
-        None => Chosen::Sufficient(reads.into_iter().take(1).collect()),
+        None => Chosen::Sufficient(reads.into_iter().take(1).collect(), UNDECIDED),
     }
 }
 

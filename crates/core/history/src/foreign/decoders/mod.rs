@@ -5,6 +5,7 @@
 //! say in the [`Output`] where they may not be.
 
 mod bank;
+mod bank_bounds;
 mod counter;
 mod drains;
 mod kafka;

@@ -32,8 +32,8 @@ pub(super) struct Held<M: Operations> {
 /// The reads of a key that go to the checker, by index.
 pub(super) enum Chosen {
     Decisive(Vec<usize>),
-    /// These keep the workload's rule if they are linearizable, and may do so even if not.
-    Sufficient(Vec<usize>),
+    /// These keep the workload's rule if they are linearizable, and may do so even if not. The text is for that case.
+    Sufficient(Vec<usize>, &'static str),
 }
 
 impl<M: Operations> StaleReads<M>
@@ -80,9 +80,8 @@ where
         for (key, mut ops) in self.keys {
             let mut reads = match choose(&mut ops) {
                 Chosen::Decisive(reads) => reads,
-                Chosen::Sufficient(reads) => {
-                    let why = format!("its reads are within Jepsen's bounds, and not linearizable; {REMEDY}");
-                    output.caveats.ambiguous_keys.insert(key.clone(), why);
+                Chosen::Sufficient(reads, why) => {
+                    output.caveats.ambiguous_keys.insert(key.clone(), format!("{why}; {REMEDY}"));
                     reads
                 }
             };
