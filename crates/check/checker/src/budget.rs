@@ -68,6 +68,10 @@ impl Budget {
         Ok(Budget { bytes, ..self })
     }
 
+    pub fn at_most(self, bytes: usize) -> Budget {
+        Budget { bytes: self.bytes.min(bytes), ..self }
+    }
+
     pub fn check_time(self) -> Result<(), Exhausted> {
         match self.deadline {
             Some(deadline) if Instant::now() >= deadline => Err(Exhausted::Time),

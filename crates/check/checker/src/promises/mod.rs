@@ -24,6 +24,8 @@ use crate::{CheckResult, Limits, check_by};
 
 /// A flaw that names more operations than this has already left out those that its own rule can spare.
 const MAX_SUSPECTS_TO_MINIMIZE: usize = 64;
+/// An operation stays in the witness if it takes more to show that it is needless. The violation is proved either way.
+const MAX_BYTES_TO_MINIMIZE: usize = 32 << 20;
 
 /// Implemented by a model's settings.
 pub(crate) trait Promise: Listed {
@@ -206,7 +208,10 @@ impl<'a, P: Promise> Rules<'a> for Key<'a, P> {
 
     fn refutes(&self, witness_ops: &[WitnessOp], effort: Effort, budget: Budget) -> Result<bool, Exhausted> {
         let shown: Vec<u32> = witness_ops.iter().map(|op| op.index).collect();
-        Ok(self.flaw_in(&shown, effort, budget)?.is_some())
+        match self.flaw_in(&shown, effort, budget.at_most(MAX_BYTES_TO_MINIMIZE)) {
+            Err(Exhausted::Memory) => Ok(false),
+            flaw => Ok(flaw?.is_some()),
+        }
     }
 
     fn minimal_witness(&self, suspects: &[u32]) -> Option<Vec<u32>> {
