@@ -155,11 +155,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         FileError::Ambiguous(_) => usage(format!("{}: {error}", path.display())),
         FileError::Failed(error) => error.context(format!("could not check {}", path.display())),
     })?;
-    // The other models are linearizable, which is strict serializability on one key.
-    if consistency.is_some_and(|level| level != Isolation::default())
+    if consistency.is_some_and(|level| level != Isolation::default() || !is_linearizable(checked.model))
         && (own_model.is_some() || options.settings != Some(checked.model))
     {
-        return Err(usage(format!("{} holds no transactions; leave out --consistency", path.display())));
+        let (path, model) = (path.display(), checked.model.name());
+        return Err(usage(format!(
+            "{path} holds no transactions, and the model `{model}` can't be checked at that level; leave out --consistency"
+        )));
     }
 
     if let Some(result_dir) = &mut result_dir {
@@ -171,6 +173,19 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     rows.extend(page.map(|page| ("report", page.display().to_string())));
     output.print(&checked, || summary::render(&checked.run_verdict, &about.header, &rows, &[]))?;
     Ok(ExitCode::from(checked.run_verdict.verdict().exit_code()))
+}
+
+/// That is strict serializability on one key.
+fn is_linearizable(model: history::Model) -> bool {
+    use history::GroupModel::{Bank, Counter, Lock, Own, Set, UniqueIds};
+    use history::Model::{Append, FifoQueue, Group, Register};
+    matches!(
+        model,
+        Register
+            | Append
+            | FifoQueue
+            | Group(Lock(_) | Own(_) | Set(_) | Counter(_) | Bank(_) | UniqueIds(_))
+    )
 }
 
 /// For a command line that was refused: if it is a check's, its `--out` must not go on showing an earlier verdict.

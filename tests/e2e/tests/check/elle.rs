@@ -31,7 +31,7 @@ const OUR_STALE_READ: &str = r#"{"faultline": 1, "model": {"name": "transaction"
 "#;
 
 /// The exit code. Whatever was decided, `faultline-verify` must confirm.
-fn exit_code(history: &str, flags: &[&str]) -> i32 {
+pub(crate) fn exit_code(history: &str, flags: &[&str]) -> i32 {
     let folder = tempfile::tempdir().unwrap();
     let (path, out) = (folder.path().join("history"), folder.path().join("out"));
     fs::write(&path, history).unwrap();

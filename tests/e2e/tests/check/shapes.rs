@@ -324,6 +324,29 @@ fn a_file_whose_writes_were_never_read_is_no_pass() {
 }
 
 #[test]
+fn a_set_whose_adds_mostly_came_after_its_last_read_is_no_pass() {
+    for flags in [&[][..], LINEARIZABLE] {
+        expect(&in_turn(&["add; 1", "read; nil; #{1}", "add; 2", "add; 3"]), flags, "invalid");
+        expect(&in_turn(&["add; 1", "add; 2", "read; nil; #{1 2}", "add; 3"]), flags, "pass");
+    }
+}
+
+#[test]
+fn each_final_read_of_a_set_must_have_every_value() {
+    for (seen, expected) in [("#{}", "violation"), ("#{1}", "pass")] {
+        let history = in_turn(&["add; 1", &format!("final-read; nil; {seen}"), "final-read; nil; #{1}"]);
+        assert_eq!(result(&history, &[])["verdict"], expected);
+    }
+}
+
+#[test]
+fn a_model_that_allows_stale_reads_is_not_passed_as_strict_serializable() {
+    let queue = in_turn(&["enqueue; 1", "drain; nil; [1 1]"]);
+    expect(&queue, &[], "pass");
+    assert_eq!(crate::elle::exit_code(&queue, LINEARIZABLE), 2);
+}
+
+#[test]
 fn a_counters_earlier_reads_do_not_count_if_its_final_reads_go_unanswered() {
     let load = in_turn(&["add; 6", "read; nil; 0", "read; nil; 6"]);
     for read in ["read; nil :final? true", "final-read; nil"] {

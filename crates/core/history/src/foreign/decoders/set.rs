@@ -52,13 +52,15 @@ impl Decoder for Sets {
     }
 }
 
-/// The last read to begin, and the first with a value that is invented, repeated or lost.
+/// A final read that lacks a value or else the last read to begin, and the first with a value that is invented, repeated or lost.
 fn choose(ops: &mut [Held<Settings>]) -> Chosen {
     let reads = ops.iter().enumerate().filter_map(|(index, op)| match &op.reply {
         Some(Reply::Values(values)) => Some((index, op.origin, values)),
         _ => None,
     });
-    let Some((last_index, last, kept)) = reads.clone().max_by_key(|(_, read, _)| read.start.0) else {
+    let short = short_final_read(ops);
+    let deciding = reads.clone().max_by_key(|&(index, read, _)| (Some(index) == short, read.start.0));
+    let Some((last_index, last, kept)) = deciding else {
         return Chosen::Decisive(Vec::new());
     };
     // An earlier read may be stale, so it can't stand in for a final one.
@@ -89,4 +91,20 @@ fn choose(ops: &mut [Held<Settings>]) -> Chosen {
         }
     }
     Chosen::Decisive(chosen)
+}
+
+/// The first final read that lacks a value which had been acknowledged or read before it began.
+fn short_final_read(ops: &[Held<Settings>]) -> Option<usize> {
+    let (mut known_since, mut times) = (FxHashMap::<&Value, i64>::default(), Vec::new());
+    ops.iter().position(|op| {
+        let values = match (&op.call, &op.reply) {
+            (_, Some(Reply::Values(values))) => values.as_slice(),
+            (Call::Add { value }, Some(_)) => std::slice::from_ref(value),
+            _ => return false,
+        };
+        let (start, end) = (op.origin.start.0, op.origin.end.0);
+        let known = values.iter().filter(|&value| *known_since.entry(value).or_insert(end) < start).count();
+        times.resize(known_since.len(), end);
+        op.is_final && op.call == Call::Read && known < times.partition_point(|&time| time < start)
+    })
 }

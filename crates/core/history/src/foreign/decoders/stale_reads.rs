@@ -18,6 +18,16 @@ pub(super) struct StaleReads<M: Operations> {
     keys: BTreeMap<String, Vec<Held<M>>>,
     /// For each key that has been passed on, whether an answered read was.
     was_read: BTreeMap<String, bool>,
+    writes: BTreeMap<String, Writes>,
+}
+
+/// One key's acknowledged writes.
+#[derive(Default)]
+struct Writes {
+    all: u64,
+    /// Those that began after the last answered read had ended.
+    unread: u64,
+    last_read_end: Option<i64>,
 }
 
 pub(super) struct Held<M: Operations> {
@@ -42,7 +52,12 @@ where
     M::Reply: Into<Reply>,
 {
     pub fn new(options: &Options) -> Self {
-        StaleReads { are_allowed: !options.linearizable, keys: BTreeMap::new(), was_read: BTreeMap::new() }
+        StaleReads {
+            are_allowed: !options.linearizable,
+            keys: BTreeMap::new(),
+            was_read: BTreeMap::new(),
+            writes: BTreeMap::new(),
+        }
     }
 
     /// `reply` reads the value of an `:ok`.
@@ -57,6 +72,13 @@ where
         let mut op = Held::<M> { origin, call, reply: None, has_failed, is_final };
         if let Completion::Ok(parts) = completion {
             op.reply = Some(reply(&parts.value)?);
+            let writes = self.writes.entry(key.clone()).or_default();
+            if M::observes(&op.call) {
+                (writes.unread, writes.last_read_end) = (0, Some(origin.end.0));
+            } else {
+                writes.all += 1;
+                writes.unread += u64::from(writes.last_read_end < Some(origin.start.0));
+            }
         }
         match self.are_allowed {
             true => self.keys.entry(key).or_default().push(op),
@@ -96,9 +118,17 @@ where
             }
         }
         let unread = self.was_read.into_iter().find(|(_, was_read)| !was_read);
-        output.caveats.untested = unread.map(|(key, _)| {
-            format!("no read that decides key {key} was answered, so a lost write would go unseen")
-        });
+        let mostly_unread = self.writes.into_iter().find(|(_, writes)| 2 * writes.unread > writes.all);
+        let why = match (unread, mostly_unread) {
+            (Some((key, _)), _) => format!("no read that decides key {key} was answered"),
+            (_, Some((key, Writes { all, unread, .. }))) => {
+                format!(
+                    "{unread} of the {all} acknowledged writes of key {key} came after its last answered read"
+                )
+            }
+            _ => return,
+        };
+        output.caveats.untested = Some(format!("{why}, so a lost write would go unseen"));
     }
 
     fn pass_on(Held { origin, call, reply, has_failed, .. }: Held<M>, key: &str, output: &mut Output) {
