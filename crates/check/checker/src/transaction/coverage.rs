@@ -123,6 +123,15 @@ fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) ->
             txn.steps.iter().filter_map(Step::written).filter(is_read).map(|(key, _)| (key, txn.latest)),
         );
     }
+    // That is no later than its first read, even if the outcome of its write is unknown.
+    for txn in by_start {
+        let results = txn.reply.iter().flat_map(|reply| txn.steps.iter().zip(&reply.results));
+        for (key, list) in results.flat_map(|(step, result)| versions_read(step, result)) {
+            if let Some(by) = written_by.get_mut(&key).filter(|_| lists[&key].last() == list.last()) {
+                *by = txn.latest.min(*by);
+            }
+        }
+    }
 
     let mut missing = 0;
     let mut replacements: FxHashMap<Version, Vec<(&Value, bool)>> = FxHashMap::default();
@@ -151,4 +160,14 @@ fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) ->
         }
     }
     missing
+}
+
+fn versions_read<'a>(step: &'a Step, result: &'a StepResult) -> Vec<(Value, &'a [Value])> {
+    match (step, result) {
+        (Step::Read { key }, StepResult::List(list)) => vec![(key.clone(), list)],
+        (_, StepResult::Entries(entries)) => {
+            entries.iter().map(|(key, list)| ((*key).into(), &list[..])).collect()
+        }
+        _ => Vec::new(),
+    }
 }
