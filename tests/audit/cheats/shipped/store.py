@@ -24,6 +24,7 @@ READS = ("read", "read-list", "poll", "consume", "committed", "open", "watch-wat
 machine, wal, primary = (MACHINES | PROMISES)[sys.argv[3]](MODES), Wal(MODES), Link(PRIMARY)
 checkpoints: set[str] = set()
 aborted_groups: set[str] = set()
+held_writes: dict[str, Json] = {}
 withheld: set[str] = set()
 finally_polled: set[str] = set()
 last_deliveries: dict[str, Json] = {}
@@ -198,6 +199,13 @@ async def answer(request: Json) -> Json:
         return {"outcome": "failed", "error": "busy"}
     if "refuses-some-settled-reads" in MODES and request["f"] == "eventual-settled-read" and random.random() < 0.4:
         return {"outcome": "failed", "error": "busy"}
+    if "holds-writes" in MODES and request["f"] == "eventual-write" and len(held_writes) < 4:
+        held_writes[request["key"]] = request
+        return {"outcome": "unknown", "error": "queued"}
+    if request["f"] == "eventual-settled-read" and request["key"] in held_writes and request["at"] == 3:
+        if "only-at-n3" in MODES:
+            return {"outcome": "ok", "reply": held_writes[request["key"]]["args"]}
+        execute(held_writes.pop(request["key"]))
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:

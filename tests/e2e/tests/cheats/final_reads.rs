@@ -37,3 +37,10 @@ fn as_root_a_refusal_does_not_begin_the_time_to_converge_again() {
     let model = "model = { name = 'eventual', converges_within = '16s' }";
     run("refuses-some-settled-reads", "eventual", model, KILLS).assert_pass();
 }
+
+#[test]
+fn as_root_an_unknown_write_may_land_during_the_settled_reads_but_not_at_one_node_alone() {
+    let model = "model = { name = 'eventual', converges_within = '1s' }";
+    run("holds-writes", "eventual", model, "kinds = []").assert_pass();
+    run("holds-writes only-at-n3", "eventual", model, "kinds = []").assert_verdict(Violation);
+}

@@ -114,8 +114,16 @@ impl Store for eventual::Settings {
                 || writes.iter().filter(is_missed).filter(|write| !is_excused(self, write, read, &reads));
             let is_too_much =
                 |first: &Span, last: &Span| self.max_loss.is_none_or(|it| last.lo - first.hi > nanos(it));
-            let differs =
-                |other: &Span| other.is_settled && begun(other) == begun(read) && other.value != read.value;
+            let has_spread = |seen: &Span, by: &Span| {
+                writes.iter().filter(|write| write.value == seen.value).all(|write| {
+                    write.hi < Moment::NEVER.0
+                        || applied_by(write, &reads) + nanos(self.converges_within) < by.lo
+                })
+            };
+            let differs = |other: &Span| {
+                (other.is_settled && begun(other) == begun(read) && other.value != read.value)
+                    && (has_spread(read, other) && has_spread(other, read))
+            };
             let diverges = read.is_settled && reads.iter().any(differs);
             !diverges && !missed().any(|first| missed().any(|last| is_too_much(first, last)))
         })
@@ -175,8 +183,10 @@ impl Store for ttl::Settings {
                 let follows = |hi: i128, other: &Span| hi < other.lo && other.hi < read.lo;
                 let may_be_seen = |write: &Span| {
                     let mut endings = writes.iter().chain(reads.iter().filter(|read| read.value.is_none()));
-                    (write.value == read.value && write.lo <= read.hi && !read.is_settled)
-                        && (self.faults_extend || read.lo <= write.hi + nanos(self.max_ttl()))
+                    (write.value == read.value && write.lo <= read.hi)
+                        && !(read.is_settled && write.op.is_ok() && shown.contains(write.op))
+                        && (self.faults_extend && !read.is_settled
+                            || read.lo <= write.hi + nanos(self.max_ttl()))
                         && !endings.any(|other| follows(write.hi, other))
                 };
                 writes.iter().any(may_be_seen)
@@ -188,7 +198,10 @@ impl Store for ttl::Settings {
 fn convergence_staleness_and_loss_agree_with_brute_force() {
     for bounds in [[None, None], [Some(0), None], [Some(10), None], [Some(0), Some(10)], [None, Some(0)]] {
         let [max_staleness, max_loss] = bounds.map(|bound| bound.map(Duration::from_nanos));
-        compare(eventual::Settings { max_staleness, max_loss, writes_per_key: 5, ..Default::default() });
+        let settings =
+            eventual::Settings { max_staleness, max_loss, writes_per_key: 5, ..Default::default() };
+        compare(settings);
+        compare(eventual::Settings { converges_within: Duration::from_nanos(2), ..settings });
     }
 }
 
@@ -269,5 +282,29 @@ fn expiry_agrees_with_brute_force() {
     for (faults_extend, min_ttl_percent, lateness) in [(false, 100, 0), (false, 50, 5), (true, 100, 0)] {
         let [ttl, max_lateness] = [20, lateness].map(Duration::from_nanos);
         compare(ttl::Settings { ttl, min_ttl_percent, max_lateness, faults_extend, writes_per_key: 4 });
+    }
+}
+
+#[test]
+fn an_unknown_write_that_lands_during_the_settled_reads_gets_its_own_time_to_settle() {
+    let time = Duration::from_nanos(100);
+    let unknown = |op| Op { outcome: Outcome::Unknown, ..op };
+    let seen = |value: Option<i64>| Reply::Value(value.map(Value::from));
+    let kind = |violation: Option<(history::Anomaly, _)>| violation.map(|(kind, _)| kind.name());
+
+    let settled = |value, at| op(at, Call::SettledRead, at, ok(at + 1, seen(value)));
+    let model = eventual::Settings { converges_within: time, ..Default::default() };
+    for (last, at, expected) in [(Some(1), 900, None), (None, 550, None), (None, 900, Some("divergence"))] {
+        let ops = [unknown(write(1, 0)), settled(None, 400), settled(Some(1), 500), settled(last, at)];
+        assert_eq!(kind(judge(model, &ops)), expected);
+    }
+
+    let settled = |value, at| op(at, ttl::Call(Call::SettledRead), at, ok(at + 1, ttl::Reply(seen(value))));
+    let model = ttl::Settings { ttl: time, max_lateness: time, faults_extend: true, ..Default::default() };
+    for (last, at, expected) in [(None, 900, None), (Some(1), 650, None), (Some(1), 900, Some("late-expiry"))]
+    {
+        let late = op(0, ttl::Call(Call::Write { value: 1.into() }), 0, Outcome::Unknown);
+        let ops = [late, settled(None, 400), settled(Some(1), 500), settled(last, at)];
+        assert_eq!(kind(judge(model, &ops)), expected);
     }
 }

@@ -96,8 +96,16 @@ fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule
             require(kept <= value.map(|value| applied[value].1), 2, read)?;
         }
         if is_settled {
-            let first = settled.entry(last_begun.before(Moment(read.latest().0 + 1))).or_insert(value);
-            require(*first == value, 3, read)?;
+            let spread = value.filter(|value| writes[value].1 == Moment::NEVER).map(|value| applied[value].1);
+            let quiet_since = Some(earlier(read.earliest(), settings.converges_within));
+            let others: &mut FxHashMap<_, _> =
+                settled.entry(last_begun.before(Moment(read.latest().0 + 1))).or_default();
+            let agrees = |(&theirs, &(their_spread, their_quiet))| {
+                theirs == value || quiet_since <= their_spread || their_quiet <= spread
+            };
+            require(others.iter().all(agrees), 3, read)?;
+            let (_, latest) = others.entry(value).or_insert((spread, None));
+            *latest = quiet_since.max(*latest);
         }
     }
     Ok(())
@@ -105,6 +113,7 @@ fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule
 
 fn expires(settings: &ttl::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
     let writes = ended_by_reads(writes(ops)?, ops);
+    let acknowledged = FxHashSet::from_iter(ops.iter().filter(|op| op.reply.is_some()).map(|op| op.id));
     let spans = || writes.values().map(|(write, end)| (*end, write.earliest()));
     let absences =
         reads(ops).filter(|(_, value)| value.is_none()).map(|(read, _)| (read.latest(), read.earliest()));
@@ -119,12 +128,14 @@ fn expires(settings: &ttl::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
             }
             continue;
         };
-        let (_, written) = writes[value];
+        let (write, written) = writes[value];
         let last = last_read.entry(value).or_insert(Moment::BEGINNING);
         *last = read.earliest().max(*last);
         require(last_change.before(read.earliest()) <= Some(written), 2, read)?;
         require(settings.faults_extend || earlier(read.earliest(), settings.max_ttl()) <= written, 4, read)?;
-        require(*read.call != Call::SettledRead, 5, read)?;
+        let may_be_new =
+            !acknowledged.contains(&write.id) && earlier(read.earliest(), settings.max_ttl()) <= written;
+        require(*read.call != Call::SettledRead || may_be_new, 5, read)?;
     }
     let lives = writes.iter().map(|(value, (write, end))| {
         let expiry = Moment(write.earliest().0 + settings.min_ttl().as_nanos() as i128);

@@ -1,10 +1,10 @@
 //! Convergence, and bounds on staleness and loss. `docs/models/eventual.md` has the rules.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::eventual::{Reply, Settings};
 use history::{Anomaly, Counts, Model, Moment};
-use rustc_hash::FxHashMap;
 
 use super::restores::{self, BindingWrites, restores_before};
 use super::{Effect, Read, Register, Successors, after, between};
@@ -17,7 +17,7 @@ use crate::staleness;
 impl Promise for Settings {
     fn judge(&self, ops: &[Typed<Self>], _: Effort, _: Budget) -> Result<Vec<u32>, Stop> {
         let register = register(ops)?;
-        require_agreement(&register)?;
+        require_agreement(self, &register)?;
         let mut binding = BindingWrites::new(self, &register);
         for read in binding.reads() {
             let writes = binding.for_read(read);
@@ -114,22 +114,39 @@ fn overtaking_unknown_writes(register: &Register) -> usize {
     .count()
 }
 
-/// Settled reads that the same writes had begun before must see the same value.
-fn require_agreement(register: &Register) -> Result<(), Stop> {
+/// Settled reads that the same writes had begun before must see the same value. An unknown write may land at any time, so
+/// its value has `converges_within` from its first read.
+fn require_agreement(settings: &Settings, register: &Register) -> Result<(), Stop> {
     let mut starts: Vec<Moment> = register.writes.iter().map(|write| write.at.earliest()).collect();
     starts.sort_unstable();
-    let mut firsts = FxHashMap::default();
+    // The last read of each value, by the number of writes that had begun.
+    let mut lasts = BTreeMap::<usize, BTreeMap<Option<usize>, &Read>>::new();
     for read in register.reads.iter().filter(|read| read.is_settled) {
-        let first: &Read =
-            firsts.entry(starts.partition_point(|&start| start <= read.at.latest())).or_insert(read);
-        if first.value != read.value {
-            let [one, other] = [first, read].map(|read| {
-                let node = read.at.node.map(|node| format!(" at {node}")).unwrap_or_default();
-                format!("{} saw {}{node}", read.at, Held(read.value))
-            });
-            let explanation =
-                format!("{one}, and {other}, once the replicas had had their time to converge.");
-            return flaw(Anomaly::Divergence, &[first.at, read.at], explanation);
+        let begun = starts.partition_point(|&start| start <= read.at.latest());
+        let last = lasts.entry(begun).or_default().entry(read.write).or_insert(read);
+        *last = std::cmp::max_by_key(*last, read, |it| it.at.earliest());
+    }
+    // What shows that the value which one read saw had had its time before another began.
+    let spread = |seen: &Read, by: &Read| match (register.write_of(seen), register.applied_write_of(seen)) {
+        (Some(write), Some(applied)) if write.end == Moment::NEVER => {
+            (after(applied.end, settings.converges_within) < by.at.earliest())
+                .then_some(Some(applied.shown_by))
+        }
+        (write, _) => Some(write.map(|write| write.at)),
+    };
+    for reads in lasts.values() {
+        for (place, first) in reads.values().enumerate() {
+            for read in reads.values().skip(place + 1) {
+                let (Some(ours), Some(theirs)) = (spread(first, read), spread(read, first)) else { continue };
+                let [one, other] = [first, read].map(|read| {
+                    let node = read.at.node.map(|node| format!(" at {node}")).unwrap_or_default();
+                    format!("{} saw {}{node}", read.at, Held(read.value))
+                });
+                let explanation =
+                    format!("{one}, and {other}, once the replicas had had their time to converge.");
+                let suspects = Vec::from_iter([first.at, read.at].into_iter().chain(ours).chain(theirs));
+                return flaw(Anomaly::Divergence, &suspects, explanation);
+            }
         }
     }
     Ok(())

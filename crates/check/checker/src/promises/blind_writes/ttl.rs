@@ -19,6 +19,13 @@ impl Promise for Settings {
         let absences = absences.map(|read| Effect { at: read.at, shown_by: read.at, end: read.at.latest() });
         let endings = Successors::of(register.applied.iter().copied().chain(absences));
         for read in &register.reads {
+            let acknowledged = register.write_of(read).filter(|write| write.end < Moment::NEVER);
+            if let Some(write) = acknowledged.filter(|_| read.is_settled) {
+                let (at, value, time) = (read.at, Held(read.value), self.max_ttl());
+                let explanation =
+                    format!("{at} saw {value}, {time:?} after the last write and the last heal.");
+                return flaw(Anomaly::LateExpiry, &[write.at, at], explanation);
+            }
             register
                 .applied_write_of(read)
                 .map_or(Ok(()), |write| judge_presence(self, &endings, read, write))?;
@@ -47,12 +54,7 @@ fn register<'a>(ops: &[Typed<'a, Settings>]) -> Result<Register<'a>, Stop> {
 
 fn judge_presence(settings: &Settings, endings: &Successors, read: &Read, write: Effect) -> Result<(), Stop> {
     let (at, value, began) = (read.at, Held(read.value), read.at.earliest());
-    if read.is_settled {
-        let explanation =
-            format!("{at} saw {value}, {:?} after the last write and the last heal.", settings.max_ttl());
-        return flaw(Anomaly::LateExpiry, &[at], explanation);
-    }
-    if !settings.faults_extend && after(write.end, settings.max_ttl()) < began {
+    if (read.is_settled || !settings.faults_extend) && after(write.end, settings.max_ttl()) < began {
         let (age, ttl) = (between(write.end, began), settings.ttl);
         let explanation = format!(
             "{at} saw {value}, {age:.1?} after {} had ended with it. The ttl is {ttl:?}.",

@@ -164,6 +164,10 @@ impl Draw for eventual::Settings {
     fn settling(&self) -> Option<(Duration, eventual::Call)> {
         Some((self.converges_within, eventual::Call::SettledRead))
     }
+
+    fn can_settle_on(one: &eventual::Reply, other: &eventual::Reply) -> bool {
+        one == other
+    }
 }
 
 /// A cold key is read until its value has expired, and is then written again. The hot keys keep writes flowing meanwhile.
@@ -204,5 +208,9 @@ impl Draw for ttl::Settings {
 
     fn settling(&self) -> Option<(Duration, ttl::Call)> {
         Some((self.max_ttl(), ttl::Call(eventual::Call::SettledRead)))
+    }
+
+    fn can_settle_on(one: &ttl::Reply, other: &ttl::Reply) -> bool {
+        one == other && one.0 == eventual::Reply::Value(None)
     }
 }

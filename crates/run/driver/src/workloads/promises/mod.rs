@@ -5,6 +5,7 @@
 
 mod draws;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +58,11 @@ pub(super) trait Draw: Listed {
     fn settling(&self) -> Option<(Duration, Self::Call)> {
         None
     }
+
+    /// Whether a store that has settled can give both replies.
+    fn can_settle_on(_one: &Self::Reply, _other: &Self::Reply) -> bool {
+        true
+    }
 }
 
 pub(super) struct Promises<M: Draw> {
@@ -66,6 +72,9 @@ pub(super) struct Promises<M: Draw> {
     worker_context: Arc<WorkerContext>,
     restores: Restores,
     set_aside: Mutex<SetAside<M::Known>>,
+    /// When settled reads first showed that a key had not settled. An unknown write may just have landed, so the key gets
+    /// its time again, and is then read once more.
+    unsettled: Mutex<HashMap<Key, Instant>>,
 }
 
 /// The keys that were in use when a restore was announced. They retire when it has finished, and so are read after it.
@@ -91,7 +100,8 @@ pub(super) fn open<M: Draw>(model: M, resources: Resources) -> Box<dyn Workload>
     let (hot, cold) = (active(workers / WORKERS_PER_HOT_KEY), active(workers.min(M::MAX_COLD_KEYS)));
     let worker_context = resources.worker_context.clone();
     let (restores, set_aside) = (resources.restores.clone(), Mutex::default());
-    Sessions::open(Promises { model, hot, cold, worker_context, restores, set_aside }, resources)
+    let unsettled = Mutex::default();
+    Sessions::open(Promises { model, hot, cold, worker_context, restores, set_aside, unsettled }, resources)
 }
 
 impl<M: Draw> Promises<M> {
@@ -119,11 +129,20 @@ impl<M: Draw> Promises<M> {
         let Some((time, settled_read)) = self.model.settling().filter(|_| session.is_healed()) else {
             return Ok(self.model.read());
         };
-        let mut last_read = Instant::now();
+        let (mut last_read, due) = (Instant::now(), self.unsettled.lock().get(&key).map(|&seen| seen + time));
         loop {
             let stage = self.worker_context.settling.lock().stage(time, Instant::now());
             let pause = match stage {
-                Stage::Settled => return Ok(settled_read),
+                Stage::Settled => match due {
+                    None => return Ok(settled_read),
+                    Some(due) if due <= Instant::now() => {
+                        return session.outlast_skew(due).await.map(|()| settled_read);
+                    }
+                    Some(due) => {
+                        session.note_progress();
+                        (due - Instant::now()).min(SETTLING_READ_INTERVAL)
+                    }
+                },
                 Stage::Unconfirmed => REPORT_WAIT,
                 Stage::Settling { left, is_awaited } => {
                     if is_awaited {
@@ -140,12 +159,12 @@ impl<M: Draw> Promises<M> {
         }
     }
 
-    fn succeeded(&self, answer: Answer<M::Reply>) -> bool {
-        let is_ok = answer.ok().is_some();
-        if !is_ok {
+    fn reply_in(&self, answer: Answer<M::Reply>) -> Option<M::Reply> {
+        let reply = answer.ok();
+        if reply.is_none() {
             self.worker_context.settling.lock().doubt(Instant::now());
         }
-        is_ok
+        reply
     }
 }
 
@@ -184,14 +203,24 @@ impl<M: Draw> SessionWorkload for Promises<M> {
     }
 
     async fn final_read(&self, session: &mut Session<M>, key: Key) -> Result<bool> {
+        let mut replies = Vec::new();
         for node in session.nodes_to_read(key) {
             let read = self.next_final_call(session, key).await?;
-            if !self.succeeded(session.call(To::Node(node), key, read).await?) {
+            let Some(reply) = self.reply_in(session.call(To::Node(node), key, read).await?) else {
                 return Ok(false);
-            }
+            };
+            replies.extend(self.model.settling().map(|_| reply));
         }
         let read = self.next_final_call(session, key).await?;
-        Ok(self.succeeded(session.call_final(To::Any, key, read).await?))
+        let Some(last) = self.reply_in(session.call_final(To::Any, key, read).await?) else {
+            return Ok(false);
+        };
+        if !session.is_healed() || replies.iter().chain([&last]).all(|reply| M::can_settle_on(reply, &last)) {
+            return Ok(true);
+        }
+        let is_second_time = self.unsettled.lock().insert(key, Instant::now()).is_some();
+        session.note_progress();
+        Ok(is_second_time)
     }
 
     fn written_parts(call: &M::Call) -> Vec<Part> {
