@@ -492,7 +492,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | Bug | Status | What happened |
 | --- | --- | --- |
 | [B-102](B-102-emptied-queue-never-read-again.md) | Fixed | A FIFO queue that the load had emptied was never read after the last heal |
-| [B-103 = B-503](B-103-late-failed-is-dropped.md) | Fixed | A late `failed` was recorded as unknown, and so were many late replies |
 | [B-104](B-104-unreadable-ack.md) | Fixed | An unreadable answer to an `ack` was only counted |
 | [B-105](B-105-any-fault-explains-a-hang.md) | Fixed in part | Any long episode explained a hung client |
 | [B-106](B-106-corrupt-delivery-withdrawn.md) | Fixed | A later kill withdrew a corrupt delivery |
@@ -508,7 +507,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-207](B-207-known-miss-recurs.md) | Fixed | A known missed limit was inconclusive when it recurred |
 | [B-208 = B-407](B-208-slow-readiness-is-no-slow-recovery.md) | Fixed | A store that was slow to become ready was never blamed |
 | [B-209](B-209-host-kill-after-a-full-disk.md) | Fixed | A kill by the host after a full disk was blamed on the store |
-| [B-210 = B-803](B-602-dead-run-loses-its-earlier-segments.md) | Fixed | A run that died on a fresh cluster lost the violations of its earlier segments |
 | [B-211](B-211-tolerated-kill-is-an-incident-to-the-end.md) | Fixed | A tolerated kill by the host was an incident until the load ended |
 | [B-212](B-212-verifier-rejects-withdrawn-violations.md) | Fixed | The verifier rejected a run whose violations were rightly withdrawn |
 | [B-213](B-213-node-is-never-recreated-on-one-machine.md) | Open | On one machine with directory disks, a node whose init the host killed is not made again, which costs 90 s |
@@ -527,20 +525,16 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-312](B-312-stale-count-called-wrong-sum.md) | Open | A counter's stale read is called `wrong-sum`, and the wrong read is blamed |
 | [B-313](B-313-refusals-extend-converges-within.md) | Fixed | Refused reads extended `converges_within` |
 | [B-401](B-401-latency-limit-ignores-stalls.md) | Fixed in part | A limit on latency ignored the requests that a stall held up |
-| [B-402](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [B-403 = B-501](B-403-saved-disks-drop-late-values.md) | Fixed | With `start_from`, the values of late answers were not checked |
 | [B-404](B-404-saved-disks-lose-links.md) | Fixed | Saved disks lost their symbolic links |
-| [B-405](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [B-406](B-406-schedule-hides-faults.md) | Fixed | The schedule hid every fault of a kind behind a restore |
 | [B-408](B-408-frozen-nemesis-with-a-recovery-limit.md) | Fixed | A frozen nemesis made a quick recovery invalid |
 | [B-409](B-409-saved-disks-silently-partial.md) | Fixed | Saved disks silently lacked what was beyond 256 MiB |
-| [B-410](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
 | [B-411](B-411-a-group-is-never-upgraded.md) | Fixed | One group's upgrade counted for all |
 | [B-412](B-412-spare-joins-with-the-old-build.md) | Open | After an upgrade, `add-member` starts the spare with the oldest build |
 | [B-413](B-413-new-nemesis-retests-a-probe.md) | Open | A new nemesis tests an action's probe again, which makes the run `invalid` |
 | [B-414](B-414-frozen-relay-blames-the-store.md) | Fixed | A frozen agent got a store in regions blamed |
 | [B-415](B-415-stopped-adapter-blames-the-store.md) | Fixed | Stopped adapters got a quick store blamed for its latency |
-| [B-416](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [B-417](B-417-stall-forgets-a-failed-check.md) | Fixed | A failed check was forgotten if the nemesis stalled |
 | [B-418](B-418-rolling-restart-times-only-its-last-node.md) | Fixed | A rolling restart timed the recovery of only its last node |
 | [B-419](B-419-saved-disks-reverse-file-times.md) | Fixed | Saved disks reversed the order of their files' times |
@@ -553,7 +547,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-509](B-509-redis-replicas-never-read.md) | Fixed | `eventual` never read a Redis replica |
 | [B-510](B-510-nats-node-counts.md) | Open | The NATS adapters are never ready on one server, or on seven |
 | [B-511](B-511-rabbitmq-behind-a-proxy.md) | Open | The RabbitMQ adapter is never ready behind proxies |
-| [B-512](G-24-settings-that-the-adapter-lacks.md) | Fixed | A plan could ask for settings that its adapter lacks |
 | [B-513](B-513-unknown-errors-as-a-list.md) | Fixed | A list of `unknown_errors` left requests unanswered |
 | [B-601](B-601-hunt-deletes-its-only-copy.md) | Fixed | A fleet's hunt deleted the only copy of a violation that it could not archive |
 | [B-602](B-602-dead-run-loses-its-earlier-segments.md) | Fixed | A run that died on a fresh cluster lost the violations of its earlier segments |
@@ -578,7 +571,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-711](B-711-file-event-without-a-disk-fault.md) | Fixed | A script that waited for a file operation got a disk that sees none |
 | [B-712](B-712-syncfs-ends-a-stall.md) | Fixed | A `syncfs` ended the stall of a slow disk |
 | [B-713](B-713-pattern-beyond-240-bytes.md) | Fixed | A trigger saw only the first 240 bytes of a line |
-| [B-802](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
 | [B-805](B-805-kv-appends-exhaust-memory.md) | Open | Reading Porcupine's appends ignores `--memory`: a file of 2.8 MB takes 3.5 GB |
 | [B-806](B-806-bad-number-in-a-folder-aborts-check.md) | Open | One huge number in a run's folder makes `check` or `report` abort or spin |
 | [B-807](B-807-violation-printed-before-it-was-saved.md) | Fixed | A violation was printed before it was saved |
@@ -597,7 +589,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-911](B-911-loss-put-down-to-retention.md) | Open | A log's lost messages are put down to retention, although it has none |
 | [B-912](B-912-skipped-message-called-lost.md) | Open | In a Kafka history, a skipped message can be called lost |
 | [E-1 = B-309](E-1-etcd-rounds-a-lease.md) | Fixed | etcd's longer lease was called a late expiry |
-| [E-2](E-2-choose-drops-nil.md) | Open | In an own model, `choose({ value, nil })` drops the `nil` |
+| [E-2](E-2-choose-drops-nil.md) | Fixed | In an own model, `choose({ value, nil })` dropped the `nil` |
 | [E-3](E-3-etcd-lease-after-an-election.md) | Fixed | etcd got `late-expiry` after an election, in spite of `faults_extend` |
 | [E-4](E-4-garage-example-reads-one-page.md) | Fixed | The Garage example read one page of a listing |
 | [E-5](E-5-mongodb-example-reads-secondaries.md) | Fixed | The MongoDB example read at secondaries |
@@ -610,7 +602,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-5](G-5-group-models-count-no-unobserved-write.md) | Open | `writes.unobserved` is 0 for locks and blind transactions |
 | [G-6](G-6-keep-payloads-ignored-by-group-models.md) | Fixed | `keep_payloads` recorded nothing for a group model |
 | [G-7](G-7-marker-repairs-a-lost-register.md) | Fixed | The marker of `weak-reads` repaired a replica that had come back empty |
-| [G-8](B-103-late-failed-is-dropped.md) | Fixed | A late `failed` was recorded as unknown, and so were many late replies |
 | [G-9](G-9-lost-driver-takes-its-unreadable-reply.md) | Fixed | An unreadable reply waited a second to be logged, and was lost with its driver |
 | [G-10](G-10-replica-left-out-of-the-last-open.md) | Fixed | A log's replica was never read if the last `open` left it out |
 | [G-11](G-11-supervised-restart-in-the-final-reads.md) | Fixed | A supervised server's orderly restart did not repeat the final reads |
@@ -642,8 +633,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-47](G-47-one-bad-file-stops-all-repair.md) | Fixed | One damaged log left a whole archived run with a single copy |
 | [G-48](G-48-confirm-without-the-causing-step.md) | Fixed | `--confirm` confirmed a fix with runs that never had the failure's cause |
 | [G-49](G-49-interrupted-repair-never-ends.md) | Open | A `repair` that a planned kill interrupts is run again, and may then fail for ever |
-| [G-50](G-50-saved-disks-lose-rewritten-files.md) | Fixed in part | Saved disks lost the state that a store kept in a rendered file |
+| [G-50](G-50-saved-disks-lose-rewritten-files.md) | Fixed | Saved disks lost the state that a store kept in a rendered file |
 | [G-51](G-51-no-repair-after-a-restore.md) | Fixed | An archived run was never repaired once etcd had lost its entry |
+| [G-60](G-60-overloaded-store-blamed-for-one-key.md) | Open | A store that fails most requests at random can get a store failure for one key |
 | [G-61](G-61-lagging-replica-is-invalid.md) | Fixed | The fix of G-1 made a lagging replica `invalid` |
 | [G-62](G-62-watch-still-drops-timed-out-updates.md) | Open | With `compact = false`, a watch can drop an update that timed out |
 | [G-63](G-63-verifier-rejects-a-shortfall.md) | Fixed | The verifier rejected a pass whose replaced cluster had a shortfall |
@@ -666,11 +658,16 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-104](G-104-starved-run-drops-its-lead.md) | Fixed | A hunt discarded a starved run together with its lead |
 | [G-110](G-110-upgrade-syncs-the-whole-disk.md) | Fixed | An upgrade synced the store's own files |
 | [G-111](G-111-clock-jump-within-a-slow-sync.md) | Fixed | A clock jump within a slow sync was never reached |
-| [G-112](G-112-upgrade-replaces-files-of-the-stores-data.md) | Open | An upgrade to another image replaces the unchanged files of a data directory that the image seeded under `/var` |
-| [G-113](G-113-upgrade-keeps-the-old-images-directories.md) | Open | An upgrade to another image leaves an emptied directory where the new image has a link |
+| [G-112](G-112-upgrade-replaces-files-of-the-stores-data.md) | Fixed | An upgrade replaced the unchanged files of a data directory that the image had seeded |
+| [G-113](G-113-upgrade-keeps-the-old-images-directories.md) | Fixed | An upgrade left an emptied directory where the new image has a link |
 | [G-114](G-114-saved-disk-overrides-configuration.md) | Fixed | A saved disk overrode the later plan's configuration |
 | [G-115](G-115-one-way-hold-of-a-silent-follower.md) | Fixed | A one-way hold from a silent follower was always invalid |
 | [G-116](G-116-fault-before-a-backup-counts-though-excused.md) | Open | A script's fault that ends just before its backup counts, although the restore excuses its losses |
+| [G-120](G-120-late-unknown-write-in-settled-reads.md) | Fixed | An unknown write that landed during the settled reads got a correct store a violation |
+| [G-124](G-124-unknown-blind-write-excuses-losses.md) | Fixed | At `read-committed`, one unknown blind write excused every later loss of its key |
+| [G-143](G-143-set-passes-with-no-value-read.md) | Fixed | A Jepsen set passed with no value read, or with an empty final read |
+| [G-144](G-144-consistency-flag-dropped.md) | Fixed | `check --consistency strict-serializable` passed a model that allows stale reads |
+| [G-325](G-325-agent-dies-during-an-upgrade.md) | Fixed | A node kept its old files if its agent died during an upgrade |
 | [J-1 = W-1](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
 | [J-4 = W-7](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
@@ -678,7 +675,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-45 = W-47](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
 | [J-49 = W-59](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [V-1 = B-101](V-1-fresh-cluster-erases-a-loss.md) | Fixed | A fresh cluster erased a lost transaction |
-| [V-2](V-2-empty-restore-passes.md) | Fixed | A restore that brought back nothing passed |
 | [V-3](V-3-supervised-server-killed-for-its-leak.md) | Fixed | A supervised server that the host killed for its leak passed |
 | [V-4](V-4-one-wipe-excuses-every-abort.md) | Fixed | One wipe excused every later abort of its node |
 | [V-5 = W-19](V-5-any-action-excuses-a-compaction.md) | Fixed | Any operator action excused every unrequested compaction |
@@ -695,6 +691,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [V-16](V-16-further-anomaly-withdrawn.md) | Fixed | A key's second anomaly gave no reason once its first was withdrawn |
 | [V-17](V-17-lead-lacks-its-message.md) | Fixed | A crash's lead never matched its replay |
 | [W-3](W-3-unknown-dequeues-excuse-losses.md) | Fixed in part | An unknown dequeue excused the loss of any later message of a shared FIFO queue |
+| [W-18](W-18-bank-file-with-a-lost-transfer.md) | Fixed | A Jepsen bank file with a lost transfer passed |
 | [W-36](W-36-segment-on-one-machine.md) | Fixed | An ended segment was lost with the one machine that had it |
-| [G-60](G-60-overloaded-store-blamed-for-one-key.md) | Open | A store that fails most requests at random can get a store failure for one key |
-| B-1, E-9, E-10, J-3 = W-4, J-5 = W-8, J-7, J-8, J-9 = W-21, J-10 = W-16, J-11, J-12, J-13, J-14 = W-11, J-15, J-16 = W-22, J-17, J-18, J-19 = W-15, J-20, J-21 = W-20, J-22 = W-10, J-23, J-24, J-25, J-26, J-27 = W-35, J-28, J-29 = W-41, J-30 = W-38, J-31, J-32 = W-37, J-33 = W-40, J-34 = W-42, J-35, J-36, J-37, J-38, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-44, J-46, J-47, J-48 = W-66, J-50, J-51, J-52 = W-64, J-53 = W-63, J-54, J-55, J-56, J-57 = W-60, J-58, J-59 = W-45, J-60, J-61, J-62 = W-57, J-63 = W-62, J-64 = W-65, J-65, J-66, J-67 = W-70, J-68 = W-69, J-69 = W-73, J-70, J-71, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-94, J-95, J-96 = W-94, J-97, J-98, J-99, J-100, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-108, J-109, J-110, J-111 = W-61, J-112, J-113, J-114, W-6, W-9, W-12, W-13, W-14, W-17, W-18, W-23, W-24, W-25, W-26, W-27, W-28, W-29, W-30, W-31, W-34, W-39, W-43, W-44, W-46, W-48, W-49, W-52, W-54, W-55, W-56, W-58, W-67, W-68, W-71, W-72, W-76, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-92, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| B-1, E-9, E-10, J-3 = W-4, J-5 = W-8, J-7, J-8, J-9 = W-21, J-10 = W-16, J-11, J-12, J-13, J-14 = W-11, J-15, J-16 = W-22, J-17, J-18, J-19 = W-15, J-20, J-21 = W-20, J-22 = W-10, J-23, J-24, J-25, J-26, J-27 = W-35, J-28, J-29 = W-41, J-30 = W-38, J-31, J-32 = W-37, J-33 = W-40, J-34 = W-42, J-35, J-36, J-37, J-38, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-44, J-46, J-47, J-48 = W-66, J-50, J-51, J-52 = W-64, J-53 = W-63, J-54, J-55, J-56, J-57 = W-60, J-58, J-59 = W-45, J-60, J-61, J-62 = W-57, J-63 = W-62, J-64 = W-65, J-65, J-66, J-67 = W-70, J-68 = W-69, J-69 = W-73, J-70, J-71, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-94, J-95, J-96 = W-94, J-97, J-98, J-99, J-100, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-108, J-109, J-110, J-111 = W-61, J-112, J-113, J-114, W-6, W-9, W-12, W-13, W-14, W-17, W-23, W-24, W-25, W-26, W-27, W-28, W-29, W-30, W-31, W-34, W-39, W-43, W-44, W-46, W-48, W-49, W-52, W-54, W-55, W-56, W-58, W-67, W-68, W-71, W-72, W-76, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-92, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -38,7 +38,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | W-13 | A run that does not owe every kind, as in a hunt, can pass although each fault of a kind overlapped a skew above the limit. D106 is thus fixed only for plans that owe every kind. |
 | W-14 | `faultline-verify` ignores probes and coverage, so it confirms a forged pass of a run that was `invalid` for those. It shares the checker's readers, and during a run the verifier compares only a count and a checksum of ids with the record. One decoding bug fools both. |
 | W-17 | After a fault keys are sampled. A shard that gets no write in the window is not tested, and a replica that is wrong about an old key passes unless it is asked while it leads. |
-| W-18 | A Jepsen bank file with a lost transfer passes by default. |
 | W-23 | Latency limits leave out failed operations, so a store that fails its slow requests meets its percentile. |
 | W-24 | The disks lose less than real ones. A store that trusts cached pages after a failed sync and a restart passes unless `syncs = false`. Nothing is reordered across a truncation. `sync`, `syncfs` and mapped pages get no errors. With only `power-loss` and no named model, nothing is torn. |
 | W-25 | On `ext4`, a `sync` elsewhere on the host saves the node's unsynced writes, and the power loss still counts unless there were five in 2 s. |
