@@ -1,11 +1,15 @@
-# G-102 After a restore of etcd, an archived run that has lost a file is neither listed nor repaired
+# G-102 After a restore of etcd, an archived run that had lost a file was neither listed nor repaired
 
-Status: open.
+Status: fixed.
 
-An independent test of the fixes of the fleet found it. An archived violation that has lost one log on both keepers never gets its entry back after a restore of etcd. It is neither listed nor repaired, so two lost copies, far apart, lose it.
+An independent test of the fixes of the fleet found it. An archived violation had lost one log on both keepers, and never got its entry back after a restore of etcd. So two lost copies, far apart, lost it.
 
-What it takes: G-47 and G-51 together, and two later losses.
+A keeper recorded a run again only if all its files matched the manifest, since nothing else showed that the manifest was undamaged.
 
-Where the cause is: crates/run/agent/src/archive/adoption.rs:61 requires `is_good()`. Fix: accept `Partial` if a second holder has the same manifest. Line numbers are those of the build that was tested.
+It now also does so if every file that is left matches, or if no other holder's manifest matches more of them (`agent/src/archive/adoption.rs`).
+To accept every partial copy would be simpler, but a manifest with a damaged hash would then replace the good one of a keeper that is away.
+For that reason a copy that disagrees with its manifest still waits while no other holder answers: nothing shows which of the two is wrong.
 
-No fix has been tried. [Its test](../../tests/known-bugs/fleet-fixes/known_bug_g_102_partial_archive_is_never_adopted.py) is expected to fail.
+Tests, in the archive's simulation: `a_run_that_has_lost_a_file_and_its_entry_is_repaired_again`, which failed before the fix, and `a_manifest_with_a_damaged_hash_is_not_adopted`.
+
+Cost: a partial copy with no entry is hashed twice.

@@ -2,7 +2,9 @@
 //!
 //! The new entry covers no machine, so nothing is pruned on its word, and a fetch still gathers what the run's machines have.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,9 +12,10 @@ use coordination::{MachineName, Revision};
 use tracing::info;
 
 use super::entry::{ARCHIVING, DELETED};
+use super::keeper::files_on_disk;
 use super::{
-    Archive, Archived, COPIES, Coverage, Depth, KEEPERS_TRIED, Keeper, MANIFEST, RESULT_MACHINE, ask_all,
-    file_of, hash_of, is_older,
+    Archive, Archived, COPIES, Condition, Coverage, Depth, KEEPERS_TRIED, Keeper, MANIFEST,
+    MAX_MANIFEST_BYTES, Manifest, RESULT_MACHINE, ask_all, file_of, hash_of, is_older, parse,
 };
 use crate::RelativePath;
 use crate::server::{blocking, folder};
@@ -24,7 +27,7 @@ impl Archived {
 }
 
 impl Keeper<'_> {
-    /// Commits the attempt that a fetch would take, if this machine has a good copy of it that was finished `min_age` ago.
+    /// Commits the attempt that a fetch would take, if this machine has a copy of it that was finished `min_age` ago.
     /// Call it only for a run that has ended. `memory` reserves what reading a manifest takes.
     pub async fn adopt<T>(&self, min_age: Duration, memory: impl Future<Output = Result<T>>) -> Result<()> {
         let finished_at = |attempt: &RelativePath| {
@@ -57,8 +60,7 @@ impl Keeper<'_> {
             superseded: Vec::new(),
         };
         let _room = memory.await?;
-        // Only its files can show that the manifest is undamaged.
-        if archived.keepers.len() < COPIES || !self.condition(&archived, Depth::Contents).await?.is_good() {
+        if archived.keepers.len() < COPIES || !self.has_true_manifest(&archived).await? {
             return Ok(());
         }
         let key = Archived::ALL.key(run);
@@ -69,6 +71,29 @@ impl Keeper<'_> {
             info!("run {run} had a finished copy and no entry, and is recorded as archived again");
         }
         Ok(())
+    }
+
+    /// Only the files can show that a manifest is undamaged. If one of them disagrees with it, either may be damaged, and
+    /// another holder's manifest decides which.
+    async fn has_true_manifest(&self, archived: &Archived) -> Result<bool> {
+        match self.condition(archived, Depth::Contents).await? {
+            Condition::Partial => {}
+            condition => return Ok(condition.is_good()),
+        }
+        let copy = archived.attempt.under(&self.folder);
+        let files = Arc::new(blocking(move || files_on_disk(&copy, std::slice::from_ref(&copy))).await?);
+        let (name, mut mismatches) = (file_of(&archived.attempt, MANIFEST), BTreeMap::new());
+        for holder in &archived.keepers {
+            let Ok(json) = self.archive.fleet.read(holder, &name, MAX_MANIFEST_BYTES).await else { continue };
+            let files = files.clone();
+            let count = blocking(move || {
+                let manifest: Manifest = parse(&json)?;
+                Ok(files.iter().filter(|(path, hash)| manifest.get(path) != Some(*hash)).count())
+            });
+            mismatches.extend(count.await.map(|count| (holder, count)));
+        }
+        let own = mismatches.remove(self.name);
+        Ok(own.is_some_and(|own| own <= mismatches.into_values().min().unwrap_or(0)))
     }
 }
 

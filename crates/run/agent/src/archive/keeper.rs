@@ -361,7 +361,8 @@ impl Stray {
         let mark = self.manifest.with_file_name(LISTED);
         File::create_new(&mark).ok();
         if self.read_manifest().is_none()
-            && let Ok(json) = self.files().and_then(|files| Ok(serde_json::to_vec(&files)?))
+            && let Ok(json) = files_on_disk(&self.manifest.with_file_name(""), &self.paths)
+                .and_then(|files| Ok(serde_json::to_vec(&files)?))
             && !read_limited(&mark, MAX_MANIFEST_BYTES).is_ok_and(|old| old == json)
         {
             replace(&self.manifest.with_file_name(""), LISTED, &json).ok();
@@ -379,33 +380,12 @@ impl Stray {
             Some(own) => own,
             None if !self.is_finished || self.attempt == *committed_attempt => return true,
             // The manifest is damaged, and any file beside it may be the only copy.
-            None => match self.files() {
+            None => match files_on_disk(&self.manifest.with_file_name(""), &self.paths) {
                 Ok(files) => files,
                 Err(_) => return false,
             },
         };
         lacked_files(&self.attempt, own, |path| committed?.get(path)).is_empty()
-    }
-
-    /// The manifest of what the copy has on disk. Fails if that is more than a manifest may list.
-    fn files(&self) -> Result<Manifest> {
-        let (copy, mut bytes) = (self.manifest.with_file_name(""), 0);
-        let is_listed = |entry: &walkdir::DirEntry| {
-            !entry.file_name().as_encoded_bytes().starts_with(b".") && entry.file_name() != TRIMMED
-        };
-        let entries =
-            self.paths.iter().flat_map(|path| WalkDir::new(path).into_iter().filter_entry(is_listed));
-        let describe = |entry: walkdir::Result<walkdir::DirEntry>| {
-            let file = entry?.into_path();
-            let path = RelativePath::within(&copy, &file)?;
-            bytes += (path.as_str().len() + size_of::<blake3::Hash>()) as u64;
-            ensure!(bytes <= MAX_MANIFEST_BYTES, "the copy has too many files");
-            Ok((path, hash_of(&file, u64::MAX)?))
-        };
-        entries
-            .filter(|entry| !entry.as_ref().is_ok_and(|it| it.file_type().is_dir()))
-            .map(describe)
-            .collect()
     }
 
     fn all_in(folder: &Path, kept: Option<&RelativePath>, min_age: Duration) -> Result<Vec<Stray>> {
@@ -433,6 +413,23 @@ impl Stray {
         let entries = self.paths.iter().flat_map(WalkDir::new).flatten();
         entries.filter_map(|entry| entry.metadata().ok()?.modified().ok()).max()
     }
+}
+
+/// The manifest of what a `copy` has at these `paths`. Fails if that is more than a manifest may list.
+pub(super) fn files_on_disk(copy: &Path, paths: &[PathBuf]) -> Result<Manifest> {
+    let mut bytes = 0;
+    let is_listed = |entry: &walkdir::DirEntry| {
+        !entry.file_name().as_encoded_bytes().starts_with(b".") && entry.file_name() != TRIMMED
+    };
+    let entries = paths.iter().flat_map(|path| WalkDir::new(path).into_iter().filter_entry(is_listed));
+    let describe = |entry: walkdir::Result<walkdir::DirEntry>| {
+        let file = entry?.into_path();
+        let path = RelativePath::within(copy, &file)?;
+        bytes += (path.as_str().len() + size_of::<blake3::Hash>()) as u64;
+        ensure!(bytes <= MAX_MANIFEST_BYTES, "the copy has too many files");
+        Ok((path, hash_of(&file, u64::MAX)?))
+    };
+    entries.filter(|entry| !entry.as_ref().is_ok_and(|it| it.file_type().is_dir())).map(describe).collect()
 }
 
 /// Whether a copy has any file below its top.

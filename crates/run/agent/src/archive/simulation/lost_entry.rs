@@ -6,7 +6,7 @@ use tempfile::TempDir;
 
 use super::Simulation;
 use super::fleet::write;
-use crate::archive::{Archived, SUPERSEDED, TRIMMED, own_hashes};
+use crate::archive::{Archived, MANIFEST, SUPERSEDED, TRIMMED, own_hashes};
 
 impl Simulation {
     pub(super) fn write_on(&self, machine: usize, name: &str, text: &str) {
@@ -182,4 +182,53 @@ async fn a_run_whose_entry_is_lost_is_repaired_again_and_no_machine_prunes_it() 
     world.machines.iter().for_each(|machine| fs::remove_dir_all(world.run_folder(machine)).unwrap());
     let (missing, folder) = simulation.fetch_whole().await;
     assert_eq!((missing, read(&folder, "result.json")), (vec![], "m3".into()));
+}
+
+impl Simulation {
+    async fn adopt_all(&self) {
+        let archive = self.world.archive();
+        for machine in self.world.machines.iter().filter(|machine| self.world.is_up(machine)) {
+            let keeper = self.world.keeper(&archive, machine);
+            keeper.adopt(std::time::Duration::ZERO, async { Ok(()) }).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_has_lost_a_file_and_its_entry_is_repaired_again() {
+    for is_damaged in [false, true] {
+        let (simulation, archived) = Simulation::archived_by_m3(false).await;
+        simulation.tend_all().await;
+        for keeper in &archived.keepers {
+            let log = simulation.copy_on(keeper, &archived).join("logs/m1.log");
+            if is_damaged { write(&log, "damaged") } else { fs::remove_file(log).unwrap() }
+        }
+        simulation.lose_etcd().await;
+        if is_damaged {
+            simulation.adopt_all().await;
+        }
+        for keeper in &archived.keepers {
+            fs::remove_dir_all(simulation.world.archive_folder(keeper)).unwrap();
+            simulation.adopt_all().await;
+            simulation.tend_all().await;
+        }
+        let (missing, folder) = simulation.fetch_whole().await;
+        assert_eq!(read(&folder, "result.json"), "m3");
+        assert_eq!(missing, ["the archive has no good copy of logs/m1.log"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_with_a_damaged_hash_is_not_adopted() {
+    let (simulation, archived) = Simulation::archived_by_m3(false).await;
+    simulation.lose_etcd().await;
+    let file = simulation.copy_on(&archived.keepers[0], &archived).join(MANIFEST);
+    let [right, wrong] =
+        ["m3", "M3"].map(|text| serde_json::to_string(&blake3::hash(text.as_bytes())).unwrap());
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace(&right, &wrong)).unwrap();
+    for down in [&[&archived.keepers[1]][..], &[]] {
+        simulation.set_down(down);
+        simulation.adopt_all().await;
+    }
+    assert_eq!(simulation.entry().await.unwrap().manifest, archived.manifest);
 }

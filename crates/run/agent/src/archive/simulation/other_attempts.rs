@@ -226,3 +226,42 @@ async fn a_run_whose_entry_names_a_replaced_attempt_can_be_archived_again() {
     let (missing, folder) = simulation.fetch_whole().await;
     assert!(missing.is_empty() && folder.path().join("logs/m4.log").exists(), "{missing:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_finished_copy_that_loses_its_manifest_before_it_is_listed_keeps_its_result() {
+    let (simulation, copy) = with_a_replaced_copy().await;
+    fs::remove_file(copy.join(MANIFEST)).unwrap();
+    simulation.tend_all().await;
+    assert_eq!(results_in(&simulation.fetch_whole().await.1), ["m4"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fetch_brings_the_result_of_a_replaced_copy_that_no_keeper_has_listed_yet() {
+    for has_manifest in [true, false] {
+        let (simulation, copy) = with_a_replaced_copy().await;
+        if !has_manifest {
+            fs::remove_file(copy.join(MANIFEST)).unwrap();
+        }
+        let (missing, folder) = simulation.fetch_whole().await;
+        assert_eq!((missing.is_empty(), results_in(&folder)), (has_manifest, vec!["m4".into()]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_files_of_an_attempt_with_no_good_manifest_are_fetched_as_unchecked() {
+    for (has_bucket, is_committed) in [(true, false), (true, true), (false, true)] {
+        let simulation = Simulation::new(1, has_bucket);
+        let first = match is_committed {
+            true => simulation.control(simulation.machine(0)).await.unwrap(),
+            false => simulation.archive_twice().await,
+        };
+        simulation.tend_all().await;
+        for keeper in &first.keepers {
+            write(&simulation.copy_on(keeper, &first).join(MANIFEST), "{\"evidence/sha");
+        }
+        let (missing, folder) = simulation.fetch_whole().await;
+        let result = folder.path().join(format!("superseded/{}/result.json", first.attempt));
+        assert_eq!(fs::read_to_string(result).unwrap(), "m0");
+        assert!(missing.concat().contains("unchecked"), "{missing:?}");
+    }
+}
