@@ -117,6 +117,9 @@ impl Archive {
             };
             let keepers = names(&archived.keepers);
             shortfall.notes.push(format!("the run was archived by {keepers}, but can't be read now"));
+            if left_out.is_empty() {
+                shortfall.notes.extend(self.fetch_committed_unchecked(archived, to).await?);
+            }
             return Ok(shortfall);
         }
         let mut shortfall = self.fetch_from(&copies, to, left_out).await?;
@@ -314,7 +317,8 @@ impl Archive {
                 continue;
             }
             let began = Instant::now();
-            let Err(error) = self.fleet.withdraw(&copy.machine, &copy.attempt.join(path), hash, to).await
+            let Err(error) =
+                self.fleet.withdraw(&copy.machine, &copy.attempt.join(path), Some(hash), to).await
             else {
                 copy.stalls.store(0, Ordering::Relaxed);
                 return true;

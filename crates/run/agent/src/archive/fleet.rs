@@ -51,9 +51,14 @@ pub trait Fleet: Send + Sync {
     async fn offer(&self, machine: &MachineName, bytes: u64) -> Result<bool>;
     /// An upload that fails may still be stored, at any later time.
     async fn deposit(&self, machine: &MachineName, upload: Upload<'_>) -> Result<()>;
-    /// Copies an archived file to `to`, if it has that hash.
-    async fn withdraw(&self, machine: &MachineName, name: &RelativePath, hash: Hash, to: &Path)
-    -> Result<()>;
+    /// Copies an archived file to `to`, unless it has another hash than the one given.
+    async fn withdraw(
+        &self,
+        machine: &MachineName,
+        name: &RelativePath,
+        hash: Option<Hash>,
+        to: &Path,
+    ) -> Result<()>;
     /// Fails with [`TooLarge`](super::TooLarge) if the file has more than `max_bytes`, and with
     /// [`NotFound`](std::io::ErrorKind::NotFound) if it does not exist.
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>>;
@@ -170,10 +175,10 @@ impl Fleet for Agents {
         &self,
         machine: &MachineName,
         name: &RelativePath,
-        hash: Hash,
+        hash: Option<Hash>,
         to: &Path,
     ) -> Result<()> {
-        self.open(machine, name).await?.receive_file(to, Keep::Copy(hash)).await
+        self.open(machine, name).await?.receive_file(to, hash.map_or(Keep::Durably, Keep::Copy)).await
     }
 
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>> {

@@ -29,10 +29,9 @@ use crate::server::{blocking, folder};
 /// Lists the files of a copy that were damaged when its contents were last checked, if any were. The time of that check
 /// is the modification time of the copy's folder.
 const DAMAGED: &str = ".damaged.json";
-/// Marks a copy that has been listed as superseded. It was finished, even if it loses its manifest, and even if the run
-/// is then archived again with an empty list. Once its manifest can't be read, this file lists what the copy has on disk.
-/// That is no manifest, since a file may have been damaged or lost before it was listed.
-pub(super) const LISTED: &str = ".listed";
+/// Marks a copy in a directory as finished, even if it loses its manifest. Earlier builds marked only the copies that they
+/// listed as superseded.
+pub(super) const FINISHED: &str = ".listed";
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// How much of a copy is checked.
@@ -160,8 +159,7 @@ impl Keeper<'_> {
             let committed = committed.manifest.map(|json| parse(&json)).transpose()?;
             let (within, beyond): (Vec<_>, Vec<_>) =
                 strays.into_iter().partition(|stray| stray.is_within(&attempt, committed.as_ref()));
-            let beyond = beyond.into_iter().filter(|_| committed.is_some());
-            Ok((within, beyond.inspect(Stray::mark_as_listed).collect()))
+            Ok((within, beyond.into_iter().filter(|_| committed.is_some()).collect()))
         })
         .await?;
         strays.retain(|stray| if stray.is_finished { whole } else { good });
@@ -266,7 +264,7 @@ impl Keeper<'_> {
             if is_trimmed {
                 replace(&copy, TRIMMED, TRIMMED_NOTE.as_bytes())?;
             }
-            replace(&copy, MANIFEST, &json)
+            replace(&copy, MANIFEST, &json).inspect(|()| mark_if_finished(&copy))
         })
         .await
     }
@@ -353,20 +351,8 @@ struct Stray {
 impl Stray {
     fn of(folder: &Path, attempt: RelativePath, paths: Vec<PathBuf>) -> Stray {
         let manifest = attempt.under(folder).join(MANIFEST);
-        let is_finished = manifest.exists() || manifest.with_file_name(LISTED).exists();
+        let is_finished = manifest.exists() || manifest.with_file_name(FINISHED).exists();
         Stray { attempt, paths, is_finished, manifest }
-    }
-
-    fn mark_as_listed(&self) {
-        let mark = self.manifest.with_file_name(LISTED);
-        File::create_new(&mark).ok();
-        if self.read_manifest().is_none()
-            && let Ok(json) = files_on_disk(&self.manifest.with_file_name(""), &self.paths)
-                .and_then(|files| Ok(serde_json::to_vec(&files)?))
-            && !read_limited(&mark, MAX_MANIFEST_BYTES).is_ok_and(|old| old == json)
-        {
-            replace(&self.manifest.with_file_name(""), LISTED, &json).ok();
-        }
     }
 
     fn read_manifest(&self) -> Option<Manifest> {
@@ -390,8 +376,10 @@ impl Stray {
 
     fn all_in(folder: &Path, kept: Option<&RelativePath>, min_age: Duration) -> Result<Vec<Stray>> {
         let (mut strays, mut unnamed) = (Vec::new(), Vec::new());
+        mark_if_finished(folder);
         for entry in fs::read_dir(folder).into_iter().flatten() {
             let (path, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
+            mark_if_finished(&path);
             match name.to_str() {
                 Some(name) if kept.is_some_and(|kept| kept.parts().next() == Some(name)) => {}
                 Some(name) if name.starts_with(ATTEMPT_PREFIX) => {
@@ -402,7 +390,7 @@ impl Stray {
         }
         if !unnamed.is_empty() && kept != Some(&RelativePath::default()) {
             // These go first, so that a partial copy never looks finished.
-            unnamed.sort_by_key(|path| !path.ends_with(MANIFEST) && !path.ends_with(LISTED));
+            unnamed.sort_by_key(|path| !path.ends_with(MANIFEST) && !path.ends_with(FINISHED));
             strays.push(Stray::of(folder, RelativePath::default(), unnamed));
         }
         strays.retain(|stray| stray.last_change().is_none_or(|at| is_older(at, min_age)));
@@ -430,6 +418,13 @@ pub(super) fn files_on_disk(copy: &Path, paths: &[PathBuf]) -> Result<Manifest> 
         Ok((path, hash_of(&file, u64::MAX)?))
     };
     entries.filter(|entry| !entry.as_ref().is_ok_and(|it| it.file_type().is_dir())).map(describe).collect()
+}
+
+/// A full disk may have no room for the mark, so each sweep tries again.
+fn mark_if_finished(copy: &Path) {
+    if copy.join(MANIFEST).exists() {
+        File::create_new(copy.join(FINISHED)).ok();
+    }
 }
 
 /// Whether a copy has any file below its top.

@@ -14,6 +14,7 @@ use tracing::warn;
 
 use super::entry::DELETED;
 use super::fleet::{Source, Upload};
+use super::keeper::FINISHED;
 use super::window::Window;
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, COPIES, Coverage, FILES_AT_ONCE, KEEPERS_TRIED, MANIFEST,
@@ -194,7 +195,14 @@ impl Archive {
         let (name, json) = (file_of(&attempt.name, MANIFEST), &attempt.manifest);
         let (source, hash) = (Source::Bytes(json), blake3::hash(json));
         let upload = Upload { name: &name, source, hash, timeout, on_sent: &drop };
-        self.fleet.deposit(machine, upload).await
+        self.fleet.deposit(machine, upload).await?;
+        if !is_bucket {
+            let (name, source) = (file_of(&attempt.name, FINISHED), Source::Bytes(&[]));
+            let mark = Upload { name: &name, source, hash: blake3::hash(&[]), timeout, on_sent: &drop };
+            // Otherwise the keeper adds the mark at its next sweep.
+            self.fleet.deposit(machine, mark).await.ok();
+        }
+        Ok(())
     }
 }
 

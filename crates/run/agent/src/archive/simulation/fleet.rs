@@ -163,11 +163,14 @@ impl Fleet for Arc<World> {
         &self,
         machine: &MachineName,
         name: &RelativePath,
-        hash: Hash,
+        hash: Option<Hash>,
         to: &Path,
     ) -> Result<()> {
         let bytes = self.read(machine, name, u64::MAX).await?;
-        ensure!(blake3::hash(&bytes) == hash, "the file has changed since it was hashed");
+        ensure!(
+            hash.is_none_or(|hash| blake3::hash(&bytes) == hash),
+            "the file has changed since it was hashed"
+        );
         write(to, bytes);
         Ok(())
     }

@@ -160,10 +160,14 @@ async fn a_copy_that_was_listed_and_lost_its_manifest_keeps_its_result_when_the_
     // The result's own machine returns with an empty disk.
     folder::remove(&simulation.world.run_folder(simulation.machine(4))).unwrap();
     simulation.set_down(&[]);
+    // The fetch finds no file of the copy.
+    let aside = simulation.world.scratch();
+    fs::rename(&copy, &aside).unwrap();
     let (archive, to) = (simulation.world.archive(), simulation.world.scratch());
     let retrieval = archive.retrieve(None, to.path(), &[]).await.unwrap();
     assert!(retrieval.adds_to_archive() && results_in(&to).is_empty());
     archive.save_retrieved(&retrieval, to.path()).await.unwrap();
+    fs::rename(&aside, &copy).unwrap();
     simulation.tend_all().await;
     assert!(copy.join("result.json").exists());
 }
