@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
+use std::path::PathBuf;
 
 use agent::archive::{Archive, Retrieval, SUPERSEDED, UNFINISHED};
 use anyhow::{Result, bail};
@@ -88,11 +89,14 @@ impl Retrieved {
         (loses_nothing && has_more).then_some(facts)
     }
 
+    fn superseded(&self) -> impl Iterator<Item = PathBuf> {
+        self.run_dir.folder().join(SUPERSEDED).read_dir().into_iter().flatten().flatten().map(|it| it.path())
+    }
+
     /// Adds the violations of the results that are not final. Only a run's last analysis may have found them, and a
     /// record with no manifest does not show them again.
     fn add_superseded_violations(&self, facts: &mut Facts) {
-        let folders = self.run_dir.folder().join(SUPERSEDED).read_dir().into_iter().flatten().flatten();
-        let folders = folders.flat_map(|folder| [folder.path(), folder.path().join(UNFINISHED)]);
+        let folders = self.superseded().flat_map(|folder| [folder.clone(), folder.join(UNFINISHED)]);
         let mut keys: BTreeSet<_> = facts.confirmed.iter().map(|violation| violation.key.clone()).collect();
         for result in folders.filter_map(|folder| RunDir::at(folder).result().ok()) {
             let violations = result.run_verdict.violations().iter();
@@ -123,7 +127,10 @@ impl Retrieved {
             None => None,
         };
         let is_all_read = agreed.is_some() || run_spec.is_none();
-        let Some(mut facts) = latest_facts(&run_dir, agreed, seen, || Some(run_spec?.first_facts(id))) else {
+        // A hunt's run has no spec in etcd. Its plan was at the top of its machine's folder.
+        let set_aside = || self.superseded().find_map(|folder| RunDir::at(folder).facts().ok());
+        let first = || run_spec.map(|run_spec| run_spec.first_facts(id)).or_else(set_aside);
+        let Some(mut facts) = latest_facts(&run_dir, agreed, seen, first) else {
             return Ok(None);
         };
         self.add_superseded_violations(&mut facts);

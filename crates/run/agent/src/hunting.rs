@@ -6,15 +6,18 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::io::BufRead;
-use std::path::PathBuf;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use blake3::Hash;
 use coordination::{Access, Demand, Location, Machine, MachineName, RunId, Share};
+use history::NodeId;
+use results::Exit;
 use rpc::Credentials;
 use sandbox::Isolation;
 use serde::{Deserialize, Serialize};
+use verdict::RunDir;
 
 use crate::reservation::ClaimClient;
 use crate::{Agent, Bundle, Shipment};
@@ -96,6 +99,17 @@ pub(crate) fn prefix_of_runs(hunt: &RunId) -> String {
 
 pub(crate) fn number_of_run(hunt: &RunId, run: &RunId) -> Option<u64> {
     run.as_str().strip_prefix(&prefix_of_runs(hunt))?.parse().ok()
+}
+
+/// How the name of a node's log of exits ends.
+pub(crate) const EXITS_SUFFIX: &str = ".exits.jsonl";
+
+/// The exits that a node has logged in its run's `folder`. A run that was cut off may not have recorded the last ones.
+pub fn logged_exits(folder: &Path, node: NodeId) -> Vec<Exit> {
+    let log =
+        history::read_in(&RunDir::at(folder).logs(), format!("{node}{EXITS_SUFFIX}")).unwrap_or_default();
+    let lines = log.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice::<(Exit, SystemTime)>);
+    lines.map(|(exit, _)| exit).collect()
 }
 
 /// What an agent tells its hunter, as one line on its standard input.

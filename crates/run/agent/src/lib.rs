@@ -29,6 +29,7 @@ pub use request::{
 };
 pub use reservation::{Reservation, Survey};
 pub use server::{
-    ArchiveStore, Config, Folders, HealthLimits, Retention, serve, set_earlier_files_aside, termination,
+    ArchiveStore, Config, Folders, HealthLimits, Retention, may_hold_a_finding, serve,
+    set_earlier_files_aside, termination,
 };
 pub use shipping::Shipment;

@@ -213,3 +213,42 @@ async fn as_root_a_hunt_keeps_a_violation_that_it_cannot_archive() {
         eventually("the loan has ended", async || Survey::take(&red).await.unwrap().loans.is_empty()).await;
     }
 }
+
+fn descendants(process: Process) -> Vec<Process> {
+    process.children().into_iter().flat_map(descendants).chain([process]).collect()
+}
+
+/// The roles that would notice the crash are frozen, so only the node's own log of exits has it when the run is cut off.
+#[tokio::test]
+async fn as_root_a_hunt_learns_of_a_crash_just_before_its_run_was_cut_off() {
+    let fleet = fleet(2, 1);
+    let user = spawn(&fleet, "team-red", "hunt plan.toml --for=1s --jobs=1 --duration=10m --rate=50");
+    let red = fleet.access("team-red");
+    let Loan { hunt, .. } = loan_of(&red).await;
+    await_runs_under_way(&red, &hunt, 1).await;
+    let machine = ledger(&red, &hunt).await["under_way"]["1"]["machine"].as_str().unwrap().to_owned();
+    let scratch =
+        fs::read_dir(fleet.data(&machine).join(".scratch")).unwrap().next().unwrap().unwrap().path();
+    let log = |name: &str| fs::read_to_string(scratch.join("runs/1/logs").join(name)).unwrap_or_default();
+    let is_running = async || (log("controller-0.log") + &log("controller-1.log")).contains(" running\n");
+    eventually("the load has begun", is_running).await;
+
+    let processes = descendants(fleet.agent(&machine));
+    let with_argument = |index, name: &'static str| {
+        processes.iter().filter(move |process| {
+            let line = fs::read_to_string(process.path("cmdline")).unwrap_or_default();
+            line.split('\0').nth(index).is_some_and(|argument| argument.ends_with(name))
+        })
+    };
+    with_argument(1, "controller")
+        .chain(with_argument(1, "nemesis"))
+        .for_each(|role| role.signal(Signal::SIGSTOP));
+    with_argument(0, "refstore").next().unwrap().signal(Signal::SIGABRT);
+    let has_exit = async || (1..=5).any(|node| !log(&format!("n{node}.exits.jsonl")).is_empty());
+    eventually("the node has logged its exit", has_exit).await;
+    output(&mut fleet.command("operator", &["fleet", "quota", "red", "0"]));
+    hunters(&hunt).iter().for_each(|hunter| _ = hunter.try_signal(Signal::SIGKILL));
+
+    let result = result(user);
+    assert!(result["problems"].to_string().contains("crashed with SIGABRT"), "{result:#}");
+}

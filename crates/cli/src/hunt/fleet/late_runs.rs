@@ -11,9 +11,12 @@ use agent::archive::Archive;
 use anyhow::{Context, Result};
 use coordination::{Access, Machine, RunId};
 use futures::{StreamExt, stream};
+use history::{Interval, Time};
 use hunt::{Hunt, Lead, Ledger, RunName, Summary};
+use results::event_log::ProcessEvent;
 use tracing::{debug, warn};
-use verdict::RunDir;
+use verdict::attribution::JudgedExit;
+use verdict::{Facts, RunDir, RunResult};
 
 use super::follow::Follower;
 use super::{MACHINES, id_of_run};
@@ -58,16 +61,19 @@ impl Follower<'_> {
         let Some(retrieved) = Retrieved::bring_if_any(&archive, id, None, &run_dir, &[]).await? else {
             return Ok(());
         };
+        let had_saved_a_finding = agent::may_hold_a_finding(run_dir.folder());
         retrieved.decide(access, None, Default::default(), verdict::NO_RESULT.into()).await?;
         let result = run_dir.result().context("it has no result")?;
         let facts = run_dir.facts()?;
         let leads = Lead::all_of(&result, Some(&facts));
         let mut summary = Summary::of(&result, leads, hunt.ledger().searched_for.unwrap_or_default(), false);
         if run_dir.was_decided_by_fetch() {
-            // The reasons of a run that was killed say only that. But its machine kept it for something that it had seen.
-            let is_unexplained = summary.failures.is_empty() && summary.leads.is_empty();
+            // The reasons of a run that was killed say only that.
+            let is_unexplained =
+                had_saved_a_finding && summary.failures.is_empty() && summary.leads.is_empty();
             let lost_replies = facts.log.iter().filter_map(verdict::rules_out_pass);
             summary.suspicion = (lost_replies.chain(verdict::unexplained_hangs(&facts)))
+                .chain(unjudged_crash(&run_dir, &facts, &result))
                 .chain(
                     is_unexplained
                         .then(|| "something had gone wrong that can no longer be judged".to_owned()),
@@ -91,6 +97,26 @@ impl Follower<'_> {
         }
         Ok(())
     }
+}
+
+/// An exit that nothing accounts for, and that the `result` of a killed run does not blame on the store. The run ended before
+/// it had recorded the exit, or checked its machine afterwards. What ended the run may have sent the store a signal too.
+fn unjudged_crash(run_dir: &RunDir, facts: &Facts, result: &RunResult) -> Option<String> {
+    let mut timeline = facts.timeline();
+    let end = Time(facts.log.iter().map(|logged| logged.during.until.0).max().unwrap_or(0));
+    for node in facts.plan.store.provisioned() {
+        for exit in agent::hunting::logged_exits(run_dir.folder(), node) {
+            let exited = ProcessEvent::Exited { node, exit, full_disk_unnoticed: false, roles: None };
+            timeline.observe(Interval { from: end, until: end }, &exited);
+        }
+    }
+    let is_reported = |crash: &JudgedExit| {
+        let id = crash.as_failure().exit_id;
+        result.store_failures.iter().any(|failure| failure.exit_id == id)
+    };
+    let mut crashes = timeline.unaccounted().filter(|crash| !crash.answer.may_be_from_the_host());
+    let crash = crashes.find(|crash| !is_reported(crash) && result.leads.is_empty())?;
+    Some(format!("{}, and the run was cut off before it could judge that; hunt again", crash.describe()))
 }
 
 /// The runs of a hunt that are in the archive, or that a machine has kept.

@@ -6,12 +6,15 @@ use std::path::Path;
 
 use anyhow::Result;
 use history::ReasonClass;
+use record::Record;
+use results::event_log::LoggedEvent;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use verdict::{KeyCounts, RESULT_FILE, RunDir, Verdict};
 use walkdir::WalkDir;
 
 use crate::archive::{MAX_MANIFEST_BYTES, parse, read_limited};
+use crate::hunting::EXITS_SUFFIX;
 
 #[derive(Deserialize)]
 pub(super) struct Outcome {
@@ -47,9 +50,37 @@ impl Outcome {
 
 /// Whether any result in a run's `folder` has a finding or can't be read, be it the run's, a segment's or a replaced one.
 /// A run that died has its findings in the copies that its controllers saved.
-pub(super) fn may_hold_a_finding(folder: &Path) -> bool {
+pub fn may_hold_a_finding(folder: &Path) -> bool {
     WalkDir::new(folder).into_iter().flatten().any(|entry| match entry.file_name().to_str() {
         Some(RESULT_FILE) => Outcome::read(entry.path()).ok().is_none_or(|outcome| outcome.has_finding()),
         name => name == Some(RunDir::CONFIRMED_FILE),
     })
+}
+
+/// Whether a run of a hunt, which the hunt has not counted, may rule out its pass.
+///
+/// A controller saves a failure a second or so after it happened. Until then only the nodes' logs of exits and the record
+/// have it, and it takes the plan to tell a crash from an exit that a fault explains.
+pub(super) fn may_fail_its_hunt(folder: &Path) -> bool {
+    let has_exit = || {
+        let mut logs = RunDir::at(folder).logs().read_dir().into_iter().flatten().flatten();
+        logs.any(|log| {
+            log.file_name().to_string_lossy().ends_with(EXITS_SUFFIX)
+                && log.metadata().is_ok_and(|log| log.len() > 0)
+        })
+    };
+    let has_lost_a_reply = || {
+        let check = |json: &[u8]| match LoggedEvent::from_json(json) {
+            Ok(event) => verdict::rules_out_pass(&event).map_or(Ok(()), Err),
+            Err(_) => Ok(()),
+        };
+        Record::open(&RunDir::at(folder).record()).is_ok_and(|record| record.each_event(check).is_err())
+    };
+    may_hold_a_finding(folder)
+        || match Outcome::read(&folder.join(RESULT_FILE)) {
+            Ok(outcome) => {
+                matches!(outcome.verdict, Verdict::Incomplete | Verdict::Unknown) || outcome.keys.unknown > 0
+            }
+            Err(_) => has_exit() || has_lost_a_reply(),
+        }
 }

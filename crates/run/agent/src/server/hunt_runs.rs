@@ -14,7 +14,7 @@ use coordination::{RunId, Team};
 use history::Draft;
 use tracing::warn;
 
-use super::findings::may_hold_a_finding;
+use super::findings::may_fail_its_hunt;
 use super::{Config, Folders, blocking, folder};
 use crate::hunting::{id_of_run, number_of_run, prefix_of_runs};
 
@@ -45,7 +45,7 @@ pub fn keep_findings(folders: &Folders, hunt_folder: &Path) -> Result<()> {
 /// Returns whether the run was kept. Call it once the run has no process.
 pub fn keep_if_finding(folders: &Folders, hunt_folder: &Path, number: u64) -> Result<bool> {
     let from = hunt_folder.join(folder::RUNS).join(number.to_string());
-    if !from.is_dir() || !may_hold_a_finding(&from) {
+    if !from.is_dir() || !may_fail_its_hunt(&from) {
         return Ok(false);
     }
     let (team, hunt): (Team, RunId) = serde_json::from_slice(&fs::read(hunt_folder.join(OWNER))?)?;
@@ -121,6 +121,10 @@ mod tests {
             ("6/result.json", "{".into()),
             ("7/result.json", invalid("shortfall")),
             ("8/result.json", invalid("suspicion")),
+            ("9/result.json", result("unknown")),
+            ("1/logs/n1.exits.jsonl", "\n[]".into()),
+            ("3/logs/n1.exits.jsonl", String::new()),
+            ("10/logs/n1.exits.jsonl", "\n[]".into()),
         ] {
             let file = hunt_folder.join(folder::RUNS).join(file);
             fs::create_dir_all(file.parent().unwrap()).unwrap();
@@ -131,7 +135,7 @@ mod tests {
         drop(folders.take_over().unwrap());
         let kept = folder::runs_in(&data.path().join(folder::RUNS)).unwrap();
         let kept = BTreeSet::from_iter(kept.iter().map(|(_, run)| run.as_str()));
-        assert_eq!(kept, ["habc-2", "habc-4", "habc-5", "habc-6", "habc-8"].into());
+        assert_eq!(kept, ["habc-2", "habc-4", "habc-5", "habc-6", "habc-8", "habc-9", "habc-10"].into());
         assert!(!folders.scratch().exists());
     }
 }

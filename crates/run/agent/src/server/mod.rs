@@ -39,6 +39,7 @@ use self::host::Host;
 
 pub use archive_store::ArchiveStore;
 pub use config::Config;
+pub use findings::may_hold_a_finding;
 pub use folder::Folders;
 pub use health::HealthLimits;
 pub use hosted_run::segment::set_earlier_files_aside;

@@ -17,6 +17,7 @@ use verdict::RunDir;
 use verdict::segments::MAX_SEGMENTS;
 
 use super::HostedRun;
+use crate::hunting::EXITS_SUFFIX;
 use crate::request::Command;
 use crate::server::blocking;
 use crate::{SEGMENT, WORK};
@@ -84,7 +85,7 @@ fn set_false_start_aside(run_folder: &Path, epoch: Revision) -> io::Result<()> {
     let top = OwnedFd::from(std::fs::File::open(run_folder)?);
     let logs = make_folder(&top, LOGS)?;
     for entry in Dir::read_from(&logs)?.collect::<Result<Vec<_>, _>>()? {
-        if let Some(node) = entry.file_name().to_string_lossy().strip_suffix(".exits.jsonl") {
+        if let Some(node) = entry.file_name().to_string_lossy().strip_suffix(EXITS_SUFFIX) {
             let aside = format!("{node}.exits-before-{}.jsonl", epoch.number());
             renameat(&logs, entry.file_name(), &logs, aside)?;
         }
