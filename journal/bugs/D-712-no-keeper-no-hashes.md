@@ -8,7 +8,7 @@ The fetch then brought that file, and reported nothing missing. The same held if
 The hashes were only in an attempt's manifest, so the fetch had nothing to compare the file with. The record's checksums would not have been enough, since the result and the evidence have none.
 
 The leader hashes its files to archive them. It now also writes those hashes to `evidence/hashes.json` on its own machine, before the upload. A result that is withdrawn takes that file with it, and the file is neither archived nor left in a fetched folder.
-A fetch compares its folder with the hashes of the machine whose result it has, and takes a file that differs from any attempt or machine that has it intact. Otherwise it names the file, exits with an error and archives nothing. The fetched `result.json` stays in the folder, and may say pass.
+A fetch compares its folder with the hashes of the machine whose result it has, and takes a file that differs from any attempt or machine that has it intact. Otherwise it names the file, exits with an error and archives nothing. It [leaves no pass](J-26-failed-fetch-leaves-a-pass.md) in the folder.
 
 Tests, in the archive's simulation: `a_fetch_that_reaches_no_keeper_does_not_take_a_damaged_file_for_whole`, and those in `damaged_leader.rs`.
 `a_copy_is_kept_if_the_run_was_archived_again_with_a_damaged_file` now removes the hashes first, since only an earlier build's run can still be archived so.

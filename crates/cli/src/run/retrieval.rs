@@ -1,6 +1,7 @@
 //! Bringing a fleet's run to this machine, and saying what could not be brought.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
@@ -10,7 +11,7 @@ use controller::{RunSpec, fallback_copies};
 use coordination::{Access, MachineName, RunId};
 use record::Manifest;
 use tracing::warn;
-use verdict::{ConfirmedSoFar, Facts, RunDir, RunResult, Verdict};
+use verdict::{ConfirmedSoFar, Facts, RESULT_FILE, RunDir, RunResult, Verdict};
 
 use super::salvage::{agreed_facts, latest_facts, salvage};
 use crate::exit::usage;
@@ -56,7 +57,8 @@ impl Retrieved {
         left_out: &[&str],
     ) -> Result<Option<Retrieved>> {
         let machines = run_spec.map(RunSpec::machine_names);
-        let retrieval = archive.retrieve(machines.as_deref(), run_dir.folder(), left_out).await?;
+        let retrieval = archive.retrieve(machines.as_deref(), run_dir.folder(), left_out).await;
+        let retrieval = retrieval.inspect_err(|_| drop(withdraw_pass(run_dir)))?;
         let is_empty =
             run_dir.folder().read_dir().is_ok_and(|mut files| files.all(|file| file.is_ok_and(is_hidden)));
         let is_unknown =
@@ -155,6 +157,9 @@ impl Retrieved {
             Some(absence) if self.retrieval.archived.is_some() && has_record => warn!("{absence}"),
             absence => missing.extend(absence),
         }
+        if !self.retrieval.missing.is_empty() {
+            withdraw_pass(&self.run_dir)?;
+        }
         if !missing.is_empty() {
             bail!(
                 "{} has only part of run {}: {}",
@@ -173,7 +178,7 @@ impl Retrieved {
         let is_unsealed = (retrieval.is_unsealed || run_dir.record().exists() && run_dir.evidence().exists())
             && Manifest::load(&run_dir.record()).is_err_and(|error| error.kind() == ErrorKind::NotFound);
         if is_unsealed && run_dir.result().is_ok_and(|result| result.run_verdict.verdict() == Verdict::Pass) {
-            self.ensure_whole()?;
+            self.ensure_whole().and(withdraw_pass(&self.run_dir))?;
             bail!("the record of run {id} has no manifest, so its result is no pass; run the plan again");
         }
         Ok(())
@@ -186,6 +191,21 @@ impl Retrieved {
         let (result, machines) = (result.unwrap_or_default(), absent.join(", "));
         (!absent.is_empty()).then(|| format!("the files of {machines} could not be gathered{result}"))
     }
+}
+
+/// CI and the index read a folder's verdict, and not the exit code of the command that failed to fill it. A result that
+/// is too damaged to read may still say pass.
+fn withdraw_pass(run_dir: &RunDir) -> Result<()> {
+    if run_dir.result().is_ok_and(|result| result.run_verdict.verdict() != Verdict::Pass)
+        || !report::html::holds_result(run_dir.folder())
+    {
+        return Ok(());
+    }
+    let (folder, aside) = (run_dir.folder(), run_dir.folder().join(SUPERSEDED));
+    fs::remove_file(folder.join(report::html::FILE)).ok();
+    report::summary::clear(folder)?;
+    fs::create_dir_all(&aside)?;
+    Ok(fs::rename(folder.join(RESULT_FILE), aside.join(RESULT_FILE))?)
 }
 
 fn is_hidden(file: std::fs::DirEntry) -> bool {

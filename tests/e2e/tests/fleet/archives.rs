@@ -51,6 +51,28 @@ async fn a_run_is_pruned_only_once_archived_and_its_archive_survives_damage_to_o
 }
 
 #[tokio::test]
+async fn a_fetch_that_finds_a_damaged_file_leaves_no_pass() {
+    let fleet = Fleet::up(2, 1);
+    let (red, run) = (fleet.access("team-red"), RunId::random());
+    let passed = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/check/record-version-5");
+    let archived = archive::save(&red, &run, passed.as_ref(), &[]).await.unwrap();
+    let fetch = |out: &str| {
+        let fetch =
+            fleet.command("team-red", &["fleet", "fetch", run.as_str(), "--out", out]).output().unwrap();
+        let has = |name| fleet.folder.path(out).join(name).exists();
+        (fetch.status.success(), ["result.json", "report.html", "superseded/result.json"].map(has))
+    };
+    assert_eq!(fetch("whole"), (true, [true, true, false]));
+    for keeper in &archived.keepers {
+        write(
+            &fleet.data(keeper).join(format!("archive/red/{run}/{}/series.json", archived.attempt)),
+            "damaged",
+        );
+    }
+    assert_eq!(fetch("damaged"), (false, [false, false, true]));
+}
+
+#[tokio::test]
 async fn a_lost_copy_is_made_again_when_the_run_is_fetched() {
     let fleet = Fleet::up(3, 1);
     let (red, run, here) = (fleet.access("team-red"), RunId::random(), tempfile::tempdir().unwrap());

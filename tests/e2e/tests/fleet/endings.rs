@@ -291,7 +291,14 @@ async fn attach_without_manifest_with(flags: &[&str], bug: &str, change: impl Fn
     archive::save(&red, &run, run_dir.folder(), &[]).await.unwrap();
     await_release(&fleet).await;
     red.run(&run).unwrap().clear().await.unwrap();
-    fleet.command("team-red", &["fleet", "attach", run.as_str(), "--out=again"]).args(flags).output().unwrap()
+    let attach = fleet
+        .command("team-red", &["fleet", "attach", run.as_str(), "--out=again"])
+        .args(flags)
+        .output()
+        .unwrap();
+    let result = RunDir::at(fleet.folder.path("again")).result();
+    assert_eq!(result.is_ok_and(|it| it.run_verdict.verdict() == Verdict::Pass), attach.status.success());
+    attach
 }
 
 /// An earlier build's fetch could archive a result whose record was never collected.
