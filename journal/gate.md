@@ -27,4 +27,4 @@ A build records only what its own hunt saw. Carrying failures forward would keep
 ## A minimum of episodes
 
 A time budget alone lets a busy fleet pass a commit on almost nothing. The default of about one episode for each minute of the budget stops only that extreme, because an episode's length depends on the store.
-A default from the fleet's size would fail every commit during a busy night, so the guide tells users to set their own.
+A default from the fleet's size would fail every commit during a busy night, but an earlier hunt does show what is usual, so [`--against` raises the default](bugs/W-34-gate-passes-on-few-episodes.md).

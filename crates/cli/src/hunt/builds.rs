@@ -1,11 +1,13 @@
 //! `--build` and `--against`: what earlier hunts found in other builds of the store.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use coordination::{Dir, Key};
-use hunt::Build;
+use hunt::{Build, Pace};
 use serde::Deserialize;
+use verdict::RunDir;
 
 use super::result::FILE;
 use crate::exit::usage;
@@ -15,10 +17,13 @@ const MAX_NAME_BYTES: usize = 200;
 /// In a team's part of the coordination store.
 pub const ALL: Dir<Build> = Dir::new("builds");
 
-/// The part of `hunt.json` that a comparison needs. An earlier version's has neither a build nor episodes.
+/// The part of `hunt.json` that a comparison needs. An earlier version's lacks the plan, and may lack the build and the episodes.
 #[derive(Deserialize)]
 struct Saved {
+    plan: Option<String>,
     build: Option<String>,
+    seconds: Option<f64>,
+    jobs: Option<usize>,
     runs: u64,
     #[serde(default)]
     episodes: u64,
@@ -51,14 +56,34 @@ pub async fn find(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Bui
     }
     let file = Path::new(wanted).join(FILE);
     let read = || anyhow::Ok(serde_json::from_slice::<Saved>(&history::read_in(Path::new(wanted), FILE)?)?);
-    let Saved { build, runs, episodes, findings } = read().map_err(|error| {
-        let on_fleet =
-            fleet.map(|_| format!("your team has no hunt of {plan} with `--build {wanted}`, and "));
-        let (on_fleet, file) = (on_fleet.unwrap_or_default(), file.display());
-        usage(format!(
-            "{on_fleet}{file} can't be read ({error}); hunt in that build first, or leave out --against"
-        ))
-    })?;
+    let Saved { plan: its_plan, build, seconds, jobs, runs, episodes, findings } =
+        read().map_err(|error| {
+            let on_fleet =
+                fleet.map(|_| format!("your team has no hunt of {plan} with `--build {wanted}`, and "));
+            let (on_fleet, file) = (on_fleet.unwrap_or_default(), file.display());
+            usage(format!(
+                "{on_fleet}{file} can't be read ({error}); hunt in that build first, or leave out --against"
+            ))
+        })?;
+    if let Some(other) = its_plan.or_else(|| plan_of_runs(wanted.as_ref())).filter(|other| other != plan) {
+        return Err(usage(format!(
+            "{wanted} is a hunt of {other}, whose failures say nothing of {plan}; hunt in that build with this plan, or \
+             give both plans one `name` if they differ only in the build"
+        )));
+    }
+    let time = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let pace = time.zip(jobs).map(|(time, jobs)| Pace { episodes, time, jobs });
     let failures = findings.into_iter().map(|finding| (finding.signature, finding.runs)).collect();
-    Ok(Build { name: build.unwrap_or_else(|| wanted.to_owned()), runs, episodes, failures })
+    Ok(Build {
+        name: build.unwrap_or_else(|| wanted.to_owned()),
+        runs,
+        episodes,
+        failures,
+        files: None,
+        pace,
+    })
+}
+
+fn plan_of_runs(hunt: &Path) -> Option<String> {
+    hunt.read_dir().ok()?.flatten().find_map(|run| Some(RunDir::at(run.path()).result().ok()?.run.name))
 }

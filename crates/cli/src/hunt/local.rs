@@ -37,7 +37,8 @@ struct LocalHunt<'a> {
 pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
     let group = Group::new(None, request.arguments.jobs, &request.first).await?;
     request.require_time_to_confirm(group.jobs())?;
-    let Request { first, folder, settings, metrics, .. } = &mut request;
+    let Request { arguments, first, folder, settings, metrics, .. } = &mut request;
+    settings.min_episodes = arguments.min_episodes(settings, first, group.jobs());
     let jobs = count(group.jobs() as u64, "run");
     say!(
         "hunting in {} with {jobs} at once, from seed {}, into {}",

@@ -58,14 +58,16 @@ pub struct Arguments {
     #[arg(long, value_name = "TIME", num_args = 0..=1, default_missing_value = "5m", value_parser = flags::duration)]
     shrink: Option<Duration>,
 
-    /// Keep the record and the logs of every run, and not just of the first few with each outcome.
+    /// Keep the record and the logs of every run, and not just of those with a new failure or a suspicion, and the first few
+    /// with each other outcome.
     // On, every run can be verified or exported afterwards; neither the gain nor the disk space was measured. Off
     // because a hunt's runs mostly repeat one another. Turn it on to audit a hunt's passes, or to compare many runs of
-    // one failure. No journal entry covers it.
+    // one known failure. No journal entry covers it.
     #[arg(long)]
     keep_all: bool,
 
-    /// Pass only if the runs complete this many episodes of faults [default: about one for each minute of --for].
+    /// Pass only if the runs complete this many episodes of faults [default: about one for each minute of --for, or half
+    /// of the count of --against].
     #[arg(long, value_name = "N")]
     min_episodes: Option<u64>,
 
@@ -130,12 +132,11 @@ impl Arguments {
             )));
         }
         let fix = self.confirm.map(|confidence| self.fix(confidence)).transpose()?;
-        let usual_episodes = if fix.is_some() { 0 } else { Settings::default_min_episodes(first, self.time) };
         let against = match &self.against {
             Some(build) => Some(builds::find(build, &first.name, fleet).await?),
             None => None,
         };
-        Ok(Settings {
+        let settings = Settings {
             first_seed: first.seed,
             time: self.time,
             load: self.plan.duration,
@@ -144,10 +145,15 @@ impl Arguments {
             keep_all: self.keep_all,
             // A local hunt has `faultline shrink` do it, which also keeps a run of each shrunk plan.
             shrink: self.shrink.filter(|_| fleet.is_some()),
-            min_episodes: self.min_episodes.unwrap_or(usual_episodes),
+            min_episodes: 0,
             against,
             fix,
-        })
+        };
+        Ok(Settings { min_episodes: self.min_episodes(&settings, first, jobs), ..settings })
+    }
+
+    fn min_episodes(&self, settings: &Settings, first: &Plan, jobs: usize) -> u64 {
+        self.min_episodes.unwrap_or_else(|| settings.default_min_episodes(first, jobs))
     }
 
     fn fix(&self, confidence: f64) -> Result<Fix> {

@@ -50,6 +50,8 @@ pub struct HuntResult {
     pub verdict: Verdict,
     /// The verdict without the known failures, which decides the exit code under `--allow-known`.
     pub verdict_of_new_failures: Verdict,
+    /// The plan's name.
+    pub plan: String,
     /// The hunt's id on its fleet, if it had one.
     pub id: Option<String>,
     /// The names of this build of the store, and of the one that it was compared with.
@@ -204,6 +206,7 @@ impl Ended {
         HuntResult {
             verdict,
             verdict_of_new_failures,
+            plan: self.plan.clone(),
             id: self.id.as_ref().map(RunId::to_string),
             build: self.build.clone(),
             against: self.settings.against.as_ref().map(|build| build.name.clone()),

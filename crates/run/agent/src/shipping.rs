@@ -41,6 +41,12 @@ impl Bundle {
         Bundle(all.into_iter().flat_map(|bundle| bundle.0.values()).map(by_hash).collect())
     }
 
+    /// A digest of the files' contents, unless there is none.
+    pub fn digest(&self) -> Option<String> {
+        let hashes = Vec::from_iter(self.0.values().flat_map(|hash| *hash.as_bytes()));
+        (!hashes.is_empty()).then(|| blake3::hash(&hashes).to_string())
+    }
+
     /// The room that those files take on each machine. Any that can't be read are for `ship` to report.
     pub fn bytes(shipped: &BTreeMap<String, PathBuf>) -> u64 {
         let entries = shipped.values().flat_map(|root| WalkDir::new(root).follow_links(true)).flatten();

@@ -10,6 +10,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use verdict::Verdict;
 
+use crate::ledger::MAX_FAILED_RUNS;
 use crate::{FailureRate, Settings, Tally};
 
 pub struct Conclusion {
@@ -49,6 +50,12 @@ pub struct Confirmation {
 impl Tally {
     pub fn conclude(&self, settings: &Settings) -> Conclusion {
         let mut problems = self.problems.clone();
+        problems.extend((self.failed_runs >= MAX_FAILED_RUNS).then(|| {
+            format!(
+                "the hunt ended early, since it had kept {MAX_FAILED_RUNS} failed runs; list their failures in \
+                 known_failures to search beyond them"
+            )
+        }));
         let is_clean =
             self.passed() == self.runs() && self.findings.iter().all(|it| it.failure.known.is_some());
         if is_clean && problems.is_empty() {

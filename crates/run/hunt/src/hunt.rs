@@ -1,7 +1,7 @@
 //! Takes in what machines report of their runs.
 //!
 //! A finding is counted only once its run's files are [saved](Saved), which on a fleet means on two machines. A thousand runs
-//! may show one failure at the same moment, so only a few are saved, and the others wait until one of those is counted.
+//! may show one known failure at the same moment, so only a few are saved, and the others wait until one of those is counted.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use verdict::Verdict;
 
-use crate::ledger::{Attempt, RUNS_KEPT_IN_FULL, UnderWay};
+use crate::ledger::{Attempt, MAX_FAILED_RUNS, RUNS_KEPT_IN_FULL, UnderWay};
 use crate::shrinking::Shrinkings;
 use crate::summary::clip;
 use crate::{Fix, KeptRun, Ledger, RunName, Settings, Summary};
@@ -246,7 +246,10 @@ impl Hunt {
         let is_rare =
             outcomes.iter().any(|it| tally.runs_with(it) + (being_saved(it) as u64) < RUNS_KEPT_IN_FULL);
         let run = under_way.get_mut(&number)?;
-        let is_kept = is_rare || !run.saving.is_empty() || self.settings.keep_all && tally.can_keep_more();
+        let is_kept = is_rare
+            || summary.rules_out_a_pass()
+            || !run.saving.is_empty()
+            || self.settings.keep_all && tally.can_keep_more();
         if !is_saved {
             run.has_failed |= summary.verdict_of_new_failures != Verdict::Pass;
             if is_kept {
@@ -262,6 +265,8 @@ impl Hunt {
             RunName { number, seed: attempt.map_or(self.seed_of_trial(number), |attempt| attempt.seed) };
         self.remove(number);
         let is_kept = self.ledger.tally.add_failures(name, &summary, is_saved) || is_kept;
+        self.ledger.tally.failed_runs += u64::from(summary.rules_out_a_pass());
+        self.ledger.is_closed |= self.ledger.tally.failed_runs >= MAX_FAILED_RUNS;
         if is_kept {
             self.ledger.tally.unarchived.extend((saved == Saved::OnItsMachine).then_some(number));
             let reason = summary.suspicion.clone().or(summary.reason.clone());

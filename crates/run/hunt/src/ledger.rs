@@ -11,13 +11,15 @@ use verdict::{Failure, Verdict};
 
 use crate::leads::Replay;
 use crate::summary::clip;
-use crate::{Build, Coverage, Lead, Reduction, Summary};
+use crate::{Build, Coverage, Lead, Pace, Reduction, Summary};
 
-/// For each signature, and each other verdict, this many runs keep their record and logs.
+/// For each known failure, lead and other verdict, this many runs keep their record and logs.
 pub(crate) const RUNS_KEPT_IN_FULL: u64 = 3;
 /// A crash's signature has a hash of its message, so a store can have any number.
 const MAX_FINDINGS: usize = 200;
 const MAX_PROBLEMS: usize = 20;
+/// Two bugs can share a signature, so every run that rules out a pass is kept. After this many the search ends.
+pub(crate) const MAX_FAILED_RUNS: u64 = 1000;
 const MAX_KEPT_RUNS: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -130,6 +132,9 @@ pub struct Tally {
     pub(crate) has_first_run: bool,
     /// How many runs failed, and showed nothing that an earlier one had not.
     pub(crate) repeated_failures: u64,
+    /// How many runs had a new failure or a suspicion.
+    #[serde(default)]
+    pub(crate) failed_runs: u64,
 }
 
 /// A distinct failure, as it appeared in the first run to show it.
@@ -167,6 +172,15 @@ impl Ledger {
         self.given_up.keys().copied().collect()
     }
 
+    /// What a later hunt compares itself with.
+    pub fn as_build(&self, name: &str, files: Option<String>) -> Build {
+        let tally = &self.tally;
+        let failures = tally.findings.iter().map(|finding| (finding.failure.signature.clone(), finding.runs));
+        let (runs, episodes) = (tally.runs(), tally.coverage.episodes);
+        let pace = self.searched_for.map(|time| Pace { episodes, time, jobs: tally.most_runs });
+        Build { name: name.to_owned(), runs, episodes, failures: failures.collect(), files, pace }
+    }
+
     /// Whether this ledger lacks anything that an `earlier` read of it had, and that a hunt never takes back.
     pub fn has_forgotten(&self, earlier: &Ledger) -> bool {
         let (now, then) = (&self.tally, &earlier.tally);
@@ -184,13 +198,6 @@ impl Tally {
     /// How many runs reached a verdict that counts.
     pub fn runs(&self) -> u64 {
         self.verdicts.values().sum()
-    }
-
-    /// What a later hunt compares itself with.
-    pub fn as_build(&self, name: &str) -> Build {
-        let failures = self.findings.iter().map(|finding| (finding.failure.signature.clone(), finding.runs));
-        let (runs, episodes) = (self.runs(), self.coverage.episodes);
-        Build { name: name.to_owned(), runs, episodes, failures: failures.collect() }
     }
 
     pub(crate) fn note_problem(&mut self, problem: &str) {

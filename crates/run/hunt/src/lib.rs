@@ -30,7 +30,7 @@ pub use hunt::{Directive, Hunt, Loss, RunState, Saved};
 pub use leads::Lead;
 pub use ledger::{Finding, KeptRun, Ledger, RunName, Tally};
 pub use orders::{Order, Plans};
-pub use settings::{Build, Fix, Settings};
+pub use settings::{Build, Fix, Pace, Settings};
 pub use shrinking::{Reduction, Shrinking};
 pub use slots::{SATURATED, next_slots};
 pub use summary::{Coverage, Summary};

@@ -39,6 +39,36 @@ pub struct Build {
     pub episodes: u64,
     /// How many runs showed each signature.
     pub failures: BTreeMap<String, u64>,
+    /// A digest of the files and images that the hunt shipped, if it shipped any.
+    #[serde(default)]
+    pub files: Option<String>,
+    #[serde(default)]
+    pub pace: Option<Pace>,
+}
+
+/// A hunt completed so many `episodes` in this `time`, with up to `jobs` runs at once.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pace {
+    pub episodes: u64,
+    pub time: Duration,
+    pub jobs: usize,
+}
+
+impl Build {
+    /// Adds the failures of an `earlier` hunt with the same name, if it had the same files. A name such as a branch's passes
+    /// from build to build, and a failure that was fixed meanwhile must not stay known.
+    ///
+    /// The counts are not summed, since a coordinator's successor may add the same hunt again.
+    pub fn add(&mut self, earlier: Build) {
+        if self.files.is_none() || self.files != earlier.files {
+            return;
+        }
+        (self.runs, self.episodes) = (self.runs.max(earlier.runs), self.episodes.max(earlier.episodes));
+        self.pace = self.pace.into_iter().chain(earlier.pace).min_by_key(|pace| pace.episodes);
+        for (signature, runs) in earlier.failures {
+            self.failures.entry(signature).or_insert(runs);
+        }
+    }
 }
 
 /// A failure that is said to be fixed, and how often the plan showed it before.
@@ -54,11 +84,37 @@ impl Settings {
     /// Bounds the size of the [`Ledger`](crate::Ledger).
     pub const MAX_JOBS: usize = 4096;
 
-    /// The episodes that a single cluster of a slow store would complete in `time`. A plan that draws no fault needs none.
-    pub fn default_min_episodes(plan: &Plan, time: Duration) -> u64 {
+    /// The episodes that a single cluster of a slow store would complete in the hunt's time, or half of the earlier build's if
+    /// that is more. A hunt that was given less time or fewer `jobs` than that one owes less in proportion, but one that
+    /// a busy fleet has slowed does not. A plan that draws no fault needs none, and a confirmation counts runs instead.
+    pub fn default_min_episodes(&self, plan: &Plan, jobs: usize) -> u64 {
         let faults = &plan.faults;
-        let Some(hold) = faults.kinds.iter().map(|&kind| faults.hold_of(kind).most).max() else { return 0 };
+        let hold = faults.kinds.iter().map(|&kind| faults.hold_of(kind).most).max();
+        let Some(hold) = hold.filter(|_| self.fix.is_none()) else { return 0 };
         let longest = hold.saturating_add(faults.quiet.most).saturating_add(plan.store.ready.heal);
-        (time.div_duration_f64(longest.max(SLOWEST_EPISODE)) as u64).max(1)
+        let half_of_usual = self.against.as_ref().and_then(|build| build.pace).map_or(0.0, |usual| {
+            let of_time = self.time.div_duration_f64(usual.time).min(1.0);
+            usual.episodes as f64 / 2.0 * of_time * (jobs as f64 / usual.jobs as f64).min(1.0)
+        });
+        (self.time.div_duration_f64(longest.max(SLOWEST_EPISODE)).max(half_of_usual) as u64).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_build_keeps_an_earlier_hunts_failures_only_if_both_shipped_the_same_files() {
+        let is_kept = |(own, earlier): (Option<&str>, Option<&str>)| {
+            let mut build = Build { files: own.map(Into::into), ..Build::default() };
+            let failures = [("register/stale-read".into(), 1)].into();
+            build.add(Build { files: earlier.map(Into::into), failures, ..Build::default() });
+            !build.failures.is_empty()
+        };
+        assert_eq!(
+            [(Some("a"), Some("a")), (Some("a"), Some("b")), (None, None)].map(is_kept),
+            [true, false, false]
+        );
     }
 }

@@ -375,9 +375,22 @@ fn a_rare_failure_is_announced_only_once_saved_and_rules_out_a_pass_even_if_its_
 }
 
 #[test]
-fn of_a_thousand_runs_that_fail_at_once_three_are_saved_and_all_are_counted() {
-    let (world, tally, _) = World::new(0, settings(15), 500, 0.0).run(|_, _| Fate::Fails);
+fn of_a_thousand_runs_with_a_known_failure_three_are_saved_and_all_are_counted() {
+    let against = Some(Build { failures: [(STALE.into(), 1)].into(), ..Build::default() });
+    let (world, tally, _) =
+        World::new(0, Settings { against, ..settings(15) }, 500, 0.0).run(|_, _| Fate::Fails);
     assert_eq!((world.saved.len(), tally.findings[0].runs, tally.most_machines), (3, 1000, 500));
+}
+
+#[test]
+fn every_run_with_a_new_failure_or_a_suspicion_is_kept_and_a_thousand_end_the_hunt() {
+    let world = World::new(0, settings(100_000), 20, 0.0);
+    let (world, tally, conclusion) =
+        world.run(|plan, _| [Fate::Fails, Fate::Garbles, Fate::Passes][plan.seed as usize % 3]);
+    let kept = BTreeSet::from_iter(tally.kept.iter().map(|run| run.name.number));
+    assert!(world.counted.iter().all(|(run, fate)| kept.contains(run) || *fate == Fate::Passes));
+    assert!((1003..1043).contains(&kept.len()), "{}", kept.len());
+    assert!(conclusion.problems[0].contains("ended early"), "{:?}", conclusion.problems);
 }
 
 #[test]
@@ -417,7 +430,7 @@ fn a_failure_is_new_known_or_gone_against_an_earlier_build() {
     let hunt = |against, fate| World::new(0, Settings { against, ..settings(100) }, 2, 0.0).run(fate);
     let fails: fn(&Plan, &mut ChaCha8Rng) -> Fate = |_, rng| sometimes(0.5, Fate::Fails, rng);
     let [good, bad] = [|_: &Plan, _: &mut ChaCha8Rng| Fate::Passes, fails]
-        .map(|fate| hunt(None, fate).1.as_build("earlier"));
+        .map(|fate| hunt(None, fate).0.hunt.ledger().as_build("earlier", None));
     assert_eq!(hunt(Some(good), fails).2.verdict_of_new_failures, Verdict::Violation);
     let (_, _, known) = hunt(Some(bad.clone()), fails);
     assert_eq!(

@@ -141,6 +141,8 @@ async fn as_root_a_hunt_tracks_a_finding_from_build_to_build_and_keeps_it_on_two
     gate("--against=one", 2);
     let first = gate(&format!("{CORRUPTS} --build=one --out=one"), 1);
     let finding = &first["findings"][0];
+    // A second hunt of the same files, which misses the failure.
+    gate("--build=one", 0);
     let second = gate(&format!("{CORRUPTS} --build=two --against=one --out=two"), 0);
     assert_eq!(
         (&second["verdict"], &second["findings"][0]["known"]),

@@ -51,6 +51,30 @@ fn a_hunt_of_a_correct_store_passes_and_reports_what_each_run_drew() {
 }
 
 #[test]
+fn another_plans_hunt_excuses_no_failure() {
+    let user_dir = user_dir();
+    user_dir.json(&format!("faultline hunt p.toml {CORRUPTS} --for 1s --jobs 1 --out h"), 1);
+    std::fs::write(user_dir.path("other.toml"), user_dir.text("p.toml")).unwrap();
+    for names_its_plan in [true, false] {
+        if !names_its_plan {
+            user_dir.edit("h/hunt.json", "\"plan\":", "\"unknown\":");
+        }
+        user_dir.run(&format!("faultline hunt other.toml {CORRUPTS} --for 1s --against h --allow-known"), 2);
+    }
+    user_dir.run(&format!("faultline hunt p.toml {CORRUPTS} --for 1s --jobs 1 --against h --allow-known"), 0);
+}
+
+#[test]
+fn a_hunt_with_far_fewer_episodes_than_the_earlier_builds_does_not_pass() {
+    let user_dir = user_dir();
+    user_dir.edit("p.toml", "[faults]", "[faults]\nkinds = ['pause']");
+    let earlier = json!({"runs": 1, "episodes": 400, "seconds": 1, "jobs": 2, "findings": []});
+    std::fs::write(user_dir.path("hunt.json"), earlier.to_string()).unwrap();
+    let hunt = user_dir.json("faultline hunt p.toml --for 1s --duration 4s --jobs 1 --against .", 5);
+    assert_eq!(hunt["min_episodes"], 100);
+}
+
+#[test]
 fn fail_fast_ends_a_hunt_that_would_last_a_day() {
     let hunt = user_dir()
         .json(&format!("faultline hunt p.toml {CORRUPTS} --for 24h --jobs 1 --fail-fast --out h"), 1);

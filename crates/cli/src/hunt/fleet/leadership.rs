@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use coordination::{Access, Coordinator, Lease, Revision, RunId, cancellation};
-use hunt::{Hunt, Ledger};
+use hunt::{Build, Hunt, Ledger};
 
 use super::{COORDINATOR, LEDGER, SHRUNK_PLANS, Spec, size_of};
 use crate::hunt::builds;
@@ -52,10 +52,14 @@ impl<'a> Leadership<'a> {
             if !cancellation::close(&self.store).await? {
                 hunt.interrupt();
             }
-            if let Some(build) = self.spec.build.as_ref().filter(|_| hunt.ledger().tally.runs() > 0) {
-                self.team
-                    .put(&builds::key(&self.spec.name, build), &hunt.ledger().tally.as_build(build))
-                    .await?;
+            if let Some(name) = self.spec.build.as_ref().filter(|_| hunt.ledger().tally.runs() > 0) {
+                let own = hunt.ledger().as_build(name, self.spec.files().digest());
+                let add = |earlier: Option<Build>| {
+                    let mut build = own.clone();
+                    build.add(earlier.unwrap_or_default());
+                    Some(build)
+                };
+                self.team.update(&builds::key(&self.spec.name, name), add).await?;
             }
         }
         let plans = hunt.take_shrunk_plans();
