@@ -46,8 +46,8 @@ pub struct Bucket<T> {
     records: Vec<u8>,
     /// The blocks that were filled before `records`.
     full: Vec<Vec<u8>>,
-    /// Where the bucket's spilled records are.
-    spilled: Vec<(Arc<File>, Range<u64>)>,
+    /// Where the bucket's spilled records are, and their checksums.
+    spilled: Vec<(Arc<File>, Range<u64>, u32)>,
     items: usize,
     item: PhantomData<fn() -> T>,
 }
@@ -121,12 +121,13 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
             None => self.spill.insert(Arc::new(tempfile::tempfile()?)),
         };
         for bucket in self.buckets.iter_mut().filter(|bucket| !bucket.records.is_empty()) {
-            let start = self.spilled;
+            let (start, mut checksum) = (self.spilled, crc32fast::Hasher::new());
             for block in bucket.full.drain(..).chain([std::mem::take(&mut bucket.records)]) {
                 file.as_ref().write_all(&block)?;
+                checksum.update(&block);
                 self.spilled += block.len() as u64;
             }
-            bucket.spilled.push((Arc::clone(file), start..self.spilled));
+            bucket.spilled.push((Arc::clone(file), start..self.spilled, checksum.finalize()));
         }
         self.held = 0;
         Ok(())
@@ -162,7 +163,7 @@ impl<T: DeserializeOwned> Bucket<T> {
 
     /// About how many bytes the bucket takes while it is visited, if all of it is one key.
     pub fn footprint(&self) -> usize {
-        let spilled: u64 = self.spilled.iter().map(|(_, range)| range.end - range.start).sum();
+        let spilled: u64 = self.spilled.iter().map(|(_, range, _)| range.end - range.start).sum();
         let held: usize = self.full.iter().chain([&self.records]).map(Vec::len).sum();
         spilled as usize + held + self.items * (size_of::<T>() + size_of::<(&[u8], usize)>())
     }
@@ -290,8 +291,25 @@ pub(crate) fn pack(item: &impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
     postcard::serialize_with_flavor(item, Appender(out)).map_err(io::Error::other)
 }
 
-fn load((file, range): &(Arc<File>, Range<u64>)) -> io::Result<Vec<u8>> {
+fn load((file, range, checksum): &(Arc<File>, Range<u64>, u32)) -> io::Result<Vec<u8>> {
     let mut block = vec![0; (range.end - range.start) as usize];
     file.read_exact_at(&mut block, range.start)?;
+    if crc32fast::hash(&block) != *checksum {
+        return Err(io::Error::other("a temporary file was damaged; point TMPDIR at another disk"));
+    }
     Ok(block)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_item_that_changed_on_disk_is_not_loaded() {
+        let mut groups = Groups::new(0);
+        groups.add("key", &7u8).unwrap();
+        groups.spill.as_ref().unwrap().write_all_at(&[6], groups.spilled - 1).unwrap();
+        let error = groups.into_buckets()[0].each(|_, _| Ok(())).unwrap_err();
+        assert!(error.to_string().contains("damaged"), "{error}");
+    }
 }
