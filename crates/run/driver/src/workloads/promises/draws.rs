@@ -12,6 +12,8 @@ use crate::session::Session;
 /// The checker searches among the subsets of a counter's or a bank's pending writes. Retries are all alike, which costs
 /// that search little.
 const MAX_PENDING_SUMMANDS: u32 = 12;
+/// As multiples of what `eventual` allows. They differ, so that keys keep retiring.
+const COLD_LIFETIMES: std::ops::Range<f64> = 1.25..2.5;
 /// The share of a cold key's values that are replaced before they expire.
 const REFRESH_SHARE: f64 = 0.3;
 
@@ -142,15 +144,27 @@ impl Draw for unique_ids::Settings {
     }
 }
 
+/// Only a key that is written for longer than `max_loss` plus `max_staleness` can show that those were exceeded. So a cold
+/// key's writes are spread over more than that.
 impl Draw for eventual::Settings {
-    type Known = ();
+    /// When the key may next be written, and the time between its writes.
+    type Known = Option<(Instant, Duration)>;
 
     fn writes_per_key(&self) -> u32 {
         self.writes_per_key
     }
 
-    fn draw(&self, session: &mut Session<Self>, (): &mut (), _: bool) -> eventual::Call {
-        if session.rng().random() { self.read() } else { self.retry(session) }
+    fn draw(&self, session: &mut Session<Self>, pace: &mut Self::Known, is_hot: bool) -> eventual::Call {
+        let allowed = self.max_loss.unwrap_or_default() + self.max_staleness.unwrap_or_default();
+        let (due, interval) = pace.get_or_insert_with(|| {
+            let lifetime = if is_hot { 0.0 } else { session.rng().random_range(COLD_LIFETIMES) };
+            (Instant::now(), allowed.mul_f64(lifetime) / self.writes_per_key.saturating_sub(1).max(1))
+        });
+        if session.rng().random() || Instant::now() < *due {
+            return self.read();
+        }
+        *due += *interval;
+        self.retry(session)
     }
 
     fn retry(&self, session: &mut Session<Self>) -> eventual::Call {
