@@ -1,4 +1,4 @@
-//! The clock jumps that may have aged a log's messages, for a plan whose jumps span its whole `retention`.
+//! The clock jumps that may have aged a log's messages.
 
 use std::time::Duration;
 
@@ -17,12 +17,20 @@ impl Facts {
     pub fn checked_model(&self) -> Model {
         let model = self.plan.checked_model();
         match (model.group(), self.healed) {
-            (Some(GroupModel::Log(settings)), Some(healed)) if settings.jumps_span_retention => {
+            (Some(GroupModel::Log(settings)), Some(healed))
+                if settings.jumps_span_retention || settings.retention_without_jumps.is_some() =>
+            {
                 let jumps = self.journal.episodes.iter().flat_map(|episode| {
                     episode.faults.iter().filter_map(move |injection| jump(episode, injection, healed))
                 });
                 let clock_jumps = ClockJumps::new(jumps.collect());
-                log::Settings { jumps_span_retention: false, clock_jumps, ..settings }.into()
+                log::Settings {
+                    jumps_span_retention: false,
+                    retention_without_jumps: None,
+                    clock_jumps,
+                    ..settings.for_passes()
+                }
+                .into()
             }
             (Some(GroupModel::Eventual(settings)), _) => crate::restores::with_times(settings, self).into(),
             _ => model,
@@ -34,7 +42,7 @@ impl Facts {
 pub(crate) fn note(facts: &Facts) -> Option<String> {
     let GroupModel::Log(settings) = facts.checked_model().group()? else { return None };
     let jumps = settings.clock_jumps.as_slice().len() as u64;
-    (jumps > 0).then(|| {
+    settings.jumps_hide_any_loss().then(|| {
         format!(
             "The run had {}, and the plan's jumps span `retention`. The loss of a message that lived through one may \
              have gone unseen. To test those messages, make the jumps shorter than `retention`.",

@@ -141,8 +141,21 @@ impl Plan {
                 if (Some(Duration::from_nanos(1))..=planned.retention).contains(&used.retention)
                     && self.faults.to_string().contains("\"clock-") =>
             {
-                let log::Settings { retention, jumps_span_retention, clock_jumps, .. } = used;
-                log::Settings { retention, jumps_span_retention, clock_jumps, ..planned }.into()
+                let log::Settings {
+                    retention,
+                    retention_without_jumps,
+                    jumps_span_retention,
+                    clock_jumps,
+                    ..
+                } = used;
+                log::Settings {
+                    retention,
+                    retention_without_jumps,
+                    jumps_span_retention,
+                    clock_jumps,
+                    ..planned
+                }
+                .into()
             }
             (Some(GroupModel::Bank(planned)), Some(GroupModel::Bank(used))) if used.opens_at_zero => {
                 history::bank::Settings { opens_at_zero: true, ..planned }.into()

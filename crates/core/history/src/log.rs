@@ -24,11 +24,16 @@ pub struct Settings {
     pub idempotent: bool,
     /// How long the store keeps a message at least. Without it, for ever.
     // With it, a store that expires messages can pass; no gain was measured. Off because it excuses the loss of any
-    // older message, and under every kind of clock fault that of one over 45% of this age. Set it only if the store
-    // expires messages within a run. See journal/logs.md and journal/bugs/M-8-retention-and-clocks.md.
+    // older message. Set it only if the store expires messages within a run. See journal/logs.md and
+    // journal/bugs/M-8-retention-and-clocks.md.
     #[serde(with = "humantime_serde")]
     #[schemars(with = "Option<String>")]
     pub retention: Option<Duration>,
+    /// What `retention` was before a run shortened it for clock jumps at unknown times. A message that is gone between
+    /// the two is neither legal nor a violation. A run sets this until its last fault has been healed.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>")]
+    pub retention_without_jumps: Option<Duration>,
     /// Whether clock jumps at unknown times span the whole `retention`. A message that is gone early is then neither
     /// legal nor a violation. A run sets this from its plan's faults, until the last of them has been healed.
     // On, a store that measures age by its wall clock is not blamed for what a jump expired; no gain was measured. Off
@@ -65,6 +70,7 @@ impl Default for Settings {
         Settings {
             idempotent: true,
             retention: None,
+            retention_without_jumps: None,
             jumps_span_retention: false,
             clock_jumps: ClockJumps::default(),
             topics: 4,
@@ -82,6 +88,18 @@ impl Settings {
     pub fn for_witnesses(self) -> Settings {
         let is_spanned = self.jumps_span_retention && self.retention.is_some_and(|kept| !kept.is_zero());
         if is_spanned { Settings { retention: Some(Duration::from_nanos(1)), ..self } } else { self }
+    }
+
+    /// The settings that a pass must meet, which need no help from a jump whose time is unknown.
+    pub fn for_passes(self) -> Settings {
+        Settings { retention: self.retention_without_jumps.or(self.retention), ..self }
+    }
+
+    /// Whether the known jumps can have expired a message at once.
+    pub fn jumps_hide_any_loss(self) -> bool {
+        let offsets = self.clock_jumps.as_slice().iter().map(|jump| jump.by);
+        let span = offsets.clone().fold(0, i64::max).abs_diff(offsets.fold(0, i64::min));
+        span > 0 && self.retention.is_some_and(|retention| retention <= Duration::from_nanos(span))
     }
 }
 

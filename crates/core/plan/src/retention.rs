@@ -22,8 +22,8 @@ impl Plan {
     }
 
     /// The model that the history is held to. A log's `retention` is shortened by what the clock faults can add to the age
-    /// of a message. Jumps that span all of it would excuse every loss, so then a pass must hold without their help,
-    /// until the run knows when they were. The same goes for restores.
+    /// of a message. A pass must hold without the jumps' help, until the run knows when they were. The same goes for
+    /// restores.
     pub fn checked_model(&self) -> Model {
         if let Some(GroupModel::Eventual(settings)) = self.workload.model.group() {
             let (restores_unknown, restores) = (self.store.has_restore(), Default::default());
@@ -34,9 +34,18 @@ impl Plan {
         }
         let Some((settings, retention)) = self.log_with_retention() else { return self.workload.model };
         let left = retention.checked_sub(self.span_of_jumps()).filter(|left| !left.is_zero());
+        let retention_without_jumps =
+            left.is_some_and(|left| left < retention).then(|| self.least_true_time(retention));
         let retention = Some(self.least_true_time(left.unwrap_or(retention)));
         let clock_jumps = Default::default();
-        log::Settings { retention, jumps_span_retention: left.is_none(), clock_jumps, ..settings }.into()
+        log::Settings {
+            retention,
+            retention_without_jumps,
+            jumps_span_retention: left.is_none(),
+            clock_jumps,
+            ..settings
+        }
+        .into()
     }
 
     /// How far a drawn `clock-jump` or `clock-strobe` moves a clock, unless the plan tunes that.

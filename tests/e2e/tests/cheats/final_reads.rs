@@ -44,3 +44,25 @@ fn as_root_an_unknown_write_may_land_during_the_settled_reads_but_not_at_one_nod
     run("holds-writes", "eventual", model, "kinds = []").assert_pass();
     run("holds-writes only-at-n3", "eventual", model, "kinds = []").assert_verdict(Violation);
 }
+
+/// At this rate a key has its 8 writes within 0.5 s.
+#[test]
+fn as_root_some_keys_outlive_the_loss_that_the_model_allows() {
+    let model = "keys = 2\nmodel = { name = 'eventual', converges_within = '1s', max_loss = '1500ms', writes_per_key = 8 }";
+    let kill = "scripts = [{ name = 'kill', start = '5s', steps = [{ at = '0s', until = '300ms', fault.kill = 'n1' }] }]";
+    run("forgets-everything", "eventual", model, kill).assert_verdict(Violation);
+}
+
+/// The jump leaves less than the 2 s for which the store keeps a message.
+#[test]
+fn as_root_a_message_that_met_no_jump_is_owed_for_the_whole_retention() {
+    let run = |modes, retention: &str, by: &str| {
+        let step =
+            format!("{{ at = '0s', until = '300ms', fault.clock-jump = {{ nodes = 'n1', by = '{by}' }} }}");
+        let faults = format!("scripts = [{{ name = 'jump', start = '1s', steps = [{step}] }}]");
+        let model = format!("model = {{ name = 'log', topics = 2, retention = '{retention}' }}");
+        run(modes, "log", &model, &faults)
+    };
+    run("keeps-2-s wall-clock", "2s", "+1s").assert_pass();
+    run("keeps-2-s", "4s", "+3s").assert_verdict(Violation);
+}

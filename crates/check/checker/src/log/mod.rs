@@ -122,8 +122,8 @@ pub fn each_broken_rule(settings: Settings, ops: &[Op]) -> Vec<CheckResult> {
     let kind = |it: &CheckResult| if let CheckResult::Illegal { kind, .. } = it { Some(*kind) } else { None };
     let mut proved = broken_rules(settings.for_witnesses(), ops);
     let kinds: Vec<_> = proved.iter().map(kind).collect();
-    if settings.for_witnesses() != settings
-        && broken_rules(settings, ops).iter().any(|it| !kinds.contains(&kind(it)))
+    if settings.for_witnesses() != settings.for_passes()
+        && broken_rules(settings.for_passes(), ops).iter().any(|it| !kinds.contains(&kind(it)))
     {
         proved.push(CheckResult::Undecided {
             reason: "a message was gone before `retention` had passed".into(),
@@ -164,10 +164,10 @@ fn broken_rules(settings: Settings, ops: &[Op]) -> Vec<CheckResult> {
 impl GroupRules for Settings {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
         let check_result = check(self.for_witnesses(), history.ops, limits);
-        if self.for_witnesses() == *self || !matches!(check_result, CheckResult::Legal { .. }) {
+        if self.for_witnesses() == self.for_passes() || !matches!(check_result, CheckResult::Legal { .. }) {
             return check_result;
         }
-        match check(*self, history.ops, limits) {
+        match check(self.for_passes(), history.ops, limits) {
             CheckResult::Illegal { explanation, .. } => CheckResult::Undecided {
                 reason: format!(
                     "a message was gone before `retention` had passed, which is a loss unless the store measures age by \
@@ -181,7 +181,7 @@ impl GroupRules for Settings {
     fn count(&self, ops: &[Op], totals: &mut Counts) {
         let log = Log::new(self.for_witnesses(), ops);
         let tally = Tally::of(&log);
-        if !self.clock_jumps.is_empty() {
+        if self.jumps_hide_any_loss() {
             totals.add(counts::EXPOSED_TO_JUMPS, log.exposed_to_jumps());
             let steady = Log::new(Settings { clock_jumps: Default::default(), ..log.settings }, ops);
             totals.add(counts::EXCUSED_BY_JUMPS, Tally::of(&steady).missing.saturating_sub(tally.missing));

@@ -20,7 +20,7 @@ use crate::typed::{BrokenRule, Rules, require};
 impl Rules<Call, Reply> for Settings {
     fn confirm_certificate(&self, ops: &[LogOp], _: &[u32]) -> Result<(), Rejection> {
         let whole = Index::new(ops)?;
-        Ok(check(self, &whole, &whole)?)
+        Ok(check(&self.for_passes(), &whole, &whole)?)
     }
 
     fn confirm_witness(&self, ops: &[LogOp], witness: &[LogOp]) -> Result<(), Rejection> {
