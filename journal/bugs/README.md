@@ -653,8 +653,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-93](G-93-brief-sigstop-ends-the-latency-limit.md) | Fixed | A brief SIGSTOP from the host suspended the latency limit |
 | [G-94](G-94-known-crash-is-a-latency-failure.md) | Fixed | A known crash made a new latency failure |
 | [G-101](G-101-known-failure-hides-a-late-suspicion.md) | Fixed | A late run's known failure hid its unreadable reply |
-| [G-102](G-102-partial-archive-is-never-adopted.md) | Open | After a restore of etcd, an archived run that has lost a file is neither listed nor repaired |
-| [G-103](G-103-agent-restart-just-after-a-crash.md) | Open | A hunt can pass if an agent is restarted just after a node's crash |
+| [G-102](G-102-partial-archive-is-never-adopted.md) | Fixed | After a restore of etcd, an archived run that had lost a file was neither listed nor repaired |
+| [G-103](G-103-agent-restart-just-after-a-crash.md) | Fixed | A hunt could pass if an agent was restarted just after a node's crash |
 | [G-104](G-104-starved-run-drops-its-lead.md) | Fixed | A hunt discarded a starved run together with its lead |
 | [G-110](G-110-upgrade-syncs-the-whole-disk.md) | Fixed | An upgrade synced the store's own files |
 | [G-111](G-111-clock-jump-within-a-slow-sync.md) | Fixed | A clock jump within a slow sync was never reached |
@@ -665,15 +665,27 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-116](G-116-fault-before-a-backup-counts-though-excused.md) | Open | A script's fault that ends just before its backup counts, although the restore excuses its losses |
 | [G-120](G-120-late-unknown-write-in-settled-reads.md) | Fixed | An unknown write that landed during the settled reads got a correct store a violation |
 | [G-124](G-124-unknown-blind-write-excuses-losses.md) | Fixed | At `read-committed`, one unknown blind write excused every later loss of its key |
+| [G-125](G-125-damaged-spill-file-is-a-violation.md) | Fixed | A flipped bit in a checker's temporary file was a violation |
+| [G-126](G-126-keys-retire-within-the-bound.md) | Fixed | Under `eventual`, keys that retired within `max_loss` let a total loss pass |
 | [G-143](G-143-set-passes-with-no-value-read.md) | Fixed | A Jepsen set passed with no value read, or with an empty final read |
 | [G-144](G-144-consistency-flag-dropped.md) | Fixed | `check --consistency strict-serializable` passed a model that allows stale reads |
 | [G-325](G-325-agent-dies-during-an-upgrade.md) | Fixed | A node kept its old files if its agent died during an upgrade |
+| [G-335](G-335-second-hunt-replaces-a-builds-failures.md) | Fixed | A later hunt with the same `--build` replaced that build's failures |
+| [G-336](G-336-against-another-plans-hunt.md) | Fixed | `--against` took the folder of another plan's hunt |
 | [J-1 = W-1](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
+| [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Cannot be fixed | A hunt can pass although a machine that is out of reach holds a failure |
 | [J-4 = W-7](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
 | [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
+| [J-17](J-17-driver-lost-with-what-it-saw.md) | Cannot be fixed | A driver's abort, or the reply that it had just received, is lost with the driver |
+| [J-21 = W-20](J-21-clock-faults-shorten-retention.md) | Fixed | Under clock jumps, a log could lose any message that was older than 45% of `retention` |
+| [J-26](J-26-failed-fetch-leaves-a-pass.md) | Fixed | A fetch that found a damaged file failed, but left a pass in its folder |
+| [J-30 = W-38](J-30-finished-copy-loses-its-manifest.md) | Fixed | A finished copy that lost its manifest before a keeper listed it was removed |
+| [J-31](J-31-fetch-misses-a-finished-attempt.md) | Fixed | A fetch lacked the result of another finished attempt, and said nothing |
+| [J-35](J-35-files-behind-a-damaged-manifest.md) | Fixed | No command could fetch the files of an attempt in a bucket whose manifest was damaged |
 | [J-45 = W-47](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
 | [J-49 = W-59](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [J-66](J-66-clock-strays-between-exchanges.md) | Cannot be fixed | A driver's clock that strays and returns between two exchanges can give a false violation |
 | [V-1 = B-101](V-1-fresh-cluster-erases-a-loss.md) | Fixed | A fresh cluster erased a lost transaction |
 | [V-3](V-3-supervised-server-killed-for-its-leak.md) | Fixed | A supervised server that the host killed for its leak passed |
 | [V-4](V-4-one-wipe-excuses-every-abort.md) | Fixed | One wipe excused every later abort of its node |
@@ -692,5 +704,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [V-17](V-17-lead-lacks-its-message.md) | Fixed | A crash's lead never matched its replay |
 | [W-3](W-3-unknown-dequeues-excuse-losses.md) | Fixed in part | An unknown dequeue excused the loss of any later message of a shared FIFO queue |
 | [W-18](W-18-bank-file-with-a-lost-transfer.md) | Fixed | A Jepsen bank file with a lost transfer passed |
+| [W-34](W-34-gate-passes-on-few-episodes.md) | Fixed | A hunt as a gate passed on a small part of its usual episodes |
 | [W-36](W-36-segment-on-one-machine.md) | Fixed | An ended segment was lost with the one machine that had it |
-| B-1, E-9, E-10, J-3 = W-4, J-5 = W-8, J-7, J-8, J-9 = W-21, J-10 = W-16, J-11, J-12, J-13, J-14 = W-11, J-15, J-16 = W-22, J-17, J-18, J-19 = W-15, J-20, J-21 = W-20, J-22 = W-10, J-23, J-24, J-25, J-26, J-27 = W-35, J-28, J-29 = W-41, J-30 = W-38, J-31, J-32 = W-37, J-33 = W-40, J-34 = W-42, J-35, J-36, J-37, J-38, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-44, J-46, J-47, J-48 = W-66, J-50, J-51, J-52 = W-64, J-53 = W-63, J-54, J-55, J-56, J-57 = W-60, J-58, J-59 = W-45, J-60, J-61, J-62 = W-57, J-63 = W-62, J-64 = W-65, J-65, J-66, J-67 = W-70, J-68 = W-69, J-69 = W-73, J-70, J-71, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-94, J-95, J-96 = W-94, J-97, J-98, J-99, J-100, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-108, J-109, J-110, J-111 = W-61, J-112, J-113, J-114, W-6, W-9, W-12, W-13, W-14, W-17, W-23, W-24, W-25, W-26, W-27, W-28, W-29, W-30, W-31, W-34, W-39, W-43, W-44, W-46, W-48, W-49, W-52, W-54, W-55, W-56, W-58, W-67, W-68, W-71, W-72, W-76, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-92, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| [W-44](W-44-hunt-deletes-failed-runs.md) | Fixed | A hunt deleted the record and the logs of all but three runs with each failure |
+| [W-67](W-67-wall-clock-store-under-clock-jumps.md) | Disproved | A store that goes by its wall clock gets a violation under clock jumps |
+| B-1, E-9, E-10, J-5 = W-8, J-7, J-8, J-9 = W-21, J-10 = W-16, J-11, J-12, J-13, J-14 = W-11, J-15, J-16 = W-22, J-18, J-19 = W-15, J-20, J-22 = W-10, J-23, J-24, J-25, J-27 = W-35, J-28, J-29 = W-41, J-32 = W-37, J-33 = W-40, J-34 = W-42, J-36, J-37, J-38, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-44, J-46, J-47, J-48 = W-66, J-50, J-51, J-52 = W-64, J-53 = W-63, J-54, J-55, J-56, J-57 = W-60, J-58, J-59 = W-45, J-60, J-61, J-62 = W-57, J-63 = W-62, J-64 = W-65, J-65, J-67 = W-70, J-68 = W-69, J-69 = W-73, J-70, J-71, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-94, J-95, J-96 = W-94, J-97, J-98, J-99, J-100, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-108, J-109, J-110, J-111 = W-61, J-112, J-113, J-114, W-6, W-9, W-12, W-13, W-14, W-17, W-23, W-24, W-25, W-26, W-27, W-28, W-29, W-30, W-31, W-39, W-43, W-46, W-48, W-49, W-52, W-54, W-55, W-56, W-58, W-68, W-71, W-72, W-76, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-92, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -8,7 +8,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-3 = W-4 | A hunt can pass if a machine is out of reach from its run's failure until the hunt ends. A machine that returns sooner [hands the failure in](README.md#known-at-54e36c6a-and-found-since), since the fix of B-606. |
 | J-5 = W-8 | A helper that aborts, or that handles SIGSEGV and then aborts as a JVM does, is no crash, even with root. An engine behind a proxy may abort or exit with an error at every restart and pass. |
 | J-7 | A built-in adapter reads nothing after its timeout. A store whose corrupt or stale replies are all slow passes. |
 | J-8 | A damaged reply is an ordinary `unknown` if the adapter says so without a reason, raises a plain `RuntimeError`, or lists its library's base class in `unknown_errors`. A program that does not fill `received` hides wrong values that its failed calls read. |
@@ -20,16 +19,13 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-14 = W-11 | `--allow-known` exits with 0 for a second bug with the same anomaly as a known one, and for an anomaly that shows only in replies that are already illegal. |
 | J-15 | An abort between init's look for `CoreDumping` and its kill is lost. A crash point at a named log line or a file operation can also pre-empt a crash that is under way. |
 | J-16 = W-22 | A node's crash is lost if its machine's disk is lost before the next poll: 250 ms, or a whole failover of the nemesis. An agent that pushed each exit would narrow that. |
-| J-17 | A driver's abort at a damaged reply goes unseen if its machine is lost before the agent commits it. A driver that is killed as a wrong reply arrives leaves that operation `unknown`. |
 | J-18 | A verdict goes ahead without an agent that does not answer within 5 s. If only that agent could have noticed a restore of etcd, a fact that etcd alone held, such as a driver's crash, may be missing from a pass. |
 | J-19 = W-15 | An adapter that sleeps looks like a slow store, so a run passes with as little as `min_rate`, a quarter, of its load. The headline gives the median rate. |
 | J-20 | A FIFO queue's loss that needs a depth of over 4,096 messages can be excused by unknown dequeues. A dequeue of the last retries adds one more excuse. |
-| J-21 = W-20 | A log may lose any message that lived through a large clock jump, up to 10% of all. With all clock faults only a loss before 45% of `retention` is caught, and a gap among expired messages never is. |
 | J-22 = W-10 | Group models miss some failures: a lease that never expires, a store at `stale` that refuses every swap from a value, a consumer group that is given no assignment until the next fault, and up to 5% of updates that no watch delivered and a later one overwrote. |
 | J-23 | A `weak-reads` store that misses only the first read of each key after an outage passes on 1 seed of 10, since a new session can use up the wrong answer. |
 | J-24 | An operator action that connects and does nothing is confirmed. So is an `add-member` whose spare never serves, if another fault lasts until its removal. |
 | J-25 | A step for `current-leader` can come 2 s late after a pause, a cut or a crash point, and miss the moment of a bug. It falls on a deposed leader that the adapter names for over 2 s, and still counts. |
-| J-26 | A fetch that finds a damaged file exits with an error, but leaves a `result.json` that may say pass, for CI or an index to read. |
 | J-27 = W-35 | Folders of earlier builds can show a pass that they should not: one that was archived unfinished and trimmed, a check's folder after a refused check, and a record whose manifest names no run. |
 | J-28 | A pass of a Jepsen set, counter or bank file rests on the decoder, since the verifier sees only the reads that it chose. A bug there would pass unchecked. |
 | W-6 | A driver that is cut off from the store as the load ends drops the keys that were failing for it, so their missed recovery is never judged. |
@@ -47,25 +43,20 @@ These come from reading the code and the documents, or were seen once. Each is s
 | W-29 | A store that is served from outside its node, over UDP or through a relay, passes the pause probe. |
 | W-30 | Revisions and unique ids are compared only within a key, so two keys that get one store revision pass. |
 | W-31 | `eventual` checks convergence only after the last heal, and has no bound on staleness by default. A restore hides whatever other faults lost since its backup, for up to 75% of the load. |
-| W-34 | A hunt as a gate passes by default on about one episode a minute, against a usual 20 or more. The guide only tells users to raise it. |
 
 ## Lost data
 
 | Id | What may happen |
 | --- | --- |
 | J-29 = W-41 | A record with no manifest is not checked at all, although its frames are on disk. After a killed command or the loss of both controllers, a violation that no live checker had confirmed is never found. |
-| J-30 = W-38 | A finished copy that loses its manifest before a keeper lists it is taken for unfinished, and removed. It may hold the only result with a violation. |
-| J-31 | With no entry in etcd, a fetch does not name a finished attempt on a machine that is away. With an entry, a replaced copy is listed only once it is `--keep` old. Either fetch lacks a result and says nothing. |
 | J-32 = W-37 | An agent can delete its archive if that is mounted into a folder during its removal, or has a second name that the mount table does not show, such as another name of one NFS server. |
 | J-33 = W-40 | If all agents share one archive directory a run has one copy, so one damaged file is lost for good. An agent of an earlier build still deletes from such a directory. |
 | J-34 = W-42 | When no keeper answers, logs and recorders' files are fetched with no hash, and so is every file if the leader could not write `hashes.json`. Damage is then called whole. |
-| J-35 | In a bucket, an attempt with a damaged manifest is named, but no command can fetch its files. |
 | J-36 | A run of over 12 hours can outlast its agents' certificate, and etcd's is never checked. Such a run ends `incomplete` and is not archived. |
 | J-37 | A confirmed violation is withdrawn if any clock broke the drift limit and the record, or that part of it, is then lost. |
 | J-38 | An operator's files that are put in `cache`, `disks` or `.scratch` after the agent has taken its data folder are deleted. |
 | W-39 | A write that a restore of the fleet's etcd dropped goes unnoticed if its agent is lost too, as in J-18. The other half, the failures of the last 10 s, was fixed with B-807. |
 | W-43 | A recorder checks its files through the page cache, so a copy that is bad on the medium counts as one of the two. |
-| W-44 | A hunt deletes the record and logs of all but three runs with each outcome. Two bugs can share one, so 14 real violations could never be traced. |
 
 ## Security
 
@@ -107,10 +98,8 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-63 = W-62 | An adapter that answers every call only after its timeout gets the store a `store-failure`. |
 | J-64 = W-65 | On a kernel that can't destroy closed sockets, a server without `SO_REUSEADDR` fails to start after a power loss. Only `faultline doctor` warns. |
 | J-65 | A power loss does not reset `/proc/uptime`, and a container that mounts its own `/proc` sees the host's boot id. A store that detects a reboot in either way trusts its unsynced files. |
-| J-66 | A driver's clock that strays and returns between two exchanges, and is never caught in the run, can give a false violation. |
 | W-56 | CPU starvation of a host is not measured, so a starved store can get a store failure. Nor are a network failure under 3 s, a disk that is full under 100 ms, silent corruption, or brief I/O errors off ext4. |
 | W-58 | A dead driver does not close its connections. A queue that holds their deliveries past the drain's wait is said to have lost them. |
-| W-67 | The `ttl` model accepts clock jumps and strobes, and `eventual` accepts them with no `max_loss`. A store that goes by its wall clock then gets a violation, and only the manual warns. |
 | W-68 | At `store.speed` above 1, a rewritten call can crash a Go store. That gives a false lead. |
 
 ## A crash, a hang or no verdict
