@@ -33,6 +33,11 @@ pub trait Adapter: Send + Sync {
         broken_frames::report_to(report);
     }
 
+    /// Whether its clients have a [`Client::late_response`]. Any other client stops reading when its call is dropped.
+    fn delivers_late_responses(&self) -> bool {
+        false
+    }
+
     /// Waits for the operations that have timed out and that the adapter is still working on, and reports any that it
     /// never finishes. It bounds its own wait.
     async fn await_abandoned(&self) {}
@@ -158,7 +163,7 @@ pub trait Client: Send {
     }
 
     /// For an operation that timed out: its answer, if the adapter still comes to deliver one. The adapter must send that
-    /// or drop the sender within a bounded time. A built-in adapter stops reading at the timeout.
+    /// or drop the sender within a bounded time.
     fn late_response(&mut self) -> Option<LateResponse> {
         None
     }

@@ -74,7 +74,37 @@ impl Key {
     }
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    /// What the request expects, and what it writes. One that it lacks is empty.
+    pub fn payloads(&self) -> [&'a [u8]; 2] {
+        match *self {
+            Request::Cas { expect, value, .. } => [expect.unwrap_or_default(), value],
+            Request::Write { value, .. } | Request::Append { value, .. } | Request::Enqueue { value, .. } => {
+                [&[], value]
+            }
+            Request::Read { .. }
+            | Request::Delete { .. }
+            | Request::ReadList { .. }
+            | Request::Dequeue { .. } => [&[], &[]],
+        }
+    }
+
+    /// The same request with other [`payloads`](Self::payloads).
+    pub fn with_payloads<'b>(&self, [expected, value]: [&'b [u8]; 2]) -> Request<'b> {
+        match *self {
+            Request::Read { key } => Request::Read { key },
+            Request::Write { key, .. } => Request::Write { key, value },
+            Request::Delete { key } => Request::Delete { key },
+            Request::Cas { key, expect, .. } => {
+                Request::Cas { key, expect: expect.and(Some(expected)), value }
+            }
+            Request::ReadList { key } => Request::ReadList { key },
+            Request::Append { key, .. } => Request::Append { key, value },
+            Request::Enqueue { key, .. } => Request::Enqueue { key, value },
+            Request::Dequeue { key } => Request::Dequeue { key },
+        }
+    }
+
     pub fn key(&self) -> Key {
         match *self {
             Request::Read { key }

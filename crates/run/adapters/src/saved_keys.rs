@@ -44,6 +44,10 @@ impl Adapter for Shifted<Arc<dyn Adapter>> {
         self.inner.report_failures_to(report);
     }
 
+    fn delivers_late_responses(&self) -> bool {
+        self.inner.delivers_late_responses()
+    }
+
     async fn await_abandoned(&self) {
         self.inner.await_abandoned().await;
     }

@@ -30,6 +30,7 @@ mod load_shape;
 mod mix;
 mod outsiders;
 mod outstanding;
+mod overtime;
 mod pace;
 mod pause;
 mod progress;

@@ -28,6 +28,7 @@ use tracing::info;
 use crate::activity::{Activity, RecentActivity, placing};
 use crate::lanes::Lanes;
 use crate::outstanding::Outstanding;
+use crate::overtime::Overtime;
 use crate::pause::Pause;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
@@ -214,6 +215,7 @@ impl Driver {
             log: log.clone(),
             replies,
             late_replies: Default::default(),
+            overtime: Overtime::new(plan, settings.workers()?.count()),
             follower: Follower::of_run(
                 &context.store,
                 &context.dialer,

@@ -28,6 +28,7 @@ use crate::in_flight::before;
 use crate::job::{Intent, Job};
 use crate::late_replies::LateReplies;
 use crate::outstanding::Outstanding;
+use crate::overtime::{Overtime, OvertimeClient};
 use crate::pause::{Deadline, Pause};
 use crate::replies::Replies;
 use crate::saturation::Saturation;
@@ -57,6 +58,7 @@ pub struct WorkerContext {
     pub log: Arc<dyn EventLog>,
     pub replies: Replies,
     pub late_replies: LateReplies,
+    pub overtime: Overtime,
     pub follower: Follower,
     pub clock: Clock,
     pub payloads: Payloads,
@@ -300,7 +302,7 @@ impl WorkerContext {
 
     /// Gets a client. A failure to connect is a definite failure, since the request has not been sent.
     pub async fn client(
-        &self,
+        self: &Arc<Self>,
         lent: Option<Box<dyn Client>>,
         node: NodeId,
     ) -> Result<Box<dyn Client>, Failure> {
@@ -310,7 +312,15 @@ impl WorkerContext {
         {
             return Ok(client);
         }
-        self.adapter.connect(node).await.map_err(|error| Failure::certain(error.context("connecting")))
+        let client = self
+            .adapter
+            .connect(node)
+            .await
+            .map_err(|error| Failure::certain(error.context("connecting")))?;
+        Ok(match self.adapter.delivers_late_responses() {
+            true => client,
+            false => Box::new(OvertimeClient::new(self.clone(), node, client)),
+        })
     }
 
     /// An old key's revisions are those of writes that the record lacks.

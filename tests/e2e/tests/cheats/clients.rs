@@ -37,6 +37,11 @@ fn as_root_a_stale_value_that_comes_after_the_timeout_is_a_violation() {
     one_node("stale-late", Some("patient"), REGISTERS).finish().assert_verdict(Violation);
 }
 
+#[test]
+fn as_root_a_built_in_adapter_reads_a_stale_value_after_the_timeout() {
+    one_node("stale-late", None, REGISTERS).finish().assert_verdict(Violation);
+}
+
 /// The same, for what a `cas` found: early in the load, and in the load's last second.
 #[test]
 fn as_root_a_stale_value_that_a_late_cas_found_is_a_violation() {

@@ -38,17 +38,7 @@ impl Operation {
 
 impl Asked {
     pub fn request(request: Request<'_>) -> Asked {
-        let value = &[];
-        Asked::Request(match request {
-            Request::Read { key } => Request::Read { key },
-            Request::Write { key, .. } => Request::Write { key, value },
-            Request::Delete { key } => Request::Delete { key },
-            Request::Cas { key, .. } => Request::Cas { key, expect: None, value },
-            Request::ReadList { key } => Request::ReadList { key },
-            Request::Append { key, .. } => Request::Append { key, value },
-            Request::Enqueue { key, .. } => Request::Enqueue { key, value },
-            Request::Dequeue { key } => Request::Dequeue { key },
-        })
+        Asked::Request(request.with_payloads([&[], &[]]))
     }
 
     fn read(&self, answer: Answer) -> Late {

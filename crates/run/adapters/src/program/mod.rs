@@ -129,6 +129,10 @@ impl Adapter for Program {
         self.instances.lock().take_stop()
     }
 
+    fn delivers_late_responses(&self) -> bool {
+        true
+    }
+
     async fn await_abandoned(&self) {
         let processes = self.instances.lock().all();
         join_all(processes.iter().map(|process| process.await_operations(&self.shared))).await;

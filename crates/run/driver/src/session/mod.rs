@@ -206,6 +206,13 @@ impl<M: Listed> Session<M> {
         Value::Int(OpId { worker: self.worker(), seq: self.values_made - 1 }.value())
     }
 
+    /// A fresh value whose [`serial_number`] is above that of the `earlier` one.
+    pub fn fresh_value_after(&mut self, earlier: Option<&Value>) -> Value {
+        self.values_made =
+            self.values_made.max(earlier.and_then(serial_number).map_or(0, |number| number + 1));
+        self.fresh_value()
+    }
+
     /// A key group that no call of the run has named.
     pub fn fresh_group(&mut self) -> Key {
         let mut next = self.shared.next_group.lock();
@@ -400,6 +407,11 @@ impl<M: Listed> Session<M> {
         let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
         Ok(Sent { answer: finish.answer, client, open })
     }
+}
+
+/// A value's place among those of its session. A damaged value has none.
+pub fn serial_number(value: &Value) -> Option<u64> {
+    if let Value::Int(value) = value { Some(OpId::writer_of(*value).seq) } else { None }
 }
 
 /// Adds a value to the bytes that a plan with `keep_payloads` records: those sent and then those read, one on each line.

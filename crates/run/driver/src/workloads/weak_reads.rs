@@ -4,6 +4,9 @@
 //! that shows as two swaps from one value. No read is known to be current, so a key's final read first writes a marker, and then reads
 //! until that shows. A marker would also repair a copy of a register that had been lost, so it expects the value that every node has
 //! shown, and its success proves that they were all current.
+//!
+//! Each value of a register has a higher serial number than the one that it replaces. So any driver can tell which of two copies is
+//! out of date.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -15,7 +18,7 @@ use history::{NodeId, Value};
 use parking_lot::Mutex;
 use rand::Rng;
 
-use crate::session::{ActiveGroups, Answer, Connection, Part, Session, SessionWorkload, To};
+use crate::session::{ActiveGroups, Answer, Connection, Part, Session, SessionWorkload, To, serial_number};
 
 /// Workers outnumber keys, so that sessions often read what others have just written.
 const WORKERS_PER_KEY: u32 = 4;
@@ -29,8 +32,8 @@ const MARKER_INTERVAL: Duration = Duration::from_millis(50);
 pub struct WeakReads {
     data: Data,
     keys: ActiveGroups<()>,
-    /// The key on which a session that may be dead is compared with a new one. A new session may see anything, so on a key
-    /// of the load it would use up a wrong answer. Only programs have such sessions, and they have one shard.
+    /// The key on which a new session is tried before it replaces a failing one. A new session may see anything, so on a key
+    /// of the load it would use up a wrong answer.
     probe_key: ActiveGroups<()>,
     /// The markers of each final read that has not finished, by its key and whether the faults are over. Any of them will
     /// do, or a replica that lags by more than one try would never be seen to catch up.
@@ -42,6 +45,8 @@ pub struct Client {
     connection: Connection,
     /// The `seq` of its first call, which no other session of the worker has.
     number: u32,
+    /// Whether its last read did not succeed.
+    is_failing: bool,
 }
 
 impl WeakReads {
@@ -66,6 +71,12 @@ impl WeakReads {
         Ok(())
     }
 
+    async fn serves_a_new_session(&self, session: &mut Session<Settings>) -> Result<bool> {
+        let probe = self.probe_key.enter(session);
+        let client = &mut Client::at(session.any_node(probe.key()));
+        Ok(self.read(session, client, probe.key()).await?.inspect(|_| probe.count_write()).is_some())
+    }
+
     async fn read(
         &self,
         session: &mut Session<Settings>,
@@ -73,7 +84,9 @@ impl WeakReads {
         key: Key,
     ) -> Result<Option<Reply>> {
         let call = self.data.read(client.session_number(session));
-        Ok(session.call(To::Connection(&mut client.connection), key, call).await?.ok())
+        let reply = session.call(To::Connection(&mut client.connection), key, call).await?.ok();
+        client.is_failing = reply.is_none();
+        Ok(reply)
     }
 
     /// Writes a new value over what was `seen`. Returns it if it was acknowledged.
@@ -84,7 +97,7 @@ impl WeakReads {
         key: Key,
         seen: Reply,
     ) -> Result<Option<Value>> {
-        let value = session.fresh_value();
+        let value = session.fresh_value_after(seen.values().last());
         let call = seen.next_write(client.session_number(session), value.clone());
         let answer = session.call(To::Connection(&mut client.connection), key, call).await?;
         Ok((answer == Answer::Ok(Reply::Written)).then_some(value))
@@ -106,10 +119,11 @@ impl WeakReads {
         if copies.len() == 1 {
             return Ok(copies.pop());
         }
-        // The register has been written, so this swap repairs nothing: it is refused, or proves that writes were lost.
-        if copies.contains(&Reply::Value(None)) {
+        // A swap from a value that has been replaced repairs nothing: it is refused, or proves that writes were lost.
+        let newest = copies.iter().max_by_key(|copy| copy.values().last().and_then(serial_number)).cloned();
+        for replaced in copies.into_iter().filter(|copy| Some(copy) != newest.as_ref()) {
             let client = &mut Client::at(session.any_node(key));
-            self.write(session, client, key, Reply::Value(None)).await?;
+            self.write(session, client, key, replaced).await?;
         }
         Ok(None)
     }
@@ -140,8 +154,11 @@ impl SessionWorkload for WeakReads {
 
     async fn step(&self, session: &mut Session<Settings>, client: &mut Option<Client>) -> Result<()> {
         let group = self.keys.enter(session);
-        let (key, moves) = (group.key(), session.rng().random_bool(NEW_SESSION_SHARE));
-        // The end of an outage is where session guarantees break, so failures alone end no session.
+        let (key, mut moves) = (group.key(), session.rng().random_bool(NEW_SESSION_SHARE));
+        // The end of an outage is where session guarantees break, so a session lasts until then.
+        if moves && client.as_ref().is_some_and(|client| client.is_failing) {
+            moves = self.serves_a_new_session(session).await?;
+        }
         let may_be_dead = client.as_mut().is_some_and(|client| client.connection.keep_open());
         client.take_if(|client| {
             moves
@@ -213,14 +230,15 @@ impl SessionWorkload for WeakReads {
     async fn retry_write(&self, session: &mut Session<Settings>, key: Key, _: Part) -> Result<bool> {
         let read = self.data.read(session.next_id().seq as u32);
         let Some(seen) = session.call(To::Any, key, read).await?.ok() else { return Ok(false) };
-        let write = seen.next_write(session.next_id().seq as u32, session.fresh_value());
+        let value = session.fresh_value_after(seen.values().last());
+        let write = seen.next_write(session.next_id().seq as u32, value);
         Ok(session.call(To::Any, key, write).await?.ok().is_some())
     }
 }
 
 impl Client {
     fn at(node: NodeId) -> Client {
-        Client { connection: Connection::to(node), number: 0 }
+        Client { connection: Connection::to(node), number: 0, is_failing: false }
     }
 
     /// The session number of the next call. A call that has to connect begins a new session.

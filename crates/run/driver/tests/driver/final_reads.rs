@@ -1,8 +1,8 @@
 //! The final reads must ask every node, and may take nothing on trust that a node has not shown.
 
-use adapters::Key;
+use adapters::{Key, Request, Response};
 use driver::{Drain, Drained, Stop};
-use history::{Model, NodeId, Outcome, Reply, transaction};
+use history::{Model, NodeId, Outcome, Reply, transaction, weak_reads};
 
 use crate::rig::Rig;
 use crate::{assert_legal, read_finally};
@@ -41,6 +41,28 @@ async fn a_marker_does_not_repair_a_register_that_a_node_has_lost() {
     rig.ask(read_finally(7..8)).await;
     let final_reads = rig.record().await.iter().filter(|timed| timed.is_final).count();
     assert_eq!((final_reads, rig.store.state().empty_node), (1, Some(NodeId(2))));
+}
+
+/// A second swap from the older value proves the loss, and one from the newer would repair a replica that is stuck.
+#[tokio::test]
+async fn copies_of_a_register_that_differ_are_swapped_only_from_the_older() {
+    for primary_goes_back in [true, false] {
+        let rig = Rig::start("model = 'weak-reads'").await;
+        let (key, mut values) = (Key(7), Vec::new());
+        for _ in 0..2 {
+            rig.ask(read_finally(7..8)).await;
+            let Ok(Response::Value(Some(value))) = rig.store.apply(Request::Read { key }) else { panic!() };
+            values.push(value);
+        }
+        values.rotate_left(usize::from(!primary_goes_back));
+        rig.store.apply(Request::Write { key, value: &values[0] }).unwrap();
+        rig.store.state().replicas_copy = values.pop();
+        rig.ask(read_finally(7..8)).await;
+
+        let record = rig.record().await;
+        let swaps = record.iter().filter(|it| it.op.reply() == Some(&weak_reads::Reply::Written.into()));
+        assert_eq!(swaps.count() > 2, primary_goes_back);
+    }
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driver::{Poll, Stop};
-use history::{Call, Outcome, Reply};
+use history::{Call, NodeId, Outcome, Reply};
 use tokio::time::sleep;
 
 use crate::rig::Rig;
@@ -78,4 +78,17 @@ async fn an_unreadable_answer_to_an_acknowledgement_is_a_lost_reply() {
     rig.store.state().garbles_acknowledgements = true;
     rig.load_until(|_| rig.store.state().acknowledgements > 0).await;
     assert_eq!(rig.lost_reply().await, "acknowledging: a bad checksum");
+}
+
+#[tokio::test]
+async fn a_built_in_adapter_keeps_few_connections_past_their_timeout_and_none_past_the_load() {
+    let rig = Rig::start("workers = 16\ntimeout = '20ms'").await;
+    rig.store.state().is_built_in = true;
+    rig.load_until(|progress| progress.counts.ok > 100).await;
+    rig.store.state().frozen = Some(NodeId(1));
+    rig.load_until(|_| rig.store.state().swallowed > 60).await;
+    rig.ask(Stop::default()).await;
+    assert_eq!(rig.store.state().held, 0);
+    assert!(rig.store.state().max_held <= 16 + 2);
+    assert!(rig.record().await.iter().any(|timed| timed.is_late));
 }

@@ -556,6 +556,15 @@ async fn a_weak_reads_session_spans_an_outage() {
     assert!(sessions.contains(&vec![true, false, true]), "{sessions:?}");
 }
 
+/// A session that began during the outage has seen nothing, and would use up a wrong answer after it.
+#[tokio::test]
+async fn no_weak_reads_session_is_replaced_during_a_long_outage() {
+    let sessions = weak_reads_sessions(|state| state.outage = 500..10_000).await;
+    let spans_it = |calls: &&Vec<bool>| calls[0] && calls.contains(&false) && calls.last() == Some(&true);
+    let spanning = sessions.iter().filter(spans_it).count();
+    assert!(spanning >= 8, "{spanning} of 16");
+}
+
 /// A store may answer wrongly only the first read of a key after an outage, and a new session may see anything.
 #[tokio::test]
 async fn a_weak_reads_session_is_probed_on_a_key_that_the_load_does_not_write() {

@@ -88,13 +88,17 @@ pub struct State {
     pub drops_one_in: Option<u64>,
     /// This node reads every register as null, until the next swap.
     pub empty_node: Option<NodeId>,
+    /// Every node but the first reads every register as this, until the next swap.
+    pub replicas_copy: Option<Bytes>,
+    /// Like a built-in adapter, it leaves late replies to the driver.
+    pub is_built_in: bool,
     pub requests: u64,
     pub acknowledgements: u64,
     pub garbles_acknowledgements: bool,
     pub clients: usize,
     /// Requests that the frozen node has taken: in all, now, and at most at once.
     pub swallowed: u64,
-    held: usize,
+    pub held: usize,
     pub max_held: usize,
     values: HashMap<Key, VecDeque<Entry>>,
 }
@@ -125,7 +129,7 @@ impl Store {
         receiver
     }
 
-    fn apply(&self, request: Request<'_>) -> Result<Response, Failure> {
+    pub fn apply(&self, request: Request<'_>) -> Result<Response, Failure> {
         let state = &mut *self.state();
         let State { values, forgery, replies_to_lose, .. } = state;
         let (held, now) = (values.entry(request.key()).or_default(), Instant::now());
@@ -166,7 +170,7 @@ impl Store {
             Request::Cas { expect, .. } if expect != first.as_deref() => return Ok(Response::Found(first)),
             Request::Cas { value, .. } => {
                 *held = [entry(value)].into();
-                state.empty_node = None;
+                (state.empty_node, state.replicas_copy) = (None, None);
                 return Ok(Response::Swapped);
             }
             Request::Enqueue { .. } if state.enqueues_to_lose > 0 => state.enqueues_to_lose -= 1,
@@ -224,6 +228,10 @@ impl Adapter for Store {
         }))
     }
 
+    fn delivers_late_responses(&self) -> bool {
+        !self.state().is_built_in
+    }
+
     async fn close_consumers(&self) {
         let mut state = self.state();
         if state.holds_until_closed {
@@ -264,6 +272,12 @@ impl Client for Connection {
             }
             if state.empty_node == Some(self.node) && matches!(request, Request::Read { .. }) {
                 return Ok(Response::Value(None));
+            }
+            if state.replicas_copy.is_some()
+                && self.node != NodeId(0)
+                && matches!(request, Request::Read { .. })
+            {
+                return Ok(Response::Value(state.replicas_copy.clone()));
             }
             if state.only_server.is_some_and(|server| server != self.node) {
                 return Err(Failure::certain("not the leader"));
