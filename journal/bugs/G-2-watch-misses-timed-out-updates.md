@@ -1,6 +1,6 @@
 # G-2 A watch need not deliver an update that had timed out
 
-Status: fixed in part.
+Status: fixed.
 
 An independent test of the core found it. A store told its watches of an update only after it had replied. Reads showed 17 updates that no watch had delivered, and the run passed.
 
@@ -10,4 +10,4 @@ Rule 10 now bounds the revisions that such an update can have, and polls that co
 
 The test is `an_unknown_update_that_a_read_shows_owes_its_events`, whose cases are compared with brute force.
 
-Cost: one more read for each final read of a group. Two limits remain. An unknown update that is overwritten before any read can't be known to have happened. And a plan with no compactions makes no reads, since its adapter need not answer them.
+Cost: one more read for each final read of a group. An unknown update that is overwritten before any read can't be known to have happened. [G-62](G-62-watch-still-drops-timed-out-updates.md) has two cases that this fix missed.

@@ -289,9 +289,10 @@ class Logs(Machine):
 
     def restart(self, now: float) -> None:
         super().restart(now)
-        for topic in self.groups.values():
+        for key, topic in self.groups.items():
+            is_busy = self.written_at.get(key, 0) > self.now - 0.5
             for group in topic.consumers.values():
-                if "forgets-commits" in self.modes:
+                if "forgets-commits" in self.modes or "forgets-recent-commits" in self.modes and is_busy:
                     group.commits.clear()
                 if "forgets-last-commit" in self.modes:
                     group.commits = dict(group.previous_commits)
@@ -314,13 +315,16 @@ class Watches(Machine):
         self.compacted = 0
         self.watches: dict[str, Json] = {}
         self.updated_at: dict[int, float] = {}
+        self.unannounced: set[int] = set()
 
     def update(self, events: list[Json], args: Json) -> Json:
         changes = [(key, args["value"]) for key in args["puts"]] + [(key, None) for key in args["deletes"]]
         is_torn, revision = len(changes) > 1 and self.sometimes("tears-unknown"), self.tick()
         self.updated_at[revision] = self.now
         events += [{"revision": revision, "key": key, "value": value} for key, value in changes[is_torn:]]
-        if is_torn:
+        if len(changes) > 1 and revision % 20 == 0 and "drops-unknown-events" in self.modes:
+            self.unannounced.add(revision)
+        if is_torn or revision in self.unannounced:
             raise Refusal("unknown")
         if "compacts-by-itself" in self.modes:
             self.compacted = max(self.compacted, revision - 100)
@@ -332,6 +336,8 @@ class Watches(Machine):
         return "done"
 
     def read(self, events: list[Json], args: Json) -> Json:
+        if "no-reads" in self.modes:
+            raise Refusal("failed")
         values = {event["key"]: event["value"] for event in events if event["key"] in range(*args["keys"])}
         return {"entries": [[key, value] for key, value in values.items() if value]}
 
@@ -357,6 +363,7 @@ class Watches(Machine):
         while self.updated_at.get(last, 0) > self.now - lag:
             last -= 1
         due = [it for it in events if watch["next"] <= it["revision"] <= last and it["key"] in range(*args["keys"])]
+        due = [event for event in due if event["revision"] not in self.unannounced]
         if "hides-deletes" in self.modes:
             due = [event for event in due if event["value"]]
         if "hides-the-last-key" in self.modes and args["keys"][1] < 32:

@@ -60,6 +60,17 @@ fn as_root_offsets_that_a_restart_loses_are_missed_in_an_idle_topic() {
     run("forgets-commits", "log", "topics = 2, consumer_groups = 1").assert_verdict(Violation);
 }
 
+/// By then the short topics have retired.
+#[test]
+fn as_root_offsets_that_a_restart_loses_are_missed_in_a_busy_topic() {
+    let faults = "scripts = [{ name = 'kills', start = '7s', steps = [
+        { at = '0s', until = '0.5s', fault.kill = 'n1' }, { at = '4s', until = '4.5s', fault.kill = 'n1' }] }]";
+    let workload = "model = { name = 'log', topics = 2, consumer_groups = 1 }";
+    let plan = plan("", "forgets-recent-commits", "log", workload, faults)
+        .replace("duration = '7s'", "duration = '15s'");
+    Setup::exactly(&plan).finish().assert_verdict(Violation);
+}
+
 #[test]
 fn as_root_a_group_that_never_delivers_one_partition_is_invalid() {
     run("starves-a-partition", "log", "topics = 2, consumer_groups = 1")
@@ -97,6 +108,13 @@ fn as_root_a_store_may_send_progress_notices_only_once_the_load_is_over() {
     let run = |modes| run_by("", modes, "watch", "model = { name = 'watch', compact = false }", "");
     run("notices-only-at-the-end").assert_pass();
     run("no-notices").assert_because(Invalid, &["no watch received a progress notice"]);
+}
+
+#[test]
+fn as_root_a_watch_owes_an_unknown_update_without_compactions_too_and_reads_stay_optional() {
+    let run = |modes| run_by("", modes, "watch", "model = { name = 'watch', compact = false }", "");
+    run("drops-unknown-events").assert_verdict(Violation);
+    run("no-reads").assert_pass();
 }
 
 #[test]

@@ -14,7 +14,7 @@ use history::log::{Call, Commit, Group, Offset, Partition, Reply, Send, Transact
 use history::{GroupReply, Value};
 use rand::Rng;
 
-use super::{LogSession, Logs, Topic, offsets_part};
+use super::{LogSession, Logs, Topic, keep_last_commits, offsets_part};
 use crate::session::{Connection, Member, To};
 
 /// Enough that a partition can move between two members while a third keeps its own.
@@ -119,8 +119,12 @@ impl Consumer {
 
     /// Returns whether it stays in the group.
     pub(super) async fn step(&mut self, logs: &Logs, session: &mut LogSession) -> Result<bool> {
-        let Some(has_received) = self.membership.consume(session).await? else { return Ok(false) };
-        if has_received && (self.refused().is_some() || session.rng().random_bool(COMMITS)) {
+        let Some(has_received) = self.membership.consume(session).await? else {
+            keep_last_commits(session, &self.topic);
+            return Ok(false);
+        };
+        let may_commit = has_received && !self.topic.is_retiring();
+        if may_commit && (self.refused().is_some() || session.rng().random_bool(COMMITS)) {
             self.commit(logs, session).await?;
         }
         let leaves = has_received && session.rng().random_bool(LEAVES);

@@ -92,10 +92,8 @@ impl Watches {
             return Ok(earlier);
         }
         // An update that timed out owes its events if this read shows it, and they come before the marker's.
-        // An adapter need answer reads only if the store compacts.
-        if self.settings.compact || self.settings.auto_compacts {
-            session.call(To::Any, group, Call::Read { keys: KEYS_AND_MARKER }).await?;
-        }
+        // The read may fail, since an adapter need answer reads only if the store compacts.
+        session.call(To::Any, group, Call::Read { keys: KEYS_AND_MARKER }).await?;
         let update = Update { value: session.fresh_value(), puts: vec![MARKER_KEY], deletes: Vec::new() };
         let answer = session.call(To::Any, group, Call::Update(update.clone())).await?;
         let Some(Reply::Revision(revision)) = answer.ok() else { return Ok(None) };
