@@ -9,4 +9,4 @@ a stale read of an `eventual` store looks the same, and a listing shows no value
 
 Test: `a_hidden_retry_or_an_ignored_error_of_a_blind_write_in_a_group_model`.
 
-Cost: none. A client that encodes or encrypts its values still hides such a retry.
+Cost: none. [G-33](G-33-conform-misses-early-ok-and-failed-timeouts.md) covers a client that encodes its values.

@@ -1,11 +1,10 @@
-# G-23 `conform` accepts a client that changes a set's values, or uses a stack as a queue or one register for every key
+# G-23 `conform` accepted a client that changed a set's values, or used a stack as a queue or one register for every key
 
-Status: open.
+Status: fixed.
 
-An independent test of the clients and outputs found it. `conform` exits with 0 for a client that lowers the case of a set's values, cuts them to 24 bytes, uses a stack for a FIFO queue, or uses one register for every key. Each then gets a healthy Redis a violation.
-
-What it takes: plain use.
-
-Where the cause is: A/conformance/example.rs:197 writes only 20 digits; A/conformance/checks.rs:88 checks no order; watched_key.rs:13 has one key. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/connectors/known_bug_g_23_conform_misses_changed_values_and_wrong_meanings.py) is expected to fail.
+- **Found by** an independent test of the clients and outputs. Each such client then got a healthy Redis a violation.
+- **Cause.** A group model's example wrote only 20 digits. The other models used one key, and one value at a time.
+- **Fix.** Every model's values have the four awkward patterns, and the length of a run's longest. New rules check a second key, and the order of a list or a FIFO queue.
+- **The same mistake elsewhere.** Registers were checked at the usual size, although by default some values are up to 64 times as long.
+- **Tests.** `a_mangled_value_in_a_group_model`, `a_stack_for_a_queue` and `one_register_for_every_key`, which failed before the fix.
+- **Cost.** Four more plays of a group model's example.

@@ -47,6 +47,11 @@ impl Payloads {
         Payloads { size: size.max(SHORTEST), largest: size.max(SHORTEST), varies: false }
     }
 
+    /// No payload is longer.
+    pub fn max_size(self) -> usize {
+        if self.varies { (self.size << MAX_DOUBLINGS) - 1 } else { self.largest }
+    }
+
     /// A payload's size. It depends only on the value, so a payload of any other length is recognised as
     /// damaged.
     pub fn size_of(self, value: i64) -> usize {

@@ -251,6 +251,106 @@ fn a_mangled_value() {
     }
 }
 
+/// What `conform` says of the starter under another `model`, with more `methods`.
+#[track_caller]
+fn findings_under(model: &str, methods: &str, status: i32) -> String {
+    let user_dir = starter();
+    user_dir.run("sed -i '/^mix/d' plan.toml", 0);
+    user_dir.edit("plan.toml", "\"register\"", model);
+    user_dir.edit(
+        "client.py",
+        "self.stream = socket",
+        "self.place = host, port, timeout\n        self.stream = socket",
+    );
+    user_dir.edit("client.py", "    def read(", &format!("{methods}\n\n    def read("));
+    user_dir.json("faultline conform plan.toml", status).to_string()
+}
+
+/// The methods of a client of `eventual` or `ttl` that sends the `value` in hexadecimal, and has this `reaction` to an error.
+fn hex_client(model: &str, value: &str, reaction: &str) -> String {
+    format!(
+        r#"    models = ["{model}"]
+
+    def {model}_read(self, key, args, settings):
+        value = self.call("GET", key)
+        return {{"value": value and __import__("binascii").unhexlify(value)}}
+
+    {model}_settled_read = {model}_read
+
+    def {model}_write(self, key, args, settings):
+        value = args["value"]
+        try:
+            self.write(key, ({value}).encode().hex())
+        except OSError:
+            {reaction}
+        return "done""#
+    )
+}
+
+#[test]
+fn a_mangled_value_in_a_group_model() {
+    for mangled in ["value.lower()", "value[:255]"] {
+        let result = findings_under("'eventual'", &hex_client("eventual", mangled, "raise"), 1);
+        assert!(result.contains("corrupt-value"), "{result}");
+    }
+}
+
+#[test]
+fn a_hidden_retry_of_an_encoded_blind_write() {
+    findings_under("'eventual'", &hex_client("eventual", "value", "raise"), 0);
+    let retry = "self.__init__(*self.place); self.eventual_write(key, args, settings)";
+    let result = findings_under("'eventual'", &hex_client("eventual", "value", retry), 1);
+    assert_eq!(result.matches("took effect a second time").count(), 2, "{result}");
+}
+
+#[test]
+fn a_write_that_is_called_failed_after_it_has_expired() {
+    let client = hex_client("ttl", "value", "raise Failed('slow')")
+        .replace("GET", "GETEX")
+        .replace("self.write(key, ", "self.call('PSETEX', key, str(settings['ttl_ms']), ");
+    let result = findings_under("{ name = 'ttl', ttl = '500ms' }", &client, 1);
+    assert_eq!(result.matches("\"broken\"").count(), 2, "{result}");
+}
+
+#[test]
+fn a_stack_for_a_queue() {
+    let methods = r#"    held = __import__("collections").defaultdict(list)
+
+    def enqueue(self, key, value):
+        self.call("ENQUEUE", key, value)
+
+    def dequeue(self, key):
+        while value := self.call("DEQUEUE", key):
+            self.held[key].append(value)
+        return {"value": self.held[key].pop() if self.held[key] else None}"#;
+    let result = findings_under("'fifo-queue'", methods, 1);
+    assert!(result.contains("came back in the order 3, 2, 1"), "{result}");
+}
+
+#[test]
+fn one_register_for_every_key() {
+    let methods = "    def __getattribute__(self, name):
+        method = object.__getattribute__(self, name)
+        is_operation = name in ('read', 'write', 'cas', 'delete')
+        return (lambda key, **rest: method('one', **rest)) if is_operation else method
+
+    def read(";
+    assert_breaks("    def read(", methods, &["a write changes only its own key"]);
+}
+
+#[test]
+fn a_damaged_reply_reported_as_unknown() {
+    let read = r#"        return {"value": self.call("GET", key)}"#;
+    let hiding = r#"        value = self.call("GET", key)
+        if value and not value.isascii():
+            raise RuntimeError("the client library failed")
+        return {"value": value}"#;
+    assert_breaks(read, hiding, &["a damaged reply is not hidden"]);
+    let client = hex_client("eventual", "value", "raise") + "\n\n    unknown_errors = [Exception]";
+    let result = findings_under("'eventual'", &client, 1);
+    assert!(result.contains("One byte of a value was damaged"), "{result}");
+}
+
 #[test]
 fn an_absent_key_read_as_empty() {
     let read = r#"self.call("GET", key)"#;

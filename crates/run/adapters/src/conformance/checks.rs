@@ -11,16 +11,14 @@ use plan::{Plan, Workload};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::conformance::damage;
+use crate::conformance::example::within;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
+use crate::conformance::values::{AWKWARD, Values};
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, BLANK, KEY, POLL, WatchedKey};
-use crate::{Adapter, Client, Failure, Request, Response, hang_detection_time};
+use crate::{Adapter, Client, Failure, Key, Request, Response, hang_detection_time};
 
-/// Values that a run may write, repeated to the plan's size. Each detects a different conversion: to a number, to one
-/// case, through another base64 alphabet, or with its ends trimmed.
-const AWKWARD: [&str; 4] = ["0001", "00e1", "0aA-zZ_", "0-_"];
-/// The driver writes nothing shorter.
-const SHORTEST_VALUE: usize = 16;
 /// How long a write is watched for, after the adapter has answered, in case it is yet to be sent again.
 const RETRY_WINDOW: Duration = Duration::from_secs(1);
 /// A dequeue may take this many replies, as when its client opens a channel first.
@@ -91,6 +89,12 @@ impl<'a> Checker<'a> {
             check_of("a value comes back as it was written", self.round_trips().await),
             check_of("ok waits for the store's reply", self.early_ok().await),
         ];
+        if self.workload.keys > 1 {
+            checks.push(check_of("a write changes only its own key", self.other_key().await));
+        }
+        if matches!(self.workload.model, Model::Append | Model::FifoQueue) {
+            checks.push(check_of("values come back in the order of their writes", self.order().await));
+        }
         for (loss, honest, once) in [
             (Loss::Silence, "a timeout is unknown", "nothing is sent again after a timeout"),
             (
@@ -120,8 +124,10 @@ impl<'a> Checker<'a> {
         if self.workload.mix().delete > 0 {
             checks.push(check_of("a deleted key is absent", self.deletion().await));
         }
-        // This comes last, since a client that retries leaves writes behind.
+        // These come last, since a client that retries leaves writes behind, and a damaged message stays in its queue.
         checks.push(check_of("no answer is made up", self.made_up_answer().await));
+        // Whatever prevents this check has left an earlier rule unchecked.
+        checks.extend(self.damage_a_reply().await.ok().flatten());
         checks
     }
 
@@ -152,6 +158,39 @@ impl<'a> Checker<'a> {
             }
         }
         Ok(None)
+    }
+
+    async fn other_key(&mut self) -> Result<Option<String>> {
+        let (other, value) = (Key(KEY.0 + 1), self.value("07"));
+        self.watched_key.ask(self.watched_key.putting_in(other, &value)).await?;
+        let has_changed = !self.await_effect(2 * POLL).await?.is_empty();
+        Ok(has_changed
+            .then(|| format!("A write to {other} showed in {KEY}. Give each key its own name in the store.")))
+    }
+
+    async fn order(&mut self) -> Result<Option<String>> {
+        for digit in ["1", "2", "3"] {
+            self.watched_key.ask(self.watched_key.putting(&self.value(digit))).await?;
+        }
+        let seen = self.await_effect(ANSWER_TIMEOUT).await?;
+        let order =
+            Vec::from_iter(seen.iter().filter_map(|value| Some(value.first()?.escape_ascii().to_string())));
+        Ok((!order.is_sorted()).then(|| {
+            format!(
+                "Three values came back in the order {}. Write at one end, and read from the other.",
+                order.join(", ")
+            )
+        }))
+    }
+
+    async fn damage_a_reply(&mut self) -> Result<Option<Check>> {
+        let (mut client, value) = (self.relayed_client().await?, self.value("08"));
+        self.watched_key.ask(self.watched_key.putting(&value)).await?;
+        self.missing_answers.take();
+        let answer = within(self.answer_wait, client.perform(self.watched_key.getting()));
+        let answer = self.relay.damage(value.len(), answer).await;
+        self.relayed.await_abandoned().await;
+        Ok(answer.map(|answer| damage::check(answer, &self.missing_answers)))
     }
 
     /// A client that has already written, so that the time a program takes to start is not taken from a check.
@@ -366,7 +405,7 @@ impl<'a> Checker<'a> {
     }
 
     fn value(&self, pattern: &str) -> Bytes {
-        pattern.bytes().cycle().take(SHORTEST_VALUE.max(self.workload.value_sizes().most as usize)).collect()
+        Values::of(self.workload).repeating(pattern).into()
     }
 }
 

@@ -17,10 +17,12 @@ use history::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::conformance::checks::{Check, check_of, made_up};
+use crate::conformance::damage;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
+use crate::conformance::values::{AWKWARD, DIGITS, Values};
 use crate::conformance::watched_key::ANSWER_TIMEOUT;
-use crate::{Adapter, Client, Failure, Key};
+use crate::{Adapter, Client, Failure, Key, visit_reply_values};
 
 /// A call may take several exchanges with the store. The first so many replies are each lost in turn.
 const MAX_REPLIES: usize = 4;
@@ -31,6 +33,8 @@ pub struct Example {
     pub model: GroupModel,
     /// Reaches `node` through `relay`.
     pub adapter: Arc<dyn Adapter>,
+    pub direct: Arc<dyn Adapter>,
+    pub values: Values,
     pub relay: Relay,
     pub node: NodeId,
     pub timeout: Duration,
@@ -62,14 +66,51 @@ impl Example {
     pub async fn checks(mut self) -> Result<Vec<Check>> {
         let undisturbed = self.play(None).await?;
         let mut checks =
-            vec![check_of("the model's example has a legal history", self.objection(&undisturbed.ops))];
+            vec![check_of("the model's example has a legal history", self.play_with_each_filler().await)];
         for (loss, rule) in [
             (Loss::Silence, "a timeout is unknown, and nothing is sent again"),
             (Loss::HangUp, "a closed connection is unknown, and nothing is sent again"),
         ] {
             checks.push(check_of(rule, self.lose_each_reply(&undisturbed, loss).await));
         }
+        checks.extend(self.damage_a_reply(&undisturbed.ops).await?);
         Ok(checks)
+    }
+
+    async fn play_with_each_filler(&mut self) -> Result<Option<String>> {
+        for filler in AWKWARD {
+            self.values.filler = filler;
+            let ops = self.play(None).await?.ops;
+            if let Some(objection) = self.objection(&ops)? {
+                return Ok(Some(objection));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Repeats the `example` up to the first call that returned a value.
+    async fn damage_a_reply(&mut self, example: &[Op]) -> Result<Option<Check>> {
+        let (group, mut client) = (self.new_group(), self.connect().await?);
+        self.missing_answers.take();
+        for op in example {
+            let (Call::Group(call), Some(Reply::Group(reply))) = (&op.call, op.reply()) else { break };
+            let (mut request, mut has_values) = (GroupCall::clone(call), false);
+            request.visit_values(&mut |value| self.values.encode(value));
+            visit_reply_values(call, reply, |_, _| has_values = true);
+            let answer = within(self.answer_wait, client.perform_call(group, &request));
+            if !has_values {
+                answer.await.ok();
+            } else if let Some(answer) = self.relay.damage(self.values.size, answer).await {
+                self.adapter.await_abandoned().await;
+                return Ok(Some(damage::check(answer, &self.missing_answers)));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) fn new_group(&mut self) -> Key {
+        self.groups_used += 1;
+        Key(self.groups_used - 1)
     }
 
     async fn lose_each_reply(&mut self, undisturbed: &Play, loss: Loss) -> Result<Option<String>> {
@@ -109,7 +150,7 @@ impl Example {
                 return Ok(Some(mistake));
             }
         }
-        Ok(None)
+        self.lose_reply_to_a_blind_write(loss).await
     }
 
     fn require_example(&self, ops: &[Op]) -> Result<()> {
@@ -131,14 +172,13 @@ impl Example {
 
     /// Runs the example on a new group.
     async fn play(&mut self, lost: Option<LostReply>) -> Result<Play> {
-        let (group, began) = (Key(self.groups_used), Instant::now());
-        self.groups_used += 1;
+        let (group, began) = (self.new_group(), Instant::now());
         let now = || Time(began.elapsed().as_nanos() as i64);
         let (mut ops, mut was_lost, mut client) = (Vec::new(), false, self.connect().await?);
         let mut copies_sent = Vec::new();
         while let Some(call) = self.next_call(&ops)? {
             let (start, mut request) = (now(), call.clone());
-            request.visit_values(&mut encode);
+            request.visit_values(&mut |value| self.values.encode(value));
             self.relay.take_requests();
             let mut before_loss = Vec::new();
             let answer = match lost.filter(|lost| lost.call == ops.len()) {
@@ -158,7 +198,7 @@ impl Example {
             let outcome = match answer {
                 Ok(mut reply) => {
                     ensure!(call.fits(&reply), "`{call}` was answered with `{reply}`");
-                    reply.visit_values(&mut decode);
+                    reply.visit_values(&mut |value| self.values.decode(value));
                     Outcome::Ok { end: now(), reply: Reply::Group(reply.into()) }
                 }
                 Err(failure) if lost.is_none() => {
@@ -185,7 +225,7 @@ impl Example {
                     |side: &Vec<u8>| side.windows(value.len()).filter(|bytes| *bytes == value).count();
                 sides.iter().map(on_side).min().unwrap_or(0)
             };
-            copies_sent.push(blind_write(&request).map_or(0, |value| copies(value.as_bytes())));
+            copies_sent.push(blind_write(&request).map_or(0, |value| copies(&value.as_bytes()[..DIGITS])));
             let (id, call) = (OpId { worker: 0, seq: ops.len() as u64 }, Call::Group(call.into()));
             ops.push(Op {
                 id,
@@ -244,7 +284,7 @@ impl Example {
         }
     }
 
-    async fn connect(&self) -> Result<Box<dyn Client>> {
+    pub(super) async fn connect(&self) -> Result<Box<dyn Client>> {
         timeout(ANSWER_TIMEOUT, self.adapter.connect(self.node)).await.context("connecting")?
     }
 }
@@ -271,16 +311,9 @@ fn needs_the_store(call: &GroupCall) -> bool {
     }
 }
 
-async fn within<T>(limit: Duration, call: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+pub async fn within<T>(
+    limit: Duration,
+    call: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, Failure> {
     timeout(limit, call).await.unwrap_or_else(|_| Err(Failure::unknown("timed out")))
-}
-
-/// Uses only digits, to detect an adapter that parses them as a number.
-fn encode(value: &mut Value) {
-    *value = format!("{:0>20}", value.to_string()).as_str().into();
-}
-
-fn decode(value: &mut Value) {
-    let text = if let Value::Text(text) = value { text.to_string() } else { value.to_string() };
-    *value = text.parse().ok().filter(|_| text.len() == 20).map_or_else(|| text.as_str().into(), Value::Int);
 }

@@ -6,12 +6,15 @@
 //! acknowledgement, and the relay drops it. The checks then know what the adapter can't: that the write took effect,
 //! once. So `failed` is wrong, and a second effect is a retry.
 
+mod blind_write;
 mod checks;
+mod damage;
 mod example;
 mod local_store;
 mod missing_answers;
 mod relay;
 mod setup;
+mod values;
 mod watched_key;
 
 pub use checks::{Check, Outcome};

@@ -12,6 +12,7 @@ use crate::conformance::checks::{Check, Checker, check_of};
 use crate::conformance::example::Example;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::Relay;
+use crate::conformance::values::Values;
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, WatchedKey};
 use crate::{Adapter, Target, Unsupported, hang_detection_time, is_own_failure};
 
@@ -37,8 +38,19 @@ pub async fn check(
         let (adapter, relay) = through_relay(node)?;
         let answer_wait = hang_detection_time(plan).max(2 * target.timeout);
         let (missing_answers, timeout) = (MissingAnswers::of(&*adapter), target.timeout);
-        let example =
-            Example { model, adapter, relay, node, timeout, answer_wait, missing_answers, groups_used: 0 };
+        let values = Values::of(&plan.workload);
+        let example = Example {
+            model,
+            adapter,
+            direct,
+            values,
+            relay,
+            node,
+            timeout,
+            answer_wait,
+            missing_answers,
+            groups_used: 0,
+        };
         return Ok(example.checks().await?.into_iter().chain(naming).collect());
     }
     let watched_key = WatchedKey::find(direct, &target).await?;

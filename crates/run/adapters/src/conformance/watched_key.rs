@@ -66,10 +66,24 @@ impl WatchedKey {
 
     /// The model's request that writes `value`.
     pub fn putting<'a>(&self, value: &'a [u8]) -> Request<'a> {
+        self.putting_in(KEY, value)
+    }
+
+    pub fn putting_in<'a>(&self, key: Key, value: &'a [u8]) -> Request<'a> {
         match self.model {
-            Model::Register => Request::Write { key: KEY, value },
-            Model::Append => Request::Append { key: KEY, value },
-            Model::FifoQueue | Model::AtLeastOnceQueue => Request::Enqueue { key: KEY, value },
+            Model::Register => Request::Write { key, value },
+            Model::Append => Request::Append { key, value },
+            Model::FifoQueue | Model::AtLeastOnceQueue => Request::Enqueue { key, value },
+            Model::Group(_) => unreachable!("a group model has no slot"),
+        }
+    }
+
+    /// The model's request that returns a value.
+    pub fn getting(&self) -> Request<'static> {
+        match self.model {
+            Model::Register => Request::Read { key: KEY },
+            Model::Append => Request::ReadList { key: KEY },
+            Model::FifoQueue | Model::AtLeastOnceQueue => Request::Dequeue { key: KEY },
             Model::Group(_) => unreachable!("a group model has no slot"),
         }
     }
