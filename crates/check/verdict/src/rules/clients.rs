@@ -1,21 +1,16 @@
 //! What follows from failures of the tester's own clients.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
-use history::{Interval, NodeId};
+use history::Interval;
 use record::UnrecordedValue;
 use results::event_log::{Arrival, LoggedEvent, ReplyEvent, RunEvent};
-use results::journal::{Episode, Incident, Injection};
 use results::{StoreFailure, StoreFailureKind};
 
 use crate::{Analysis, Facts};
 
-/// How long after it began an unplanned outage of a node may be journalled.
-const INCIDENT_LAG: Duration = Duration::from_secs(15);
-
 /// Each with its driver's name.
-fn replies(facts: &Facts) -> impl Iterator<Item = (&str, Interval, &ReplyEvent)> {
+pub(super) fn replies(facts: &Facts) -> impl Iterator<Item = (&str, Interval, &ReplyEvent)> {
     facts.log.iter().filter_map(|LoggedEvent { source, during, event }| match event {
         RunEvent::Reply(event) => Some((source.as_str(), *during, event)),
         _ => None,
@@ -56,24 +51,6 @@ fn lost_reply(LoggedEvent { source: driver, event, .. }: &LoggedEvent) -> Option
     ))
 }
 
-/// A client that never returns from a call may be stuck at a damaged reply.
-pub fn unexplained_hangs(facts: &Facts) -> Vec<String> {
-    let mut reasons = BTreeMap::new();
-    for (driver, wait, event) in replies(facts) {
-        if let ReplyEvent::Unanswered { detail, node } = event
-            && !could_hold_reply(facts, *node, wait)
-        {
-            reasons.entry(driver).or_insert_with(|| {
-                format!(
-                    "in {driver}, {detail}, and no fault at its node lasted long enough to explain that. The client may have hung at \
-                     a damaged reply. Make it give up a request after timeout_ms"
-                )
-            });
-        }
-    }
-    reasons.into_values().collect()
-}
-
 /// The values that the store returned and no operation's outcome holds. See [`Analysis::never_sent`].
 pub fn unrecorded_values(facts: &Facts) -> BTreeSet<UnrecordedValue> {
     received(facts).map(|(_, value)| value).collect()
@@ -104,34 +81,6 @@ pub(crate) fn misplaced_value(facts: &Facts, analysis: &Analysis) -> Option<Stri
             format!("a reply that came after the timeout held {value}, to which no client sent it")
         }
     })
-}
-
-/// Whether one fault at the request's `node`, with the recovery from it, lasted from the request's timeout to the middle of
-/// the `wait`. A client with no timeout gets its reply within twice the length of a fault, since TCP doubles the time
-/// between retransmissions.
-fn could_hold_reply(facts: &Facts, node: Option<NodeId>, wait: Interval) -> bool {
-    // A routing client may have gone to any node.
-    let node = node.filter(|_| !facts.plan.store.adapter.routes());
-    let timed_out = wait.from + facts.plan.workload.timeout;
-    let middle = wait.from + wait.until.since(wait.from) / 2;
-    let holds = |episode: &Episode, injection: &Injection| {
-        let Injection { fault, begun, healed_at, window, not_reached, is_forgone, .. } = injection;
-        let recovered = episode.ended().map(|ended| {
-            let healed = healed_at.or(window.map(|window| window.until)).zip(episode.last_heal());
-            healed.map_or(ended, |(healed, last_heal)| healed + ended.since(last_heal))
-        });
-        (!not_reached || *is_forgone)
-            && node.is_none_or(|node| fault.groups().iter().any(|nodes| nodes.contains(&node)))
-            && begun.unwrap_or(episode.began).0 <= timed_out.0
-            && recovered.is_none_or(|at| at.0 >= middle.0)
-    };
-    // The loss of a node's machine is no episode, and is noticed late.
-    let took_the_node = |Incident { at, nodes, .. }: &Incident| {
-        (wait.from.0..=(wait.until + INCIDENT_LAG).0).contains(&at.0)
-            && node.is_none_or(|node| nodes.contains(&node.to_string()))
-    };
-    facts.journal.episodes.iter().any(|episode| episode.faults.iter().any(|fault| holds(episode, fault)))
-        || facts.journal.incidents.iter().any(took_the_node)
 }
 
 /// The failure of a client that may explain why the store was not seen to serve. A client that worked throughout the

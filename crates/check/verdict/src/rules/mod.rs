@@ -5,6 +5,7 @@
 
 mod attribution;
 mod clients;
+mod hangs;
 pub(crate) mod hidden_messages;
 pub(crate) mod masked_losses;
 mod restored;
@@ -18,7 +19,8 @@ use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
 use results::StoreFailure;
 
-pub use self::clients::{rules_out_pass, unexplained_hangs, unrecorded_values};
+pub use self::clients::{rules_out_pass, unrecorded_values};
+pub use self::hangs::unexplained_hangs;
 pub use self::hidden_messages::{clock_faults_outlasted_at, hidden_until};
 use crate::checks::Checks;
 use crate::rules::attribution::Attribution;
@@ -181,7 +183,7 @@ fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<Reason>
     }
     let of_clients = (clients::broken_model(facts).into_iter())
         .chain(listed(clients::lost_replies(facts)))
-        .chain(listed(clients::unexplained_hangs(facts)))
+        .chain(listed(unexplained_hangs(facts)))
         .chain(clients::misplaced_value(facts, analysis));
     let reasons = problems
         .chain(of_clients.map(Reason::suspicion))

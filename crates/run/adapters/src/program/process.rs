@@ -1,6 +1,6 @@
 //! One incarnation of an adapter's program, which is killed at its first protocol error.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::os::unix::process::ExitStatusExt;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -189,15 +189,16 @@ impl Pending {
         self.requests.values().find(|sent| sent.operation.is_some()).map(|sent| sent.at.elapsed())
     }
 
-    /// A fault that explains one wait may not explain another, so this reports one for each node and second.
+    /// A fault that explains one wait may not explain another, so this reports some for each node and second: two,
+    /// since most faults explain no wait that is alone.
     fn report_overdue(&self, limit: Duration, shared: &Shared) {
-        let mut reported = BTreeSet::new();
+        let mut seen = BTreeMap::new();
         let waits = self
             .requests
             .values()
             .filter_map(|sent| Some((sent.operation.as_ref()?.node, sent.at.elapsed())));
         for (node, lasted) in waits.filter(|(_, lasted)| *lasted >= limit + OVERDUE) {
-            if reported.insert((node, lasted.as_secs())) {
+            if *seen.entry((node, lasted.as_secs())).and_modify(|count| *count += 1).or_insert(1) <= 2 {
                 let what = format!("the adapter's program left an operation unanswered for {lasted:.0?}");
                 shared.report(AdapterFailure { lasted, unanswered: Some(node), ..AdapterFailure::own(what) });
             }
