@@ -1,11 +1,13 @@
-# G-116 A script's fault that ends just before its backup counts, although the restore excuses its losses
+# G-116 A script's fault that ended just before its backup counted, although the restore excused its losses
 
-Status: open.
+Status: fixed.
 
-An independent test of the fixes of the faults found it. The plan's only kill ends 2.7 s before a restore of the same script, within `max_staleness`. It counts, though the restore excuses all that it lost.
+An independent test of the fixes of the faults found it. The plan's only kill ended 2.7 s before a restore of the same script, within `max_staleness`. It counted, though the restore excused all that it lost.
 
-What it takes: plain use (one script with a fault and a restore).
+The fix of V-8 made an exception for a kind that a plan has only in scripts with a backup, and asked only that the fault began before the backup. Even a fault that did disturb the backup had all its own losses excused.
 
-Where the cause is: verdict/src/restores.rs:35. Also require that the fault lasts until the backup. Line numbers are those of the build that was tested.
+Such a fault counts only if it was in force as the backup began, and ended at least `max_staleness` before the restore. [The reads before the restore](W-31-restore-hides-other-losses.md) then show what it lost.
 
-No fix has been tried. [Its test](../../tests/known-bugs/fault-fixes/known_bug_g_116_fault_before_a_backup_counts_though_excused.py) is expected to fail.
+The tests are the last three cases of the golden `checks/restores.txt`, of which two had no reason about the kill without the fix.
+
+Cost: a plan whose only fault of a kind lies closer to a restore is `invalid`. No read between the two is binding, so its losses can't be known.

@@ -31,15 +31,17 @@ pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<Reason> {
     for fault in facts.journal.injections().filter(|fault| fault.is_confirmed()) {
         let kind = fault.fault.kind();
         let hides = |restore: &Restore, window: Interval| {
-            restore.hides(window, lag)
-                && !(window.from.0 < restore.backup.0 && only_disturbs_backups(&facts.plan, kind))
+            // The reads before a restore show the loss of any write that is older than `lag` by then.
+            let is_tested = (window.from.0..=window.until.0).contains(&restore.backup.0)
+                && (window.until + lag).0 <= restore.from.0;
+            restore.hides(window, lag) && !(is_tested && only_disturbs_backups(&facts.plan, kind))
         };
         *is_hidden.entry(kind).or_insert(true) &=
             fault.window.is_some_and(|window| restores.iter().any(|restore| hides(restore, window)));
     }
     is_hidden.retain(|kind, is_hidden| *is_hidden && *kind != FaultKind::Action);
     let of_kinds = is_hidden.keys().map(|kind| {
-        format!("every {kind} came between a backup and its restore, which hides any loss; lengthen the load")
+        format!("every {kind} came between a backup and its restore, which hides any loss; lengthen the load, or end one over max_staleness before the backup")
     });
     let load = facts.load.and_then(|load| Some(load.end?.since(load.start)));
     let of_load = load.filter(|load| excused(facts) > load.mul_f64(MAX_EXCUSED_SHARE)).map(|load| {

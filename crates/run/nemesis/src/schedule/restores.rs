@@ -61,17 +61,22 @@ impl<'a> Restores<'a> {
         self.past.iter().rev().any(|restore| restore.hides(fault, self.plan.backup_lag()))
     }
 
-    /// `turn`, with a backup in place of each drawn restore that would excuse too much.
+    /// `turn`, with a backup in place of each drawn restore that would excuse too much. One that stays begins late enough for
+    /// the reads before it to show what the last episode lost.
     pub fn paced(&self, mut turn: Turn) -> Turn {
         if self.plan.faults.scripts.iter().any(|script| script.name == turn.script.name) {
             return turn;
         }
-        let mut is_due = self.is_due_after(turn.quiet);
+        let quiet = turn.quiet.max(self.plan.backup_lag());
+        let mut is_due = self.is_due_after(turn.quiet) && self.is_due_after(quiet);
         for step in &mut turn.script.steps {
             if let Fault::Action { name, nodes } = &mut step.fault
                 && name == RESTORE
-                && !std::mem::take(&mut is_due)
             {
+                if std::mem::take(&mut is_due) {
+                    turn.quiet = quiet;
+                    continue;
+                }
                 *name = BACKUP.to_owned();
                 nodes.0.truncate(1);
             }
@@ -88,7 +93,11 @@ impl<'a> Restores<'a> {
             return None;
         }
         let written = self.writing.map(|writing| writing.until.since(writing.from)).unwrap_or_default();
-        let quiet = self.min_writing_time().saturating_sub(written).max(faults.quiet.least);
+        let quiet = self
+            .min_writing_time()
+            .saturating_sub(written)
+            .max(faults.quiet.least)
+            .max(self.plan.backup_lag());
         let (name, nodes) = match self.is_due_after(quiet) {
             true => (RESTORE, Vec::from_iter(store.node_ids())),
             false => (BACKUP, vec![store.node_ids().find(|node| store.runs_inside(BACKUP, *node))?]),

@@ -115,6 +115,20 @@ impl<M: Draw> Promises<M> {
         }
     }
 
+    /// Reads the keys that a restore is about to replace, at each node that serves them.
+    async fn read_before_restore(&self, session: &mut Session<M>) -> Result<()> {
+        while let Some((key, _no_restore)) = self.restores.next_to_read() {
+            if !session.every_node_serves() {
+                session.call(To::Any, key, self.model.read()).await?;
+                continue;
+            }
+            for node in session.nodes_of(key) {
+                session.call(To::Node(node), key, self.model.read()).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a write to a key that may have retired would hide nothing of a restore. It reads the key to make that so.
     async fn may_overwrite(&self, session: &mut Session<M>, key: Key) -> Result<bool> {
         let Heard { announced, finished } = self.restores.heard();
@@ -174,6 +188,7 @@ impl<M: Draw> SessionWorkload for Promises<M> {
     type Worker = ();
 
     async fn step(&self, session: &mut Session<M>, (): &mut ()) -> Result<()> {
+        self.read_before_restore(session).await?;
         session.take_turn().await?;
         let _no_restore = self.restores.hold_back();
         self.leave_keys_to_restores();
@@ -185,6 +200,9 @@ impl<M: Draw> SessionWorkload for Promises<M> {
             let is_write = !M::observes(&call);
             state.pending_writes += u32::from(is_write);
             state.calls += 1;
+            if state.calls == 1 {
+                self.restores.note_new_key(key.key());
+            }
             let is_full = state.pending_writes >= M::MAX_PENDING_WRITES || state.calls >= MAX_CALLS_PER_KEY;
             key.count_writes(if is_full { u64::MAX } else { is_write.into() });
             (call, is_write)
