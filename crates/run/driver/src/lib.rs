@@ -13,6 +13,7 @@ mod activity;
 mod audit;
 mod backlog;
 mod client_pool;
+mod delays;
 mod drain;
 mod exhaustion;
 mod final_reads;

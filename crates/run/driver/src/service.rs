@@ -26,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::info;
 
 use crate::activity::{Activity, RecentActivity, placing};
+use crate::delays::Delays;
 use crate::lanes::Lanes;
 use crate::outstanding::Outstanding;
 use crate::overtime::Overtime;
@@ -115,7 +116,7 @@ async fn serve_as_given(
         .on(Driver::has_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { replies, follower, outstanding, .. } = &*driver.worker_context;
+    let WorkerContext { replies, follower, outstanding, delays, log, .. } = &*driver.worker_context;
     let check_readiness = async {
         if let Some(launcher) = launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
             let (plan, worker_context) = (&driver.settings.plan, &*driver.worker_context);
@@ -150,6 +151,7 @@ async fn serve_as_given(
     tokio::select! {
         failed = work => failed,
         never = lag => never,
+        never = delays.keep_logging(&**log, || follower.now().middle()) => never,
         never = replies.keep_logging(&*driver.worker_context.log, follower) => never,
     }
 }
@@ -234,6 +236,7 @@ impl Driver {
             records_ahead: !plan.record_ahead().is_zero(),
             activity: Activity::default(),
             outstanding: Outstanding::new(),
+            delays: Delays::new(plan.store.objectives.latency, plan.workload.timeout),
             unacknowledged: Unacknowledged::default(),
             served: parking_lot::Mutex::default(),
             waits: parking_lot::Mutex::new(Waits::new(plan, Instant::now())),
@@ -473,6 +476,8 @@ impl Driver {
 
     async fn stop(self: Arc<Self>, Stop { is_hurried }: Stop) -> anyhow::Result<Progress> {
         drop(self.stop_load().await);
+        let WorkerContext { delays, log, follower, .. } = &*self.worker_context;
+        delays.log(&**log, || follower.now().middle(), true);
         self.flush().await?;
         if is_hurried {
             self.worker_context.late_replies.give_up();

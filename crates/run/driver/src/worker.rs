@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::activity::Activity;
+use crate::delays::Delays;
 use crate::exhaustion;
 use crate::in_flight::before;
 use crate::job::{Intent, Job};
@@ -72,6 +73,7 @@ pub struct WorkerContext {
     pub records_ahead: bool,
     pub activity: Activity,
     pub outstanding: Outstanding,
+    pub delays: Delays,
     pub unacknowledged: Unacknowledged,
     pub served: Mutex<Served<Instant>>,
     pub waits: Mutex<Waits>,
@@ -150,6 +152,7 @@ impl Assignment {
         };
         let (answer, error_text) = context.answer(job.key, job.intent, &response);
         context.outstanding.answered(record_send..Instant::now(), &answer);
+        context.delays.note(job.permit.lane, record_send, &answer);
         let mut finish = Finish { sent, received, answer, revisions };
         let withheld = (job.intent == Intent::EnqueueFiller && matches!(finish.answer, Answer::Ok(_)))
             .then(|| std::mem::replace(&mut finish.answer, Answer::Unknown));

@@ -10,6 +10,7 @@ mod every_model;
 mod excuses;
 mod faults;
 mod final_reads;
+mod hidden;
 mod killed_adapters;
 mod models;
 mod pacing;

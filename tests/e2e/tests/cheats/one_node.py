@@ -2,7 +2,7 @@
 
 Every change is logged, so a kill loses nothing. Each MODE adds one quirk, and only "loses", "garbles",
 "exits-and-forgets", "forgets-at-third-exit", "forgets-and-is-unready", "mixes-up-late", "stale-late",
-"stale-late-cas", "stale-late-cas-at-the-end" and "waits-for-new-keys" break a rule.
+"stale-late-cas", "stale-late-cas-at-the-end", "forgets-its-first-full-key" and "waits-for-new-keys" break a rule.
 """
 
 import asyncio
@@ -189,6 +189,10 @@ async def serve(reader, writer):
                 print("planted a stale value", flush=True)
                 await asyncio.sleep(4 if MODE.endswith("at-the-end") else 1.5)
                 words[1] = "first of " + words[1]
+            elif MODE == "refuses-slowly" and words[0] in ("GET", "SET") and next(counts["slow"]) % 20 == 0:
+                await asyncio.sleep(0.4)
+                writer.write(NO.encode())
+                continue
             elif MODE.startswith("takes-"):
                 await asyncio.sleep(int(MODE.removeprefix("takes-").removesuffix("ms")) / 1000)
             reply = compare_and_swap(*words[1:]) if words[0].startswith("CAS") else answer(*words)
@@ -210,4 +214,7 @@ log.seek(0)
 for line in log:
     if line.endswith("\n"):
         apply(*json.loads(line))
+if MODE == "forgets-its-first-full-key" and LIVES == 2:
+    keys = [json.loads(line)[1] for line in open("/data/log")]
+    del registers[next(key for index, key in enumerate(keys) if keys[:index].count(key) == 3)]
 asyncio.run(main())

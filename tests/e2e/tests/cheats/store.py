@@ -13,6 +13,7 @@ import platform
 import random
 import socket
 import sys
+import time
 import zlib
 
 ME, NODES, MODE = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3].split("+")
@@ -66,6 +67,11 @@ def sync_each_second():
     except OSError:
         os._exit(1)
     asyncio.get_running_loop().call_later(1, sync_each_second)
+
+
+def stall_every_two_seconds():
+    asyncio.get_running_loop().call_later(2, stall_every_two_seconds)
+    time.sleep(0.8)
 
 
 def apply(*words):
@@ -165,6 +171,8 @@ async def serve(reader, writer):
 async def main():
     if "syncs-each-second" in MODE:
         sync_each_second()
+    if "last-node-stalls" in MODE and ME == NODES:
+        stall_every_two_seconds()
     asyncio.get_running_loop().add_reader(peers, hear)
     await (await asyncio.start_server(serve, "0.0.0.0", 6379)).serve_forever()
 

@@ -61,7 +61,7 @@ pub struct Coverage {
     pub stalls: [Stalls; 2],
 }
 
-/// Operations by whether they succeeded within `store.objectives.latency`. Those that failed are left out.
+/// Operations by whether they succeeded within `store.objectives.latency`. Those that were refused in time are left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Latencies {
     pub within: u64,

@@ -7,12 +7,15 @@
 //! moment if calls that had been sent by then were still unanswered a whole limit later, and none that was sent in between
 //! was answered in time. They are taken to have been due at the rate at which they were sent otherwise, so a backlog of the
 //! tester's own adds nothing. Each share of the keys gives a few bits for each tick, and the shares merge exactly.
+//!
+//! If only one node or one shard stalls, the others go on answering. The drivers log those stalls, and slow refusals.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use history::Interval;
+use history::{Interval, Time};
+use results::event_log::ServiceEvent;
 use serde::{Deserialize, Serialize};
 
 use super::Latencies;
@@ -84,10 +87,12 @@ impl Stalls {
 
     /// The requests that stalls kept from being sent, in the `fault_free` intervals and in the `timed` ones. `others` are the
     /// writes if these are the reads, and the reverse. A store may say that it is ready before it answers, so the time from a
-    /// recovery to the first prompt answer is left to the limits on recovery.
+    /// recovery to the first prompt answer is left to the limits on recovery. `logged` are the drivers' events about
+    /// these calls.
     pub(crate) fn held_up(
         &self,
         others: &Stalls,
+        logged: &[(Interval, &ServiceEvent)],
         [fault_free, timed]: [&[Interval]; 2],
         after_recoveries: &[Interval],
         limit: Duration,
@@ -117,7 +122,9 @@ impl Stalls {
             let unsent =
                 |ticks: usize| ((ticks as f64 * due_in_a_tick) as u64).saturating_sub(sent.in_silence);
             let over = unsent(stalled.clone().filter(|&&tick| self.has(tick, |page| page.slow)).count());
-            Latencies { within: 0, over, unknown: unsent(stalled.count()) - over }
+            let mut sum = Latencies { within: 0, over, unknown: unsent(stalled.clone().count()) - over };
+            sum += of_events(logged, intervals, limit, &recovering, &stalled.copied().collect());
+            sum
         })
     }
 
@@ -129,6 +136,43 @@ impl Stalls {
     fn has(&self, tick: i64, bits: impl Fn(&Page) -> u64) -> bool {
         self.pages.get(&page(tick)).is_some_and(|page| bits(page) & bit(tick) != 0)
     }
+}
+
+/// The slow requests that the drivers logged in the `intervals`, which are in order. Those that were due in the `counted` ticks
+/// are not counted again.
+fn of_events(
+    logged: &[(Interval, &ServiceEvent)],
+    intervals: &[Interval],
+    limit: Duration,
+    recovering: &BTreeSet<i64>,
+    counted: &BTreeSet<i64>,
+) -> Latencies {
+    let rest_of_interval = |from: Time| {
+        let interval = intervals[..intervals.partition_point(|it| it.from.0 <= from.0)].last()?;
+        let (tick, ticks) = (from.0 >> Stalls::TICK_BITS, Stalls::ticks(interval, limit));
+        (ticks.contains(&tick) && !recovering.contains(&tick)).then_some(tick..ticks.end)
+    };
+    let mut sum = Latencies::default();
+    for (during, event) in logged {
+        match event {
+            ServiceEvent::RefusedSlowly { sent, .. } => {
+                let within = sent.iter().filter(|(at, _)| rest_of_interval(*at).is_some());
+                sum.over += within.map(|(_, count)| u64::from(*count)).sum::<u64>();
+            }
+            // A stall that began in a fault is left to the limits on recovery.
+            ServiceEvent::Stalled { unsent, was_answered, .. } => {
+                let rest = rest_of_interval(during.from).unwrap_or_default();
+                let ticks = Stalls::ticks(during, limit).take_while(|tick| rest.contains(tick));
+                let late =
+                    (ticks.filter(|tick| !counted.contains(tick)).count() as u128) << Stalls::TICK_BITS;
+                let due = late * u128::from(*unsent)
+                    / during.until.since(during.from).saturating_sub(limit).as_nanos().max(1);
+                *if *was_answered { &mut sum.over } else { &mut sum.unknown } += due as u64;
+            }
+            _ => {}
+        }
+    }
+    sum
 }
 
 impl Page {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use history::{Interval, thousands};
 use plan::Fault;
-use results::event_log::{HealthEvent, RunEvent};
+use results::event_log::{HealthEvent, LoggedEvent, RunEvent, ServiceEvent};
 use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
@@ -77,6 +77,17 @@ pub(super) fn relay_lags(facts: &Facts) -> impl Iterator<Item = Interval> {
     lags.map(|lag| Interval { until: lag.during.until + length(lag.during), ..lag.during })
 }
 
+/// The drivers' events about slow reads, or slow writes.
+fn delays(facts: &Facts, are_reads: bool) -> Vec<(Interval, &ServiceEvent)> {
+    let delays = facts.log.iter().filter_map(|logged| match &logged.event {
+        RunEvent::Service(
+            event @ (ServiceEvent::Stalled { of_reads, .. } | ServiceEvent::RefusedSlowly { of_reads, .. }),
+        ) if *of_reads == are_reads => Some((logged.during, event)),
+        _ => None,
+    });
+    delays.collect()
+}
+
 /// A driver's lag only adds to a latency. So all the operations can show that the limit was met, and only those that no lag
 /// touched can show that it was missed.
 fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverage) -> Shortfall {
@@ -85,9 +96,16 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
     let ([writes, reads], workers) = (&counted.stalls, facts.plan.workload.workers as usize);
     let mut after_recoveries = without_crashes(facts, &questions.fault_free);
     after_recoveries.retain(|it| facts.load.is_some_and(|load| load.start.0 < it.from.0));
-    for (own, others) in [(writes, reads), (reads, writes)] {
-        let [of_all, of_timed] =
-            own.held_up(others, [&questions.fault_free, &questions.timed], &after_recoveries, limit, workers);
+    for (own, others, are_reads) in [(writes, reads, false), (reads, writes, true)] {
+        let logged = delays(facts, are_reads);
+        let [of_all, of_timed] = own.held_up(
+            others,
+            &logged,
+            [&questions.fault_free, &questions.timed],
+            &after_recoveries,
+            limit,
+            workers,
+        );
         all += of_all;
         timed += of_timed;
     }
@@ -127,8 +145,13 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
             "{objective}, and {slow} {of_all} were slower or got no answer. {advice}"
         ))));
     }
+    let is_refusal =
+        |it: &LoggedEvent| matches!(it.event, RunEvent::Service(ServiceEvent::RefusedSlowly { .. }));
     let held_up = match timed.over - counted.latencies.over {
         0 => String::new(),
+        more if facts.log.iter().any(is_refusal) => {
+            format!(", counting {} that the store refused too late or held up", thousands(more))
+        }
         unsent => format!(", counting {} that came due while the store stalled", thousands(unsent)),
     };
     let evidence = format!("{objective}, and {} {of_all} were slower{held_up}", thousands(timed.over));

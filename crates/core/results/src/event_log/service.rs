@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use history::NodeId;
+use history::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreFailure;
@@ -56,6 +56,18 @@ pub enum ServiceEvent {
     Served { subject: Subject },
     /// The wait for `subject` ended with nothing owed, since the request needs the state of a client that is gone.
     Released { subject: Subject },
+    /// Throughout the interval, one node kept a driver's reads or writes of one shard waiting beyond the plan's limit on
+    /// latency, and answered none in time. It had done so until then.
+    Stalled {
+        of_reads: bool,
+        /// How many more requests the driver would have sent there, at its earlier rate, until one limit before the end.
+        unsent: u32,
+        /// Whether any of the calls got an answer before its timeout.
+        was_answered: bool,
+    },
+    /// The store refused so many reads or writes that were sent at about each time, after more than the limit on latency.
+    /// The operations that the checkers read have no end unless they succeeded.
+    RefusedSlowly { of_reads: bool, sent: Vec<(Time, u32)> },
     /// The nemesis has given up on a wait, and holds no later window for the store. The run can't pass.
     StoppedWaiting { detail: String },
     /// The run was made by a version that judged availability as it ran, with these conclusions.

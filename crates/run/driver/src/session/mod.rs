@@ -35,7 +35,7 @@ use self::offers::Offers;
 use self::turns::Turns;
 use crate::client_pool::Pool;
 use crate::job::Intent;
-use crate::lanes::{Lanes, Permit};
+use crate::lanes::{LaneId, Lanes, Permit};
 use crate::pause::Deadline;
 use crate::progress::Scoreboard;
 use crate::wait_time::WaitTime;
@@ -297,7 +297,7 @@ impl<M: Listed> Session<M> {
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
         let Sent { answer, client, open } =
-            self.send(&start, lent, matches!(to, To::Connection(_)), annotate).await?;
+            self.send(&start, permit.lane, lent, matches!(to, To::Connection(_)), annotate).await?;
         shared.settle(permit, &start, &answer, client.is_none());
         shared.note_answer(&subjects, final_request, permit.granted, &start.call, &answer);
         if !observes {
@@ -323,6 +323,7 @@ impl<M: Listed> Session<M> {
     async fn send(
         &mut self,
         start: &Start,
+        lane: LaneId,
         lent: Option<Box<dyn Client>>,
         has_state: bool,
         annotate: impl Fn(&mut GroupReply) + Send + 'static,
@@ -380,6 +381,10 @@ impl<M: Listed> Session<M> {
         self.shared.keep_values_of(&mut reply, &mut kept);
         let (answer, error_text) = self.shared.answer(call, reply, &annotate);
         outstanding.inspect(|outstanding| outstanding.answered(record_send..Instant::now(), &answer));
+        // A poll waits for a message for as long as its client likes.
+        if !start.call.is_buffered() {
+            worker_context.delays.note(lane, record_send, &answer);
+        }
         scoreboard.settled(&answer, error_text);
         let finish = Finish { sent, received, answer, revisions: None };
         // A driver may be killed at any time, so the values are durable before the outcome that lacks them.
