@@ -7,6 +7,7 @@ use std::fs;
 
 use verdict::{Reason, RunResult, Verdict};
 
+use self::Property::*;
 use crate::FOLDER;
 use crate::run::Run;
 use crate::segments::with_fresh_cluster;
@@ -31,7 +32,8 @@ const COMPLICATIONS: [Complication; 6] = [
     },
     Complication {
         name: "a known violation",
-        lines: "plan known_failures = [{ signature = 'register/future-read', note = 'filed' }]
+        lines: "plan known_failures = [{ signature = 'register/future-read', note = 'filed' }, \
+                                       { signature = 'eventual/future-read', note = 'filed' }]
                 violation future-read",
     },
     Complication {
@@ -45,21 +47,33 @@ const COMPLICATIONS: [Complication; 6] = [
     },
 ];
 
-/// The cases that a complication rightly changes.
-const EXCEPTIONS: [(&str, &str); 6] = [
+/// What no complication may change.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Property {
+    ViolationsStand,
+    SuspicionLasts,
+    PassRemains,
+}
+
+/// The cases in which a complication rightly breaks one property.
+const EXCEPTIONS: [(&str, &str, Property); 6] = [
     // The time of the first witness may be the known violation's.
-    ("The message never came", "a known violation"),
-    ("A violation had been confirmed before the drain", "a known violation"),
+    ("The message never came", "a known violation", ViolationsStand),
+    ("A violation had been confirmed before the drain", "a known violation", ViolationsStand),
     // The case's own kill or wipe may have caused the crash, which is then a suspicion.
-    ("A wiped node may stop until it has run for 10 s in a ready store", "a known crash"),
-    ("The host kills a follower's store, as the plan does", "a known crash"),
-    ("The store owes no service after a harm", "a known crash"),
+    ("A wiped node may stop until it has run for 10 s in a ready store", "a known crash", PassRemains),
+    ("The host kills a follower's store, as the plan does", "a known crash", PassRemains),
+    ("The store owes no service after a harm", "a known crash", PassRemains),
     // The outage that nobody saw end may have lasted until the harm.
-    ("If nobody saw the outage end, the tester and the store get one limit each", "a later kill by the host"),
+    (
+        "If nobody saw the outage end, the tester and the store get one limit each",
+        "a later kill by the host",
+        PassRemains,
+    ),
 ];
 
-/// Calls `check` with each case's result, and its result with each complication.
-fn for_each_pair(check: impl Fn(&RunResult, &RunResult) -> bool) {
+#[test]
+fn nothing_that_was_seen_is_forgotten_and_no_pass_is_lost() {
     let files = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut wrong = Vec::new();
     for path in files(FOLDER.into()).flat_map(files) {
@@ -74,8 +88,12 @@ fn for_each_pair(check: impl Fn(&RunResult, &RunResult) -> bool) {
                 run.facts.harm = plain.facts.harm.clone().or(run.facts.harm);
                 run.facts.plan.known_failures.extend(plain.facts.plan.known_failures.clone());
                 let after = whole_result(&run);
-                if !check(&before, &after) && !EXCEPTIONS.contains(&(title, name)) {
-                    wrong.push(format!("{title}, with {name}: {:?}", after.run_verdict.reasons()));
+                for property in [ViolationsStand, SuspicionLasts, PassRemains] {
+                    let holds = property.holds(&before, &after);
+                    if holds == EXCEPTIONS.contains(&(title, name, property)) {
+                        let reasons = after.run_verdict.reasons();
+                        wrong.push(format!("{title}, with {name}: {property:?} is {holds}: {reasons:?}"));
+                    }
                 }
             }
         }
@@ -93,13 +111,14 @@ fn is_suspect(result: &RunResult) -> bool {
     result.lasting_reasons().iter().any(lasts) && !result.only_lacks_coverage
 }
 
-#[test]
-fn nothing_that_was_seen_is_forgotten_and_no_pass_is_lost() {
-    for_each_pair(|before, after| {
+impl Property {
+    fn holds(self, before: &RunResult, after: &RunResult) -> bool {
         let mut violations = before.run_verdict.violated_by_kind().keys();
         let is_pass = |result: &RunResult| result.verdict_of_new_failures() == Verdict::Pass;
-        violations.all(|kind| after.run_verdict.violated_by_kind().contains_key(kind))
-            && (!is_suspect(before) || is_suspect(after) && !is_pass(after))
-            && (!is_pass(before) || is_pass(after))
-    });
+        match self {
+            ViolationsStand => violations.all(|kind| after.run_verdict.violated_by_kind().contains_key(kind)),
+            SuspicionLasts => !is_suspect(before) || is_suspect(after) && !is_pass(after),
+            PassRemains => !is_pass(before) || is_pass(after),
+        }
+    }
 }
