@@ -238,7 +238,9 @@ impl RunResult {
             failures_at_speed: Vec::new(),
             faults_not_reached: journal.not_reached(),
             faults_not_counted: Vec::new(),
-            kinds_left_out: journal.kinds_left_out(&facts.plan),
+            kinds_left_out: (journal.kinds_left_out(&facts.plan).into_iter())
+                .chain(crate::coverage::wide_skew::kinds_left_out(facts))
+                .collect(),
             coverage: Coverage::of(
                 &journal,
                 Duration::try_from_secs_f64(load.seconds - load.uncounted_s).unwrap_or_default(),

@@ -1,11 +1,10 @@
 //! Whether the faults met the load, and the nodes that they stopped were really the ones that the adapter asked.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use history::{Interval, NodeId};
 use plan::{Fault, FaultKind, NodeGroup};
-use results::event_log::IncidentKind;
 use results::journal::{Injection, Journal};
 
 use super::load;
@@ -52,26 +51,6 @@ pub(super) fn without_requests(facts: &Facts, analysis: &Analysis) -> impl Itera
             false => format!("no request was outstanding during {missed}"),
         },
     )
-}
-
-/// A reason for each kind of fault that was never in force with the skew within its limit, which may have hidden stale reads.
-/// A bound that keeps flapping gives incidents that are too short for the nemesis to hear of in time.
-pub(super) fn only_under_wide_skew(facts: &Facts) -> Vec<String> {
-    let incidents = facts.incidents();
-    let wide = incidents.iter().filter(|incident| incident.kind == IncidentKind::WideSkew);
-    let wide: Spans = wide.map(|incident| incident.during()).collect();
-    let mut was_tested = BTreeMap::<FaultKind, bool>::new();
-    for (injection, window) in fault_windows(facts) {
-        *was_tested.entry(injection.fault.kind()).or_default() |= wide.touching(window).is_empty();
-    }
-    // Only a run's last segment owes every kind, and only if its plan asks for that.
-    let is_enough =
-        !facts.plan.faults.require_every_kind && was_tested.values().any(|was_tested| *was_tested);
-    let is_owed = facts.harm.is_none() && !is_enough;
-    let untested = was_tested.into_iter().filter(|(_, was_tested)| !was_tested && is_owed);
-    untested
-        .map(|(kind, _)| format!("the skew bound was over tester.skew_limit during every {kind}"))
-        .collect()
 }
 
 /// The indices of a confirmed fault's episode and step, if the plan can do without it.

@@ -7,6 +7,7 @@
 mod faults;
 mod load;
 mod operations;
+pub(crate) mod wide_skew;
 
 use history::Interval;
 
@@ -40,7 +41,7 @@ pub(crate) fn reasons(facts: &Facts, analysis: &Analysis) -> Vec<Reason> {
     let Some(load) = load(facts) else { return reasons };
     reasons.extend(crate::incidents::not_made_up(facts, load).map(Reason::shortfall));
     reasons.extend(shortened(faults::without_requests(facts, analysis).map(Reason::shortfall)));
-    reasons.extend(faults::only_under_wide_skew(facts).into_iter().map(Reason::shortfall));
+    reasons.extend(wide_skew::shortfalls(facts).into_iter().map(Reason::shortfall));
     reasons.extend(faults::answers_from_stopped_nodes(facts, analysis).map(Reason::suspicion));
     reasons.extend(load::shortfalls(facts, analysis, load));
     reasons.extend(operations::reasons(facts, analysis, load));

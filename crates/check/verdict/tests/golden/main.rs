@@ -136,6 +136,14 @@ fn the_faults_of_an_interrupted_episode_are_listed_with_their_times() {
 }
 
 #[test]
+fn a_kind_that_is_not_owed_and_was_never_under_a_narrow_skew_is_listed_as_left_out() {
+    let script = "plan faults = { kinds = ['pause', 'kill'], require_every_kind = false }; 0..30 load; \
+                  2..3 fault pause = ['n1']; 2.4..2.6 incident wide-skew; 5..6 fault kill = ['n2']";
+    let left_out = Run::of(script.split("; ")).result().kinds_left_out;
+    assert_eq!(Vec::from_iter(left_out.into_keys()), [plan::FaultKind::Pause]);
+}
+
+#[test]
 fn an_action_accounts_only_for_a_later_compaction_of_the_revisions_before_it() {
     let is_unrequested = |action: &str, answer: &str| {
         let script = format!(

@@ -3,6 +3,7 @@
 //! A fault is put in place on all of its nodes, and confirmed once any of them meets it. The others may never use their
 //! disks, or be kept down by another fault. Coverage is judged by the nodes that met it.
 
+use history::NodeId;
 use plan::{Fault, FaultKind, NodeGroup, Plan, Store};
 
 use crate::journal::{Injection, Journal, Nodes, names};
@@ -19,25 +20,33 @@ impl Injection {
 
     /// Why the fault does not stand for the target or the step that it was injected for, if too few of its nodes met it.
     ///
-    /// All must, unless the fault waits for the store. Then over half are enough, since a store that has lost its quorum
-    /// may never touch the other disks, and nodes that serve no client count only if the fault has no others. An action
+    /// All must, except that a disk fault may take a majority of the store, which then has no quorum and may never touch the
+    /// other disks. If the fault waits for the store, nodes that serve no client count only if it has no others. An action
     /// passes over the nodes that lack it.
     pub fn shortfall(&self, store: &Store) -> Option<String> {
         let (kind, armed, affected) = (self.fault.kind(), self.armed(), self.affected());
         if !self.is_confirmed() || kind == FaultKind::Action {
             return None;
         }
-        let (share, least, wanted) = if waits_for_the_store(kind) {
-            let serving: Nodes = armed.iter().copied().filter(|node| store.group_of(*node).serves).collect();
-            let wanted = if serving.is_empty() { armed } else { serving };
-            ("over half", wanted.len() / 2 + 1, wanted)
-        } else {
-            ("all", armed.len(), armed)
-        };
-        (wanted.intersection(&affected).count() < least).then(|| {
+        let serves = |node: &NodeId| store.group_of(*node).serves;
+        let only_serving = waits_for_the_store(kind) && armed.iter().any(serves);
+        let wanted = Nodes::from_iter(armed.into_iter().filter(|node| !only_serving || serves(node)));
+        let groups =
+            store.groups().into_iter().filter(|group| wanted.iter().any(|node| group.contains(*node)));
+        let (met, peers) =
+            (wanted.intersection(&affected).count(), groups.map(|group| group.nodes.len()).sum());
+        (met < wanted.len() && !(kind.needs_fuse() && 2 * met > peers)).then(|| {
             let [affected, wanted] = [affected, wanted].map(|nodes| names(&nodes).join(" "));
-            format!("only {affected} met it, and {share} of {wanted} must; aim it at the nodes that can")
+            format!("only {affected} met it, and all of {wanted} must; aim it at the nodes that can")
         })
+    }
+
+    /// Whether the fault was in place, and the store gave it nothing to act on.
+    pub fn had_nothing_to_act_on(&self) -> bool {
+        use FaultKind::{ClientCut, Kill, Partition, Pause, PowerLoss, Wipe};
+        let acts_on_any_store =
+            matches!(self.fault.kind(), Partition | ClientCut | Kill | Pause | PowerLoss | Wipe);
+        self.is_unused() && self.begun.is_some() && !self.is_forgone && !acts_on_any_store
     }
 
     fn armed(&self) -> Nodes {
@@ -66,7 +75,9 @@ impl Journal {
     /// With `kinds = "all"`, a kind that a group was given and never met is left out, as it is for a whole store.
     fn is_left_out(&self, plan: &Plan, kind: FaultKind, group: &NodeGroup) -> bool {
         let standing = self.episodes.iter().filter(|episode| episode.stands());
-        let mut faults = standing.flat_map(|episode| &episode.faults).filter(|each| each.begun.is_some());
+        let mut faults = standing
+            .flat_map(|episode| &episode.faults)
+            .filter(|each| each.begun.is_some() && !each.is_forgone);
         plan.faults.kinds.is_all()
             && waits_for_the_store(kind)
             && faults.any(|each| {

@@ -2,7 +2,7 @@
 //!
 //! A script tests a combination of faults, so it counts only if one run of it had every event and every step.
 
-use plan::{Plan, Store};
+use plan::{Plan, Script, Store};
 
 use crate::journal::summary::report;
 use crate::journal::{Episode, Injection, Journal};
@@ -10,14 +10,30 @@ use crate::journal::{Episode, Injection, Journal};
 impl Journal {
     /// For each required script that never ran as written, what its closest run lacked.
     pub(super) fn scripts_not_met(&self, plan: &Plan) -> Vec<String> {
+        let closest = (self.required_scripts(plan))
+            .filter_map(|(_, runs)| runs.iter().map(|run| run.lacks(&plan.store)).min_by_key(Vec::len));
+        closest.flatten().collect()
+    }
+
+    /// Each required script that ran as written, with those runs.
+    pub fn scripts_met<'a>(&'a self, plan: &'a Plan) -> impl Iterator<Item = (&'a Script, Vec<&'a Episode>)> {
+        self.required_scripts(plan).filter_map(|(script, mut runs)| {
+            runs.retain(|run| run.lacks(&plan.store).is_empty());
+            (!runs.is_empty()).then_some((script, runs))
+        })
+    }
+
+    fn required_scripts<'a>(
+        &'a self,
+        plan: &'a Plan,
+    ) -> impl Iterator<Item = (&'a Script, Vec<&'a Episode>)> {
         let required = plan.faults.scripts.iter().enumerate().filter(|(_, script)| !script.optional);
-        let closest = required.filter_map(|(turn, script)| {
+        required.map(|(turn, script)| {
             // Two scripts may share a name.
             let is_run =
                 |episode: &&Episode| episode.turn == turn || script.repeat && episode.script == *script;
-            self.standing().filter(is_run).map(|run| run.lacks(&plan.store)).min_by_key(Vec::len)
-        });
-        closest.flatten().collect()
+            (script, self.standing().filter(is_run).collect())
+        })
     }
 }
 

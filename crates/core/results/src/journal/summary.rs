@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::{Batch, Covers, Ending, Episode, Incident, Injection, Journal, names};
 
+/// `kinds = "all"` leaves out a kind once so many of its faults had nothing to act on. One may miss by chance.
+const MIN_UNMET_ATTEMPTS: u64 = 2;
+
 /// One fault, as a run's result lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct FaultReport {
@@ -104,10 +107,14 @@ impl Journal {
     pub fn kinds_left_out(&self, plan: &Plan) -> BTreeMap<FaultKind, String> {
         let kinds = &plan.faults.kinds;
         let mut tries = BTreeMap::<FaultKind, u64>::new();
-        for fault in self.not_reached().iter().filter(|_| kinds.is_all()) {
-            *tries.entry(fault.kind).or_default() += 1;
+        let faults = || self.turns().flat_map(|(last, _)| &last.faults);
+        for unmet in faults().filter(|each| kinds.is_all() && each.had_nothing_to_act_on()) {
+            *tries.entry(unmet.fault.kind()).or_default() += 1;
         }
-        self.injections().for_each(|injection| _ = tries.remove(&injection.fault.kind()));
+        for met in faults().filter(|each| !each.is_unused() || each.is_forgone) {
+            tries.remove(&met.fault.kind());
+        }
+        tries.retain(|_, tries| *tries >= MIN_UNMET_ATTEMPTS);
         let unreached =
             |(kind, tries)| (kind, format!("the store never reached it, in {}", count(tries, "attempt")));
         let is_unused =
@@ -185,7 +192,7 @@ impl Journal {
             .map(|kind| match self.not_reached().iter().filter(|fault| fault.kind == kind).count() {
                 0 => format!("the planned {kind} was never injected"),
                 tries => format!(
-                    "the store never reached the planned {kind}, in {}",
+                    "the store never reached the planned {kind}, in {}; lengthen faults.hold, or leave that kind out",
                     count(tries as u64, "attempt")
                 ),
             });

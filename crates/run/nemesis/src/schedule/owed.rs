@@ -1,5 +1,5 @@
-//! The faults that a run still needs when its scheduler has no more: a kind that has not reached
-//! every group or that restores have hidden, a named target that too few of its nodes met, and a restore with values to keep.
+//! The faults that a run still needs when its scheduler has no more: a kind that the store has not reached, or not
+//! in every group, or that restores have hidden, a named target that too few of its nodes met, and a restore with values to keep.
 //!
 //! A run is invalid without those, and each may be missing by chance.
 
@@ -20,6 +20,8 @@ pub(super) struct Owed<'a, S> {
     scheduler: S,
     /// The nodes that each confirmed kind has reached.
     reached: BTreeMap<FaultKind, Nodes>,
+    /// For each kind of `"all"` with a fault that the store did not reach, how many had nothing to act on.
+    unreached: BTreeMap<FaultKind, u64>,
     /// When each kind that the plan draws was in force, if the store has restores.
     windows: BTreeMap<FaultKind, Vec<Interval>>,
     restores: Restores<'a>,
@@ -33,8 +35,18 @@ pub(super) struct Owed<'a, S> {
 
 impl<'a, S> Owed<'a, S> {
     pub fn after(scheduler: S, plan: &'a Plan) -> Self {
-        let (reached, windows, covered, fell_short, tries) = Default::default();
-        Owed { plan, scheduler, reached, windows, restores: Restores::new(plan), covered, fell_short, tries }
+        let (reached, unreached, windows, covered, fell_short, tries) = Default::default();
+        Owed {
+            plan,
+            scheduler,
+            reached,
+            unreached,
+            windows,
+            restores: Restores::new(plan),
+            covered,
+            fell_short,
+            tries,
+        }
     }
 
     /// A fault that is drawn afresh for each try.
@@ -66,6 +78,14 @@ impl<'a, S> Owed<'a, S> {
         Some(turn)
     }
 
+    fn for_an_unreached_kind(&self) -> Option<Turn> {
+        let mut kinds = self
+            .unreached
+            .iter()
+            .filter(|(kind, unmet)| **unmet < MAX_TRIES && !self.reached.contains_key(kind));
+        kinds.find_map(|(&kind, _)| self.draw(kind, None, format!("{kind} again"), |_| true))
+    }
+
     fn for_a_hidden_kind(&self) -> Option<Turn> {
         let mut hidden = self.windows.iter().filter(|(_, all)| all.iter().all(|it| self.restores.hide(*it)));
         hidden
@@ -84,6 +104,7 @@ impl<S: Scheduler> Scheduler for Owed<'_, S> {
             |&kind| self.plan.groups_owed(kind).into_iter().find_map(|group| self.for_group(kind, group));
         let mut targets = self.fell_short.iter().filter(|aim| !self.covered.contains(aim));
         (self.scheduler.propose(situation))
+            .or_else(|| self.for_an_unreached_kind())
             .or_else(|| targets.find_map(|&(kind, target)| self.for_target(kind, target)))
             .or_else(|| self.reached.keys().find_map(groups))
             .map(|turn| self.restores.paced(turn))
@@ -98,6 +119,13 @@ impl<S: Scheduler> Scheduler for Owed<'_, S> {
         self.restores.observe(episode);
         if !episode.stands() {
             return;
+        }
+        let plan::Faults { kinds, require_every_kind, .. } = &self.plan.faults;
+        for missed in episode.faults.iter().filter(|it| it.not_reached && kinds.contains(&it.fault.kind())) {
+            if kinds.is_all() && *require_every_kind {
+                *self.unreached.entry(missed.fault.kind()).or_default() +=
+                    u64::from(missed.had_nothing_to_act_on());
+            }
         }
         for injection in episode.faults.iter().filter(|injection| injection.is_confirmed()) {
             let kind = injection.fault.kind();

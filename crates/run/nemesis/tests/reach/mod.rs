@@ -252,3 +252,42 @@ async fn an_action_is_owed_to_each_group_that_has_it() {
         run.assert_invalid(&judged, "the declared action upgrade was never carried out in the group second");
     }
 }
+
+/// The others have no reason to stop using their disks, since the store has its quorum.
+#[tokio::test(start_paused = true)]
+async fn a_step_that_only_a_minority_of_the_store_met_is_owed_to_all_of_its_nodes() {
+    for fault in ON_ALL {
+        let faults = script("", &step(0, 50, &fault.replace("'all'", "'n1 n2 n3'")));
+        let run = Run::new(&faults).await;
+        run.assert_invalid(
+            &with_writers(&run, 2).await.journal,
+            "only n1 n2 met it, and all of n1 n2 n3 must",
+        );
+        let run = Run::new(&faults).await;
+        run.assert_valid(&with_writers(&run, 3).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn all_leaves_out_only_a_kind_that_had_nothing_to_act_on_more_than_once() {
+    let mut run = Run::new("kinds = 'all'\nscheduler = 'rounds'").await;
+    run.load.end = Time(0);
+    let judged = with_writers(&run, 0).await;
+    run.assert_valid(&judged);
+    let is_owed = |kind: FaultKind, change: &dyn Fn(usize, &mut results::journal::Injection)| {
+        let mut journal = judged.journal.clone();
+        let faults = journal.episodes.iter_mut().flat_map(|episode| &mut episode.faults);
+        faults.filter(|each| each.fault.kind() == kind).enumerate().for_each(|(nth, each)| change(nth, each));
+        journal
+            .invalid_reasons(&run.plan)
+            .iter()
+            .any(|reason| reason.why.contains(&format!("planned {kind}")))
+    };
+    let owed = [
+        is_owed(FaultKind::DiskFull, &|_, _| {}),
+        is_owed(FaultKind::DiskFull, &|nth, each| _ = each.begun.take_if(|_| nth > 0)),
+        is_owed(FaultKind::ClockJump, &|_, each| each.forgo_for_lack_of_load()),
+        is_owed(FaultKind::Pause, &|_, each| each.forgo("another fault had stopped these nodes")),
+    ];
+    assert_eq!(owed, [false, true, true, true]);
+}
