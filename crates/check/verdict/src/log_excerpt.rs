@@ -181,10 +181,23 @@ fn distinct(messages: impl Iterator<Item = Message>) -> Vec<Message> {
     distinct
 }
 
-/// Words with a digit in them are mostly times, addresses, indexes and line numbers.
+/// Words with a digit in them are mostly times, addresses, indexes and line numbers. An asserted expression is source
+/// code, so it is one more word if it has numbers or operators.
 pub(crate) fn constant_words(message: &str) -> impl Iterator<Item = &str> {
     let words = message.split(|character: char| !character.is_alphanumeric());
-    words.filter(|word| !word.is_empty() && !word.contains(char::is_numeric))
+    let has_more =
+        |expression: &&str| expression.contains(|it: char| it.is_numeric() || "<>=!&|+-*/%".contains(it));
+    let expressions = message.split("; ").filter_map(asserted).filter(has_more);
+    words.filter(|word| !word.is_empty() && !word.contains(char::is_numeric)).chain(expressions)
+}
+
+/// The expression, in the assertions of Redis, glibc, musl and Rust.
+fn asserted(message: &str) -> Option<&str> {
+    let between = |start: &str, end: &str| Some(message.split_once(start)?.1.rsplit_once(end)?.0);
+    let of_rust = || Some(message.strip_prefix("panicked at ")?.split_once(": assertion failed: ")?.1);
+    (between(" '", "' is not true").or_else(|| between("Assertion `", "' failed")))
+        .or_else(|| between("Assertion failed: ", " (").filter(|_| message.ends_with(')')))
+        .or_else(of_rust)
 }
 
 /// Whether the line is a warning, or the exception that a Java logger prints below one. The store survived both.

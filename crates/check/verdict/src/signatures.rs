@@ -190,6 +190,27 @@ mod tests {
     }
 
     #[test]
+    fn assertions_differ_by_their_operators_and_numbers_and_not_by_their_lines() {
+        let forms = [
+            ["n1: thread 'main' panicked at src/log.rs:LINE:5:", "n1: assertion failed: CLAIM"],
+            ["n1: === ASSERTION FAILED ===", "n1: ==> db.c:LINE 'CLAIM' is not true"],
+            ["n1: elected", "n1: db: log.c:LINE: apply: Assertion `CLAIM' failed."],
+            ["n1: elected", "n1: Assertion failed: CLAIM (log.c: apply: LINE)"],
+        ];
+        for form in forms {
+            let of = |claim, line| {
+                let lines = form.map(|it| it.replace("CLAIM", claim).replace("LINE", line));
+                words(&[&lines[0], &lines[1]])
+            };
+            let all = ["size(a) > 0", "size(a) >= 0", "size(a) > 1"].map(|claim| of(claim, "12"));
+            assert_eq!(std::collections::BTreeSet::from_iter(&all).len(), 3, "{all:?}");
+            assert_eq!(of("size(a) > 0", "90"), all[0]);
+        }
+        let formatted = |page| words(&[&format!("n1: panic: assertion failed: page {page} is free")]);
+        assert_eq!(formatted(7), formatted(9));
+    }
+
+    #[test]
     fn an_error_counts_only_if_it_was_the_last_thing_said() {
         let exit = "n1: faultline: the store ended by itself";
         assert_eq!(words(&["n1: Error: bad checksum", exit]).as_deref(), Some("Error bad checksum"));

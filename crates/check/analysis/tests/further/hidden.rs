@@ -87,3 +87,11 @@ fn a_stale_read_hides_no_loss_that_the_whole_history_shows_it_to_be() {
         assert!(kinds(model, &ops).contains(whole.kind().unwrap().name()), "seed {seed}");
     }
 }
+
+#[test]
+fn known_bug_j_14_a_duplicate_hides_no_disorder_in_the_same_list() {
+    let appends = [1, 2].map(|value| (Call::Append(value.into()), Some(Reply::Done)));
+    let read = (Call::Read, Some(Reply::List([2, 1, 1].map(Into::into).into())));
+    let (kinds, is_searched) = search(Model::Append, &InMemory::in_turn(appends.into_iter().chain([read])).0);
+    assert!(kinds.len() == 2 || !is_searched, "{kinds:?}");
+}
