@@ -5,6 +5,7 @@
 
 mod audit;
 mod claims;
+mod faults;
 mod keys;
 mod long_order;
 mod obstacles;

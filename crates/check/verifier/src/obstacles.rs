@@ -13,6 +13,8 @@ use results::event_log::{Conclusion, LoggedEvent, ProcessEvent, ReplyEvent, RunE
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use crate::faults;
+
 const CRASHED: &str = "the store crashed or did not recover";
 const UNSERVED: &str = "a part of the store did not serve";
 const LOST_REPLY: &str = "a reply of the store was not recorded";
@@ -38,6 +40,8 @@ struct ClientFailure {
 
 #[derive(Deserialize)]
 struct Journal {
+    #[serde(default)]
+    episodes: Vec<faults::Episode>,
     #[serde(default)]
     failures: Vec<IgnoredAny>,
     given_up: Option<IgnoredAny>,
@@ -72,7 +76,8 @@ pub fn first(dir: &Path, has_successor: bool) -> Result<Option<&'static str>> {
     ];
     let expects_exits = plan["store"]["expected_exits"].as_array().is_some_and(|exits| !exits.is_empty());
     let of_facts = of_facts.into_iter().find_map(|(is_so, obstacle)| is_so.then_some(obstacle));
-    Ok(of_facts.or_else(|| among(&events, expects_exits)))
+    let of_faults = || faults::obstacle(&plan["faults"], &journal.episodes).filter(|_| harm.is_none());
+    Ok(of_facts.or_else(|| among(&events, expects_exits)).or_else(of_faults))
 }
 
 fn among(events: &[LoggedEvent], expects_exits: bool) -> Option<&'static str> {

@@ -279,6 +279,35 @@ fn the_verifier_holds_a_run_to_the_model_of_its_result_and_its_facts() {
     }
 }
 
+/// Whether the verifier confirms the pass of a run after this `change` to its facts, for which `check` finds it invalid.
+fn is_confirmed_although_invalid(change: impl FnOnce(&mut serde_json::Value)) -> bool {
+    let user_dir = with_a_run();
+    let mut facts = serde_json::from_str(&user_dir.text("run/facts.json")).unwrap();
+    change(&mut facts);
+    user_dir.write("run/facts.json", &facts.to_string());
+    user_dir.run("faultline check run", 5);
+    user_dir.run("faultline-verify run >/dev/null 2>&1 || echo $?", 0).trim() != "1"
+}
+
+#[test]
+fn the_verifier_confirms_no_pass_without_the_plans_faults() {
+    assert!(!is_confirmed_although_invalid(|facts| facts["plan"]["faults"]["kinds"] = ["pause"].into()));
+    let seen = |confirmed| serde_json::json!({ "confirmed": confirmed, "detail": "" });
+    let fault = serde_json::json!({ "fault": { "kill": [0] }, "injected": seen(true), "held": seen(false), "healed": seen(true) });
+    let episode = serde_json::json!({ "turn": 99, "name": "kill", "began": 0, "faults": [fault], "ending": { "Retried": 1 } });
+    assert!(!is_confirmed_although_invalid(|facts| facts["journal"]["episodes"]
+        .as_array_mut()
+        .unwrap()
+        .insert(0, episode)));
+}
+
+#[test]
+fn known_bug_w_14_the_verifier_confirms_no_pass_without_the_plans_operations() {
+    assert!(!is_confirmed_although_invalid(
+        |facts| facts["plan"]["workload"]["mix"] = serde_json::json!({ "read": 1, "write": 1, "delete": 1 })
+    ));
+}
+
 #[test]
 fn the_check_of_a_run_honours_or_refuses_each_limit() {
     let user_dir = UserDir::with("p.toml", SMALL_PLAN);
