@@ -270,6 +270,28 @@ fn a_violation_is_not_restored_if_the_record_that_showed_a_stalled_clock_is_lost
     assert_eq!((violated_keys(true), violated_keys(false)), (0, 1));
 }
 
+/// How many keys are violated, if `ops` were confirmed to be illegal and a clock broke its limit in a part of the record that
+/// is lost: with `ops`, and after them.
+fn violated_without_the_record(ops: Vec<(usize, i64, Call, Reply)>) -> [u64; 2] {
+    let run = Run::of(ops);
+    let analysis = run.analyse(&Questions::default());
+    let facts =
+        Facts { confirmed: analysis.tally.violations().to_vec(), clocks_are_suspect: true, ..run.facts() };
+    let nothing = Analysis::none(&CheckConfig::of(&facts.plan), &Questions::default());
+    [nothing, analysis].map(|left| verdict::conclude(&facts, None, &left).run_verdict.keys().violated)
+}
+
+#[test]
+fn a_value_that_is_no_payload_outlives_the_record_whatever_the_clocks_did() {
+    let damaged = Reply::Saw(Some(record::damaged(b"\xff")));
+    assert_eq!(violated_without_the_record(vec![(0, 5045, Call::Read, damaged)]), [1, 1]);
+}
+
+#[test]
+fn known_bug_j_37_a_violation_that_holds_under_causal_bounds_outlives_the_record() {
+    assert_eq!(violated_without_the_record(write_and_read(5045, 5500, false)), [1, 1]);
+}
+
 #[test]
 fn a_violation_under_narrow_bounds_is_withdrawn_if_only_the_lost_part_of_the_record_showed_a_stalled_clock() {
     let violated_keys = |run: Run| {

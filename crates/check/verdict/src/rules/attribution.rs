@@ -10,6 +10,7 @@ use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
 use crate::attribution::{Answer, Effect, Excuse, Timeline};
+use crate::rules::restored::holds_under_any_clock;
 use crate::rules::{clients, hidden_messages};
 use crate::{ClockReport, Facts, Tally, Violation, known};
 
@@ -76,7 +77,7 @@ impl Attribution {
         }
         // The last check widens operations only if it reads a contradiction itself.
         if facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0) {
-            attribution.withdraw_violations(
+            attribution.withdraw_timed_violations(
                 "a clock of the tester's broke the drift limit in a part of the record that is lost",
             );
         }
@@ -114,6 +115,19 @@ impl Attribution {
                 "Only {earlier} of the {violated} witnesses are known to have ended before {why}. \
                  The rest may not be the store's fault."
             ));
+        }
+    }
+
+    fn withdraw_timed_violations(&mut self, why: &str) {
+        let all = self.tally.violations();
+        let certain =
+            Vec::from_iter(all.iter().filter(|it| holds_under_any_clock(it)).map(|it| it.key.clone()));
+        if certain.is_empty() {
+            return self.withdraw_violations(why);
+        }
+        for kind in BTreeSet::from_iter(all.iter().map(|it| it.kind)) {
+            let spared = if kind == Anomaly::CorruptValue { &certain[..] } else { &[] };
+            self.tally.withdraw(kind, spared, &format!("its history is illegal, but {why}"));
         }
     }
 

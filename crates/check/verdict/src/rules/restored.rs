@@ -4,9 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use history::count;
+use history::{Anomaly, count};
+use serde_json::Value as Json;
 
-use crate::{ClockReport, Facts, Tally};
+use crate::{ClockReport, Facts, Tally, Violation};
 
 pub(crate) struct Restored {
     /// A reason against a pass for each key that has a witness, and passed all the same, and one for the violations that
@@ -21,19 +22,16 @@ impl Restored {
         let before = tally.keys().violated;
         let trusts_clocks =
             !facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0);
-        let doubts = if trusts_clocks {
-            let contradicted = facts.confirmed.iter().filter(|violation| !tally.restore(violation, is_whole));
-            // A message that an early drain did not find may still have been delivered afterwards.
-            let was_drained = |name: &str| facts.drained_at.keys().any(|&key| record::key_name(key) == name);
-            contradicted
-                .filter(|found| !was_drained(&found.key))
-                .map(|found| {
-                    format!("a bug in Faultline: {} has both a witness and a legal order", found.key)
-                })
-                .collect()
-        } else {
-            Vec::from_iter(left_out(tally, facts))
-        };
+        let certain =
+            facts.confirmed.iter().filter(|violation| trusts_clocks || holds_under_any_clock(violation));
+        let contradicted = certain.filter(|violation| !tally.restore(violation, is_whole));
+        // A message that an early drain did not find may still have been delivered afterwards.
+        let was_drained = |name: &str| facts.drained_at.keys().any(|&key| record::key_name(key) == name);
+        let mut doubts =
+            Vec::from_iter(contradicted.filter(|found| !was_drained(&found.key)).map(|found| {
+                format!("a bug in Faultline: {} has both a witness and a legal order", found.key)
+            }));
+        doubts.extend(left_out(tally, facts).filter(|_| !trusts_clocks));
         let restored = tally.keys().violated - before;
         let note = (restored > 0).then(|| {
             format!(
@@ -58,4 +56,20 @@ fn left_out(tally: &Tally, facts: &Facts) -> Option<String> {
             count(keys as u64, "key")
         )
     })
+}
+
+/// Whether the witness is one reply with a value that is no payload. The record has such a value as text, and no client of a
+/// run writes one at any time.
+pub(super) fn holds_under_any_clock(violation: &Violation) -> bool {
+    fn has_text(json: &Json, is_value: bool) -> bool {
+        let holds_values =
+            |field: &str| ["value", "values", "found", "list", "entries", "messages"].contains(&field);
+        match json {
+            Json::String(_) => is_value,
+            Json::Array(items) => items.iter().any(|item| has_text(item, is_value)),
+            Json::Object(fields) => fields.iter().any(|(name, it)| has_text(it, holds_values(name))),
+            _ => false,
+        }
+    }
+    violation.kind == Anomaly::CorruptValue && matches!(&violation.witness[..], [op] if has_text(op, false))
 }
