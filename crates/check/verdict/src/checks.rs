@@ -107,9 +107,13 @@ fn first_trouble(
             failing_since = (is_settling && !event.was_stalled).then_some(from);
             let why = Reason::shortfall(format!("{evidence}, and was not run again in time{printed}"));
             doubt = doubt.filter(|(_, earlier)| !earlier.is_shortfall()).or(Some((during.until, why)));
-        } else if let Some(why) = excuse(facts, excuses, failure.during) {
+        } else if let Some((why, is_new)) = excuse(facts, excuses, failure.during) {
             let why = format!("{why}, so this is not attributed to the store: {evidence}{printed}");
-            doubt = Some((during.until, Reason::suspicion(why)));
+            // Trouble that has lasted does not explain why a check fails once and then passes.
+            match is_new && !is_wrong_value {
+                true => doubt = Some((during.until, Reason::suspicion(why))),
+                false => _ = unattended.get_or_insert(Reason::suspicion(why)),
+            }
         } else if event.is_inherited || event.was_stalled {
             // The command may have stalled with its nemesis, or have failed to print to it.
             let when =
@@ -157,8 +161,9 @@ fn has_episode(facts: &Facts, after: Time, before: Time) -> bool {
 }
 
 /// Why a correct store may have failed a check `during` that time. A command may ask any node, so every excuse is in
-/// scope, and the store has a whole `ready.heal` to get over one.
-fn excuse(facts: &Facts, excuses: &[Excuse], during: Interval) -> Option<String> {
+/// scope, and the store has a whole `ready.heal` to get over one. Also says whether an outage is new: a node is out or has just
+/// been started, or other trouble than a shortage began within that limit.
+fn excuse(facts: &Facts, excuses: &[Excuse], during: Interval) -> Option<(String, bool)> {
     let heal = facts.plan.store.ready.heal;
     let services = || {
         facts.log.iter().filter_map(|logged| match &logged.event {
@@ -174,7 +179,9 @@ fn excuse(facts: &Facts, excuses: &[Excuse], during: Interval) -> Option<String>
     let applies = |excuse: &&Excuse| {
         let may_last = |effect: &Effect| match effect {
             Effect::DataLoss => true,
-            Effect::Silence | Effect::Crash => (excuse.during.until + heal).0 >= during.from.0,
+            Effect::Silence | Effect::Degradation | Effect::Crash => {
+                (excuse.during.until + heal).0 >= during.from.0
+            }
             Effect::LateSilence => excuse.during.until.0 > healed,
         };
         excuse.during.from.0 <= during.until.0 && excuse.effects.iter().any(may_last)
@@ -182,5 +189,10 @@ fn excuse(facts: &Facts, excuses: &[Excuse], during: Interval) -> Option<String>
     let is_interrupted =
         services().any(|(at, event)| *event == ServiceEvent::Interrupted && at.until.0 >= during.from.0);
     let interruption = || is_interrupted.then(|| "a node or its machine was out".to_owned());
-    excuses.iter().find(applies).map(|excuse| excuse.why.clone()).or_else(interruption)
+    let why = excuses.iter().find(applies).map(|excuse| excuse.why.clone()).or_else(interruption)?;
+    let is_new = |excuse: &Excuse| {
+        during.from.since(excuse.during.from) <= heal && !excuse.effects.contains(&Effect::Degradation)
+            || excuse.effects.contains(&Effect::LateSilence)
+    };
+    Some((why, is_interrupted || excuses.iter().filter(applies).any(is_new)))
 }

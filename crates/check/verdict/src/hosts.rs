@@ -66,6 +66,15 @@ impl Hosts {
             .any(|host| host.nodes.contains(&node) && host.checked.is_some_and(|checked| checked.0 >= time.0))
     }
 
+    /// The nodes whose machines stopped reporting while another went on, each with the time of its last report.
+    pub(crate) fn silent_nodes(&self) -> Vec<(NodeId, Time)> {
+        let reports = self.0.values().filter_map(|host| Some((host, host.checked?)));
+        let latest = reports.clone().map(|(_, checked)| checked).max_by_key(|checked| checked.0);
+        let silent =
+            reports.filter(|(_, last)| latest.is_some_and(|latest| latest.since(*last) > RESOLUTION));
+        silent.flat_map(|(host, last)| host.nodes.iter().map(move |node| (*node, last))).collect()
+    }
+
     /// Whether the machine of `node` was out of memory, or nearly, at about that time.
     pub(crate) fn lacked_memory(&self, node: NodeId, during: Interval) -> bool {
         self.problems().any(|(_, host, HostProblem { problem, after, until })| {
@@ -156,7 +165,7 @@ impl Hosts {
 fn effects(cause: Cause, has_nodes: bool) -> &'static [Effect] {
     match cause {
         Cause::HiddenServer => &[],
-        Cause::NodeDiskLow => &[Effect::Silence],
+        Cause::NodeDiskLow | Cause::CpuShortage => &[Effect::Silence, Effect::Degradation],
         _ if !has_nodes => &[Effect::Silence],
         _ if cause.may_drop_data() => &[Effect::Silence, Effect::Crash, Effect::DataLoss],
         _ => &[Effect::Silence, Effect::Crash],

@@ -26,6 +26,8 @@ pub enum Cause {
     Deviation,
     /// Init can't tell which process is the store's server, so a supervisor could hide its crash.
     HiddenServer,
+    /// Threads that were ready to run had to wait long for a processor.
+    CpuShortage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +65,10 @@ impl Cause {
     /// Whether a store is as it was once the problem has passed. The others can leave damage for any later
     /// restart to meet, such as a file that was cut short.
     pub fn is_transient(self) -> bool {
-        matches!(self, Cause::NodeDiskLow | Cause::LowMemory | Cause::DiskStall | Cause::Network)
+        matches!(
+            self,
+            Cause::NodeDiskLow | Cause::LowMemory | Cause::DiskStall | Cause::Network | Cause::CpuShortage
+        )
     }
 }
 
@@ -89,6 +94,7 @@ impl fmt::Display for Problem {
             Cause::NodeDiskFull => write!(f, "had no room on the disk of {node}"),
             Cause::NodeDiskLow => write!(f, "had little room on the disk of {node}"),
             Cause::LowMemory => write!(f, "was nearly out of memory"),
+            Cause::CpuShortage => write!(f, "was short of CPU time"),
             Cause::DiskStall => write!(f, "had a stalled disk"),
             Cause::Log => write!(f, "could not write the log of {node}"),
             Cause::NodeLost => write!(f, "lost the init process of {node}"),

@@ -20,6 +20,8 @@ pub enum Effect {
     /// The same, but only for a wait whose second half it falls in. A node that stopped of its own accord early in a wait,
     /// and has run since, is not what keeps the store down.
     LateSilence,
+    /// Beside a silence: nodes that still ran and could be reached were slow, or refused writes.
+    Degradation,
     Crash,
     /// Acknowledged writes were lost, which may show as any violation.
     DataLoss,

@@ -16,10 +16,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
-use plan::Plan;
+use plan::{Plan, Shard};
 use results::event_log::{Conclusion, LoggedEvent, ProcessEvent, Roles, RunEvent, ServiceEvent};
-use results::journal::{Incident, Nodes};
-use results::{Exit, StoreFailure, StoreProcess};
+use results::journal::{Incident, Nodes, names};
+use results::{DeviationKind, Exit, StoreFailure, StoreProcess};
 
 pub use self::excuse::{Effect, Excuse, Scope};
 pub use self::exit::{Account, Answer, Doubt, JudgedExit, may_be_foreign};
@@ -128,6 +128,13 @@ impl Timeline {
             ProcessEvent::Deviated { node, kind, .. } => {
                 let (scope, why) = (Scope::Involving(Nodes::from([*node])), format!("on {node}, {kind}"));
                 let excuse = Excuse { scope, ..Excuse::of_silence(excuse::from(during.from), why) };
+                if may_mislead(*kind) {
+                    self.excuses.push(Excuse {
+                        scope: Scope::Cluster,
+                        effects: &[Effect::DataLoss],
+                        ..excuse.clone()
+                    });
+                }
                 self.deviations.entry(*node).or_default().push(excuse);
             }
             ProcessEvent::Starting { nodes } => {
@@ -283,7 +290,31 @@ impl Timeline {
         });
         let others =
             self.kills.excess().iter().chain(&self.excuses).chain(self.deviations.values().flatten());
-        self.hosts.excuses(&self.plan).into_iter().chain(others.cloned()).chain(damage).collect()
+        self.hosts
+            .excuses(&self.plan)
+            .into_iter()
+            .chain(others.cloned())
+            .chain(damage)
+            .chain(self.unseen_deaths())
+            .collect()
+    }
+
+    /// A node's death is logged when its machine returns, or is given up. If the run ended first, it may have died in any role.
+    fn unseen_deaths(&self) -> Option<Excuse> {
+        let mut silent = self.hosts.silent_nodes();
+        silent.retain(|(node, since)| {
+            !self.host_kills.iter().any(|(dead, at)| dead == node && at.until.0 >= since.0)
+        });
+        let since = silent.iter().map(|(_, since)| *since).min_by_key(|since| since.0)?;
+        let nodes = Nodes::from_iter(silent.into_iter().map(|(node, _)| node));
+        let shards = vec![Shard { nodes: self.plan.store.node_ids().collect(), leader: None }];
+        let roles = Roles { led: Nodes::new(), may_have_led: nodes.clone(), shards };
+        let why = format!(
+            "{} may have died in an outage that outlasted the run, and the plan's own faults may never do as much",
+            names(&nodes).join(" ")
+        );
+        (!self.kills.tolerates(&self.plan, &nodes, &roles))
+            .then(|| Excuse { effects: &[Effect::DataLoss], ..Excuse::of_silence(excuse::from(since), why) })
     }
 
     /// Why these nodes may not have served while the tester `waited`, through no fault of the store's.
@@ -373,6 +404,13 @@ impl Timeline {
             Conclusion::ExcessKill { .. } => {}
         }
     }
+}
+
+/// Whether the store may have lost data or answered wrongly because of it. A node reports the kinds that are likelier to do
+/// so as problems of its host.
+fn may_mislead(kind: DeviationKind) -> bool {
+    use DeviationKind::*;
+    matches!(kind, InterruptedWait | InterruptedCall | EarlyTimer | UnreadRing)
 }
 
 /// The log orders only the events of one source. A nemesis acts only after its predecessor has been fenced, so sources

@@ -7,12 +7,14 @@
 //! | --- | --- |
 //! | Free space, I/O errors and stalls of the host's file systems | [`Monitor`] |
 //! | Out-of-memory kills and available memory | [`Monitor`] |
+//! | How late threads get a processor | [`Monitor`] |
 //! | A node's own disk, its backing file and its log | The node's init |
 //! | The run's private network | Heartbeats between its endpoints |
 //!
 //! Nothing here decides a verdict. It records what was wrong, and when.
 
 mod counters;
+mod cpu;
 mod disk;
 mod image;
 mod memory;

@@ -1,4 +1,4 @@
-//! Watches the host's file systems and memory.
+//! Watches the host's file systems, memory and processors.
 
 use std::io;
 use std::path::PathBuf;
@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use super::cpu::{self, Wakeups};
 use super::disk::{self, FileSystem};
 use super::memory::Memory;
 use super::{Problem, ProblemLog, Report};
@@ -42,6 +43,21 @@ impl Monitor {
         let shared = Arc::downgrade(&sampler);
         thread::Builder::new().name("health".into()).spawn(move || keep_sampling(&shared))?;
         Ok(Monitor { sampler, probed: Mutex::new(now) })
+    }
+
+    /// Also watches for a shortage of CPU time. That may excuse a store, and says nothing of whether the machine is fit.
+    pub fn with_cpu(self) -> io::Result<Monitor> {
+        let (sampler, mut wakeups) = (Arc::downgrade(&self.sampler), Wakeups::default());
+        thread::Builder::new().name("health-cpu".into()).spawn(move || {
+            loop {
+                let began = Instant::now();
+                thread::sleep(cpu::SLEEP);
+                let found = wakeups.note(began, began.elapsed());
+                let Some(sampler) = sampler.upgrade() else { return };
+                found.into_iter().for_each(|(problem, absent)| lock(&sampler).log.record(problem, absent));
+            }
+        })?;
+        Ok(self)
     }
 
     /// Every problem since the start. It writes to each file system first, so it waits for a stalled disk.
@@ -84,5 +100,33 @@ impl Sampler {
         for problem in self.file_systems.iter_mut().flat_map(FileSystem::sample).chain(self.memory.sample()) {
             self.log.record(problem, last_sample);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::mount::{MsFlags, mount, umount};
+    use nix::sched::{CloneFlags, unshare};
+
+    use super::*;
+    use crate::health::Cause;
+
+    /// A sample may fall in the moment for which the disk is full, so five monitors try.
+    #[test]
+    fn as_root_known_bug_w_56_a_hosts_disk_that_is_full_for_a_moment_is_noticed() {
+        let (folder, none) = (tempfile::tempdir().unwrap(), None::<&str>);
+        unshare(CloneFlags::CLONE_NEWNS).unwrap();
+        mount(none, "/", none, MsFlags::MS_REC | MsFlags::MS_PRIVATE, none).unwrap();
+        mount(none, folder.path(), Some("tmpfs"), MsFlags::empty(), Some("size=20m")).unwrap();
+        let noticed = [(); 5].map(|()| {
+            let (monitor, filler) =
+                (Monitor::start(&[folder.path().into()]).unwrap(), folder.path().join("filler"));
+            assert_eq!(monitor.check(), []);
+            std::fs::write(&filler, vec![0; 21 << 20]).unwrap_err();
+            std::fs::remove_file(filler).unwrap();
+            monitor.check().iter().any(|report| report.problem.cause == Cause::DiskFull)
+        });
+        umount(folder.path()).unwrap();
+        assert_eq!(noticed, [true; 5]);
     }
 }

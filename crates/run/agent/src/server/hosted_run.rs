@@ -121,7 +121,7 @@ impl HostedRun {
         };
         let log_indexer = Arc::new(SyncMutex::new(LogIndexer::new(spec.logs.clone())));
         let folders = [config.folders.disks(), spec.logs.clone()];
-        let health = Arc::new(blocking(move || Ok(Monitor::start(&folders)?)).await?);
+        let health = Arc::new(blocking(move || Ok(Monitor::start(&folders)?.with_cpu()?)).await?);
         let is_on_fleet = matches!(config.folders, folder::Folders::Fleet(_));
         let has_begun = is_on_fleet && store.of_run(team, run).get(&Layout::KEY).await?.is_some();
         let (private, run_folder) = (config.clone(), folder.clone());

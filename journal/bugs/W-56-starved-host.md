@@ -1,0 +1,28 @@
+# W-56 A store that its host starved of CPU time was blamed
+
+Status: open.
+
+A review of the design found it. Starvation is fixed. The report's other parts are open, and no fix has been tried for them: Faultline does not see a network failure of under 3 s, a host's disk that is full for under 100 ms,
+silent corruption, or brief I/O errors on a file system other than ext4. `as_root_known_bug_w_56_a_hosts_disk_that_is_full_for_a_moment_is_noticed` shows the second.
+
+Each agent times a thread that sleeps for 100 ms (`sandbox/src/health/cpu.rs`). If 20 sleeps in a row end over 5 ms late on average, the host is short of CPU time. That withdraws missed limits and failed checks, and no crash or violation.
+A sleep counts for 25 ms at most, so one freeze is no shortage.
+
+The line comes from a sleeping thread on one core of Linux 7.3, beside busy loops. Each row has four samples of ten sleeps:
+
+| Busy loops | Share of its time that the thread waited for the core |
+| ---: | --- |
+| 0 | 0% |
+| 2 | 0 to 1.4% |
+| 8 | 3.1 to 3.6% |
+| 30 | 6.1 to 9.0% |
+| 100 | 20 to 24% |
+
+| Option | Why not |
+| --- | --- |
+| The kernel's CPU pressure | It is near 100% with two busy threads a core, so a store that hangs in a busy loop would excuse itself. It also covers cores that the run may not use |
+| The waits of the store's own threads | The same excuse, and init would read every thread's counters |
+
+Neither was built. The tests are `a_busy_machine_and_one_freeze_are_no_shortage_and_a_shortage_ends`, and the last case of the golden `attribution/silence.txt`.
+
+Cost: a store that hangs while it spins in about 20 threads a core, or beyond a quota that it shares with its agent, is `invalid` and no store failure.
