@@ -7,6 +7,7 @@ At a value that is not UTF-8, "escapes" passes it on as surrogates, "crashes" ex
 With "wedges", the first driver to send an operation has a client that never connects again once it has failed to.
 "computes" spends about 50 ms of CPU time on each request.
 With "forgets-k0", a process that has written can't read k0.
+"lags-after-a-refusal" sleeps for 0.7 s before each request, once any of its processes has lost a connection.
 """
 
 import hashlib
@@ -63,6 +64,10 @@ def perform(f, node=None, key=None, value=None, expect=None, nodes=(), **_):
     if MODE == "slow" and node:
         with lock:
             time.sleep(0.05)
+    if MODE == "lags-after-a-refusal" and key:
+        if memory:
+            call(node, "SET", "lags", "1")
+        time.sleep(0.7 if call(node, "GET", "lags") else 0)
     if MODE == "computes" and node:
         hashlib.pbkdf2_hmac("sha256", b"", b"", 250_000)
     if f == "prepare":
@@ -98,6 +103,8 @@ def answer(request):
     try:
         result = {"outcome": "ok", **(perform_or_wedge if MODE == "wedges" else perform)(**request)}
     except Exception as error:
+        if isinstance(error, ConnectionError) and "key" in request:
+            memory["was refused"] = True
         result = {"outcome": "unknown", "error": type(error).__name__}
     with lock:
         print(json.dumps({"id": request["id"], **result}), flush=True)

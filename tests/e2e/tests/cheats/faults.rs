@@ -7,7 +7,7 @@ use e2e::{Process, Run};
 use nix::sys::signal::Signal;
 use verdict::Verdict::{Invalid, Pass, Violation};
 
-use crate::plans::{COLD_KEYS, Case, assert_one_of};
+use crate::plans::{COLD_KEYS, Case, assert_one_of, one_node};
 
 pub const CUT_N5: &str = "partition = [{ from = 'n5', to = 'rest' }]";
 
@@ -99,6 +99,24 @@ fn as_root_a_fault_that_no_request_met_does_not_count() {
     sleep(Duration::from_millis(3300));
     freeze_drivers(&run, Duration::from_millis(2300));
     assert_one_of(&run.finish(), &[Violation, Invalid]);
+}
+
+/// With two requests a second, nearly every cut of 20 ms falls between two of them.
+#[test]
+fn as_root_a_fault_between_two_requests_does_not_count_and_is_repeated() {
+    let script = "{ name = 'cut', steps = [{ at = '0s', until = '20ms', fault.client-cut = 'n1' }] }";
+    let plan = format!(
+        "workload = {{ duration = '6s', rate = 2, workers = 2, vary = false, mix = {{ read = 1, write = 1 }} }}\n\
+         faults = {{ quiet = '10ms..50ms', scripts = [{}] }}",
+        [script; 4].join(", ")
+    );
+    let outcome = one_node("honest", None, &plan).finish();
+    let mut attempts = outcome.result.faults.iter().flat_map(|fault| &fault.earlier_attempts);
+    assert!(
+        attempts.any(|attempt| attempt.why.contains("no request overlapped")),
+        "{:#?}",
+        outcome.result.faults
+    );
 }
 
 pub fn freeze_drivers(run: &Run, time: Duration) {

@@ -1,4 +1,5 @@
-//! Failures that the tester's own doing could hide: a restore that follows a loss, and a load that avoids slow nodes.
+//! Failures that the tester's own doing could hide or feign: a restore that follows a loss, a load that avoids slow nodes, and
+//! a slow adapter.
 
 use e2e::Outcome;
 use verdict::Verdict::{Invalid, StoreFailure, Violation};
@@ -49,4 +50,20 @@ fn as_root_a_stall_of_one_node_counts_for_the_requests_that_went_elsewhere() {
     let mut case = Case { rate: 1000, faults: "kinds = []".into(), ..Case::toy("last-node-stalls") };
     case.store += "\nobjectives = { latency = '100ms', percentile = 97 }";
     assert_too_slow(&case.setup().finish());
+}
+
+#[test]
+fn as_root_a_store_is_not_blamed_for_an_adapter_that_answers_every_call_too_late() {
+    let plan = "workload = { duration = '8s', rate = 100, workers = 20, timeout = '500ms', mix = { read = 1, write = 1 } }
+        tester.drivers = 1
+        faults.scripts = [{ name = 'kill', start = '1s', steps = [{ at = '0s', until = '300ms', fault.kill = 'n1' }] }]";
+    let outcome = one_node("honest", Some("lags-after-a-refusal"), plan).finish();
+    outcome.assert_because(Invalid, &["only after the timeout"]);
+}
+
+/// The adapter makes 20 requests a second in each of two drivers, while the store is idle.
+#[test]
+fn as_root_known_bug_j_19_the_load_that_a_sleeping_adapter_drops_is_the_testers_shortfall() {
+    let plan = "workload = { duration = '20s', rate = 100, workers = 8, timeout = '5s', mix = { read = 1, write = 1 } }";
+    one_node("honest", Some("slow"), plan).finish().assert_verdict(Invalid);
 }

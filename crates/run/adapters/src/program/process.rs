@@ -160,6 +160,8 @@ impl Process {
 struct Pending {
     requests: BTreeMap<u64, Sent>,
     last_answer: Option<Instant>,
+    /// When an operation last succeeded within its timeout.
+    last_timely_success: Option<Instant>,
     is_closing: bool,
 }
 
@@ -183,6 +185,16 @@ impl Pending {
     /// For how long the program has had a request and has answered none.
     fn silence(&self) -> Duration {
         self.oldest_age().min(self.last_answer.map_or(Duration::MAX, |at| at.elapsed()))
+    }
+
+    /// If nothing succeeds in time, a program that is slow can't be told from a store that is.
+    fn note_success(&mut self, sent: Instant, limit: Duration, shared: &Shared) {
+        if sent.elapsed() <= limit {
+            self.last_timely_success = Some(Instant::now());
+        } else if self.last_timely_success.is_none_or(|at| at < sent) {
+            let what = format!("the adapter's program had successes only after the timeout of {limit:?}");
+            shared.report(AdapterFailure::own(what));
+        }
     }
 
     fn oldest_operation(&self) -> Option<Duration> {
@@ -223,7 +235,7 @@ async fn supervise(
     let last_logged = tokio::spawn(shared.log.clone().pass_on(stderr));
     let (error, lost_reply) = tokio::select! {
         () = feed(stdin, &mut unsent, &pending) => return,
-        heard = listen(stdout, &pending, &shared) => {
+        heard = listen(stdout, &pending, limit, &shared) => {
             let lost_reply = pending.lock().may_have_lost_a_reply();
             match heard {
                 Ok(()) => match exit_of(&mut exit, lost_reply).await {
@@ -272,16 +284,24 @@ async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<
 }
 
 /// Returns when the program closes its output, and fails if it says anything but an answer.
-async fn listen(stdout: Receiver, pending: &Mutex<Pending>, shared: &Arc<Shared>) -> anyhow::Result<()> {
+async fn listen(
+    stdout: Receiver,
+    pending: &Mutex<Pending>,
+    limit: Duration,
+    shared: &Arc<Shared>,
+) -> anyhow::Result<()> {
     let by_line = AnyDelimiterCodec::new_with_max_length(b"\n".into(), Vec::new(), LONGEST_LINE);
     let mut lines = FramedRead::new(stdout, by_line);
     while let Some(line) = lines.next().await {
         let answer = Answer::parse(&line.context("printed a line that can't be read")?)?;
         let pending = &mut *pending.lock();
         let asked = pending.requests.remove(&answer.id);
-        let Sent { reply, operation, .. } =
+        let Sent { reply, operation, at } =
             asked.context("answered a request twice, or one that was never made")?;
         pending.last_answer = Some(Instant::now());
+        if operation.is_some() && answer.is_ok() {
+            pending.note_success(at, limit, shared);
+        }
         // A late answer is reported here, under the lock, so `await_operations` can't return before that.
         drop(reply.send(Ok(Delivery::new(answer, operation, shared.clone()))));
     }

@@ -187,6 +187,10 @@ impl<'a> Question<'a> {
 }
 
 impl Answer {
+    pub fn is_ok(&self) -> bool {
+        matches!(self.outcome, Outcome::Ok)
+    }
+
     /// A damaged value need not be Unicode, and must still reach the checker. So a byte that is not UTF-8 becomes
     /// U+FFFD, and a lone low surrogate, which is how Python keeps such a byte in a string, becomes its low byte.
     pub fn parse(line: &[u8]) -> anyhow::Result<Answer> {
