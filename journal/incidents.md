@@ -81,3 +81,13 @@ So the memory is not flat, and we left it so: it would take keys and pending wri
 
 - A run that loses both controllers while no command follows it is not sealed, and stays `incomplete`.
 - Without BPF, a kill of an adapter program's child, as under a shell script that does not `exec`, still makes the run invalid. So does a SIGTERM to one.
+
+## Three tolerances
+
+| Tolerance | Assessment |
+| --- | --- |
+| An incident that begins in the load's last 2 s, or its last quarter if that is less, is not made up for | Kept. Its report may not have reached the controller as the load ends, and a longer load has a last 2 s of its own. Only 2 s more for every run would remove it. The tester may lose 5 s to a failover anyway |
+| A fault that lies in an incident counts if it began in the first 7 s, before the tester could notice, and the load was sent | Tightened. A request that was merely outstanding was enough, so a fault in the first timeout of a freeze counted. The record must show a request that began during the fault. Such a fault was probed, met the load and was recorded, so the 7 s only limit how long that evidence is accepted. Without them, a silent checker would make a run `invalid` for each required fault that ended before the silence was noticed |
+| A check that fails during trouble on a host counts for nothing if it passes before the next fault | Tightened. Any trouble was enough, even a disk that had been low all along, or an excuse with no end. It must be an outage or a restart, or other trouble that began within `ready.heal` and is no mere shortage of room or CPU time. No trouble removes a wrong value. A night must still survive a check that met an outage |
+
+The golden `incidents/uncounted_time.txt` and `checks/commands.txt` end with the cases, of which four passed before.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use history::{Interval, NodeId};
+use history::{Interval, NodeId, Time};
 use plan::{Fault, FaultKind, NodeGroup};
 use results::journal::{Injection, Journal};
 
@@ -23,7 +23,11 @@ fn missed_by_the_load<'a>(
     analysis: &Analysis,
 ) -> impl Iterator<Item = (&'a Injection, Interval)> {
     let had_request = |index| analysis.had_request.get(index) == Some(&true);
-    let (spans, sending) = (facts.incident_spans(), Spans::from_iter(analysis.service.sending.clone()));
+    // Each stretch of sending lasts for a timeout after its last request.
+    let timeout = facts.plan.workload.timeout.as_nanos() as u64;
+    let starts = |it: &Interval| Interval { until: Time(it.until.0.saturating_sub_unsigned(timeout)), ..*it };
+    let (spans, sending) =
+        (facts.incident_spans(), Spans::from_iter(analysis.service.sending.iter().map(starts)));
     let is_covered =
         move |window| incidents::covers_fault(&spans, window, !sending.touching(window).is_empty());
     (fault_windows(facts).enumerate())

@@ -68,7 +68,7 @@ const EXCEPTIONS: [(&str, &str, Property); 6] = [
     (
         "If nobody saw the outage end, the tester and the store get one limit each",
         "a later kill by the host",
-        PassRemains,
+        SuspicionLasts,
     ),
 ];
 
