@@ -54,11 +54,13 @@ pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<Reason> {
 
 /// Whether the plan has this `kind` only in scripts with a backup. Such a fault tests the backup, which the restore shows.
 fn only_disturbs_backups(plan: &Plan, kind: FaultKind) -> bool {
-    let is_backup =
-        |step: &Step| matches!(&step.fault, Fault::Action { name, .. } if name == BACKUP || name == RESTORE);
     let mut scripts =
         plan.faults.scripts.iter().filter(|script| script.steps.iter().any(|it| it.fault.kind() == kind));
     !plan.faults.kinds.contains(&kind) && scripts.all(|script| script.steps.iter().any(is_backup))
+}
+
+fn is_backup(step: &Step) -> bool {
+    matches!(&step.fault, Fault::Action { name, .. } if name == BACKUP || name == RESTORE)
 }
 
 /// A backup may lack just the keys that no read showed.
@@ -73,14 +75,16 @@ fn unread(restores: &[Restore], counts: &Counts) -> Option<String> {
 }
 
 /// A segment that was ended early need not have a restore with anything to keep, since the last one owes every fault of
-/// the plan.
+/// the plan. Nor need a run that may lack whole kinds, unless a script asks for it.
 fn none_checked(facts: &Facts, counts: &Counts) -> Option<String> {
     let restores = Some(&facts.journal.restores).filter(|log| !log.is_empty() && facts.harm.is_none())?;
     if restores.unfinished.is_some() {
         return Some("a restore was left unfinished".into());
     }
-    let sums = summed(counts);
-    (sums.get(Restore::KEYS_READ) + sums.get(Restore::KEYS_OVERWRITTEN) == 0).then(|| {
+    let (sums, faults) = (summed(counts), &facts.plan.faults);
+    let is_owed = faults.require_every_kind
+        || faults.scripts.iter().any(|it| !it.optional && it.steps.iter().any(is_backup));
+    (is_owed && sums.get(Restore::KEYS_READ) + sums.get(Restore::KEYS_OVERWRITTEN) == 0).then(|| {
         "no restore was checked, since no value that its backup had to hold was read afterwards; let the load run for longer than max_staleness before the backup".into()
     })
 }

@@ -18,6 +18,9 @@ pub struct Objectives {
     pub latency: Option<Duration>,
     /// The percentage of operations that must meet `latency`.
     pub percentile: f64,
+    /// Whether a run is invalid if it has too few operations to show the percentile. A hunt asks that only of its first run.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub require_sample: bool,
     /// The longest from a heal until the store is ready and has taken a write.
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
@@ -26,12 +29,12 @@ pub struct Objectives {
 
 impl Default for Objectives {
     fn default() -> Objectives {
-        Objectives { latency: None, percentile: 99.0, recovery: None }
+        Objectives { latency: None, percentile: 99.0, require_sample: true, recovery: None }
     }
 }
 
 pub(crate) fn check(plan: &Plan) -> Checked {
-    let Objectives { latency, percentile, recovery } = plan.store.objectives;
+    let Objectives { latency, percentile, recovery, .. } = plan.store.objectives;
     let (timeout, heal) = (plan.workload.timeout, plan.store.ready.heal);
     require!(
         latency.is_none_or(|limit| !limit.is_zero() && limit < timeout),

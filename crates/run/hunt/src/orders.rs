@@ -166,6 +166,7 @@ impl Hunt {
         plans.inform(&mut plan);
         // A short run would spend much of its time on single faults of the kinds that it had yet to confirm.
         plan.faults.require_every_kind &= is_first;
+        plan.store.objectives.require_sample &= is_first || plan.store.objectives.latency.is_none();
 
         // A failure that is easy to cause would end most runs, and hide whatever lies behind it. So the more runs have
         // only repeated a failure, the likelier the next is to lack any one kind of fault, and to go on after a failure.

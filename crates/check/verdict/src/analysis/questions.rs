@@ -62,7 +62,7 @@ pub struct Coverage {
 }
 
 /// Operations by whether they succeeded within `store.objectives.latency`. Those that were refused in time are left out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, schemars::JsonSchema)]
 pub struct Latencies {
     pub within: u64,
     pub over: u64,

@@ -87,8 +87,8 @@ impl Stalls {
 
     /// The requests that stalls kept from being sent, in the `fault_free` intervals and in the `timed` ones. `others` are the
     /// writes if these are the reads, and the reverse. A store may say that it is ready before it answers, so the time from a
-    /// recovery to the first prompt answer is left to the limits on recovery. `logged` are the drivers' events about
-    /// these calls.
+    /// recovery to the first prompt answer is left to the limits on recovery, within `after_recoveries`.
+    /// `logged` are the drivers' events about these calls.
     pub(crate) fn held_up(
         &self,
         others: &Stalls,
@@ -123,7 +123,13 @@ impl Stalls {
                 |ticks: usize| ((ticks as f64 * due_in_a_tick) as u64).saturating_sub(sent.in_silence);
             let over = unsent(stalled.clone().filter(|&&tick| self.has(tick, |page| page.slow)).count());
             let mut sum = Latencies { within: 0, over, unknown: unsent(stalled.clone().count()) - over };
-            sum += of_events(logged, intervals, limit, &recovering, &stalled.copied().collect());
+            sum += of_events(
+                logged,
+                [intervals, after_recoveries],
+                limit,
+                &recovering,
+                &stalled.copied().collect(),
+            );
             sum
         })
     }
@@ -142,27 +148,33 @@ impl Stalls {
 /// are not counted again.
 fn of_events(
     logged: &[(Interval, &ServiceEvent)],
-    intervals: &[Interval],
+    [intervals, after_recoveries]: [&[Interval]; 2],
     limit: Duration,
     recovering: &BTreeSet<i64>,
     counted: &BTreeSet<i64>,
 ) -> Latencies {
-    let rest_of_interval = |from: Time| {
-        let interval = intervals[..intervals.partition_point(|it| it.from.0 <= from.0)].last()?;
-        let (tick, ticks) = (from.0 >> Stalls::TICK_BITS, Stalls::ticks(interval, limit));
-        (ticks.contains(&tick) && !recovering.contains(&tick)).then_some(tick..ticks.end)
+    let around = |intervals: &[Interval], tick: i64| {
+        let begun = intervals.partition_point(|it| Stalls::ticks(it, limit).start <= tick);
+        Some(Stalls::ticks(intervals[..begun].last()?, limit)).filter(|ticks| ticks.contains(&tick))
+    };
+    let interval_at = |time: Time| {
+        let tick = time.0 >> Stalls::TICK_BITS;
+        around(intervals, tick).filter(|_| !recovering.contains(&tick))
     };
     let mut sum = Latencies::default();
     for (during, event) in logged {
         match event {
             ServiceEvent::RefusedSlowly { sent, .. } => {
-                let within = sent.iter().filter(|(at, _)| rest_of_interval(*at).is_some());
+                let within = sent.iter().filter(|(at, _)| interval_at(*at).is_some());
                 sum.over += within.map(|(_, count)| u64::from(*count)).sum::<u64>();
             }
-            // A stall that began in a fault is left to the limits on recovery.
+            // A stall that began in a fault is left to the limits on recovery, for as long as those allow.
             ServiceEvent::Stalled { unsent, was_answered, .. } => {
-                let rest = rest_of_interval(during.from).unwrap_or_default();
-                let ticks = Stalls::ticks(during, limit).take_while(|tick| rest.contains(tick));
+                let own = interval_at(during.from).unwrap_or_default();
+                let is_overdue =
+                    |tick| around(intervals, tick).is_some() && around(after_recoveries, tick).is_none();
+                let ticks =
+                    Stalls::ticks(during, limit).filter(|&tick| own.contains(&tick) || is_overdue(tick));
                 let late =
                     (ticks.filter(|tick| !counted.contains(tick)).count() as u128) << Stalls::TICK_BITS;
                 let due = late * u128::from(*unsent)

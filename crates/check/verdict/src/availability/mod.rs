@@ -33,7 +33,7 @@ use self::floor::Requirement;
 use self::keys::KeyWaits;
 use self::limit::{Answer, Doubt, Limit};
 pub use self::live::LiveQuestions;
-pub(crate) use self::objectives::{objectives, timed_intervals};
+pub(crate) use self::objectives::{latency_sample, objectives, timed_intervals};
 use self::services::Services;
 use self::silence::{Silence, What};
 pub(crate) use self::spans::Spans;

@@ -3,9 +3,10 @@
 //! A slow host makes any store slow, so each limit has the same three answers as a silence has. Only a run that is valid
 //! in every other way can blame the store for a miss.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use history::{Interval, thousands};
+use history::{Interval, Time, thousands};
 use plan::Fault;
 use results::event_log::{HealthEvent, LoggedEvent, RunEvent, ServiceEvent};
 use results::journal::Nodes;
@@ -77,6 +78,22 @@ pub(super) fn relay_lags(facts: &Facts) -> impl Iterator<Item = Interval> {
     lags.map(|lag| Interval { until: lag.during.until + length(lag.during), ..lag.during })
 }
 
+/// The beginning of each `fault_free` interval that follows a recovery, until the store must have recovered and a request of
+/// that time has had its `limit`.
+fn after_recoveries(facts: &Facts, fault_free: &[Interval], limit: Duration) -> Vec<Interval> {
+    let store = &facts.plan.store;
+    let allowed = store.objectives.recovery.unwrap_or(store.ready.heal) + limit;
+    let heals = facts.log.iter().filter(|logged| logged.event == RunEvent::Service(ServiceEvent::Healed));
+    let heals = BTreeSet::from_iter(heals.map(|logged| logged.during.until.0));
+    let mut disturbed = facts.load.map_or(i64::MAX, |load| load.start.0);
+    let beginnings = without_crashes(facts, fault_free).into_iter().filter_map(|Interval { from, until }| {
+        let since = Some(std::mem::replace(&mut disturbed, until.0)).filter(|since| *since < from.0)?;
+        let healed = heals.range(since + 1..=from.0).next_back().map_or(from, |&at| Time(at));
+        Some(Interval { from, until: Time(until.0.min((healed + allowed).0)) })
+    });
+    beginnings.collect()
+}
+
 /// The drivers' events about slow reads, or slow writes.
 fn delays(facts: &Facts, are_reads: bool) -> Vec<(Interval, &ServiceEvent)> {
     let delays = facts.log.iter().filter_map(|logged| match &logged.event {
@@ -88,14 +105,12 @@ fn delays(facts: &Facts, are_reads: bool) -> Vec<(Interval, &ServiceEvent)> {
     delays.collect()
 }
 
-/// A driver's lag only adds to a latency. So all the operations can show that the limit was met, and only those that no lag
-/// touched can show that it was missed.
-fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverage) -> Shortfall {
+/// All the requests with no fault in force, and those of them that no lag of the tester touched.
+fn samples(facts: &Facts, limit: Duration, counted: &Coverage) -> [Latencies; 2] {
     let (mut all, mut timed, questions) =
         (counted.all_latencies, counted.latencies, coverage::questions(facts));
     let ([writes, reads], workers) = (&counted.stalls, facts.plan.workload.workers as usize);
-    let mut after_recoveries = without_crashes(facts, &questions.fault_free);
-    after_recoveries.retain(|it| facts.load.is_some_and(|load| load.start.0 < it.from.0));
+    let after_recoveries = after_recoveries(facts, &questions.fault_free, limit);
     for (own, others, are_reads) in [(writes, reads, false), (reads, writes, true)] {
         let logged = delays(facts, are_reads);
         let [of_all, of_timed] = own.held_up(
@@ -109,17 +124,38 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
         all += of_all;
         timed += of_timed;
     }
+    [all, timed]
+}
+
+/// What a segment adds to the run's sample: the one of its own two that has the smaller share of slow requests.
+pub(crate) fn latency_sample(facts: &Facts, analysis: &Analysis) -> Latencies {
+    let Some(limit) = facts.plan.store.objectives.latency.filter(|_| facts.harm.is_some()) else {
+        return Latencies::default();
+    };
+    let [all, timed] = samples(facts, limit, &analysis.coverage);
+    let share_within = |it: Latencies| it.within as f64 / it.total().max(1) as f64;
+    if share_within(timed) > share_within(all) { timed } else { all }
+}
+
+/// A driver's lag only adds to a latency. So all the operations can show that the limit was met, and only those that no lag
+/// touched can show that it was missed.
+fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverage) -> Shortfall {
+    let [all, timed] = samples(facts, limit, counted);
     let percentile = facts.plan.store.objectives.percentile;
     let allowed = (100.0 - percentile) / 100.0;
     let needed = (MIN_TAIL / allowed).round() as u64;
-    // The run's last segment owes a whole sample. An earlier one may have as many slow operations as that sample could.
+    // The run's segments together owe a whole sample. An earlier one may have as many slow operations as that sample could.
     let shows_it_met = |it: Latencies, is_enough: bool| {
         is_enough && (it.over + it.unknown) as f64 <= allowed * it.total().max(needed) as f64
     };
     let has_timed_sample = timed.total() >= needed;
-    if shows_it_met(all, all.total() >= needed || facts.harm.is_some())
-        || shows_it_met(timed, has_timed_sample)
-    {
+    let owes_sample = facts.harm.is_none() && facts.plan.store.objectives.require_sample;
+    let completes_a_sample = |own: Latencies| {
+        let mut sum = own;
+        facts.earlier.iter().for_each(|segment| sum += segment.report.latencies);
+        own.total() >= needed || shows_it_met(sum, sum.total() >= needed)
+    };
+    if shows_it_met(all, completes_a_sample(all) || !owes_sample) || shows_it_met(timed, has_timed_sample) {
         return None;
     }
 
@@ -128,7 +164,7 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
     let excess = timed.over as f64 / sample.total().max(needed) as f64 - allowed;
     let objective = format!("store.objectives asks for {percentile}% within {limit:?}");
     let of_all = format!("of {} operations with no fault in force", thousands(sample.total()));
-    if excess <= 0.0 && sample.total() < needed && facts.harm.is_none() {
+    if excess <= 0.0 && sample.total() < needed && owes_sample {
         return Some(Err(Reason::shortfall(format!(
             "{objective}, which a sample {of_all} can't show; it takes {}, so raise faults.quiet or workload.duration",
             thousands(needed)
@@ -155,7 +191,7 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
         unsent => format!(", counting {} that came due while the store stalled", thousands(unsent)),
     };
     let evidence = format!("{objective}, and {} {of_all} were slower{held_up}", thousands(timed.over));
-    let fault_free = questions.timed;
+    let fault_free = coverage::questions(facts).timed;
     let (nodes, during) =
         (Nodes::from_iter(facts.plan.store.node_ids()), Spans::from_iter(fault_free.clone()).hull()?);
     let mut troubles = excuses.iter().filter(|excuse| excuse.covers(Effect::Silence, &nodes, during));

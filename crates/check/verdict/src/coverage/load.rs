@@ -53,6 +53,10 @@ fn load_missed(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<Str
     let share = (lasted.as_secs_f64() * f64::from(workload.rate)) as u64
         / u64::from(facts.plan.role_counts().drivers);
     let missed = facts.drivers.iter().map(|(_, progress)| progress.counts.missed.min(share)).sum();
+    // Nor do the counts stop at a harm, so then the record bounds what was missed before it.
+    let recorded: u64 = analysis.series.between(load.from, load.until).map(Point::total).sum();
+    let absent = (share * u64::from(facts.plan.role_counts().drivers)).saturating_sub(recorded);
+    let missed = if facts.harm.is_some() { absent.min(missed) } else { missed };
     let missed = Duration::from_secs(missed).checked_div(workload.rate)?;
     let lost = missed.max(unsent_by_lost_drivers(facts, analysis, load).unwrap_or_default());
     exceeds_allowance(lost, lasted, facts.owed_load()).then(|| {

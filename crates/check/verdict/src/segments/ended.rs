@@ -62,7 +62,13 @@ impl EarlierSegment {
     fn lost_before(time: Time, plan: &Plan) -> EarlierSegment {
         let harm = Harm { since: time, lost: Default::default(), what: "an incident ended it".into() };
         EarlierSegment {
-            report: SegmentReport { start: time, harm, counted_ns: 0, shortfall: None },
+            report: SegmentReport {
+                start: time,
+                harm,
+                counted_ns: 0,
+                shortfall: None,
+                latencies: Default::default(),
+            },
             planned: plan.workload.duration,
             max_extension: plan.tester.max_extension,
             reasons: Vec::new(),

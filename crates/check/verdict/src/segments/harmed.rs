@@ -10,7 +10,7 @@ use results::event_log::{CheckEnding, LoggedEvent, RunEvent, ServiceEvent};
 use results::journal::Ending;
 
 use super::SegmentReport;
-use crate::{Facts, Load, Reason};
+use crate::{Facts, Latencies, Load, Reason};
 
 impl Facts {
     /// The facts as if the load and the faults had ended when the harm began, since the store owed no service afterwards.
@@ -69,7 +69,7 @@ impl Facts {
 
 impl SegmentReport {
     /// `facts` are those [until the harm](Facts::until_harm), and `reasons` those that the segment had by then.
-    pub(crate) fn of(facts: &Facts, reasons: &[Reason]) -> Option<SegmentReport> {
+    pub(crate) fn of(facts: &Facts, reasons: &[Reason], latencies: Latencies) -> Option<SegmentReport> {
         let (harm, Load { start, end }) = (facts.harm.clone()?, facts.load?);
         let shortfall = reasons.iter().find(|reason| reason.is_shortfall()).map(|reason| reason.why.clone());
         let counted = end
@@ -77,7 +77,8 @@ impl SegmentReport {
             .unwrap_or(start)
             .since(start)
             .saturating_sub(facts.uncounted());
-        Some(SegmentReport { start, harm, counted_ns: counted.as_nanos() as u64, shortfall })
+        let latencies = if shortfall.is_none() { latencies } else { Latencies::default() };
+        Some(SegmentReport { start, harm, counted_ns: counted.as_nanos() as u64, shortfall, latencies })
     }
 }
 

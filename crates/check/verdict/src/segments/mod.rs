@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::harmed::cut_short;
 pub use self::join::join;
-use crate::{Facts, Reason, RunResult};
+use crate::{Facts, Latencies, Reason, RunResult};
 
 /// A run with more incidents than this has a cause that no fresh cluster cures.
 pub const MAX_SEGMENTS: usize = 10;
@@ -37,6 +37,9 @@ pub struct SegmentReport {
     pub counted_ns: u64,
     /// How it fell short of the plan before the incident. If it did, none of its load counts.
     pub shortfall: Option<String>,
+    /// Its operations that count towards the sample which a limit on latency needs.
+    #[serde(default)]
+    pub latencies: Latencies,
 }
 
 /// What a run knows of an earlier segment even if that segment's folder is lost.

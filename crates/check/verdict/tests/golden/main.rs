@@ -93,6 +93,49 @@ fn a_fresh_cluster_makes_up_for_shortfalls_and_for_nothing_else() {
 }
 
 #[test]
+fn a_fresh_cluster_makes_up_for_a_segment_that_its_restores_excuse() {
+    let script = "0..30 load; facts harm = { since = '@20', lost = [], what = 'a kill' }; \
+                  journal restores.finished = [{ backup = '@1', from = '@18', until = '@19' }]";
+    let run = Run::of(script.split("; "));
+    assert!(run.result().segments[0].shortfall.as_ref().unwrap().contains("restores excuse"));
+    assert_eq!(segments::with_fresh_cluster(&run).run_verdict.reasons(), []);
+}
+
+#[test]
+fn what_the_drivers_missed_after_a_harm_is_not_charged_to_the_load_before_it() {
+    let mut run =
+        Run::of(["0..30 load", "facts harm = { since = '@10', lost = [], what = 'a kill' }"].into_iter());
+    let mut progress = results::DriverProgress::default();
+    progress.counts.missed = 7 * 300;
+    run.facts.drivers.extend(["driver-0", "driver-1"].map(|name| (name.into(), progress.clone())));
+    assert_eq!(run.result().segments[0].shortfall, None);
+}
+
+#[test]
+fn the_latencies_of_all_segments_make_one_sample() {
+    let reasons = |percentile: f64| {
+        let script = format!(
+            "plan store.objectives = {{ latency = '50ms', percentile = {percentile} }}; 0..30 load; \
+             facts harm = {{ since = '@20', lost = [], what = 'a kill' }}"
+        );
+        segments::with_fresh_cluster(&Run::of(script.split("; "))).run_verdict.reasons().len()
+    };
+    // They need 10,000 and 20,000 operations.
+    assert_eq!([99.9, 99.95].map(reasons), [0, 1]);
+}
+
+/// The record and the coordination store are lost, so nobody can tell whether the host's disk had failed.
+#[test]
+fn known_bug_j_52_a_kept_violation_needs_a_report_of_its_hosts_health() {
+    let script = "0..30 load; facts hosts.m1.checked = '@19'; \
+                  facts confirmed = [{ key = 'k', kind = 'lost-write', explanation = '', witness = [{ start = '@20', end = '@20' }] }]";
+    let facts = Run::of(script.split("; ")).facts;
+    let nothing =
+        verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(&facts));
+    assert_eq!(verdict::conclude(&facts, None, &nothing).run_verdict.violations(), []);
+}
+
+#[test]
 fn a_harm_begins_at_the_hosts_kill_and_not_at_an_earlier_stop_of_unknown_cause() {
     let script = "0..30 load; 4 exit n1 137; 22 exit n2 137 outside_signal = 'seen'";
     let harm = Run::of(script.split("; ")).facts.timeline().harmful_kill().unwrap();
