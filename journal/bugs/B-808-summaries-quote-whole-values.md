@@ -1,11 +1,11 @@
-# B-808 Summaries quote whole values, and can have many megabytes
+# B-808 Summaries quoted whole values, and could have many megabytes
 
-Status: open.
+Status: fixed.
 
-An independent test of the guards found it. With values of 1 MiB in a history file, `summary.md` has 5 MB, `junit.xml` 21 MB and stdout 3 MB. GitHub takes a summary of 1 MiB.
-
-What it takes: Large strings in a history file.
+An independent test of the guards found it, and reported: With values of 1 MiB in a history file, `summary.md` has 5 MB, `junit.xml` 21 MB and stdout 3 MB. GitHub takes a summary of 1 MiB.
 
 Where the cause is: `crates/check/checker/src/diagnosis.rs:37` quotes the value, and `crates/report/src/summary/{markdown,junit}.rs` don't clip explanations. Line numbers are those of the build that was tested.
 
-No fix has been tried. [Its test](../../tests/known-bugs/limits/known_bug_b_808_summaries_quote_whole_values.py) is expected to fail.
+Fix: a value is shown by its first 1,000 characters and its length. The witness in `result.json` has all of it.
+
+Test: `an_explanation_quotes_only_the_start_of_a_long_value`, which failed before the fix.

@@ -1,11 +1,9 @@
-# B-908 In Jepsen's files, an id that is a float, a map or at least 2^63 is refused
+# B-908 In Jepsen's files, an id that was a float, a map or at least 2^63 was refused
 
-Status: open.
+Status: fixed.
 
-An independent test of public reports and files found it. An id of 2^63 or more is refused, with advice to "use a 64-bit integer". Floats and maps are refused too. Maelstrom allows ids of any type.
+An independent test of public reports and files found it, and reported: An id of 2^63 or more is refused, with advice to "use a 64-bit integer". Floats and maps are refused too. Maelstrom allows ids of any type.
 
-What it takes: Q162.
+Fix: the reader keeps any other number in one spelling, and a map's id has its fields in order.
 
-Where the cause is: Small ids: pass and violation. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/public/known_bug_b_908_ordinary_ids_refused.py) is expected to fail.
+Test: `an_id_may_be_any_number_or_a_map`, which failed before the fix.

@@ -1,11 +1,9 @@
-# B-909 A `nil` balance in Jepsen's bank is called a malformed file
+# B-909 A `nil` balance in Jepsen's bank was called a malformed file
 
-Status: open.
+Status: fixed.
 
-An independent test of public reports and files found it. A bank's read with a `nil` balance is called a malformed file. It is the store's error, and Jepsen reports it as one.
+An independent test of public reports and files found it, and reported: A bank's read with a `nil` balance is called a malformed file. It is the store's error, and Jepsen reports it as one.
 
-What it takes: Q167.
+Fix: the read lacks that account, so its total is wrong. If the account may have been empty there is no witness, and the file is `unknown`.
 
-Where the cause is: The account left out: violation. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/public/known_bug_b_909_bank_nil_balance_refused.py) is expected to fail.
+Test: `a_banks_read_may_be_a_vector_and_a_nil_balance_is_the_stores_error`, which failed before the fix.

@@ -1,11 +1,9 @@
-# B-910 A Jepsen bank whose reads are vectors is refused
+# B-910 A Jepsen bank whose reads were vectors was refused
 
-Status: open.
+Status: fixed.
 
-An independent test of public reports and files found it. A bank whose reads are vectors, as in Jepsen's older tests, is refused. The message is clear, but the docs name no such limit.
+An independent test of public reports and files found it, and reported: A bank whose reads are vectors, as in Jepsen's older tests, is refused. The message is clear, but the docs name no such limit.
 
-What it takes: Q162.
+Fix: a balance's place in the vector is its account.
 
-Where the cause is: As maps: pass and violation. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/public/known_bug_b_910_bank_vector_reads_refused.py) is expected to fail.
+Test: `a_banks_read_may_be_a_vector_and_a_nil_balance_is_the_stores_error`, which failed before the fix.

@@ -1,11 +1,11 @@
-# G-26 The EDN export drops a drain during the load, and with it a confirmed loss
+# G-26 The EDN export dropped a drain during the load, and with it a confirmed loss
 
-Status: open.
+Status: fixed.
 
-An independent test of the clients and outputs found it. A loss that a drain during the load proved is gone from the EDN export. `check` of it passes every key, and gives `invalid`.
-
-What it takes: `--fail-fast` with an at-least-once queue.
+An independent test of the clients and outputs found it, and reported: A loss that a drain during the load proved is gone from the EDN export. `check` of it passes every key, and gives `invalid`.
 
 Where the cause is: crates/report/src/export/mod.rs:106 omits `drained_at`. Line numbers are those of the build that was tested.
 
-No fix has been tried. [Its test](../../tests/known-bugs/connectors/known_bug_g_26_edn_export_drops_an_early_drain.py) is expected to fail.
+Fix: the export has an entry of the nemesis with `:faultline/drain` where each such drain began, and the reader takes it up.
+
+Test: `a_drain_comes_back_between_the_same_acknowledgements`, which needs the new method. The finder's run failed before the fix, and passes.

@@ -4,14 +4,16 @@
 //! widened operations of one worker may overlap, which a Jepsen process can't do, so each operation takes
 //! whichever process is free.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
-use crate::{Call, Found, Model, Moment, Op, Outcome, Reply, Scope, Value};
+use crate::{Call, Found, Model, Moment, Op, Outcome, Reply, Scope, Time, Value};
 
 /// The fields in which an export gives a reply's revisions.
 pub(crate) const KEY_REVISION: &str = "faultline/key-revision";
 pub(crate) const STORE_REVISION: &str = "faultline/store-revision";
+/// The field that names a queue whose drain began at that entry.
+pub(crate) const DRAIN: &str = "faultline/drain";
 
 /// Writes `[key value]` entries, one a line.
 pub struct Writer<W> {
@@ -20,6 +22,8 @@ pub struct Writer<W> {
     entries: u64,
     /// Completions that are yet to be written, by their time and process.
     due: BTreeMap<(Moment, u64), String>,
+    /// Drains that are yet to be written.
+    drains: BTreeSet<(Moment, String)>,
     idle: Vec<u64>,
     processes: u64,
 }
@@ -42,9 +46,15 @@ impl<W: Write> Writer<W> {
             now: Moment::BEGINNING,
             entries: 1,
             due: BTreeMap::new(),
+            drains: BTreeSet::new(),
             idle: Vec::new(),
             processes: 0,
         })
+    }
+
+    /// As [`crate::jsonl::Writer::note_drain`]. Call it before any later operation is pushed.
+    pub fn note_drain(&mut self, key: String, at: Time) {
+        self.drains.insert((at.exact(), key));
     }
 
     /// Operations must come in order of [`Op::earliest`].
@@ -107,11 +117,24 @@ impl<W: Write> Writer<W> {
     fn advance(&mut self, moment: Moment) -> io::Result<()> {
         while let Some(next) = self.due.first_entry().filter(|next| next.key().0 < moment) {
             let ((end, process), completion) = next.remove_entry();
+            self.write_drains(end)?;
             self.now = end;
             self.write(process, &completion)?;
             self.idle.push(process);
         }
         self.now = moment;
+        self.write_drains(moment)
+    }
+
+    fn write_drains(&mut self, until: Moment) -> io::Result<()> {
+        while self.drains.first().is_some_and(|(at, _)| *at <= until) {
+            let (index, key) = (self.entries, string(&self.drains.pop_first().expect("it has one").1));
+            writeln!(
+                self.out,
+                "{{:index {index}, :process :nemesis, :type :info, :f :export, :{DRAIN} {key}}}"
+            )?;
+            self.entries += 1;
+        }
         Ok(())
     }
 
@@ -161,4 +184,29 @@ fn atom(value: &Value) -> String {
 /// EDN's strings have every escape that JSON's are written with.
 fn string(text: &str) -> String {
     serde_json::json!(text).to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{OpId, Skew};
+
+    #[test]
+    fn a_drain_comes_back_between_the_same_acknowledgements() {
+        let mut writer = Writer::new(Vec::new(), Model::AtLeastOnceQueue, false).unwrap();
+        writer.note_drain("k0".into(), Time(20));
+        for (worker, end) in [(0, 19), (1, 20)] {
+            let (id, call) = (OpId { worker, seq: 0 }, Call::Enqueue(worker.into()));
+            let (start, outcome) = (Time(0), Outcome::Ok { end: Time(end), reply: Reply::Done });
+            let op = Op { id, call, start, outcome, skew: Skew(0), host: None, node: None, revisions: None };
+            writer.push("k0", &op).unwrap();
+        }
+        let mut ends = Vec::new();
+        let summary = crate::read(io::Cursor::new(writer.finish().unwrap()), |entry| {
+            ends.push((entry.key.to_owned(), entry.op.latest()));
+            Ok(())
+        });
+        let drain = summary.unwrap().last_drains[&ends[0].0].exact();
+        assert!(ends[0].1 < drain && drain < ends[1].1);
+    }
 }

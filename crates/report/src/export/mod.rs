@@ -106,6 +106,7 @@ impl Source {
     pub fn to_jepsen(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = edn::Writer::new(out, self.settings.model, self.settings.drained)?;
         let reading = self.read(|segment| {
+            segment.drained_at.iter().for_each(|(&key, &at)| writer.note_drain(segment.key_name(key), at));
             segment.by_earliest(|timed| writer.push(&segment.key_name(timed.key), &timed.op))
         })?;
         if reading.gaps.is_empty() { writer.finish() } else { writer.leave_incomplete() }?;

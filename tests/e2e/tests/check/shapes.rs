@@ -347,6 +347,85 @@ fn a_model_that_allows_stale_reads_is_not_passed_as_strict_serializable() {
 }
 
 #[test]
+fn a_log_has_other_lines_than_its_operations() {
+    for prefix in
+        ["2026-05-04 10:00:00,000{GMT}\tINFO\t[jepsen worker 0] jepsen.util: ", "INFO  jepsen.util - "]
+    {
+        let log = |seen: &str| {
+            let lines = [
+                "Running test:\n {:concurrency 2,\n 0 :ok :write 5}",
+                "0\t:invoke\t:write\t3",
+                ":nemesis\t:info\t:start\tCut off {n1",
+                "0\t:ok\t:write\t3",
+                "1\t:invoke\t:read\tnil",
+                &format!("1\t:ok\t:read\t{seen}"),
+                "{:valid? true, :type :ok :f :read}\n\nEverything looks good!",
+            ];
+            lines.map(|line| format!("{prefix}{line}\n")).concat()
+        };
+        expect(&log("3"), &[], "pass");
+        expect(&log("5"), &[], "corrupt-value");
+        expect(&log(""), &[], "line 8: this is not an operation");
+    }
+}
+
+#[test]
+fn an_id_may_be_any_number_or_a_map() {
+    for (one, same, other) in [
+        ("17000000000000000001N", "17000000000000000001", "17000000000000000002"),
+        ("0.5", "0.50", "0.25"),
+        ("{:node 1, :count 2}", "{:count 2, :node 1}", "{:node 2, :count 1}"),
+    ] {
+        let ids = |second| in_turn(&[&format!("generate; nil; {one}"), &format!("generate; nil; {second}")]);
+        expect(&ids(other), &[], "pass");
+        expect(&ids(same), &[], "duplicate");
+    }
+}
+
+#[test]
+fn a_banks_read_may_be_a_vector_and_a_nil_balance_is_the_stores_error() {
+    for (before, after, expected) in [
+        ("[20 20]", "[16 24]", "pass"),
+        ("[20 20 20]", "[16 20 20]", "wrong-total"),
+        ("{0 20, 1 20}", "{0 16, 1 nil}", "wrong-total"),
+        ("{0 4, 1 20}", "{0 nil, 1 24}", "unknown"),
+    ] {
+        let [before, after] = [before, after].map(|balances| format!("read; nil; {balances}"));
+        expect(&in_turn(&[&before, "transfer; {:from 0, :to 1, :amount 4}", &after]), &[], expected);
+    }
+}
+
+#[test]
+fn a_counters_stale_read_is_not_blamed_on_the_next_read() {
+    expect(&in_turn(&["add; 2", "read; nil; 0", "read; nil; 2"]), LINEARIZABLE, "stale-read");
+}
+
+#[test]
+fn an_explanation_quotes_only_the_start_of_a_long_value() {
+    let result = result(&in_turn(&["write; 1", &format!("read; nil; {:?}", "é".repeat(100_000))]), &[]);
+    assert!(result["violations"][0]["explanation"].as_str().unwrap().len() < 5000);
+    assert!(result["violations"][0]["witness"].to_string().len() > 200_000);
+}
+
+#[test]
+fn a_skipped_message_is_neither_expired_nor_lost_if_it_is_polled_later() {
+    let polled = |later: &[&str]| {
+        let sends = [0, 1].map(|at| format!("send; [[:send 3 2{at}]]; [[:send 3 [{at} 2{at}]]]"));
+        let poll = "poll; [[:poll]]; [[:poll {3 [[1 21]]}]]";
+        let other = in_turn(later).replace(":process 0", ":process 1");
+        result(&(in_turn(&[&sends[0], &sends[1], "assign; [3]", poll]) + &other), &[])
+    };
+    let lost = polled(&[]);
+    assert!(finding(&lost) == "lost-write" && !lost.to_string().contains("retention removed"), "{lost}");
+    let later = [
+        "send; [[:send 3 22]]; [[:send 3 [2 22]]]",
+        "assign; [3]",
+        "poll; [[:poll]]; [[:poll {3 [[0 20] [2 22]]}]]",
+    ];
+    assert_eq!(finding(&polled(&later)), "skipped-message");
+}
+
+#[test]
 fn a_counters_earlier_reads_do_not_count_if_its_final_reads_go_unanswered() {
     let load = in_turn(&["add; 6", "read; nil; 0", "read; nil; 6"]);
     for read in ["read; nil :final? true", "final-read; nil"] {

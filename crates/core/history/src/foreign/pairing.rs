@@ -39,6 +39,9 @@ impl<'a, R: Read> Pairing<'a, R> {
         let (mut open, mut now) = (BTreeMap::new(), Time(0));
         while let Some((line, entry)) = self.source.next()? {
             self.gaps.count(&entry);
+            if let Some(queue) = entry.field(crate::edn::DRAIN).name() {
+                self.output.last_drains.insert(queue.to_owned(), now);
+            }
             self.accept(&mut decoder, &mut open, &entry, line, now).map_err(|why| Error::at(line, why))?;
             self.output.require_no_failure()?;
             now.0 += 1;

@@ -74,18 +74,20 @@ pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>
 }
 
 /// Jepsen's `history.txt`: on each line a process, a type, a function, a value and perhaps an error. Its logs have the
-/// same lines after a prefix.
+/// same lines after a prefix with a level, among other messages.
 pub(super) struct Table<R> {
     input: BufReader<R>,
     line: u64,
     /// Whether the last entry ended with an error, whose text may have more lines.
     is_in_error: bool,
+    /// Whether the first line had a level.
+    is_log: Option<bool>,
     cut_off: Option<u64>,
 }
 
 impl<R: Read> Table<R> {
     fn new(input: R) -> Table<R> {
-        Table { input: BufReader::new(input), line: 0, is_in_error: false, cut_off: None }
+        Table { input: BufReader::new(input), line: 0, is_in_error: false, is_log: None, cut_off: None }
     }
 
     fn next(&mut self) -> Result<Option<(u64, Edn)>, Error> {
@@ -96,6 +98,9 @@ impl<R: Read> Table<R> {
             let text = str::from_utf8(&bytes)
                 .map_err(|_| Error::at(self.line, "this is not text; save the file as UTF-8"))?;
             let row = from_process(text);
+            let is_message = has_level(&text[..text.len() - row.map_or(0, str::len)]);
+            let is_log = *self.is_log.get_or_insert(is_message);
+            let row = row.filter(|row| !is_log || is_message && is_of_a_client(row));
             // A cut within a number or a keyword leaves another one, so only what follows a value shows that it is whole.
             let is_closed = text.ends_with(|last: char| last.is_whitespace() || "\"])}".contains(last));
             if let Some(entry) = row.map(|row| self.entry(row)).transpose()?.flatten()
@@ -103,7 +108,8 @@ impl<R: Read> Table<R> {
             {
                 return Ok(Some((self.line, entry)));
             }
-            let is_passed_over = text.trim().is_empty() || row.is_none() && self.is_in_error;
+            let is_passed_over = text.trim().is_empty()
+                || row.is_none() && (self.is_in_error || is_log && text.ends_with('\n'));
             if !text.ends_with('\n') {
                 self.cut_off = (!is_passed_over).then_some(self.line);
                 return Ok(None);
@@ -147,4 +153,13 @@ fn from_process(line: &str) -> Option<&str> {
         }
         rest = after;
     }
+}
+
+fn has_level(prefix: &str) -> bool {
+    prefix.split_whitespace().any(|word| matches!(word, "TRACE" | "DEBUG" | "INFO" | "WARN" | "ERROR"))
+}
+
+/// A log need not write the nemesis's values as EDN.
+fn is_of_a_client(row: &str) -> bool {
+    row.split_whitespace().next().is_some_and(|process| process.parse::<i64>().is_ok())
 }

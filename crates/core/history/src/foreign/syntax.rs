@@ -17,6 +17,8 @@ pub(super) enum Edn {
     Nil,
     True,
     Int(i64),
+    /// Any other number, in a spelling that only equal numbers share.
+    Number(String),
     Text(String),
     /// A keyword, with its colon.
     Keyword(String),
@@ -273,6 +275,18 @@ fn atom(word: String) -> Edn {
         "nil" => Edn::Nil,
         "true" => Edn::True,
         _ if word.starts_with(':') => Edn::Keyword(word),
-        number => number.strip_suffix('N').unwrap_or(number).parse().map_or(Edn::Other, Edn::Int),
+        word => number(word.strip_suffix('N').unwrap_or(word)),
+    }
+}
+
+fn number(word: &str) -> Edn {
+    let digits = word.strip_prefix(['+', '-']).unwrap_or(word);
+    match word.parse() {
+        Ok(number) => Edn::Int(number),
+        _ if !digits.starts_with(|first: char| first.is_ascii_digit()) => Edn::Other,
+        _ if digits.bytes().all(|byte| byte.is_ascii_digit()) => {
+            Edn::Number(word.trim_start_matches('+').into())
+        }
+        _ => word.parse::<f64>().map_or(Edn::Other, |float| Edn::Number(format!("{float:?}"))),
     }
 }

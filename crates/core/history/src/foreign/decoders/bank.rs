@@ -1,6 +1,6 @@
 //! Jepsen's `bank`. A transfer's value is `{:from 0, :to 1, :amount 5}`, and a read's is a map of the balances.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::bank_bounds::{is_current, is_snapshot};
@@ -24,6 +24,8 @@ pub(in crate::foreign) struct Banks<'a> {
 struct Accounts {
     /// The accounts that have names. They are numbered from -1 down.
     named: RefCell<BTreeMap<String, Account>>,
+    /// Whether any balance was `nil`. Its read lacks that account, which shows only if that had any money.
+    has_nil: Cell<bool>,
 }
 
 impl<'a> Banks<'a> {
@@ -45,13 +47,22 @@ impl Accounts {
     }
 
     fn balances(&self, value: &Edn) -> Result<Reply, String> {
-        let Edn::Map(_) = value else {
-            return Err("a bank's read needs a map from accounts to balances".into());
+        let accounts: Vec<(Account, &Edn)> = match value {
+            Edn::Map(_) => {
+                let numbered = value.fields().map(|(account, balance)| Ok((self.account(account)?, balance)));
+                numbered.collect::<Result<_, String>>()?
+            }
+            Edn::List(balances) => (0..).zip(balances).collect(),
+            _ => {
+                return Err("a bank's read needs a map from accounts to balances, or a vector of them".into());
+            }
         };
-        let balance = |(account, balance): (&Edn, &Edn)| {
-            Ok((self.account(account)?, balance.int().ok_or("this is not a balance; use an integer")?))
+        self.has_nil.set(self.has_nil.get() || accounts.iter().any(|(_, balance)| **balance == Edn::Nil));
+        let present = accounts.into_iter().filter(|(_, balance)| **balance != Edn::Nil);
+        let balance = |(account, balance): (Account, &Edn)| {
+            Ok((account, balance.int().ok_or("this is not a balance; use an integer")?))
         };
-        value.fields().map(balance).collect::<Result<_, String>>().map(Reply::Balances)
+        present.map(balance).collect::<Result<_, String>>().map(Reply::Balances)
     }
 }
 
@@ -91,6 +102,11 @@ impl Decoder for Banks<'_> {
         let overdrafts = self.options.model == Some(Shape::BankWithOverdrafts);
         let rule = "a bank's reads must agree on the total, and on each account that no transfer names";
         self.ops.finish(rule, |ops| choose(ops, overdrafts), output);
+        if self.accounts.has_nil.get() {
+            output.leave_unchecked(
+                "a read has a balance of nil, and the file can't show whether that account was lost or empty",
+            );
+        }
         let named = self
             .accounts
             .named

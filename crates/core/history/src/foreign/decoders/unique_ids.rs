@@ -40,13 +40,20 @@ fn spelling(id: &Edn) -> Result<String, String> {
     Ok(match id {
         Edn::Int(number) => number.to_string(),
         Edn::Text(text) => format!("'{}'", text.escape_default()),
-        Edn::Keyword(keyword) => keyword.clone(),
+        Edn::Keyword(word) | Edn::Number(word) => word.clone(),
+        Edn::Map(_) => {
+            let fields =
+                id.fields().map(|(key, value)| Ok(format!("{} {}", spelling(key)?, spelling(value)?)));
+            let mut fields = fields.collect::<Result<Vec<_>, String>>()?;
+            fields.sort_unstable();
+            format!("{{{}}}", fields.join(", "))
+        }
         Edn::List(parts) => {
             format!("[{}]", parts.iter().map(spelling).collect::<Result<Vec<_>, _>>()?.join(" "))
         }
         _ => {
             return Err(
-                "this is not an id; use a 64-bit integer, a string, a keyword or a vector of those".into()
+                "this is not an id; use a number, a string, a keyword, or a vector or a map of those".into(),
             );
         }
     })

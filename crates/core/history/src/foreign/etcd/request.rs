@@ -74,7 +74,8 @@ impl Request {
     pub fn parse(line: u64, entry: &Edn) -> Result<Request, String> {
         let (input, output) = (entry.field("Input"), entry.field("Output"));
         let is_set = |name| {
-            !matches!(output.field(name), Edn::Nil | Edn::Other) && output.field(name).name() != Some("")
+            !matches!(output.field(name), Edn::Nil | Edn::Number(_) | Edn::Other)
+                && output.field(name).name() != Some("")
         };
         let mut answer = if is_set("ClientError") {
             Answer::Refused
