@@ -1,11 +1,9 @@
-# B-911 A log's lost messages are put down to retention, although it has none
+# B-911 A log's lost messages were put down to retention, although it had none
 
-Status: open.
+Status: fixed.
 
-An independent test of public reports and files found it. A log that lost its first messages is rightly a violation, but the result adds that "retention removed them", though retention is for ever.
+An independent test of public reports and files found it, and reported: A log that lost its first messages is rightly a violation, but the result adds that "retention removed them", though retention is for ever.
 
-What it takes: docs/models/log.md.
+Fix: the count of unread messages leaves out those that a fetch should have returned.
 
-Where the cause is: All polled: pass. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/public/known_bug_b_911_loss_put_down_to_retention.py) is expected to fail.
+Test: `a_skipped_message_is_neither_expired_nor_lost_if_it_is_polled_later`, which failed before the fix.

@@ -1,11 +1,9 @@
-# B-912 In a Kafka history, a skipped message can be called lost
+# B-912 In a Kafka history, a skipped message could be called lost
 
-Status: open.
+Status: fixed.
 
-An independent test of public reports and files found it. In a Kafka history, a skipped message is a `lost-write` if the polls that did return it each skipped another. A real file has "70 keys lost an acknowledged write", and in 31 of them every acknowledged message was polled.
+An independent test of public reports and files found it, and reported: In a Kafka history, a skipped message is a `lost-write` if the polls that did return it each skipped another. A real file has "70 keys lost an acknowledged write", and in 31 of them every acknowledged message was polled.
 
-What it takes: docs/models/log.md.
+Fix: a message that no final poll lacks is not lost if a poll returned it after it was last skipped.
 
-Where the cause is: No skips: pass. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/public/known_bug_b_912_skipped_message_called_lost.py) is expected to fail.
+Test: `a_skipped_message_is_neither_expired_nor_lost_if_it_is_polled_later`, which failed before the fix.

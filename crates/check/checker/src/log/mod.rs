@@ -88,7 +88,7 @@ impl Violation {
         } else if missing > 0 {
             let missing = history::thousands(missing);
             explanation += &format!(
-                " Some readers lacked {missing} of this topic's {all}, though the final polls had them."
+                " Some readers lacked {missing} of this topic's {all}, though later polls had them."
             );
         }
         let mut witness: Vec<Op> = witness.iter().map(|&op| log.ops[op as usize].clone()).collect();

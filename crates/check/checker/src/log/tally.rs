@@ -12,11 +12,12 @@ use crate::span::{BEGINNING, Tick};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Tally {
     pub acknowledged: u64,
-    /// Messages that no fetch returned.
+    /// Messages that no fetch returned, other than the missing ones.
     pub unread: u64,
     /// Messages that a fetch lacked, or whose offsets were assigned again.
     pub missing: u64,
-    /// Missing messages that no ordinary final poll returned, or none since they were gone.
+    /// Missing messages that no ordinary final poll returned, or none since they were gone. With no such poll, any
+    /// later fetch will do.
     pub lost: u64,
     pub is_complete: bool,
     /// Whether the final polls are complete only because a partition has fewer replicas than it began with.
@@ -29,7 +30,9 @@ struct Message<'a> {
     offset: Offset,
     value: &'a Value,
     send: u32,
-    is_read: bool,
+    /// When the last fetch that returned it began, and when the last that lacked it ended.
+    read: Option<Tick>,
+    lacked: Option<Tick>,
     /// When the last ordinary final poll that returned it ended.
     read_finally: Option<Tick>,
     /// When the last such poll that lacked it began, or the last send that took its place.
@@ -47,8 +50,8 @@ impl Tally {
         let mut partitions: BTreeMap<Partition, Vec<Message>> = BTreeMap::new();
         for send in &log.sends {
             for (partition, offset, value) in send.acknowledged() {
-                let (send, is_read, read_finally, gone, is_missing) = (send.op, false, None, None, false);
-                let message = Message { offset, value, send, is_read, read_finally, gone, is_missing };
+                let (send, [read, lacked, read_finally, gone], is_missing) = (send.op, [None; 4], false);
+                let message = Message { offset, value, send, read, lacked, read_finally, gone, is_missing };
                 partitions.entry(partition).or_default().push(message);
             }
         }
@@ -65,10 +68,13 @@ impl Tally {
         let read = read_replica_sets(log, &partitions);
         Tally {
             acknowledged: count(|_| true),
-            unread: count(|message| !message.is_read),
+            unread: count(|message| message.read.is_none() && !message.is_missing),
             missing: count(|message| message.is_missing),
             lost: count(|message| {
-                message.is_missing && message.read_finally.is_none_or(|read| Some(read) < message.gone)
+                let is_back = message.gone.is_none() && message.lacked < message.read;
+                message.is_missing
+                    && !is_back
+                    && message.read_finally.is_none_or(|read| Some(read) < message.gone)
             }),
             is_complete: if partitions.is_empty() { log.fetches.is_empty() } else { !read.is_empty() },
             has_shrunk: has_shrunk(log, &read),
@@ -96,12 +102,13 @@ fn mark_fetched(log: &Log, fetch: &Fetch, from: Offset, messages: &mut [Message]
         while returned.next_if(|(offset, _)| *offset < message.offset).is_some() {}
         if returned.peek().is_some_and(|(offset, value)| *offset == message.offset && value == message.value)
         {
-            message.is_read = true;
+            message.read = message.read.max(Some(log.span(fetch.op).start));
             message.read_finally = message.read_finally.max(final_span.map(|span| span.end));
         } else if !log.has_expired(fetch, message.offset, message.send)
             && !log.span(fetch.op).precedes(log.span(message.send))
         {
             message.is_missing = true;
+            message.lacked = message.lacked.max(Some(log.span(fetch.op).end));
             message.gone = message.gone.max(final_span.map(|span| span.start));
         }
     }

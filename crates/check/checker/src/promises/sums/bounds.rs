@@ -58,7 +58,9 @@ pub(super) fn first_excess<'s, 'a>(
                 if let Some(excess) =
                     excess(Some(earlier), sum_before(earlier, column) + own, possible, certain)
                 {
-                    return Ok(Some(excess));
+                    // If the earlier observation is wrong by itself, the later one may be right.
+                    let of_earlier = from_the_start.filter(|it: &Excess| std::ptr::eq(it.later, earlier));
+                    return Ok(of_earlier.or(Some(excess)));
                 }
             }
         }
