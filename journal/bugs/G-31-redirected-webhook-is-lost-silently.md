@@ -1,11 +1,11 @@
-# G-31 A webhook that answers 301 loses its notice, with no warning
+# G-31 A webhook that answered 301 lost its notice, with no warning
 
-Status: open.
+Status: fixed.
 
-An independent test of the clients and outputs found it. After a 301 the webhook gets a GET with no body. That counts as delivered, with no warning.
-
-What it takes: a webhook that redirects.
+An independent test of the clients and outputs found it, and reported: After a 301 the webhook gets a GET with no body. That counts as delivered, with no warning.
 
 Where the cause is: crates/cli/src/ci.rs:92. Line numbers are those of the build that was tested.
 
-No fix has been tried. [Its test](../../tests/known-bugs/connectors/known_bug_g_31_redirected_webhook_is_lost_silently.py) is expected to fail.
+Fix: only 307 and 308 are followed, since they keep the body. Any other redirect is a failure, with the usual warning.
+
+Test: `a_redirect_that_drops_the_body_is_no_delivery`. The finder's run failed before the fix, and passes.

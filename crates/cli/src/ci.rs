@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use reqwest::header::CONTENT_TYPE;
-use reqwest::{Client, Url};
+use reqwest::{Client, StatusCode, Url, redirect};
 use serde::Serialize;
 use tracing::warn;
 use verdict::{Failure, RunResult, Verdict};
@@ -88,8 +88,18 @@ impl CiFlags {
 async fn post(url: &Url, outcome: &Outcome<'_>) -> Result<()> {
     let mut body = serde_json::to_value(outcome)?;
     body["text"] = outcome.text().into();
+    send(url, &body).await
+}
+
+async fn send(url: &Url, body: &serde_json::Value) -> Result<()> {
     rpc::install_default_crypto();
-    let client = Client::builder().timeout(ATTEMPT_LIMIT).build()?;
+    let redirects = redirect::Policy::custom(|attempt| match attempt.status() {
+        StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
+            redirect::Policy::default().redirect(attempt)
+        }
+        status => attempt.error(format!("it answered {status}, which drops the body; give its new address")),
+    });
+    let client = Client::builder().redirect(redirects).timeout(ATTEMPT_LIMIT).build()?;
     let attempt = async || {
         let request =
             client.post(url.clone()).header(CONTENT_TYPE, "application/json").body(body.to_string());
@@ -103,4 +113,34 @@ async fn post(url: &Url, outcome: &Outcome<'_>) -> Result<()> {
         }
     }
     Ok(attempt().await.map(drop)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_redirect_that_drops_the_body_is_no_delivery() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                let mut start = [0; 10];
+                stream.read_exact(&mut start).await.unwrap();
+                let status = &str::from_utf8(&start).unwrap().split_once('/').unwrap().1[..3];
+                let headers = "location: /200\r\ncontent-length: 0\r\nconnection: close";
+                stream
+                    .write_all(format!("HTTP/1.1 {status} X\r\n{headers}\r\n\r\n").as_bytes())
+                    .await
+                    .unwrap();
+                stream.read_to_end(&mut Vec::new()).await.ok();
+            }
+        });
+        for (status, is_delivered) in [(307, true), (301, false)] {
+            let url = format!("http://{address}/{status}").parse().unwrap();
+            assert_eq!(send(&url, &"verdict".into()).await.is_ok(), is_delivered, "{status}");
+        }
+    }
 }

@@ -72,6 +72,8 @@ struct Entry {
 #[derive(Deserialize)]
 pub struct Summary {
     pub verdict: Verdict,
+    #[serde(default)]
+    headline: String,
     reasons: Vec<Reason>,
     pub operations: u64,
     keys: KeyCounts,
@@ -164,7 +166,9 @@ impl Entry {
 
 impl Summary {
     fn why(&self) -> String {
-        self.reasons.first().map(|reason| capitalised(&clip(&reason.why, 200))).unwrap_or_default()
+        let qualification = self.headline.split_once(", ").map(|(_, rest)| rest);
+        let why = self.reasons.first().map(|reason| reason.why.as_str()).or(qualification);
+        why.map(|why| capitalised(&clip(why, 200))).unwrap_or_default()
     }
 }
 

@@ -99,16 +99,15 @@ fn advice_at_no_level(source: &Source) -> &'static str {
              before that."
         }
         Verdict::Incomplete if has_store_failure => {
-            "Do not trust this build. Part of the record is missing, but the store also crashed by itself, or did \
-             not serve again after its faults were healed."
+            "Do not trust this build. Part of the record is missing, but the store also crashed, missed a limit or \
+             failed a check."
         }
         Verdict::Incomplete => {
             "This proves nothing about the build. Part of the record is missing, and a violation could be in \
              that part. Run it again."
         }
         Verdict::StoreFailure => {
-            "Do not trust this build. The store crashed by itself, or did not serve again after its faults were \
-             healed."
+            "Do not trust this build. The store crashed, missed a limit or failed a check."
         }
         Verdict::Invalid => {
             "This proves nothing about the build: the run did not carry out its plan. Fix the following, and run it again."

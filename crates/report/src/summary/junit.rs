@@ -69,6 +69,7 @@ pub fn of_hunt(hunt: &Overview) -> Result<String> {
 fn suite(subject: &Subject) -> TestSuite {
     let mut suite = TestSuite::new(subject.title());
     suite.add_property(("verdict", subject.run_verdict.verdict().to_string().as_str()));
+    suite.add_property(("headline", subject.run_verdict.headline()));
     if let Some(result) = subject.run {
         suite.add_property(("seed", result.run.seed.to_string().as_str()));
         suite.add_property(("run", result.run.id.as_str()));

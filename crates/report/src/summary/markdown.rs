@@ -48,7 +48,7 @@ pub fn of_many(plan: &str, batch: &Batch, subjects: &[Subject]) -> String {
         [
             variant.to_owned(),
             run.map(|result| result.run.seed.to_string()).unwrap_or_default(),
-            format!("{} {}", mark(run_verdict.verdict()), run_verdict.verdict()),
+            format!("{} {}", mark(run_verdict.verdict()), run_verdict.headline()),
             run_verdict.reasons().first().map_or_else(|| run_verdict.totals(), |reason| reason.why.clone()),
         ]
     };

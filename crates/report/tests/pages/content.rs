@@ -290,3 +290,17 @@ fn an_unknown_run_is_offered_only_the_limits_that_a_check_of_a_run_takes() {
     let html = fs::read_to_string(report::html::write(night.folder()).unwrap()).unwrap();
     assert!(html.contains("--key-memory") && !html.contains("--memory"));
 }
+
+#[test]
+fn the_index_says_at_what_rate_a_run_passed() {
+    let (root, mut night) = (tempfile::tempdir().unwrap(), Night::lasting(60.0, "pass"));
+    night.result["headline"] = json!("pass, at 900 of the plan's 3,000 op/s");
+    night.save(&root.path().join("a"));
+    let html = fs::read_to_string(report::html::write_index(root.path()).unwrap()).unwrap();
+    assert!(html.contains("At 900 of the plan"), "{html}");
+}
+
+#[test]
+fn the_banner_of_a_store_failure_allows_for_a_missed_limit() {
+    assert!(Night::lasting(60.0, "store-failure").html().contains("missed a limit"));
+}
