@@ -493,7 +493,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | --- | --- | --- |
 | [B-102](B-102-emptied-queue-never-read-again.md) | Fixed | A FIFO queue that the load had emptied was never read after the last heal |
 | [B-104](B-104-unreadable-ack.md) | Fixed | An unreadable answer to an `ack` was only counted |
-| [B-105](B-105-any-fault-explains-a-hang.md) | Fixed in part | Any long episode explained a hung client |
+| [B-105](B-105-any-fault-explains-a-hang.md) | Fixed | Any long episode explained a hung client |
 | [B-106](B-106-corrupt-delivery-withdrawn.md) | Fixed | A later kill withdrew a corrupt delivery |
 | [B-107](B-107-notes-of-the-last-segment.md) | Fixed | A pass had only its last segment's notes |
 | [B-108](B-108-fail-fast-ignores-a-corrupt-delivery.md) | Open | `--fail-fast` does not stop at a corrupt delivery from an at-least-once queue |
@@ -522,9 +522,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-308 = B-801 = E-8](B-308-lua-call-outlasts-its-limits.md) | Fixed | A model's Lua could loop in C, past every limit |
 | [B-310](B-310-unknown-write-excuses-every-expiry.md) | Fixed | Under `ttl`, one unknown write excused every later early expiry of its key |
 | [B-311](B-311-bank-undecided-under-skew.md) | Open | With 50 ms of clock skew, a correct bank is `unknown` |
-| [B-312](B-312-stale-count-called-wrong-sum.md) | Open | A counter's stale read is called `wrong-sum`, and the wrong read is blamed |
+| [B-312](B-312-stale-count-called-wrong-sum.md) | Fixed | A counter's stale read was called `wrong-sum`, and the wrong read was blamed |
 | [B-313](B-313-refusals-extend-converges-within.md) | Fixed | Refused reads extended `converges_within` |
-| [B-401](B-401-latency-limit-ignores-stalls.md) | Fixed in part | A limit on latency ignored the requests that a stall held up |
+| [B-401](B-401-latency-limit-ignores-stalls.md) | Fixed | A limit on latency ignored the requests that a stall held up |
 | [B-403 = B-501](B-403-saved-disks-drop-late-values.md) | Fixed | With `start_from`, the values of late answers were not checked |
 | [B-404](B-404-saved-disks-lose-links.md) | Fixed | Saved disks lost their symbolic links |
 | [B-406](B-406-schedule-hides-faults.md) | Fixed | The schedule hid every fault of a kind behind a restore |
@@ -574,20 +574,20 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-805](B-805-kv-appends-exhaust-memory.md) | Open | Reading Porcupine's appends ignores `--memory`: a file of 2.8 MB takes 3.5 GB |
 | [B-806](B-806-bad-number-in-a-folder-aborts-check.md) | Open | One huge number in a run's folder makes `check` or `report` abort or spin |
 | [B-807](B-807-violation-printed-before-it-was-saved.md) | Fixed | A violation was printed before it was saved |
-| [B-808](B-808-summaries-quote-whole-values.md) | Open | Summaries quote whole values, and can have many megabytes |
+| [B-808](B-808-summaries-quote-whole-values.md) | Fixed | Summaries quoted whole values, and could have many megabytes |
 | [B-809](B-809-unread-message-is-known.md) | Fixed | A new panic got the signature of a known silent abort |
 | [B-901](B-901-never-read-passes.md) | Fixed | Another tool's file passed although nothing was read |
 | [B-902](B-902-unanswered-final-reads-blame-counter.md) | Fixed | A counter was blamed when its final reads went unanswered |
 | [B-903](B-903-table-cut-in-last-value.md) | Fixed | A table that was cut within its last number was taken as whole |
-| [B-904](B-904-jepsen-log-refused.md) | Open | A `jepsen.log` that has any other lines is refused |
+| [B-904](B-904-jepsen-log-refused.md) | Fixed | A `jepsen.log` that had any other lines was refused |
 | [B-905](B-905-etcd-read-of-future-revision.md) | Fixed | In etcd's report, a read of a revision that did not yet exist passed |
 | [B-906](B-906-etcd-key-outside-range.md) | Fixed | In etcd's report, a range could return keys that it had not asked for |
 | [B-907](B-907-etcd-watches-skipped.md) | Fixed | The watches of etcd's report were skipped |
-| [B-908](B-908-ordinary-ids-refused.md) | Open | In Jepsen's files, an id that is a float, a map or at least 2^63 is refused |
-| [B-909](B-909-bank-nil-balance-refused.md) | Open | A `nil` balance in Jepsen's bank is called a malformed file |
-| [B-910](B-910-bank-vector-reads-refused.md) | Open | A Jepsen bank whose reads are vectors is refused |
-| [B-911](B-911-loss-put-down-to-retention.md) | Open | A log's lost messages are put down to retention, although it has none |
-| [B-912](B-912-skipped-message-called-lost.md) | Open | In a Kafka history, a skipped message can be called lost |
+| [B-908](B-908-ordinary-ids-refused.md) | Fixed | In Jepsen's files, an id that was a float, a map or at least 2^63 was refused |
+| [B-909](B-909-bank-nil-balance-refused.md) | Fixed | A `nil` balance in Jepsen's bank was called a malformed file |
+| [B-910](B-910-bank-vector-reads-refused.md) | Fixed | A Jepsen bank whose reads were vectors was refused |
+| [B-911](B-911-loss-put-down-to-retention.md) | Fixed | A log's lost messages were put down to retention, although it had none |
+| [B-912](B-912-skipped-message-called-lost.md) | Fixed | In a Kafka history, a skipped message could be called lost |
 | [E-1 = B-309](E-1-etcd-rounds-a-lease.md) | Fixed | etcd's longer lease was called a late expiry |
 | [E-2](E-2-choose-drops-nil.md) | Fixed | In an own model, `choose({ value, nil })` dropped the `nil` |
 | [E-3](E-3-etcd-lease-after-an-election.md) | Fixed | etcd got `late-expiry` after an election, in spite of `faults_extend` |
@@ -596,7 +596,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [E-6](E-6-cancelled-error-is-never-answered.md) | Fixed | The Python library never answered a request that raised `CancelledError` |
 | [E-7](E-7-valkey-example-with-a-new-redis-py.md) | Fixed | The Valkey example followed no redirection with a current redis-py |
 | [G-1](G-1-read-committed-replica-loses-everything.md) | Fixed | At `read-committed`, a node that had lost every write passed |
-| [G-2](G-2-watch-misses-timed-out-updates.md) | Fixed in part | A watch need not deliver an update that had timed out |
+| [G-2](G-2-watch-misses-timed-out-updates.md) | Fixed | A watch need not deliver an update that had timed out |
 | [G-3](G-3-timed-out-commit-excuses-later-losses.md) | Fixed | A commit that timed out excused the loss of every later commit |
 | [G-4](G-4-offsets-read-at-one-node.md) | Fixed | The final read of a group's offsets asked one node |
 | [G-5](G-5-group-models-count-no-unobserved-write.md) | Open | `writes.unobserved` is 0 for locks and blind transactions |
@@ -612,17 +612,17 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-20](G-20-session-client-kept-after-failed.md) | Fixed | The libraries kept a client whose transaction had failed |
 | [G-21](G-21-read-of-no-bytes.md) | Fixed | The Python library took a read of 0 bytes for a closed connection |
 | [G-22](G-22-nodes-that-share-nothing.md) | Fixed | Three reference stores that shared nothing passed as one cluster |
-| [G-23](G-23-conform-misses-changed-values-and-wrong-meanings.md) | Open | `conform` accepts a client that changes a set's values, or uses a stack as a queue or one register for every key |
+| [G-23](G-23-conform-misses-changed-values-and-wrong-meanings.md) | Fixed | `conform` accepted a client that changed a set's values, or used a stack as a queue or one register for every key |
 | [G-24](G-24-settings-that-the-adapter-lacks.md) | Fixed | A plan could ask for settings that its adapter lacks |
 | [G-25](B-103-late-failed-is-dropped.md) | Fixed | A late `failed` was recorded as unknown, and so were many late replies |
-| [G-26](G-26-edn-export-drops-an-early-drain.md) | Open | The EDN export drops a drain during the load, and with it a confirmed loss |
+| [G-26](G-26-edn-export-drops-an-early-drain.md) | Fixed | The EDN export dropped a drain during the load, and with it a confirmed loss |
 | [G-27](G-27-prepare-gets-the-timeout-of-one-operation.md) | Open | The Python library's `prepare` has one operation's time for all nodes, so 15 slow ones are never ready |
 | [G-28](G-28-documented-prepare-fails-for-group-models.md) | Open | The documented `prepare` of the Python library fails under a group model |
-| [G-29](G-29-summaries-of-a-batch-hide-a-short-rate.md) | Open | A batch's summaries do not say that its runs passed at a fraction of the planned rate |
-| [G-30](G-30-report-calls-every-store-failure-a-crash.md) | Open | The report's banner calls a missed latency limit a crash |
-| [G-31](G-31-redirected-webhook-is-lost-silently.md) | Open | A webhook that answers 301 loses its notice, with no warning |
+| [G-29](G-29-summaries-of-a-batch-hide-a-short-rate.md) | Fixed | A batch's summaries did not say that its runs passed at a fraction of the planned rate |
+| [G-30](G-30-report-calls-every-store-failure-a-crash.md) | Fixed | The report's banner called a missed latency limit a crash |
+| [G-31](G-31-redirected-webhook-is-lost-silently.md) | Fixed | A webhook that answered 301 lost its notice, with no warning |
 | [G-32](G-32-redis-drops-stray-bytes.md) | Fixed | The Redis adapter ignored garbage that followed a reply |
-| [G-33](G-33-conform-misses-early-ok-and-failed-timeouts.md) | Open | Under a group model, `conform` accepts an `ok` that does not wait, and a timeout that is called `failed` |
+| [G-33](G-33-conform-misses-early-ok-and-failed-timeouts.md) | Fixed | Under a group model, `conform` accepted an `ok` that did not wait, and a timeout that was called `failed` |
 | [G-40](G-40-agent-restart-empties-shared.md) | Open | A restart of an agent empties `/shared`, which breaks incremental backups |
 | [G-41](G-41-upgrade-keeps-old-files.md) | Fixed | An upgrade kept the old build's rendered files |
 | [G-42](G-42-upgrade-keeps-old-var.md) | Fixed | An upgrade kept the old image's `/var` |
@@ -637,15 +637,15 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-51](G-51-no-repair-after-a-restore.md) | Fixed | An archived run was never repaired once etcd had lost its entry |
 | [G-60](G-60-overloaded-store-blamed-for-one-key.md) | Open | A store that fails most requests at random can get a store failure for one key |
 | [G-61](G-61-lagging-replica-is-invalid.md) | Fixed | The fix of G-1 made a lagging replica `invalid` |
-| [G-62](G-62-watch-still-drops-timed-out-updates.md) | Open | With `compact = false`, a watch can drop an update that timed out |
+| [G-62](G-62-watch-still-drops-timed-out-updates.md) | Fixed | With `compact = false`, a watch could drop an update that timed out |
 | [G-63](G-63-verifier-rejects-a-shortfall.md) | Fixed | The verifier rejected a pass whose replaced cluster had a shortfall |
 | [G-64](G-64-unread-sets-still-pass.md) | Fixed | A Jepsen set was judged by an earlier read if its final read had failed |
 | [G-65](G-65-table-insert-costs-more-instructions.md) | Fixed | The fix of B-308 made `table.insert` cost a model more instructions |
 | [G-66](G-66-etcd-watch-invents-a-delete.md) | Fixed | In etcd's report, a watch could invent the delete of an absent key |
 | [G-80](G-80-frozen-machine-uses-up-the-settling-time.md) | Fixed | A frozen machine used up its node's time to converge |
 | [G-81](G-81-drain-asks-followers-first.md) | Fixed | A FIFO drain asked followers first, and their unknown answers excused losses |
-| [G-82](G-82-clock-jump-explains-a-hang.md) | Open | A clock jump at a node explains a client that hangs at that node's damaged reply |
-| [G-83](G-83-rolled-back-primary-is-no-longer-a-violation.md) | Open | A `weak-reads` primary that loses an idle key's last write gets `invalid`, and no violation |
+| [G-82](G-82-clock-jump-explains-a-hang.md) | Fixed | A clock jump at a node explained a client that hung at that node's damaged reply |
+| [G-83](G-83-rolled-back-primary-is-no-longer-a-violation.md) | Fixed | A `weak-reads` primary that lost an idle key's last write got `invalid`, and no violation |
 | [G-84](G-84-conform-takes-a-redirection-for-a-retry.md) | Fixed | `conform` took a redirection for a repeated write |
 | [G-90](G-90-end-of-a-recovery-is-a-stall.md) | Fixed | The end of a recovery was a latency failure |
 | [G-91](G-91-slew-hides-a-slow-recovery.md) | Fixed | A slew hid a slow recovery |
@@ -662,8 +662,10 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-113](G-113-upgrade-keeps-the-old-images-directories.md) | Fixed | An upgrade left an emptied directory where the new image has a link |
 | [G-114](G-114-saved-disk-overrides-configuration.md) | Fixed | A saved disk overrode the later plan's configuration |
 | [G-115](G-115-one-way-hold-of-a-silent-follower.md) | Fixed | A one-way hold from a silent follower was always invalid |
-| [G-116](G-116-fault-before-a-backup-counts-though-excused.md) | Open | A script's fault that ends just before its backup counts, although the restore excuses its losses |
+| [G-116](G-116-fault-before-a-backup-counts-though-excused.md) | Fixed | A script's fault that ended just before its backup counted, although the restore excused its losses |
 | [G-120](G-120-late-unknown-write-in-settled-reads.md) | Fixed | An unknown write that landed during the settled reads got a correct store a violation |
+| [G-121](G-121-only-long-topics-meet-faults.md) | Fixed | A log that lost its last commits at a restart often passed |
+| [G-122](G-122-stall-at-a-rejoin-meets-both-objectives.md) | Fixed | A stall that began as a node rejoined met both objectives |
 | [G-124](G-124-unknown-blind-write-excuses-losses.md) | Fixed | At `read-committed`, one unknown blind write excused every later loss of its key |
 | [G-125](G-125-damaged-spill-file-is-a-violation.md) | Fixed | A flipped bit in a checker's temporary file was a violation |
 | [G-126](G-126-keys-retire-within-the-bound.md) | Fixed | Under `eventual`, keys that retired within `max_loss` let a total loss pass |
@@ -677,15 +679,34 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Cannot be fixed | A hunt can pass although a machine that is out of reach holds a failure |
 | [J-4 = W-7](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
 | [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
+| [J-7](J-7-built-in-adapters-read-nothing-after-the-timeout.md) | Fixed | A built-in adapter read nothing after its timeout |
+| [J-8](J-8-adapter-calls-damage-unknown.md) | Fixed | Nothing stopped an adapter from calling a damaged reply `unknown` |
+| [J-13](J-13-assertions-share-a-signature.md) | Fixed | A known assertion excused another that differed only in numbers or operators |
+| [J-14 = W-11](J-14-known-anomaly-hides-another.md) | Open | A known anomaly excuses another in the same reply, and a second bug with the same anomaly |
 | [J-17](J-17-driver-lost-with-what-it-saw.md) | Cannot be fixed | A driver's abort, or the reply that it had just received, is lost with the driver |
+| [J-18](J-18-fact-lost-with-its-agent-and-etcd.md) | Cannot be fixed | A fact that a restore of etcd dropped is not missed if its agent is lost too |
+| [J-19 = W-15](J-19-sleeping-adapter-passes.md) | Open | A run passes with a quarter of its load if its adapter sleeps |
 | [J-21 = W-20](J-21-clock-faults-shorten-retention.md) | Fixed | Under clock jumps, a log could lose any message that was older than 45% of `retention` |
+| [J-23](J-23-sessions-are-replaced-during-an-outage.md) | Fixed | Few `weak-reads` sessions lasted through an outage |
 | [J-26](J-26-failed-fetch-leaves-a-pass.md) | Fixed | A fetch that found a damaged file failed, but left a pass in its folder |
 | [J-30 = W-38](J-30-finished-copy-loses-its-manifest.md) | Fixed | A finished copy that lost its manifest before a keeper listed it was removed |
 | [J-31](J-31-fetch-misses-a-finished-attempt.md) | Fixed | A fetch lacked the result of another finished attempt, and said nothing |
 | [J-35](J-35-files-behind-a-damaged-manifest.md) | Fixed | No command could fetch the files of an attempt in a bucket whose manifest was damaged |
+| [J-37](J-37-violation-withdrawn-for-any-clock.md) | Open | A confirmed violation is withdrawn if a clock broke its limit and the record is lost |
 | [J-45 = W-47](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
+| [J-47](J-47-consistent-forgeries.md) | Cannot be fixed | A folder that is forged consistently is believed |
 | [J-49 = W-59](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [J-51](J-51-death-in-an-outage-that-outlasts-the-run.md) | Fixed | A violation stood although a node may have died in an outage that outlasted the run |
+| [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Open | A kept violation loses its excuse if etcd and the record are both lost |
+| [J-54](J-54-deviation-excuses-no-loss.md) | Fixed | A violation stood although the sandbox had departed from Linux |
+| [J-57 = W-60](J-57-watermark-above-40-percent.md) | Cannot be fixed | A store that stops writing with over 40% of its disk free is blamed |
+| [J-63 = W-62](J-63-late-adapter-blames-the-store.md) | Fixed | An adapter that answered every call after its timeout got the store blamed |
 | [J-66](J-66-clock-strays-between-exchanges.md) | Cannot be fixed | A driver's clock that strays and returns between two exchanges can give a false violation |
+| [J-69 = W-73](J-69-every-run-of-a-hunt-owes-a-sample.md) | Fixed | Each of a hunt's runs owed a sample of latencies and a checked restore |
+| [J-70](J-70-last-segment-owes-the-whole-sample.md) | Fixed | The last segment alone owed the sample of latencies |
+| [J-71](J-71-restores-excuse-a-short-segment.md) | Disproved | A short segment that its restores excuse made the run invalid |
+| [J-94](J-94-loss-called-a-stale-read.md) | Cannot be fixed | A loss whose order the history does not show is called a stale read |
+| [J-110](J-110-test-passes-without-its-rule.md) | Fixed | No whole run tested that a fault must overlap a request |
 | [V-1 = B-101](V-1-fresh-cluster-erases-a-loss.md) | Fixed | A fresh cluster erased a lost transaction |
 | [V-3](V-3-supervised-server-killed-for-its-leak.md) | Fixed | A supervised server that the host killed for its leak passed |
 | [V-4](V-4-one-wipe-excuses-every-abort.md) | Fixed | One wipe excused every later abort of its node |
@@ -703,9 +724,17 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [V-16](V-16-further-anomaly-withdrawn.md) | Fixed | A key's second anomaly gave no reason once its first was withdrawn |
 | [V-17](V-17-lead-lacks-its-message.md) | Fixed | A crash's lead never matched its replay |
 | [W-3](W-3-unknown-dequeues-excuse-losses.md) | Fixed in part | An unknown dequeue excused the loss of any later message of a shared FIFO queue |
+| [W-12](W-12-planned-faults-owed-only-in-part.md) | Fixed | A run passed with only a part of the faults that its plan named |
+| [W-13](W-13-faults-under-a-wide-skew-count.md) | Fixed | Faults counted although the skew was above its limit during each |
+| [W-14](W-14-verifier-ignores-coverage.md) | Open | The verifier confirms a forged pass of a run that was invalid for its coverage |
 | [W-18](W-18-bank-file-with-a-lost-transfer.md) | Fixed | A Jepsen bank file with a lost transfer passed |
+| [W-23](W-23-slow-refusals-meet-the-percentile.md) | Fixed | A store that refused its slow requests met its limit on latency |
+| [W-30](W-30-one-revision-for-two-keys.md) | Disproved | Two keys that get one store revision, or one id, pass |
+| [W-31](W-31-restore-hides-other-losses.md) | Fixed | A restore hid what other faults had lost since its backup |
 | [W-34](W-34-gate-passes-on-few-episodes.md) | Fixed | A hunt as a gate passed on a small part of its usual episodes |
 | [W-36](W-36-segment-on-one-machine.md) | Fixed | An ended segment was lost with the one machine that had it |
 | [W-44](W-44-hunt-deletes-failed-runs.md) | Fixed | A hunt deleted the record and the logs of all but three runs with each failure |
+| [W-56](W-56-starved-host.md) | Open | A store that its host starved of CPU time was blamed |
 | [W-67](W-67-wall-clock-store-under-clock-jumps.md) | Disproved | A store that goes by its wall clock gets a violation under clock jumps |
-| B-1, E-9, E-10, J-5 = W-8, J-7, J-8, J-9 = W-21, J-10 = W-16, J-11, J-12, J-13, J-14 = W-11, J-15, J-16 = W-22, J-18, J-19 = W-15, J-20, J-22 = W-10, J-23, J-24, J-25, J-27 = W-35, J-28, J-29 = W-41, J-32 = W-37, J-33 = W-40, J-34 = W-42, J-36, J-37, J-38, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-44, J-46, J-47, J-48 = W-66, J-50, J-51, J-52 = W-64, J-53 = W-63, J-54, J-55, J-56, J-57 = W-60, J-58, J-59 = W-45, J-60, J-61, J-62 = W-57, J-63 = W-62, J-64 = W-65, J-65, J-67 = W-70, J-68 = W-69, J-69 = W-73, J-70, J-71, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-94, J-95, J-96 = W-94, J-97, J-98, J-99, J-100, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-108, J-109, J-110, J-111 = W-61, J-112, J-113, J-114, W-6, W-9, W-12, W-13, W-14, W-17, W-23, W-24, W-25, W-26, W-27, W-28, W-29, W-30, W-31, W-39, W-43, W-46, W-48, W-49, W-52, W-54, W-55, W-56, W-58, W-68, W-71, W-72, W-76, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-92, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| [W-92](W-92-load-after-a-harm-is-charged.md) | Fixed | Load that the drivers missed after a harm was charged to the time before it |
+| B-1, E-9, E-10, J-5 = W-8, J-9 = W-21, J-10 = W-16, J-11, J-12, J-15, J-16 = W-22, J-20, J-22 = W-10, J-24, J-25, J-27 = W-35, J-28, J-29 = W-41, J-32 = W-37, J-33 = W-40, J-34 = W-42, J-36, J-38, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-44, J-46, J-48 = W-66, J-50, J-53 = W-63, J-55, J-56, J-58, J-59 = W-45, J-60, J-61, J-62 = W-57, J-64 = W-65, J-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-95, J-96 = W-94, J-97, J-98, J-99, J-100, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-108, J-109, J-111 = W-61, J-112, J-113, J-114, W-6, W-9, W-17, W-24, W-25, W-26, W-27, W-28, W-29, W-39, W-43, W-46, W-48, W-49, W-52, W-54, W-55, W-58, W-68, W-71, W-72, W-76, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -9,40 +9,27 @@ These come from reading the code and the documents, or were seen once. Each is s
 | Id | What may happen |
 | --- | --- |
 | J-5 = W-8 | A helper that aborts, or that handles SIGSEGV and then aborts as a JVM does, is no crash, even with root. An engine behind a proxy may abort or exit with an error at every restart and pass. |
-| J-7 | A built-in adapter reads nothing after its timeout. A store whose corrupt or stale replies are all slow passes. |
-| J-8 | A damaged reply is an ordinary `unknown` if the adapter says so without a reason, raises a plain `RuntimeError`, or lists its library's base class in `unknown_errors`. A program that does not fill `received` hides wrong values that its failed calls read. |
 | J-9 = W-21 | Damage to a reply's length looks like a stall, and passes. So does a damaged HTTP/2 frame from etcd while no call is open, and in Go a header line that has lost its colon and the rest. |
 | J-10 = W-16 | Recovery limits are soft: a recovery may take two limits, up to 30 s of the tester's silence do not count, and a store that was already down gets a fresh limit after an outage. A lost driver takes up to an eighth of a limit of a key's wait with it. |
 | J-11 | A store that polls its free space counts as having noticed every `disk-full`, so an unrelated abort during it, or in the 10 s after the heal, is excused. A node that was created again, or does not answer the probe, keeps the excuse too. |
 | J-12 | With `syncs = false`, a node that is created again while a power-cutting crash point is armed has its exits excused as if that had fired. |
-| J-13 | `--allow-known` exits with 0 for a new crash that is silent and comes within 2 s of a known panic that the store survived, and for an assertion that differs from a known one only in numbers and operators. |
-| J-14 = W-11 | `--allow-known` exits with 0 for a second bug with the same anomaly as a known one, and for an anomaly that shows only in replies that are already illegal. |
 | J-15 | An abort between init's look for `CoreDumping` and its kill is lost. A crash point at a named log line or a file operation can also pre-empt a crash that is under way. |
 | J-16 = W-22 | A node's crash is lost if its machine's disk is lost before the next poll: 250 ms, or a whole failover of the nemesis. An agent that pushed each exit would narrow that. |
-| J-18 | A verdict goes ahead without an agent that does not answer within 5 s. If only that agent could have noticed a restore of etcd, a fact that etcd alone held, such as a driver's crash, may be missing from a pass. |
-| J-19 = W-15 | An adapter that sleeps looks like a slow store, so a run passes with as little as `min_rate`, a quarter, of its load. The headline gives the median rate. |
 | J-20 | A FIFO queue's loss that needs a depth of over 4,096 messages can be excused by unknown dequeues. A dequeue of the last retries adds one more excuse. |
 | J-22 = W-10 | Group models miss some failures: a lease that never expires, a store at `stale` that refuses every swap from a value, a consumer group that is given no assignment until the next fault, and up to 5% of updates that no watch delivered and a later one overwrote. |
-| J-23 | A `weak-reads` store that misses only the first read of each key after an outage passes on 1 seed of 10, since a new session can use up the wrong answer. |
 | J-24 | An operator action that connects and does nothing is confirmed. So is an `add-member` whose spare never serves, if another fault lasts until its removal. |
 | J-25 | A step for `current-leader` can come 2 s late after a pause, a cut or a crash point, and miss the moment of a bug. It falls on a deposed leader that the adapter names for over 2 s, and still counts. |
 | J-27 = W-35 | Folders of earlier builds can show a pass that they should not: one that was archived unfinished and trimmed, a check's folder after a refused check, and a record whose manifest names no run. |
 | J-28 | A pass of a Jepsen set, counter or bank file rests on the decoder, since the verifier sees only the reads that it chose. A bug there would pass unchecked. |
 | W-6 | A driver that is cut off from the store as the load ends drops the keys that were failing for it, so their missed recovery is never judged. |
 | W-9 | Any panic or abort is excused until 10 s after the heal of a disk error or a noticed full disk, and on a damaged disk until its repair. Without `tolerates.repairs` the damage lasts for the run. |
-| W-12 | The brief wants each planned fault confirmed, or `invalid`. A run passes with faults "not reached", a kind of `"all"` that never took effect, an optional script that did nothing, or a step that met just over half of its nodes. A late fault may hold for half of its time. Only a hunt's first run owes every kind. |
-| W-13 | A run that does not owe every kind, as in a hunt, can pass although each fault of a kind overlapped a skew above the limit. D106 is thus fixed only for plans that owe every kind. |
-| W-14 | `faultline-verify` ignores probes and coverage, so it confirms a forged pass of a run that was `invalid` for those. It shares the checker's readers, and during a run the verifier compares only a count and a checksum of ids with the record. One decoding bug fools both. |
 | W-17 | After a fault keys are sampled. A shard that gets no write in the window is not tested, and a replica that is wrong about an old key passes unless it is asked while it leads. |
-| W-23 | Latency limits leave out failed operations, so a store that fails its slow requests meets its percentile. |
 | W-24 | The disks lose less than real ones. A store that trusts cached pages after a failed sync and a restart passes unless `syncs = false`. Nothing is reordered across a truncation. `sync`, `syncfs` and mapped pages get no errors. With only `power-loss` and no named model, nothing is torn. |
 | W-25 | On `ext4`, a `sync` elsewhere on the host saves the node's unsynced writes, and the power loss still counts unless there were five in 2 s. |
 | W-26 | By default the disk saves everything at first readiness, so a store that never syncs its new folder passes. `cheats.md` calls that the plan's own setting, but it is the default. |
 | W-27 | A store that ignores SIGTERM passes a `restart`, which is then really a kill, so its orderly stop was never tested. |
 | W-28 | Above 32 nodes a partition is confirmed from a sample of pairs. Standing links are not probed between faults. The audit never undid a single node's rules. |
 | W-29 | A store that is served from outside its node, over UDP or through a relay, passes the pause probe. |
-| W-30 | Revisions and unique ids are compared only within a key, so two keys that get one store revision pass. |
-| W-31 | `eventual` checks convergence only after the last heal, and has no bound on staleness by default. A restore hides whatever other faults lost since its backup, for up to 75% of the load. |
 
 ## Lost data
 
@@ -53,7 +40,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-33 = W-40 | If all agents share one archive directory a run has one copy, so one damaged file is lost for good. An agent of an earlier build still deletes from such a directory. |
 | J-34 = W-42 | When no keeper answers, logs and recorders' files are fetched with no hash, and so is every file if the leader could not write `hashes.json`. Damage is then called whole. |
 | J-36 | A run of over 12 hours can outlast its agents' certificate, and etcd's is never checked. Such a run ends `incomplete` and is not archived. |
-| J-37 | A confirmed violation is withdrawn if any clock broke the drift limit and the record, or that part of it, is then lost. |
 | J-38 | An operator's files that are put in `cache`, `disks` or `.scratch` after the agent has taken its data folder are deleted. |
 | W-39 | A write that a restore of the fleet's etcd dropped goes unnoticed if its agent is lost too, as in J-18. The other half, the failures of the last 10 s, was fixed with B-807. |
 | W-43 | A recorder checks its files through the page cache, so a copy that is bad on the medium counts as one of the two. |
@@ -69,7 +55,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-43 | Deleting a run's files takes time in proportion to their number, while the machine is listed as healthy. A store with millions of files can hold up the next team's run. |
 | J-44 | Init keeps descriptors of the parent cgroup and of the folder of the run's directory disks, as roots of detached mounts. No way for a store to reach them is known. |
 | J-46 | `result.json` and the nodes' logs keep a store's or an adapter's terminal escapes, which reach a terminal through other programs. |
-| J-47 | `faultline check` trusts the violations in `facts.json` without a witness in the record. `faultline-verify` confirms a folder in which every file names a weaker model, and does not compare `plan.toml`. |
 | W-46 | Before Linux 7.0, a store in a local run can open a vsock socket through `io_uring` or `socketcall`. `SECURITY.md` itself calls reaching the host's network a vulnerability. |
 | W-48 | A run's network is plain VXLAN. Anyone who reaches the UDP port can inject frames with no certificate, and so forge replies or cross a partition. |
 | W-49 | Only two flags of etcd keep teams out of it. The documents name no check that the operator set them. |
@@ -83,22 +68,16 @@ These come from reading the code and the documents, or were seen once. Each is s
 | --- | --- |
 | J-48 = W-66 | `zookeeper-repair.toml` should pass, and has twice given a violation. A node with a corrupted snapshot loaded an empty one and served nulls. That points at ZooKeeper, but is not traced. |
 | J-50 | With BPF, a signal from the host is still missed if there is no version 2 cgroup and the sender runs as `nobody`, or if the node has over 16,384 tasks. |
-| J-51 | A node's death is logged only when its machine returns. If the run ends first, a violation that the death explains stands. |
-| J-52 = W-64 | If both etcd and the record are lost just after trouble on a host, the violation is kept and its excuse is not. |
 | J-53 = W-63 | In a traced store (a JVM, PostgreSQL or any shell wrapper), a lone ignored signal cuts short `sendfile`, `splice` or a transfer with a timeout, or gives `EINTR` as a thread changes its mask. No deviation is recorded, so a resulting failure is blamed. |
-| J-54 | A recorded deviation excuses only a crash or a hang. Data that a correct store loses after an early timer, or after an `EINTR` or a short write that Linux rules out, can still be a violation. |
 | J-55 | A socket's timeout is forgotten when the process that set it closes the socket. A child that inherited it times out early on a slow clock, with no deviation. |
 | J-56 | Under a clock fault an absolute deadline in `io_uring` is wrong by the whole offset. If init can't read the ring, a wrong answer can be blamed. `docs/results/limits.md` says that a hang can too, and `journal/deviations.md` that it is excused. |
-| J-57 = W-60 | A store that stops writing with over 40% of its disk free gets `store-failure`. |
 | J-58 | A store that outgrows ext4 is blamed if the refusal goes unseen: through a mapping or `io_submit` beside a polled ring, a direct write before Linux 6.4, or space that is freed within 100 ms before Linux 5.19 or off x86-64. |
 | J-59 = W-45 | System V memory or a writable mapping that is first made after the last poll is lost with the agent, while the node counts as only killed. So is a segment of up to 64 bytes. |
 | J-60 | A full queue gets `store-failure` in the drain if it long hides a message that a lost driver had not acknowledged, or whose enqueue was unknown. A message that is hidden for longer than the drain waits is called lost. |
 | J-61 | A RabbitMQ policy with a low delivery limit overrides the adapter's, so the tester's own timeouts use a message up and it is called lost. |
 | J-62 = W-57 | A server behind a wrapper that neither passes SIGTERM on nor ends is killed after 10 s of a `restart`, like one that needs over 10 s. What it had yet to save is a violation, even in a plan with no kills. |
-| J-63 = W-62 | An adapter that answers every call only after its timeout gets the store a `store-failure`. |
 | J-64 = W-65 | On a kernel that can't destroy closed sockets, a server without `SO_REUSEADDR` fails to start after a power loss. Only `faultline doctor` warns. |
 | J-65 | A power loss does not reset `/proc/uptime`, and a container that mounts its own `/proc` sees the host's boot id. A store that detects a reboot in either way trusts its unsynced files. |
-| W-56 | CPU starvation of a host is not measured, so a starved store can get a store failure. Nor are a network failure under 3 s, a disk that is full under 100 ms, silent corruption, or brief I/O errors off ext4. |
 | W-58 | A dead driver does not close its connections. A queue that holds their deliveries past the drain's wait is said to have lost them. |
 | W-68 | At `store.speed` above 1, a rewritten call can crash a Go store. That gives a false lead. |
 
@@ -111,9 +90,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | E-10 | No wrong verdict. Each refused read is `unknown` instead of `failed`, with an `AttributeError` as its reason |
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
 | J-68 = W-69 | `examples/nightly.toml` overloads five one-core tester machines, and is `invalid`. `multiplex = true` in its adapter held the rate, and the example still lacks it. |
-| J-69 = W-73 | A hunt's short runs are `invalid` for want of the sample that a latency limit needs, or of a checked restore. Only the first run should owe them. |
-| J-70 | The last segment alone owes the whole sample of latencies, so a short one makes a long run `invalid`. Add up the segments' samples. |
-| J-71 | Restores may excuse 75% of a load. That also applies to a segment that a host's kill cut short, which makes the run `invalid`. |
 | J-72 = W-74 | `faultline export` exits with 2 for a run whose segments have different restores. Its message wrongly names clock faults. |
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
 | J-74 | Before a kill, init reads the server's `/proc`. If the server ends just then with a mapped file to write back, init could deadlock with the FUSE disk, and the node is lost. |
@@ -151,7 +127,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | Id | What may happen |
 | --- | --- |
 | J-93 | A second interrupt while the fleet is unreachable says "interrupted before the run began", although the run may have begun. |
-| J-94 | A real loss whose order the witness does not show is called `stale-read`. A plan that lists stale reads as known would presumably excuse it. |
 | J-95 | `writes.unobserved` is too low in a run with violations. So are the tolerated reorderings and early nulls of a queue with over a million operations. A long run may have fewer enqueues than its mix says. |
 | J-96 = W-94 | One ZooKeeper crash has two signatures, one seeded bug can have several, and a fatal line 1.8 to 2 s before an exit may be left out of its signature. |
 | J-97 | `faultline-verify` does not check that a witness is minimal if a clock broke the drift limit, although a minimal witness is promised. |
@@ -167,14 +142,12 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-107 | No kernel before 6.15 has been tried, only imitations. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
 | J-108 | No test covers the whole path from the record to the retry of a lost driver's keys. A free lock that such a driver was refused with `busy` is not retried, and each 32 keys get a limit of their own. |
 | J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
-| J-110 | `as_root_a_fault_that_no_request_met_does_not_count` passes without the rule that it is named for, so only a simulation and a test of the verdict cover that promise. |
 | J-111 = W-61 | Blame for a key rests on thresholds (6 probes, 14 times the others', twice as long) that were changed several times after stores that serve in bursts were blamed. Other patterns of bursts may defeat them. |
 | J-112 | Writes that time out at one node can use up all but one of a driver's idle readers there. Losing the last one once let ZooKeeper's stale reads pass, and only the pools are tested. |
 | J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
 | J-114 | Transaction witnesses that were not minimal showed only at 100,000 random cases, and then by a second path in 34 of 221,000. Larger runs of the other differential tests may find more. |
 | W-89 | An `own` model's witness may not be minimal (14 of 38 for a list), which breaks the brief. P4 still says that every model's witnesses are checked for that. |
 | W-91 | `PROMISES.md` shows seven failed rows from before their fixes, and records no whole run since. The fixes: D48, dbfcf346; D52, 30d98cf2; D100 and D102, that with b35a4ff9 and 24d7bcd1; D106, 299e57ed (partial); D120, 62e2ab1a (partial); D123, bb75818d. D83, D84, D85, D99 and D122 are not checked at all. |
-| W-92 | A run charged the tester with 68% of a segment's load, although that ran at about 32,000 of 40,000 op/s. |
 | W-93 | A lost write that is soon overwritten is called a stale read. The report can rank the wrong fault first, and stops reading after 500 million of a night's 860. |
 | W-95 | The live view omits some reasons that rule out a pass. A missing store program is found only when its node starts. |
 
