@@ -1,11 +1,9 @@
-# B-213 On one machine with directory disks, a node whose init the host killed is not made again, which costs 90 s
+# B-213 On one machine, a node whose init was killed was never started again
 
-Status: open.
+Status: fixed.
 
-An independent test of the verdict found it. On one machine with directory disks, a node whose init the host killed is never started empty, though `tolerates` allows it. Each attempt fails with "n3.disk: File exists". The run loses 90 s, and then passes on a fresh cluster.
+An independent test of the verdict found it. With directory disks, a node whose init the host had killed was never started empty, though `tolerates` allowed it. Each attempt failed with "n3.disk: File exists". The run lost 90 s or more, and then passed on a fresh cluster.
 
-What it takes: an ordinary fault, `damaged_disks = 1`.
+An init removes its disk's folder as it ends, and one that is killed can't. The next init of that node removes the folder first.
 
-Where the cause is: `crates/platform/sandbox/src/inside/disk.rs:345`. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/verdict/known_bug_b_213_node_is_never_recreated_on_one_machine.py) is expected to fail.
+The test is `as_root_a_node_whose_init_is_killed_is_started_empty_if_the_store_tolerates_that`. Without the fix its run took 130 s and had a second cluster.

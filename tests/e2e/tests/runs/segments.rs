@@ -188,3 +188,14 @@ run.process(node).enter("--net", set).output().unwrap();
 fn violated_keys(outcome: &Outcome) -> Vec<&str> {
     outcome.result.run_verdict.violations().iter().map(|violation| violation.key.as_str()).collect()
 }
+
+#[test]
+fn as_root_a_node_whose_init_is_killed_is_started_empty_if_the_store_tolerates_that() {
+    require_root();
+    let plan = "store.tolerates = { damaged_disks = 1, repairs = true }\nfaults.kinds = []\nworkload.duration = '4s'";
+    let run = Setup::new(plan).under_load();
+    run.process("n3").kill();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    assert_eq!(outcome.result.segments, []);
+}

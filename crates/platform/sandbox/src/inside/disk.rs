@@ -436,8 +436,11 @@ pub fn lacks_at_most_mapped_pages(folder: &Path, incarnation: Incarnation) -> Re
 impl HostDirectory {
     fn create(folder: &Path, name: String) -> Result<HostDirectory> {
         let (path, parent) = (folder.join(&name), Beneath::detach(folder)?);
-        fs::create_dir(&path)
-            .with_context(|| format!("cannot make {}: use a fresh folder", path.display()))?;
+        // An init that was killed has left its disk behind.
+        if path.symlink_metadata().is_ok() {
+            parent.remove(name.as_ref()).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        fs::create_dir(&path).with_context(|| format!("cannot make {}", path.display()))?;
         Ok(HostDirectory { parent, name })
     }
 }
