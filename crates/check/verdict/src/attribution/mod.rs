@@ -407,10 +407,10 @@ impl Timeline {
 }
 
 /// Whether the store may have lost data or answered wrongly because of it. A node reports the kinds that are likelier to do
-/// so as problems of its host.
+/// so as problems of its host. An early timer has its true length, as on any node whose clock is right.
 fn may_mislead(kind: DeviationKind) -> bool {
     use DeviationKind::*;
-    matches!(kind, InterruptedWait | InterruptedCall | EarlyTimer | UnreadRing)
+    matches!(kind, InterruptedWait | InterruptedCall | UnreadRing)
 }
 
 /// The log orders only the events of one source. A nemesis acts only after its predecessor has been fenced, so sources
