@@ -93,14 +93,33 @@ impl Store {
     /// Call it before the shipped files are looked for.
     pub(crate) fn ship_saved_disks(&mut self, plan_file: &Path) -> Checked {
         let Some(folder) = &self.start_from else { return Ok(()) };
-        if !self.ship.iter().any(|shipped| shipped.file_name() == folder.file_name()) {
-            require!(
-                plan_file.with_file_name("").join(folder).is_dir(),
-                FIELD,
-                "there is no folder {} beside the plan; give RUN/disks/final of a run with tester.save_disks",
-                folder.display()
-            );
-            self.ship.push(folder.clone());
+        let locate = |path: &Path| plan_file.with_file_name("").join(path).canonicalize().ok();
+        let name = folder.file_name().unwrap_or_default();
+        let namesake = self.ship.iter().position(|shipped| shipped.file_name() == Some(name));
+        let named = locate(folder).filter(|path| path.is_dir());
+        // A saved plan has only the folder's name here, and its path under `ship`.
+        if named.is_none() && namesake.is_some() && folder == name {
+            return Ok(());
+        }
+        require!(
+            named.is_some(),
+            FIELD,
+            "there is no folder {} beside the plan; give RUN/disks/final of a run with tester.save_disks",
+            folder.display()
+        );
+        match namesake {
+            None => self.ship.push(folder.clone()),
+            Some(index) if self.digests.contains_key(&*name.to_string_lossy()) => {
+                self.ship[index] = folder.clone()
+            }
+            Some(index) => {
+                require!(
+                    locate(&self.ship[index]) == named,
+                    FIELD,
+                    "store.ship has another file or folder called {}; rename one",
+                    name.display()
+                );
+            }
         }
         Ok(())
     }

@@ -146,6 +146,7 @@ impl Setup<'_> {
         let setup_notes = notes.to_vec();
         for (name, saved) in std::mem::replace(&mut plan.store.digests, bundle.digests()) {
             if plan.store.digests.get(&name).is_some_and(|digest| *digest != saved) {
+                let name = plan.store.shipped().get(&name).map_or(name, |path| path.display().to_string());
                 warn!("{name} is not the build that this plan was saved with, whose BLAKE3 hash was {saved}");
             }
         }
