@@ -254,3 +254,15 @@ async fn as_root_a_hunt_learns_of_a_crash_just_before_its_run_was_cut_off() {
     let result = result(user);
     assert!(result["problems"].to_string().contains("crashed with SIGABRT"), "{result:#}");
 }
+
+#[tokio::test]
+async fn as_root_a_hunt_starts_from_saved_disks() {
+    let old = e2e::Setup::new("workload.duration = '2s'\ntester.save_disks = true").finish();
+    old.assert_pass();
+    let fleet = fleet(2, 1);
+    let plan = fs::read_to_string(fleet.folder.path("plan.toml")).unwrap();
+    let start = format!("[store]\nstart_from = {:?}", old.folder().join("disks/final"));
+    fs::write(fleet.folder.path("plan.toml"), plan.replace("[store]", &start)).unwrap();
+    let result = result(spawn(&fleet, "team-red", "hunt plan.toml --for=1s --jobs=1"));
+    assert_eq!(result["verdicts"], json!({"pass": 1}), "{result:#}");
+}

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use coordination::Needs;
 use history::Model;
 use hunt::Settings;
-use plan::{ImagePin, Overrides, Plan};
+use plan::{ImagePin, Overrides, Plan, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::exit::usage;
@@ -53,6 +53,9 @@ struct Variant {
     pins: BTreeMap<String, ImagePin>,
     bundle: Bundle,
     model: Model,
+    /// From the saved disks, if the plan starts from any.
+    #[serde(default)]
+    first_key: Option<u64>,
 }
 
 impl Spec {
@@ -87,8 +90,15 @@ impl Spec {
                 let mut plan = Plan::load(file, &spec.overrides(seed)).map_err(with_seed)?;
                 image::pull(&mut plan.store).map_err(usage)?;
                 let shipment = Shipment::of(&Bundle::sources(&plan.store)).map_err(usage)?;
-                let (ship, pins, model) = (plan.store.ship, plan.store.pins, plan.workload.model);
-                spec.variants.push(Variant { written, ship, pins, bundle: shipment.bundle(), model });
+                let (Store { ship, pins, first_key, .. }, model) = (plan.store, plan.workload.model);
+                spec.variants.push(Variant {
+                    written,
+                    ship,
+                    pins,
+                    bundle: shipment.bundle(),
+                    model,
+                    first_key,
+                });
                 shipments.push(shipment);
                 in_vain = 0;
             }
@@ -109,14 +119,14 @@ impl Spec {
             Plan::parse(&self.text, &PathBuf::from(format!("{}.toml", self.name)), &self.overrides(seed))?;
         let written = written(&plan)?;
         let variant = self.variants.iter().find(|variant| variant.written == written);
-        let Variant { ship, pins, bundle, model, .. } = variant.with_context(|| {
+        let Variant { ship, pins, bundle, model, first_key, .. } = variant.with_context(|| {
             format!(
                 "it draws files that none of the first {SEEDS_TRIED} seeds did; fix that variable with --var"
             )
         })?;
         (plan.store.ship, plan.store.pins, plan.store.digests) =
             (ship.clone(), pins.clone(), bundle.digests());
-        plan.workload.model = *model;
+        (plan.workload.model, plan.store.first_key) = (*model, *first_key);
         Ok(plan)
     }
 
@@ -162,5 +172,6 @@ impl Spec {
 }
 
 fn written(plan: &Plan) -> Result<String> {
-    Ok(serde_json::to_string(&(&plan.store.ship, plan.store.images(), plan.workload.model))?)
+    let shipped = Vec::from_iter(plan.store.ship.iter().chain(&plan.store.start_from));
+    Ok(serde_json::to_string(&(shipped, plan.store.images(), plan.workload.model))?)
 }
