@@ -9,13 +9,13 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use flate2::bufread::MultiGzDecoder;
 use tar::EntryType;
 
-use crate::tree::{Entry, Tree};
+use crate::tree::{Attributes, Entry, Tree};
 
 /// The `tar` crate reads an entry's extended headers into memory.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
@@ -83,13 +83,17 @@ impl Layers {
             },
             EntryType::Regular | EntryType::Continuous => {
                 let (mode, modified) = (entry.header().mode()?, entry.header().mtime()?);
-                self.save(entry, mode, modified)?
+                self.save(&mut *entry, mode, modified)?
             }
             // A node has its own `/dev`, and no store could open a device elsewhere.
             EntryType::XGlobalHeader | EntryType::Fifo | EntryType::Char | EntryType::Block => return Ok(()),
             other => bail!("entries of type {other:?} are not supported"),
         };
-        self.tree.insert(path, added)
+        self.tree.insert(path.clone(), added)?;
+        if let (Ok(mode), Ok(modified)) = (entry.header().mode(), entry.header().mtime()) {
+            self.tree.set_attributes(&path, Attributes { mode, modified: time(modified) });
+        }
+        Ok(())
     }
 
     /// `modified` is in seconds. Python and Java compare it with what their caches record.
@@ -99,10 +103,14 @@ impl Layers {
             let mut file = File::create_new(folder.join(self.files.to_string()))?;
             io::copy(&mut contents, &mut file)?;
             file.set_permissions(Permissions::from_mode(if mode & 0o111 == 0 { 0o644 } else { 0o755 }))?;
-            file.set_modified(UNIX_EPOCH + Duration::from_secs(modified.min(u32::MAX.into())))?;
+            file.set_modified(time(modified))?;
         }
         Ok(Entry::File(self.files))
     }
+}
+
+fn time(seconds: u64) -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(seconds.min(u32::MAX.into()))
 }
 
 /// Detects the compression from the first bytes, since `docker save` records no media type.

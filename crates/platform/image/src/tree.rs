@@ -6,12 +6,13 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Component, Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use sandbox::User;
+use sandbox::{ImageModes, User};
 
 /// With the next limit, this bounds the tree's memory to about 250 MB.
 const MAX_ENTRIES: usize = 500_000;
@@ -35,11 +36,18 @@ pub enum Entry {
     Symlink(PathBuf),
 }
 
+/// What a layer's header says of a file or a directory.
+#[derive(Clone, Copy)]
+pub struct Attributes {
+    pub mode: u32,
+    pub modified: SystemTime,
+}
+
 /// Paths are relative to the root, which has no entry. They sort with each directory just before what it holds.
 #[derive(Default)]
 pub struct Tree {
     /// Each entry, with the layer that last added it or anything under it.
-    entries: BTreeMap<PathBuf, (Entry, usize)>,
+    entries: BTreeMap<PathBuf, (Entry, usize, Option<Attributes>)>,
     layer: usize,
     added: usize,
     name_bytes: usize,
@@ -52,7 +60,23 @@ impl Tree {
     }
 
     pub fn get(&self, path: &Path) -> Option<&Entry> {
-        self.entries.get(path).map(|(entry, _)| entry)
+        self.entries.get(path).map(|(entry, ..)| entry)
+    }
+
+    pub fn set_attributes(&mut self, path: &Path, attributes: Attributes) {
+        if let Some((Entry::Directory | Entry::File(_), _, own)) = self.entries.get_mut(path) {
+            *own = Some(attributes);
+        }
+    }
+
+    /// The modes that the written tree will lack.
+    pub fn modes(&self) -> ImageModes {
+        let modes = self
+            .entries
+            .iter()
+            .filter_map(|(path, (.., attributes))| Some((path, attributes.as_ref()?.mode)));
+        let unusual = modes.filter(|(_, mode)| !matches!(mode & 0o1777, 0o644 | 0o755));
+        ImageModes(unusual.map(|(path, mode)| (Path::new("/").join(path), mode)).collect())
     }
 
     /// Where `name` is, with every link followed. Its last parts need not exist, but what a link names must.
@@ -110,8 +134,8 @@ impl Tree {
             return Ok(());
         };
         match self.entries.get(parent) {
-            Some((Entry::Directory, layer)) if *layer == self.layer => {}
-            Some((Entry::Directory, _)) | None => self.insert(parent.to_owned(), Entry::Directory)?,
+            Some((Entry::Directory, layer, _)) if *layer == self.layer => {}
+            Some((Entry::Directory, ..)) | None => self.insert(parent.to_owned(), Entry::Directory)?,
             Some(_) => bail!("{parent:?} is not a directory"),
         }
         self.added += 1;
@@ -126,7 +150,8 @@ impl Tree {
         if entry != Entry::Directory {
             self.remove(&path, |_| true)?;
         }
-        self.entries.insert(path, (entry, self.layer));
+        let attributes = self.entries.get(&path).and_then(|(.., attributes)| *attributes);
+        self.entries.insert(path, (entry, self.layer, attributes));
         Ok(())
     }
 
@@ -140,7 +165,7 @@ impl Tree {
         let within = self.entries.range(top.to_owned()..).take_while(|(path, _)| path.starts_with(top));
         within.clone().try_for_each(|(path, _)| self.charge_for(path))?;
         let paths: Vec<PathBuf> =
-            within.filter(|(_, (_, layer))| is_from(*layer)).map(|(path, _)| path.clone()).collect();
+            within.filter(|(_, (_, layer, _))| is_from(*layer)).map(|(path, _)| path.clone()).collect();
         for path in paths {
             self.entries.remove(&path);
         }
@@ -153,7 +178,7 @@ impl Tree {
             fs::create_dir(path).and_then(|()| fs::set_permissions(path, Permissions::from_mode(0o755)))
         };
         make_directory(root)?;
-        for (name, (entry, _)) in &self.entries {
+        for (name, (entry, ..)) in &self.entries {
             let path = root.join(name);
             match entry {
                 Entry::Directory => make_directory(&path),
@@ -161,6 +186,12 @@ impl Tree {
                 Entry::Symlink(target) => symlink(target, &path),
             }
             .with_context(|| format!("cannot write {name:?}"))?;
+        }
+        // Each new entry has changed its directory's time.
+        for (name, entry) in &self.entries {
+            if let (Entry::Directory, _, Some(attributes)) = entry {
+                File::open(root.join(name))?.set_modified(attributes.modified)?;
+            }
         }
         Ok(())
     }

@@ -80,7 +80,9 @@ impl Image {
         let mut layers = self.apply_layers(Some(contents.clone()), room)?;
         // The node mounts its own over this.
         let hosts = layers.save(io::empty(), 0o644, 0)?;
+        let modes = layers.save(&layers.tree.modes().encode()[..], 0o644, 0)?;
         let mut tree = layers.tree;
+        tree.insert(sandbox::ImageModes::FILE.into(), modes)?;
         tree.insert("etc/hosts".into(), hosts)?;
 
         let Process { env, user, .. } = self.process.clone();

@@ -28,6 +28,7 @@ mod fault;
 mod filesystem;
 pub mod health;
 mod host_interference;
+mod image_modes;
 mod inside;
 mod isolation;
 mod launcher;
@@ -61,6 +62,7 @@ pub use fault::{
     MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, NodeCommand, Party, Resets, Rule,
     STEEPEST_SLEW_PERCENT, StandingLink, State, Status, WAITS_FOR_DISK,
 };
+pub use image_modes::ImageModes;
 pub use inside::{
     Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,
     is_system_program, lacks_at_most_mapped_pages, node_main, seems_intact,

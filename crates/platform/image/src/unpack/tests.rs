@@ -74,7 +74,7 @@ fn layers_add_replace_and_white_out() {
     ];
     let scratch = tempfile::tempdir().unwrap();
     let root = unpack(&scratch, Value::Null, &[&lower, &upper]).unwrap().root;
-    assert_eq!(names(&root), ["etc", "lib", "opaque", "usr", "was-directory"]);
+    assert_eq!(names(&root), [".faultline", "etc", "lib", "opaque", "usr", "was-directory"]);
     assert_eq!(names(&root.join("usr/lib")), ["kept", "linked"]);
     assert_eq!([names(&root.join("opaque")), names(&root.join("opaque/deep"))], [["deep"], ["new"]]);
     let texts = ["usr/lib/kept", "usr/lib/linked", "was-directory"]
@@ -185,7 +185,7 @@ fn every_device_is_left_out() {
     ];
     let scratch = tempfile::tempdir().unwrap();
     let root = unpack(&scratch, Value::Null, &[&items]).unwrap().root;
-    assert_eq!([names(&root), names(&root.join("dev"))], [vec!["dev", "etc"], vec![]]);
+    assert_eq!([names(&root), names(&root.join("dev"))], [vec![".faultline", "dev", "etc"], vec![]]);
 }
 
 #[test]
@@ -214,4 +214,18 @@ fn a_cancelled_unpacking_leaves_nothing() {
         image.cancelled_by(Arc::new(true.into())).unpack(&scratch.path().join("image"), &[], u64::MAX);
     assert!(format!("{:#}", unpacked.unwrap_err()).contains("cancelled"));
     assert!(names(scratch.path()).is_empty());
+}
+
+#[test]
+fn the_modes_and_times_of_files_and_directories_are_kept_for_their_copies() {
+    let scratch = tempfile::tempdir().unwrap();
+    let layers: [&[Item]; 2] =
+        [&[(Directory, "db", "")], &[(Regular, "db/key", ""), (Regular, "implied/file", "")]];
+    let root = unpack(&scratch, json!({"Volumes": {"/db": {}}}), &layers).unwrap().root;
+    let modes = sandbox::ImageModes::read(&sandbox::Beneath::open(&root).unwrap()).unwrap();
+    assert_eq!(
+        ["/db", "/db/key", "/implied"].map(|path| modes.of(Path::new(path))),
+        [Some(0o700), Some(0o700), None]
+    );
+    assert_eq!(root.join("db").metadata().unwrap().mtime(), 1);
 }

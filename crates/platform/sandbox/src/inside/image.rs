@@ -3,9 +3,9 @@
 //! The image is mounted read-only, with no writable layer over it, since a write to such a layer would escape every
 //! fault of the disk. Its volumes are directories of the disk, which begin as copies of what the image has there.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +15,7 @@ use super::disk;
 use super::launch::hand_over;
 use super::ownership::{Ownership, is_directory, is_for_state, is_same};
 use super::root::{self, PRIVATE, Root, WRITABLE, bind_read_only, writable};
-use crate::{Beneath, DATA, FILES, Image, SHARED};
+use crate::{Beneath, DATA, FILES, Image, ImageModes, SHARED};
 
 /// Where init sees the image as it was unpacked.
 pub const PRISTINE: &str = "/.faultline/image";
@@ -72,7 +72,8 @@ pub fn switch_to(index: usize, volumes: &[PathBuf]) -> Result<Switch> {
     }
     replace_mounts(index)?;
     let is_kept = |path: &Path| is_in_volume(path) || data_directories.contains(path);
-    writable().try_for_each(|directory| populate_except(directory, &is_kept, &mut changed))?;
+    let modes = ImageModes::read(&Beneath::open(PRISTINE)?)?;
+    writable().try_for_each(|directory| populate_except(directory, &is_kept, &modes, &mut changed))?;
     Ok(Switch { changed, unclear })
 }
 
@@ -166,10 +167,23 @@ fn require_no_links(image: &Image, inside: &Path) -> Result<()> {
 
 /// Copies what the image has in a writable `directory` to the disk. It replaces nothing and follows no link.
 pub fn populate(directory: &Path) -> Result<()> {
-    populate_except(directory, &|_| false, &mut Vec::new())
+    let Some(image) = Beneath::open(PRISTINE).ok().filter(|image| is_directory(image, directory)) else {
+        return Ok(());
+    };
+    let modes = ImageModes::read(&image)?;
+    populate_except(directory, &|_| false, &modes, &mut Vec::new())?;
+    if directory == Path::new(DATA) || !WRITABLE.iter().any(|own| directory == Path::new(own)) {
+        copy_mode_and_time(directory, &modes)?;
+    }
+    Ok(())
 }
 
-fn populate_except(directory: &Path, is_kept: &dyn Fn(&Path) -> bool, made: &mut Vec<PathBuf>) -> Result<()> {
+fn populate_except(
+    directory: &Path,
+    is_kept: &dyn Fn(&Path) -> bool,
+    modes: &ImageModes,
+    made: &mut Vec<PathBuf>,
+) -> Result<()> {
     let is_directory = |path: &Path| path.symlink_metadata().is_ok_and(|metadata| metadata.is_dir());
     if !directory.ancestors().all(|path| is_directory(&original(path))) {
         return Ok(());
@@ -180,19 +194,30 @@ fn populate_except(directory: &Path, is_kept: &dyn Fn(&Path) -> bool, made: &mut
         if is_kept(&target) {
             continue;
         }
-        match copy(&entry, &target) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            copied => {
-                copied.with_context(|| format!("cannot copy {} from the image", target.display()))?;
-                made.push(target.clone());
-            }
-        }
+        let context = || format!("cannot copy {} from the image", target.display());
+        let is_new = match copy(&entry, &target) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => false,
+            copied => copied.map(|()| true).with_context(context)?,
+        };
+        made.extend(is_new.then(|| target.clone()));
         hand_over(&target)?;
         if is_directory(&target) {
-            populate_except(&target, is_kept, made)?;
+            populate_except(&target, is_kept, modes, made)?;
+        }
+        if is_new && !target.is_symlink() {
+            copy_mode_and_time(&target, modes).with_context(context)?;
         }
     }
     Ok(())
+}
+
+/// The owner keeps every permission that it has in the unpacked image, since the image may have been made for root.
+fn copy_mode_and_time(target: &Path, modes: &ImageModes) -> io::Result<()> {
+    let unpacked = original(target).symlink_metadata()?;
+    let copy = File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(target)?;
+    let mode = modes.of(target).map_or(unpacked.mode(), |mode| mode | unpacked.mode() & 0o700);
+    copy.set_permissions(Permissions::from_mode(mode))?;
+    copy.set_modified(unpacked.modified()?)
 }
 
 fn copy(entry: &fs::DirEntry, target: &Path) -> io::Result<()> {

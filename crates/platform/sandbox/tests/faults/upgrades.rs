@@ -152,3 +152,27 @@ fn a_saved_data_directory_is_not_mixed_with_that_of_a_later_image() {
     let expected = "db/id=old db/old=old release=new /data/a/conf=2 /data/id=old /data/old=old";
     assert_eq!(restored(first, later).unwrap(), expected);
 }
+
+#[test]
+fn a_seed_that_the_store_has_removed_does_not_come_back_with_its_saved_disk() {
+    let (mut seeded, _folder) = image(
+        "mkdir -p {db,../../vol}/seed/deep; echo 1 | tee {db,../../vol}/seed/deep/id
+        echo '#!' | tee ../../vol/{tool,first-start}",
+    );
+    seeded.volumes = vec!["/vol".into()];
+    let first = node(Some(&seeded), &format!("rm -r db/seed /vol/{{seed,first-start}}; echo; {WAIT}"), &[]);
+    let later = node(Some(&seeded), &format!("shopt -s globstar; echo ** /vol/**; {WAIT}"), &[]);
+    assert_eq!(restored(first, later).unwrap(), "db /vol/ /vol/tool");
+}
+
+#[test]
+fn a_volume_has_the_modes_and_times_that_the_image_gave_it() {
+    let (mut seeded, _folder) = image(
+        r"cd ../..; cp /bin/stat bin; cp --parents $(ldd bin/stat | grep -o ' /\S*') .
+        mkdir -p vol/db; touch -d @1000 vol/db/key vol/db vol
+        printf '%s\0' '750 /vol' '700 /vol/db' '4400 /vol/db/key' > .faultline",
+    );
+    seeded.volumes = vec!["/vol".into()];
+    let show = format!("echo $(/bin/stat -c %a@%Y /vol /vol/db /vol/db/key); {WAIT}");
+    assert_eq!(stopped(node(Some(&seeded), &show, &[])).output(N1), ["750@1000 700@1000 600@1000"]);
+}

@@ -16,6 +16,8 @@ pub struct Contents {
     pub paths: Vec<PathBuf>,
     /// The text that was rendered, for each file that the store has changed or removed since.
     pub rendered: BTreeMap<PathBuf, String>,
+    /// The image's data that the store has removed. A directory stands for all that it held.
+    pub removed: Vec<PathBuf>,
     /// The directories that take the place of the later image's.
     pub data_directories: BTreeSet<PathBuf>,
 }
@@ -34,10 +36,20 @@ impl Contents {
         contents.paths.retain(|path| !rendered.contains_key(path) || contents.rendered.contains_key(path));
         if let Ok(image) = Beneath::open(PRISTINE) {
             let volumes = || writable().skip(WRITABLE.len()).chain([Path::new(DATA)]);
-            let may_hold_data = |path: &Path| is_for_state(path) || volumes().any(|it| path.starts_with(it));
+            let is_in_volume = |path: &Path| volumes().any(|it| path.starts_with(it));
+            let may_hold_data = |path: &Path| is_for_state(path) || is_in_volume(path);
             let ownership = Ownership::of(root, &image, |path| rendered.contains_key(path), may_hold_data)?;
             let of_image = BTreeSet::from_iter(ownership.of_image);
             contents.paths.retain(|path| !of_image.contains(path) || is_directory(root, path));
+            let is_removed = |path: &PathBuf| {
+                root.inspect(path).is_err()
+                    && path.parent().is_some_and(|parent| is_directory(root, parent))
+                    && (is_in_volume(path)
+                        || ownership.data_directories.iter().any(|it| it.starts_with(path)))
+            };
+            for directory in writable() {
+                contents.removed.extend(image.tree(directory)?.into_iter().filter(is_removed));
+            }
             contents.data_directories = ownership.data_directories;
         }
         Ok(contents)

@@ -32,7 +32,7 @@ use crate::Beneath;
 const SPARSE: (&str, &str) = ("comment", "sparse");
 /// The pax record of a directory that takes the place of the later image's.
 const WHOLE: (&str, &str) = ("comment", "whole");
-/// The pax record of an empty entry that stands for a rendered file which the store has removed.
+/// The pax record of an empty entry that stands for what the store has removed: a rendered file, or part of its image.
 const REMOVED: (&str, &str) = ("comment", "removed");
 /// In a pax comment, this comes before the text that a file was rendered with, as a JSON string.
 const RENDERED: &str = "rendered ";
@@ -44,10 +44,10 @@ pub fn pack(root: &Beneath, contents: &Contents, limit: u64, to: impl Write) -> 
     let (mut archive, mut room) = (tar::Builder::new(to), limit);
     let mut first_names = HashMap::new();
     let as_comment = |text: &String| format!("{RENDERED}{}", serde_json::json!(text));
-    for (path, text) in contents.rendered.iter().filter(|(path, _)| root.inspect(path).is_err()) {
-        let comment = as_comment(text);
-        archive
-            .append_pax_extensions([("comment", comment.as_bytes()), (REMOVED.0, REMOVED.1.as_bytes())])?;
+    for path in contents.rendered.keys().filter(|path| root.inspect(path).is_err()).chain(&contents.removed) {
+        let rendered = contents.rendered.get(path).map(as_comment);
+        let records = rendered.as_deref().map(|text| ("comment", text)).into_iter().chain([REMOVED]);
+        archive.append_pax_extensions(records.map(|(key, value)| (key, value.as_bytes())))?;
         let mut header = Header::new_gnu();
         header.set_mode(0);
         header.set_size(0);
@@ -144,6 +144,10 @@ fn unpack(
         }
         let attributes = Attributes::of(&mut entry, previous)?;
         previous = attributes.modified;
+        if attributes.is_removed && rendered.iter().any(|file| file.starts_with(&path) && *file != path) {
+            empty_except(&path, rendered)?;
+            continue;
+        }
         let texts = attributes.rendered.as_ref().filter(|_| rendered.contains(&path));
         let texts = texts.map(|base| fs::read_to_string(&path).map(|later| (base, later))).transpose()?;
         create(&mut entry, root, &path, attributes.is_sparse)

@@ -23,7 +23,12 @@ fn packed(script: &str, limit: u64) -> (TempDir, Result<Vec<u8>>) {
     let (root, data) = (Beneath::open(&folder).unwrap(), Path::new("/data"));
     let paths = [vec![data.to_owned()], root.tree(data).unwrap()].concat();
     let rendered = ["/data/log", "/data/gone"].map(|path| (path.into(), "text\n".into())).into();
-    let contents = Contents { paths, rendered, data_directories: [data.to_owned()].into() };
+    let contents = Contents {
+        paths,
+        rendered,
+        removed: vec!["/data/seed".into()],
+        data_directories: [data.to_owned()].into(),
+    };
     (folder, pack(&root, &contents, limit, &mut archive).map(|()| archive))
 }
 
