@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use agent::archive::{Archived, RESULT_MACHINE, SUPERSEDED, UNFINISHED};
 use agent::{FileInfo, RelativePath};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use coordination::{MachineName, RoleKind, cancellation};
 use futures::future::{join_all, try_join_all};
@@ -332,40 +332,6 @@ impl Run {
         fs::hard_link(from.under(self.run_dir.folder()), to).with_context(|| format!("can't keep {from}"))
     }
 
-    /// Kills every node before it copies any disk, so that the copies are of a state that the cluster was in.
-    async fn save_final_disks(&self) -> Result<()> {
-        let (layout, plan) = (self.machines.layout(), &self.run_spec.plan);
-        // The nemesis would start the nodes again.
-        for agent in self.machines.agents() {
-            for process in agent.processes().await?.iter().filter(|it| it.kind == RoleKind::Nemesis) {
-                agent.stop(&process.name).await?;
-            }
-        }
-        for place in &layout.places {
-            drop(self.machines.agent(&place.machine.name)?.act(&place.nodes, &sandbox::Action::Kill).await?);
-        }
-        for place in &layout.places {
-            let agent = self.machines.agent(&place.machine.name)?;
-            let save = |&node| agent.save_final_disk(node, plan::Tester::MAX_KEEP_DISKS.as_u64());
-            try_join_all(place.nodes.iter().map(save)).await?;
-        }
-        self.gather_folders(&[results::SAVED_DISKS]).await;
-        let folder = self.run_dir.folder().join(results::FINAL_DISKS);
-        for node in plan.store.node_ids() {
-            ensure!(
-                folder.join(plan::disk_archive(node)).exists(),
-                "{node}'s was not fetched from its machine"
-            );
-        }
-        blocking(|| {
-            crate::saved_keys::write(
-                plan,
-                self.run_dir.folder(),
-                plan.store.saved_keys(&self.context.folder)?,
-            )
-        })
-    }
-
     /// Copies the logs and the disks of the failed nodes to the run's folder.
     async fn gather_failed_nodes(&self, failures: &[StoreFailure]) {
         let failed: BTreeSet<&String> = failures.iter().flat_map(|failure| &failure.nodes).collect();
@@ -383,7 +349,7 @@ impl Run {
     }
 
     /// Copies the other machines' files in these parts of the run's folder. Returns the machines that gave them all.
-    async fn gather_folders(&self, folders: &[&str]) -> Vec<MachineName> {
+    pub(crate) async fn gather_folders(&self, folders: &[&str]) -> Vec<MachineName> {
         let gather = async |agent: agent::Agent| {
             for folder in folders {
                 for FileInfo { path, bytes } in agent.files(&folder.parse::<RelativePath>()?).await? {

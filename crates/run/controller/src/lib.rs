@@ -38,6 +38,7 @@ mod replacement;
 mod roles;
 mod run;
 mod run_spec;
+mod saved_disks;
 mod saved_keys;
 mod segment_files;
 mod segments;

@@ -32,6 +32,7 @@ mod record;
 mod refusals;
 mod regions;
 mod roles;
+mod saved_disks;
 mod segments;
 mod speed;
 mod store_failures;
