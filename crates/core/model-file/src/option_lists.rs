@@ -4,34 +4,65 @@
 //! text shows it. `choose({ old, new })` is therefore compiled as `choose({ old, _last_options(choose, new) })`, and that
 //! function of `sandbox.lua` adds a mark after its arguments. No line break is added, so messages keep their lines.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// `source` has compiled.
 pub fn mark_ends(source: &str) -> String {
     let spans = tokens(source.as_bytes());
     let tokens: Vec<&[u8]> = spans.iter().map(|span| &source.as_bytes()[span.clone()]).collect();
+    let aliases = tokens.windows(3).filter(|it| matches!(it, [_, b"=", b"choose"])).map(|it| it[0]);
+    let names: BTreeSet<&[u8]> = aliases.filter(|&name| name != b"]").chain([&b"choose"[..]]).collect();
     let mut insertions = Vec::new();
-    for at in 0..tokens.len() {
-        let is_field = matches!(tokens[..at], [.., b"." | b":"]);
-        let first = match tokens[at..] {
-            [b"choose", b"{", ..] if !is_field => at + 2,
-            [b"choose", b"(", b"{", ..] if !is_field => at + 3,
-            _ => continue,
-        };
-        let Some((item, brace)) = last_item(&tokens, first) else { continue };
-        if first == at + 2 || matches!(tokens[brace..], [_, b")", ..]) {
-            insertions.push((spans[item.start].start, "_last_options(choose, "));
-            insertions.push((spans[item.end - 1].end, ")"));
+    for at in (0..tokens.len()).filter(|&at| names.contains(tokens[at])) {
+        if matches!(tokens[..at], [.., b"." | b":"]) {
+            continue;
+        }
+        for item in last_options(&tokens, at + 1) {
+            insertions
+                .push((spans[item.start].start, format!("_last_options({}, ", &source[spans[at].clone()])));
+            insertions.push((spans[item.end - 1].end, ")".to_owned()));
         }
     }
     insertions.sort_unstable();
     let mut marked = source.to_owned();
-    insertions.into_iter().rev().for_each(|(at, text)| marked.insert_str(at, text));
+    insertions.into_iter().rev().for_each(|(at, text)| marked.insert_str(at, &text));
     marked
 }
 
-/// The last item without a key in the table whose contents begin at `first`, and the table's closing brace.
-fn last_item(tokens: &[&[u8]], first: usize) -> Option<(Range<usize>, usize)> {
+/// The last item of each list that may be the value of the argument at `start`, as both are in `(a and { b } or { c })`.
+fn last_options(tokens: &[&[u8]], start: usize) -> Vec<Range<usize>> {
+    let (mut items, mut depth, mut opened) = (Vec::new(), 0, start);
+    match tokens[start..] {
+        [b"{", ..] => return Vec::from_iter(last_item(tokens, start + 1)),
+        [b"(", ..] => {}
+        _ => return items,
+    }
+    for (at, &token) in tokens.iter().enumerate().skip(start + 1) {
+        opened = if depth == 0 { at } else { opened };
+        depth += nesting(token);
+        if depth < 0 {
+            break;
+        }
+        let is_operand = matches!(tokens[opened - 1], b"(" | b"and" | b"or")
+            && matches!(tokens[at + 1..], [b")" | b"or", ..]);
+        if depth == 0 && is_operand {
+            items.extend(last_options(tokens, opened));
+        }
+    }
+    items
+}
+
+fn nesting(token: &[u8]) -> i32 {
+    match token {
+        b"(" | b"[" | b"{" | b"function" | b"do" | b"if" | b"repeat" => 1,
+        b")" | b"]" | b"}" | b"end" | b"until" => -1,
+        _ => 0,
+    }
+}
+
+/// The last item without a key in the table whose contents begin at `first`.
+fn last_item(tokens: &[&[u8]], first: usize) -> Option<Range<usize>> {
     let (mut depth, mut start, mut has_key, mut last) = (0, first, false, None);
     for (at, &token) in tokens.iter().enumerate().skip(first) {
         match token {
@@ -40,14 +71,12 @@ fn last_item(tokens: &[&[u8]], first: usize) -> Option<(Range<usize>, usize)> {
                     last = Some(start..at);
                 }
                 if token == b"}" {
-                    return Some((last?, at));
+                    return last;
                 }
                 (start, has_key) = (at + 1, false);
             }
             b"=" if depth == 0 => has_key = true,
-            b"(" | b"[" | b"{" | b"function" | b"do" | b"if" | b"repeat" => depth += 1,
-            b")" | b"]" | b"}" | b"end" | b"until" => depth -= 1,
-            _ => {}
+            _ => depth += nesting(token),
         }
     }
     None

@@ -187,11 +187,14 @@ fn nil_is_an_option_wherever_it_stands() {
         "({ choose({ 1, nil }) })",
         "({ 1, nil -- }\n })",
         "({ [2] = 1 })",
+        "(state == 0 and { 1, nil } or { 2 })",
+        "(state ~= 0 and { 2 } or ({ 1, nil }))",
     ] {
         let mut replies = replies(&format!("return state, choose{options}"), json!({"present": 1}));
         replies.sort();
         assert_eq!(replies, ["1", "null"], "{options}");
     }
+    assert_eq!(replies("local pick = choose return state, pick{ 1, nil }", json!([])), ["1", "null"]);
     assert_eq!(replies("return state, choose({ nil })", json!([])), ["null"]);
 }
 
@@ -202,6 +205,8 @@ fn no_option_is_made_up_and_a_models_own_choose_gets_its_list_unchanged() {
         "return state, (choose({ function(a, b) return 1, 2 end })())",
         "local choose = function(list) return #list end return state, choose({ 5 })",
         "local own = { choose = function(list) return #list end } return state, own.choose({ 5 })",
+        "local function sized(list) return { #list } end return state, choose(sized({ 5 }))",
+        "return state, choose(({ { 1 } })[1])",
         "return state, #'choose({ 1 })' - 12",
     ] {
         assert_eq!(replies(body, json!([])), ["1"], "{body}");
