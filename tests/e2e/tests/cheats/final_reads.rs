@@ -45,12 +45,14 @@ fn as_root_an_unknown_write_may_land_during_the_settled_reads_but_not_at_one_nod
     run("holds-writes only-at-n3", "eventual", model, "kinds = []").assert_verdict(Violation);
 }
 
-/// At this rate a key has its 8 writes within 0.5 s.
+/// At this rate a key has its 8 writes within 0.5 s, and never has 4,000.
 #[test]
 fn as_root_some_keys_outlive_the_loss_that_the_model_allows() {
     let model = "keys = 2\nmodel = { name = 'eventual', converges_within = '1s', max_loss = '1500ms', writes_per_key = 8 }";
     let kill = "scripts = [{ name = 'kill', start = '5s', steps = [{ at = '0s', until = '300ms', fault.kill = 'n1' }] }]";
     run("forgets-everything", "eventual", model, kill).assert_verdict(Violation);
+    run("forgets-everything", "eventual", &model.replace("key = 8", "key = 4000"), kill)
+        .assert_verdict(Violation);
 }
 
 /// The jump leaves less than the 2 s for which the store keeps a message.

@@ -14,6 +14,8 @@ use crate::session::Session;
 const MAX_PENDING_SUMMANDS: u32 = 12;
 /// As multiples of what `eventual` allows. They differ, so that keys keep retiring.
 const COLD_LIFETIMES: std::ops::Range<f64> = 1.25..2.5;
+/// Every key is read again at the end, so they must not be too many.
+const MIN_COLD_LIFETIME: Duration = Duration::from_secs(1);
 /// The share of a cold key's values that are replaced before they expire.
 const REFRESH_SHARE: f64 = 0.3;
 
@@ -144,27 +146,41 @@ impl Draw for unique_ids::Settings {
     }
 }
 
+pub struct Pace {
+    first_write: Instant,
+    lifetime: Duration,
+    next_write: Instant,
+}
+
 /// Only a key that is written for longer than `max_loss` plus `max_staleness` can show that those were exceeded. So a cold
 /// key's writes are spread over more than that.
 impl Draw for eventual::Settings {
-    /// When the key may next be written, and the time between its writes.
-    type Known = Option<(Instant, Duration)>;
+    type Known = Option<Pace>;
 
     fn writes_per_key(&self) -> u32 {
         self.writes_per_key
     }
 
     fn draw(&self, session: &mut Session<Self>, pace: &mut Self::Known, is_hot: bool) -> eventual::Call {
-        let allowed = self.max_loss.unwrap_or_default() + self.max_staleness.unwrap_or_default();
-        let (due, interval) = pace.get_or_insert_with(|| {
-            let lifetime = if is_hot { 0.0 } else { session.rng().random_range(COLD_LIFETIMES) };
-            (Instant::now(), allowed.mul_f64(lifetime) / self.writes_per_key.saturating_sub(1).max(1))
-        });
-        if session.rng().random() || Instant::now() < *due {
+        let now = Instant::now();
+        if session.rng().random() || pace.as_ref().is_some_and(|pace| now < pace.next_write) {
             return self.read();
         }
-        *due += *interval;
+        if !is_hot {
+            let allowed = self.max_loss.unwrap_or_default() + self.max_staleness.unwrap_or_default();
+            let Pace { lifetime, next_write, .. } = pace.get_or_insert_with(|| {
+                let lifetime = allowed.mul_f64(session.rng().random_range(COLD_LIFETIMES));
+                Pace { first_write: now, lifetime, next_write: now }
+            });
+            *next_write += *lifetime / self.writes_per_key.saturating_sub(1).max(1);
+        }
         self.retry(session)
+    }
+
+    /// A later write would hide a loss from the settled reads, and the hot keys may be too brief to show one.
+    fn has_had_its_time(&self, pace: &Self::Known) -> bool {
+        let is_over = |pace: &Pace| pace.first_write.elapsed() >= pace.lifetime.max(MIN_COLD_LIFETIME);
+        self.max_loss.is_some() && pace.as_ref().is_some_and(is_over)
     }
 
     fn retry(&self, session: &mut Session<Self>) -> eventual::Call {

@@ -46,6 +46,11 @@ pub(super) trait Draw: Listed {
     /// The load's next call.
     fn draw(&self, session: &mut Session<Self>, known: &mut Self::Known, is_hot: bool) -> Self::Call;
 
+    /// Whether the key retires at the write that has just been drawn.
+    fn has_had_its_time(&self, _known: &Self::Known) -> bool {
+        false
+    }
+
     fn learn(_known: &mut Self::Known, _reply: &Self::Reply) {}
 
     /// A write for a key whose last one did not succeed.
@@ -203,7 +208,9 @@ impl<M: Draw> SessionWorkload for Promises<M> {
             if state.calls == 1 {
                 self.restores.note_new_key(key.key());
             }
-            let is_full = state.pending_writes >= M::MAX_PENDING_WRITES || state.calls >= MAX_CALLS_PER_KEY;
+            let is_full = state.pending_writes >= M::MAX_PENDING_WRITES
+                || state.calls >= MAX_CALLS_PER_KEY
+                || is_write && self.model.has_had_its_time(&state.known);
             key.count_writes(if is_full { u64::MAX } else { is_write.into() });
             (call, is_write)
         };
