@@ -113,6 +113,23 @@ fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) ->
         }
     }
 
+    // A transaction has committed by the first read of any of its values, even if its outcome is unknown.
+    let mut first_reads = FxHashMap::<(Value, &Value), Moment>::default();
+    for txn in by_start {
+        let results = txn.reply.iter().flat_map(|reply| txn.steps.iter().zip(&reply.results));
+        let versions = results.flat_map(|(step, result)| versions_read(step, result));
+        for version in versions.filter_map(|(key, list)| Some((key, list.last()?))) {
+            let first = first_reads.entry(version).or_insert(txn.latest);
+            *first = txn.latest.min(*first);
+        }
+    }
+    let committed_by = |txn: &Transaction| {
+        let writes = txn.steps.iter().filter_map(Step::written);
+        writes
+            .filter_map(|(key, value)| first_reads.get(&(key.clone(), value)).copied())
+            .fold(txn.latest, Moment::min)
+    };
+
     // By when each key had the last value that was read from it.
     let mut written_by: FxHashMap<&Value, Moment> =
         lists.keys().map(|&key| (key, Moment::BEGINNING)).collect();
@@ -120,17 +137,12 @@ fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) ->
         let is_read =
             |(key, value): &(&Value, &Value)| lists.get(key).is_some_and(|list| list.last() == Some(value));
         written_by.extend(
-            txn.steps.iter().filter_map(Step::written).filter(is_read).map(|(key, _)| (key, txn.latest)),
+            txn.steps
+                .iter()
+                .filter_map(Step::written)
+                .filter(is_read)
+                .map(|(key, _)| (key, committed_by(txn))),
         );
-    }
-    // That is no later than its first read, even if the outcome of its write is unknown.
-    for txn in by_start {
-        let results = txn.reply.iter().flat_map(|reply| txn.steps.iter().zip(&reply.results));
-        for (key, list) in results.flat_map(|(step, result)| versions_read(step, result)) {
-            if let Some(by) = written_by.get_mut(&key).filter(|_| lists[&key].last() == list.last()) {
-                *by = txn.latest.min(*by);
-            }
-        }
     }
 
     let mut missing = 0;

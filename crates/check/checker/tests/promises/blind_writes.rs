@@ -116,7 +116,8 @@ impl Store for eventual::Settings {
                 |first: &Span, last: &Span| self.max_loss.is_none_or(|it| last.lo - first.hi > nanos(it));
             let has_spread = |seen: &Span, by: &Span| {
                 writes.iter().filter(|write| write.value == seen.value).all(|write| {
-                    write.hi < Moment::NEVER.0
+                    write.value.is_none()
+                        || write.op.is_ok()
                         || applied_by(write, &reads) + nanos(self.converges_within) < by.lo
                 })
             };
@@ -184,7 +185,7 @@ impl Store for ttl::Settings {
                 let may_be_seen = |write: &Span| {
                     let mut endings = writes.iter().chain(reads.iter().filter(|read| read.value.is_none()));
                     (write.value == read.value && write.lo <= read.hi)
-                        && !(read.is_settled && write.op.is_ok() && shown.contains(write.op))
+                        && !(read.is_settled && write.op.is_ok())
                         && (self.faults_extend && !read.is_settled
                             || read.lo <= write.hi + nanos(self.max_ttl()))
                         && !endings.any(|other| follows(write.hi, other))
@@ -307,4 +308,14 @@ fn an_unknown_write_that_lands_during_the_settled_reads_gets_its_own_time_to_set
         let ops = [late, settled(None, 400), settled(Some(1), 500), settled(last, at)];
         assert_eq!(kind(judge(model, &ops)), expected);
     }
+}
+
+/// Stored results have such witnesses.
+#[test]
+fn settled_reads_of_acknowledged_writes_are_a_witness_by_themselves() {
+    let settled =
+        |value: i64, at| op(at, Call::SettledRead, at, ok(at + 1, Reply::Value(Some(value.into()))));
+    let ops = [write(1, 0), write(2, 1), settled(1, 400), settled(2, 500)];
+    let history = KeyHistory { model: eventual::Settings::default().into(), drained: true, ops: &ops };
+    verifier::confirm_witness(history, &ops[2..], crate::LIMIT).unwrap();
 }

@@ -152,12 +152,12 @@ fn a_legal_run_is_invalid_if_it_lost_writes_or_committed_nothing_that_could_conf
 #[test]
 fn an_unknown_blind_write_that_was_read_excuses_no_later_loss() {
     let is_missing = |seen: &str| {
-        let read = format!(":ok [:r 1 {seen}] [:r 2 nil]");
+        let read = format!(":ok [:r {seen}] [:r 2 nil]");
         let ops = in_sequence(&[":info [:w 1 1] [:w 3 1]", &read, ":ok [:w 1 2]", ":ok [:r 1 1]"]);
         invalid_reasons(Isolation::ReadCommitted, &[ops]).contains("final reads did not show 1 ")
     };
-    assert!(is_missing("1"));
-    assert!(!is_missing("nil"));
+    assert!(is_missing("1 1") && is_missing("3 1"));
+    assert!(!is_missing("1 nil"));
 }
 
 #[test]

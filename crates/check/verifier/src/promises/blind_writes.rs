@@ -96,7 +96,7 @@ fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule
             require(kept <= value.map(|value| applied[value].1), 2, read)?;
         }
         if is_settled {
-            let spread = value.filter(|value| writes[value].1 == Moment::NEVER).map(|value| applied[value].1);
+            let spread = value.filter(|value| !writes[value].0.is_ok()).map(|value| applied[value].1);
             let quiet_since = Some(earlier(read.earliest(), settings.converges_within));
             let others: &mut FxHashMap<_, _> =
                 settled.entry(last_begun.before(Moment(read.latest().0 + 1))).or_default();
@@ -113,7 +113,6 @@ fn converges(settings: &eventual::Settings, ops: &[Op]) -> Result<(), BrokenRule
 
 fn expires(settings: &ttl::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
     let writes = ended_by_reads(writes(ops)?, ops);
-    let acknowledged = FxHashSet::from_iter(ops.iter().filter(|op| op.reply.is_some()).map(|op| op.id));
     let spans = || writes.values().map(|(write, end)| (*end, write.earliest()));
     let absences =
         reads(ops).filter(|(_, value)| value.is_none()).map(|(read, _)| (read.latest(), read.earliest()));
@@ -133,8 +132,7 @@ fn expires(settings: &ttl::Settings, ops: &[Op]) -> Result<(), BrokenRule> {
         *last = read.earliest().max(*last);
         require(last_change.before(read.earliest()) <= Some(written), 2, read)?;
         require(settings.faults_extend || earlier(read.earliest(), settings.max_ttl()) <= written, 4, read)?;
-        let may_be_new =
-            !acknowledged.contains(&write.id) && earlier(read.earliest(), settings.max_ttl()) <= written;
+        let may_be_new = !write.is_ok() && earlier(read.earliest(), settings.max_ttl()) <= written;
         require(*read.call != Call::SettledRead || may_be_new, 5, read)?;
     }
     let lives = writes.iter().map(|(value, (write, end))| {

@@ -127,12 +127,11 @@ fn require_agreement(settings: &Settings, register: &Register) -> Result<(), Sto
         *last = std::cmp::max_by_key(*last, read, |it| it.at.earliest());
     }
     // What shows that the value which one read saw had had its time before another began.
-    let spread = |seen: &Read, by: &Read| match (register.write_of(seen), register.applied_write_of(seen)) {
-        (Some(write), Some(applied)) if write.end == Moment::NEVER => {
-            (after(applied.end, settings.converges_within) < by.at.earliest())
-                .then_some(Some(applied.shown_by))
+    let spread = |seen: &Read, by: &Read| match register.applied_write_of(seen).filter(|it| !it.at.is_ok()) {
+        Some(write) => {
+            (after(write.end, settings.converges_within) < by.at.earliest()).then_some(Some(write.shown_by))
         }
-        (write, _) => Some(write.map(|write| write.at)),
+        None => Some(None),
     };
     for reads in lasts.values() {
         for (place, first) in reads.values().enumerate() {

@@ -19,13 +19,6 @@ impl Promise for Settings {
         let absences = absences.map(|read| Effect { at: read.at, shown_by: read.at, end: read.at.latest() });
         let endings = Successors::of(register.applied.iter().copied().chain(absences));
         for read in &register.reads {
-            let acknowledged = register.write_of(read).filter(|write| write.end < Moment::NEVER);
-            if let Some(write) = acknowledged.filter(|_| read.is_settled) {
-                let (at, value, time) = (read.at, Held(read.value), self.max_ttl());
-                let explanation =
-                    format!("{at} saw {value}, {time:?} after the last write and the last heal.");
-                return flaw(Anomaly::LateExpiry, &[write.at, at], explanation);
-            }
             register
                 .applied_write_of(read)
                 .map_or(Ok(()), |write| judge_presence(self, &endings, read, write))?;
@@ -54,6 +47,11 @@ fn register<'a>(ops: &[Typed<'a, Settings>]) -> Result<Register<'a>, Stop> {
 
 fn judge_presence(settings: &Settings, endings: &Successors, read: &Read, write: Effect) -> Result<(), Stop> {
     let (at, value, began) = (read.at, Held(read.value), read.at.earliest());
+    if read.is_settled && write.at.is_ok() {
+        let explanation =
+            format!("{at} saw {value}, {:?} after the last write and the last heal.", settings.max_ttl());
+        return flaw(Anomaly::LateExpiry, &[at], explanation);
+    }
     if (read.is_settled || !settings.faults_extend) && after(write.end, settings.max_ttl()) < began {
         let (age, ttl) = (between(write.end, began), settings.ttl);
         let explanation = format!(
