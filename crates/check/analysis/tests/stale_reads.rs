@@ -103,6 +103,13 @@ fn has_snapshot_last(writes: &[Write], reads: &[Read]) -> bool {
     })
 }
 
+fn is_hardly_read(shape: Shape, writes: &[Write], reads: &[Read]) -> bool {
+    let mut acknowledged = writes.iter().filter(|write| write.kind == "ok");
+    let unread = acknowledged.clone().filter(|write| reads.iter().all(|read| read.start < write.start));
+    2 * unread.count() > acknowledged.clone().count()
+        || shape == Shape::Bank && acknowledged.all(|write| reads.iter().all(|read| write.end < read.start))
+}
+
 fn compare(shape: Shape, keeps_rule: fn(&Read, &[Write], &[Read]) -> bool) {
     let (mut only_stale, mut violated, mut undecided) = (0, 0, 0);
     for seed in 0..CASES {
@@ -111,6 +118,7 @@ fn compare(shape: Shape, keeps_rule: fn(&Read, &[Write], &[Read]) -> bool) {
         let verdict = |linearizable| verdict(&file, shape, linearizable);
         let may_have_lost = shape == Shape::Bank && !has_snapshot_last(&writes, &reads);
         match (verdict(false), reads.iter().all(|read| keeps_rule(read, &writes, &reads)), verdict(true)) {
+            (Verdict::Invalid, true, _) if is_hardly_read(shape, &writes, &reads) => {}
             (Verdict::Pass, true, Verdict::Pass) => {}
             (Verdict::Pass, true, Verdict::Violation) if !may_have_lost => only_stale += 1,
             (Verdict::Unknown, true, Verdict::Violation) if may_have_lost => {}
@@ -158,9 +166,18 @@ fn a_count_must_be_within_its_bounds() {
 
 #[test]
 fn a_banks_balances_must_add_up_and_not_be_negative() {
-    compare(Shape::Bank, |read, _, reads| {
-        let [first, second] = balances(read);
-        first >= 0 && second >= 0 && first + second == balances(&reads[0]).iter().sum::<i64>()
+    compare(Shape::Bank, |read, writes, reads| {
+        let ([first, second], earliest) = (balances(read), reads.iter().min_by_key(|read| read.end).unwrap());
+        let bound = |by: &Read, uncertain: fn(i64, i64) -> i64| -> i64 {
+            let possible = writes.iter().filter(|write| write.kind != "fail" && write.start < by.end);
+            possible.map(|write| uncertain(write.value, 0)).sum()
+        };
+        let reach = bound(read, i64::min) - bound(earliest, i64::max)
+            ..=bound(read, i64::max) - bound(earliest, i64::min);
+        reach.contains(&(second - balances(earliest)[1]))
+            && first >= 0
+            && second >= 0
+            && first + second == balances(&reads[0]).iter().sum::<i64>()
     });
 }
 

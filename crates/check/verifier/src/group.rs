@@ -21,12 +21,7 @@ pub(crate) trait GroupRules {
         history: KeyHistory,
         part: &[Op],
         limit: Duration,
-    ) -> Result<bool, Rejection> {
-        match self.confirm_witness(history, part, limit) {
-            Err(Rejection::TooHard) => Err(Rejection::TooHard),
-            confirmed => Ok(confirmed.is_ok()),
-        }
-    }
+    ) -> Result<bool, Rejection>;
 }
 
 impl<M: Listed + Rules<M::Call, M::Reply>> GroupRules for M {
@@ -36,6 +31,13 @@ impl<M: Listed + Rules<M::Call, M::Reply>> GroupRules for M {
 
     fn confirm_witness(&self, history: KeyHistory, witness: &[Op], _: Duration) -> Result<(), Rejection> {
         Rules::confirm_witness(self, &typed::<M>(history.ops)?, &typed::<M>(witness)?)
+    }
+
+    fn is_refuted_by_part(&self, history: KeyHistory, part: &[Op], _: Duration) -> Result<bool, Rejection> {
+        match self.confirm_part(&typed::<M>(history.ops)?, &typed::<M>(part)?) {
+            Err(Rejection::TooHard) => Err(Rejection::TooHard),
+            confirmed => Ok(confirmed.is_ok()),
+        }
     }
 }
 

@@ -24,6 +24,11 @@ pub(crate) trait Rules<Call, Reply> {
         ops: &[Typed<Call, Reply>],
         witness: &[Typed<Call, Reply>],
     ) -> Result<(), Rejection>;
+
+    /// As `confirm_witness`, for a `part` of a confirmed one. That decides only whether the whole is minimal.
+    fn confirm_part(&self, ops: &[Typed<Call, Reply>], part: &[Typed<Call, Reply>]) -> Result<(), Rejection> {
+        self.confirm_witness(ops, part)
+    }
 }
 
 impl<Call, Reply> Typed<'_, Call, Reply> {

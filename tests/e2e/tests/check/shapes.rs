@@ -300,7 +300,6 @@ fn a_file_whose_writes_were_never_read_is_no_pass() {
         ("add; 1", "read; nil", "1"),
         ("write; 1", "read; nil", "1"),
         ("append; 1", "read; nil", "[1]"),
-        ("transfer; {:from 0, :to 1, :amount 2}", "read; nil", "{0 3, 1 2}"),
         ("txn; [[:append 1 1] [:append 2 1]]", "txn; [[:r 1 nil]]", "[[:r 1 [1]]]"),
     ] {
         expect(&in_turn(&[write, &format!("{read}; {seen}")]), &[], "pass");
@@ -329,6 +328,28 @@ fn a_set_whose_adds_mostly_came_after_its_last_read_is_no_pass() {
         expect(&in_turn(&["add; 1", "read; nil; #{1}", "add; 2", "add; 3"]), flags, "invalid");
         expect(&in_turn(&["add; 1", "add; 2", "read; nil; #{1 2}", "add; 3"]), flags, "pass");
     }
+}
+
+#[test]
+fn one_slow_read_does_not_cover_the_adds_that_began_during_it() {
+    let read = |kind, value| format!("{{:process 1, :type :{kind}, :f :read, :value {value}}}\n");
+    expect(&(read("invoke", "nil") + &in_turn(&["add; 1", "add; 2"]) + &read("ok", "#{}")), &[], "invalid");
+}
+
+#[test]
+fn a_bank_needs_a_read_on_each_side_of_a_transfer_and_every_final_read_must_show_it() {
+    let (before, transfer) = ("read; nil; {0 5, 1 0}", "transfer; {:from 0, :to 1, :amount 2}");
+    let (after, short) = ("final-read; nil; {0 3, 1 2}", "final-read; nil; {0 5, 1 0}");
+    expect(&in_turn(&[before, transfer, after]), &[], "pass");
+    expect(&in_turn(&[before, transfer, short, after]), &[], "wrong-sum");
+    expect(&in_turn(&[before, transfer, "read; nil; {0 0, 1 5}", after]), &[], "wrong-sum");
+    for unread in [&[transfer][..], &[before, transfer], &[transfer, after, after]] {
+        expect(&in_turn(unread), &[], "invalid");
+    }
+    expect(&(in_turn(&[transfer]) + &in_turn(&["read; nil"]).replace(":ok", ":fail")), &[], "invalid");
+    let witness =
+        result(&in_turn(&[before, transfer, before, short]), &[])["violations"][0]["witness"].take();
+    assert_eq!(witness[2]["line"], 7, "the witness ends with the final read: {witness}");
 }
 
 #[test]

@@ -114,3 +114,25 @@ fn a_counter_that_lacks_one_of_many_adds_has_them_all_as_its_witness() {
         assert_eq!((kind, witness.len()), (Anomaly::LostWrite, needed));
     }
 }
+
+#[test]
+fn a_banks_witness_that_is_hard_to_minimize_is_confirmed() {
+    let read = |at: i64, balances: [i64; 8]| {
+        op(at, bank::Call::Read, at, ok(at + 1, bank::Reply::Balances((0..).zip(balances).collect())))
+    };
+    let (mut rng, mut balances) = (ChaCha8Rng::seed_from_u64(1), [1000; 8]);
+    let mut ops = vec![read(0, balances)];
+    for turn in 1..300 {
+        let (from, amount) = (rng.random_range(0..8), if turn == 1 { 500 } else { rng.random_range(1..6) });
+        let (to, at) = ((from + rng.random_range(1..8)) % 8, 10 * turn);
+        ops.push(op(at, bank::Call::Transfer { from, to, amount }, at, ok(at + 95, bank::Reply::Done)));
+        if turn > 1 {
+            balances[from as usize] -= amount;
+            balances[to as usize] += amount;
+        }
+    }
+    ops.push(read(9000, balances));
+    let (_, witness) = crate::judge(bank::Settings::default(), &ops).unwrap();
+    let history = history::KeyHistory { model: bank::Settings::default().into(), drained: true, ops: &ops };
+    assert_eq!((witness.len(), verifier::needless_operation(history, &witness, crate::LIMIT)), (3, Ok(None)));
+}

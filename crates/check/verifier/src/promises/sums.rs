@@ -15,6 +15,8 @@ use crate::typed::{Rules, Typed};
 /// How many sums a search may compute, and how many of them it may hold at once.
 const MAX_WORK: usize = 1 << 30;
 const MAX_HELD: usize = 1 << 23;
+/// The checker keeps an operation in a witness unless a short search shows it to be needless, and so does this.
+const MAX_WORK_FOR_A_PART: usize = 1 << 16;
 /// The search recurses once for each.
 const MAX_OBSERVATIONS: usize = 64;
 
@@ -46,11 +48,21 @@ impl Rules<counter::Call, counter::Reply> for counter::Settings {
     }
 
     fn confirm_witness(&self, ops: &[CounterOp], witness: &[CounterOp]) -> Result<(), Rejection> {
-        let step = |op: &CounterOp| {
-            Step::of(op, [(0, amount(op))].into(), count(op).map(|count| [(0, count)].into()))
-        };
-        refute(&Vec::from_iter([Step::zero()].into_iter().chain(bound_by(ops, witness).iter().map(step))))
+        refute_counter(ops, witness, MAX_WORK)
     }
+
+    fn confirm_part(&self, ops: &[CounterOp], part: &[CounterOp]) -> Result<(), Rejection> {
+        refute_counter(ops, part, MAX_WORK_FOR_A_PART).or(Err(Rejection::Legal))
+    }
+}
+
+fn refute_counter(ops: &[CounterOp], witness: &[CounterOp], max_work: usize) -> Result<(), Rejection> {
+    let step =
+        |op: &CounterOp| Step::of(op, [(0, amount(op))].into(), count(op).map(|count| [(0, count)].into()));
+    refute(
+        &Vec::from_iter([Step::zero()].into_iter().chain(bound_by(ops, witness).iter().map(step))),
+        max_work,
+    )
 }
 
 fn amount(op: &CounterOp) -> i128 {
@@ -76,23 +88,39 @@ impl Rules<bank::Call, bank::Reply> for bank::Settings {
     }
 
     fn confirm_witness(&self, ops: &[BankOp], witness: &[BankOp]) -> Result<(), Rejection> {
-        let totals = witness.iter().filter_map(balances).map(|seen| seen.values().sum());
-        let totals: BTreeSet<i128> = totals.chain(self.opens_at_zero.then_some(0)).collect();
-        if totals.len() > 1 || witness.iter().any(|op| is_impossible(self, op)) {
-            return Ok(());
-        }
-        let step = |op: &BankOp| {
-            let mut adds = Sums::new();
-            transfer(op, &mut adds);
-            Step::of(op, adds, balances(op))
-        };
-        let reads = ops.iter().filter(|op| *op.call == bank::Call::Read && op.reply.is_some());
-        let first_read = reads.min_by_key(|read| (read.latest(), read.id)).map(|read| read.id);
-        let is_opened = self.opens_at_zero && witness.iter().any(|op| Some(op.id) == first_read);
-        refute(&Vec::from_iter(
-            is_opened.then(Step::zero).into_iter().chain(bound_by(ops, witness).iter().map(step)),
-        ))
+        refute_bank(self, ops, witness, MAX_WORK)
     }
+
+    fn confirm_part(&self, ops: &[BankOp], part: &[BankOp]) -> Result<(), Rejection> {
+        refute_bank(self, ops, part, MAX_WORK_FOR_A_PART).or(Err(Rejection::Legal))
+    }
+}
+
+fn refute_bank(
+    settings: &bank::Settings,
+    ops: &[BankOp],
+    witness: &[BankOp],
+    max_work: usize,
+) -> Result<(), Rejection> {
+    let totals = witness.iter().filter_map(balances).map(|seen| seen.values().sum());
+    let totals: BTreeSet<i128> = totals.chain(settings.opens_at_zero.then_some(0)).collect();
+    if totals.len() > 1 || witness.iter().any(|op| is_impossible(settings, op)) {
+        return Ok(());
+    }
+    let step = |op: &BankOp| {
+        let mut adds = Sums::new();
+        transfer(op, &mut adds);
+        Step::of(op, adds, balances(op))
+    };
+    let reads = ops.iter().filter(|op| *op.call == bank::Call::Read && op.reply.is_some());
+    let first_read = reads.min_by_key(|read| (read.latest(), read.id)).map(|read| read.id);
+    let is_opened = settings.opens_at_zero && witness.iter().any(|op| Some(op.id) == first_read);
+    refute(
+        &Vec::from_iter(
+            is_opened.then(Step::zero).into_iter().chain(bound_by(ops, witness).iter().map(step)),
+        ),
+        max_work,
+    )
 }
 
 fn transfer(op: &BankOp, sums: &mut Sums) {
@@ -143,7 +171,7 @@ impl Step {
     }
 }
 
-fn refute(steps: &[Step]) -> Result<(), Rejection> {
+fn refute(steps: &[Step], max_work: usize) -> Result<(), Rejection> {
     let (observations, mut writes): (Vec<&Step>, Vec<&Step>) =
         steps.iter().partition(|step| step.shows.is_some());
     let accounts = steps.iter().flat_map(|step| step.shows.iter().chain([&step.adds]).flat_map(Sums::keys));
@@ -161,7 +189,7 @@ fn refute(steps: &[Step]) -> Result<(), Rejection> {
     // The many early writes can meet almost any sum, so the few late ones are tried first.
     writes.retain(|write| write.adds.values().any(|&amount| amount != 0));
     writes.sort_by_key(|write| std::cmp::Reverse(write.end));
-    confirmed_if(!Search { writes, accounts, work: 0 }.can_place(&mut Vec::new(), &observations)?)
+    confirmed_if(!Search { writes, accounts, work_left: max_work }.can_place(&mut Vec::new(), &observations)?)
 }
 
 fn is_out_of_range(steps: &[Step], earlier: &Step, later: &Step, account: bank::Account) -> bool {
@@ -179,7 +207,7 @@ fn is_out_of_range(steps: &[Step], earlier: &Step, later: &Step, account: bank::
 struct Search<'s> {
     writes: Vec<&'s Step>,
     accounts: Vec<bank::Account>,
-    work: usize,
+    work_left: usize,
 }
 
 impl<'s> Search<'s> {
@@ -268,7 +296,7 @@ impl<'s> Search<'s> {
     }
 
     fn spend(&mut self, work: usize, held: usize) -> Result<(), Rejection> {
-        self.work += work;
-        if self.work > MAX_WORK || held > MAX_HELD { Err(Rejection::TooHard) } else { Ok(()) }
+        self.work_left = self.work_left.checked_sub(work).ok_or(Rejection::TooHard)?;
+        if held > MAX_HELD { Err(Rejection::TooHard) } else { Ok(()) }
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::bank_bounds::{is_current, is_snapshot};
+use super::bank_bounds::{first_unreachable, is_current, is_snapshot};
 use super::stale_reads::{Chosen, Held, StaleReads};
 use super::{Completion, Decoder, Operation, misfit};
 use crate::bank::{Account, Call, Reply, Settings};
@@ -150,8 +150,12 @@ fn choose(ops: &[Held<Settings>], overdrafts: bool) -> Chosen {
     let negative = || {
         reads.clone().find(|(_, balances)| !overdrafts && balances.iter().any(|&(_, balance)| balance < 0))
     };
-    match wrong.or_else(negative) {
-        Some((index, _)) => Chosen::Decisive(vec![first_index, index]),
+    match wrong
+        .or_else(negative)
+        .map(|(index, _)| index)
+        .or_else(|| first_unreachable(ops, &ops[first_index]))
+    {
+        Some(index) => Chosen::Decisive(vec![first_index, index]),
         None => choose_last(ops, first_index),
     }
 }
@@ -163,19 +167,26 @@ fn choose_last(ops: &[Held<Settings>], first: usize) -> Chosen {
     let has_final_reads = reads.clone().any(|(_, read)| read.is_final);
     let answered = reads.filter(|(_, read)| read.reply.is_some());
     let deciding = answered.clone().filter(|(_, read)| read.is_final == has_final_reads);
+    if let Some((index, read)) =
+        deciding.clone().find(|(_, read)| read.is_final && !is_current(ops, &ops[first], read))
+    {
+        // A read from just before the loss gives a shorter witness than the first.
+        let earlier =
+            Vec::from_iter(answered.map(|(earlier, _)| earlier).take_while(|&earlier| earlier < index));
+        let shows_loss = |earlier: &usize| !is_current(ops, &ops[*earlier], read);
+        let nearest = earlier[..earlier.partition_point(shows_loss)].last().copied().filter(shows_loss);
+        return Chosen::Decisive(vec![nearest.unwrap_or(first), index]);
+    }
+    // With no read from before it, the opening balances explain any transfer.
+    let first_start = answered.map(|(_, read)| read.origin.start.0).min();
+    let acknowledged = ops.iter().filter(|op| op.call != Call::Read && op.reply.is_some());
+    let is_untested = acknowledged.map(|op| Some(op.origin.end.0)).max().is_some_and(|end| end < first_start);
     match deciding.max_by_key(|(_, read)| read.origin.start.0) {
-        None => Chosen::Decisive(Vec::new()),
-        Some((last, read)) if has_final_reads && !is_current(ops, &ops[first], read) => {
-            // The reads on either side of the loss give a witness that is short enough to be minimized.
-            let earlier = Vec::from_iter(answered.map(|(index, _)| index).take_while(|&index| index <= last));
-            let after = earlier.partition_point(|&index| !is_current(ops, &ops[index], read));
-            let around = earlier[after.saturating_sub(1)..].iter().take(2).copied();
-            Chosen::Decisive(around.chain([first, last]).collect())
-        }
         Some((last, read)) if !has_final_reads && !is_snapshot(ops, &ops[first], read) => Chosen::Sufficient(
             vec![first, last],
             "its last read shows the bank as it never was, so a transfer was lost or took effect out of order",
         ),
-        Some(_) => Chosen::Decisive(vec![first]),
+        Some(_) if !is_untested => Chosen::Decisive(vec![first]),
+        _ => Chosen::Decisive(Vec::new()),
     }
 }

@@ -41,6 +41,24 @@ pub(super) fn is_snapshot(ops: &[Held<Settings>], first: &Held<Settings>, read: 
         })
 }
 
+/// The first read with a balance that no choice of the transfers before it can give.
+pub(super) fn first_unreachable(ops: &[Held<Settings>], first: &Held<Settings>) -> Option<usize> {
+    let (mut reach, mut changes) = (Excesses::at_opening(ops, first, first), Vec::from_iter(starts(ops)));
+    changes.sort_unstable();
+    let mut changes = changes.into_iter().peekable();
+    let mut previous = first;
+    ops.iter().position(|read| {
+        if read.call != Call::Read || read.reply.is_none() {
+            return false;
+        }
+        while let Some((_, account, range)) = changes.next_if(|change| change.0 < read.origin.end.0) {
+            reach.add(account, range);
+        }
+        reach.compare(std::mem::replace(&mut previous, read), read);
+        reach.misfits > 0
+    })
+}
+
 /// From its start, a transfer may have taken effect.
 fn starts(ops: &[Held<Settings>]) -> impl Iterator<Item = Change> {
     postings(ops).map(|(op, account, amount)| (op.origin.start.0, account, [amount.min(0), amount.max(0)]))
@@ -66,15 +84,20 @@ fn postings(ops: &[Held<Settings>]) -> impl Iterator<Item = (&Held<Settings>, Ac
 impl Excesses {
     fn at_opening(ops: &[Held<Settings>], first: &Held<Settings>, read: &Held<Settings>) -> Excesses {
         let mut excesses = Excesses::default();
-        for (op, sign) in [(first, 1), (read, -1)] {
-            let Some(Reply::Balances(balances)) = &op.reply else { continue };
-            balances
-                .iter()
-                .for_each(|&(account, balance)| excesses.add(account, [sign * i128::from(balance); 2]));
-        }
+        excesses.compare(first, read);
         let maybe_in_first = starts(ops).filter(|change| change.0 < first.origin.end.0);
         maybe_in_first.for_each(|(_, account, [least, most])| excesses.add(account, [-most, -least]));
         excesses
+    }
+
+    /// Makes them excesses over `read`, in place of an `earlier` one.
+    fn compare(&mut self, earlier: &Held<Settings>, read: &Held<Settings>) {
+        for (op, sign) in [(earlier, 1), (read, -1)] {
+            let Some(Reply::Balances(balances)) = &op.reply else { continue };
+            balances
+                .iter()
+                .for_each(|&(account, balance)| self.add(account, [sign * i128::from(balance); 2]));
+        }
     }
 
     fn add(&mut self, account: Account, [least, most]: [i128; 2]) {

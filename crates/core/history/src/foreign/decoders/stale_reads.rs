@@ -24,10 +24,10 @@ pub(super) struct StaleReads<M: Operations> {
 /// One key's acknowledged writes.
 #[derive(Default)]
 struct Writes {
-    all: u64,
-    /// Those that began after the last answered read had ended.
-    unread: u64,
-    last_read_end: Option<i64>,
+    all: usize,
+    /// The starts of those that began after every answered read had begun.
+    unread: Vec<i64>,
+    last_read_start: Option<i64>,
 }
 
 pub(super) struct Held<M: Operations> {
@@ -74,10 +74,13 @@ where
             op.reply = Some(reply(&parts.value)?);
             let writes = self.writes.entry(key.clone()).or_default();
             if M::observes(&op.call) {
-                (writes.unread, writes.last_read_end) = (0, Some(origin.end.0));
+                writes.unread.retain(|&start| origin.start.0 < start);
+                writes.last_read_start = writes.last_read_start.max(Some(origin.start.0));
             } else {
                 writes.all += 1;
-                writes.unread += u64::from(writes.last_read_end < Some(origin.start.0));
+                writes
+                    .unread
+                    .extend(Some(origin.start.0).filter(|&start| writes.last_read_start < Some(start)));
             }
         }
         match self.are_allowed {
@@ -118,12 +121,13 @@ where
             }
         }
         let unread = self.was_read.into_iter().find(|(_, was_read)| !was_read);
-        let mostly_unread = self.writes.into_iter().find(|(_, writes)| 2 * writes.unread > writes.all);
+        let mostly_unread = self.writes.into_iter().find(|(_, writes)| 2 * writes.unread.len() > writes.all);
         let why = match (unread, mostly_unread) {
             (Some((key, _)), _) => format!("no read that decides key {key} was answered"),
             (_, Some((key, Writes { all, unread, .. }))) => {
                 format!(
-                    "{unread} of the {all} acknowledged writes of key {key} came after its last answered read"
+                    "{} of the {all} acknowledged writes of key {key} began after its last answered read",
+                    unread.len()
                 )
             }
             _ => return,

@@ -1,0 +1,9 @@
+# G-182 The verifier rejected a true witness of a bank as too hard or not minimal
+
+Status: fixed.
+
+An independent test of the fix of [W-18](W-18-bank-file-with-a-lost-transfer.md) found it. That fix caused it, in 10 of 27 violations. The checker had bounded its search for a needless operation, and the verifier had not. It now does, for banks and counters. It confirms the witness itself as before.
+
+The cost is that such a witness may not be minimal, where the key had been `unknown`.
+
+Test: `a_banks_witness_that_is_hard_to_minimize_is_confirmed`.
