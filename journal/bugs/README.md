@@ -509,7 +509,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-209](B-209-host-kill-after-a-full-disk.md) | Fixed | A kill by the host after a full disk was blamed on the store |
 | [B-211](B-211-tolerated-kill-is-an-incident-to-the-end.md) | Fixed | A tolerated kill by the host was an incident until the load ended |
 | [B-212](B-212-verifier-rejects-withdrawn-violations.md) | Fixed | The verifier rejected a run whose violations were rightly withdrawn |
-| [B-213](B-213-node-is-never-recreated-on-one-machine.md) | Open | On one machine with directory disks, a node whose init the host killed is not made again, which costs 90 s |
+| [B-213](B-213-node-is-never-recreated-on-one-machine.md) | Fixed | On one machine, a node whose init was killed was never started again |
 | [B-214](B-214-store-stopped-by-the-host.md) | Fixed | A store that the host stopped was blamed for not recovering |
 | [B-215](B-215-headline-of-the-last-segment.md) | Fixed | A slow run's headline was a bare pass after a fresh cluster |
 | [B-301](B-301-unknown-write-excuses-later-losses.md) | Fixed | Under `eventual`, one unknown write excused every later loss of its key |
@@ -669,11 +669,27 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-124](G-124-unknown-blind-write-excuses-losses.md) | Fixed | At `read-committed`, one unknown blind write excused every later loss of its key |
 | [G-125](G-125-damaged-spill-file-is-a-violation.md) | Fixed | A flipped bit in a checker's temporary file was a violation |
 | [G-126](G-126-keys-retire-within-the-bound.md) | Fixed | Under `eventual`, keys that retired within `max_loss` let a total loss pass |
+| [G-127](G-127-refusing-follower-hides-a-stall.md) | Fixed | Followers that refuse hid a stall of their leader |
 | [G-143](G-143-set-passes-with-no-value-read.md) | Fixed | A Jepsen set passed with no value read, or with an empty final read |
 | [G-144](G-144-consistency-flag-dropped.md) | Fixed | `check --consistency strict-serializable` passed a model that allows stale reads |
+| [G-164](G-164-saved-disks-bring-back-deleted-files.md) | Fixed | Saved disks brought back the image's files that the store had removed |
+| [G-168](G-168-edited-start-from-is-ignored.md) | Fixed | A changed `start_from` in a saved plan was ignored |
+| [G-169](G-169-save-disks-kills-the-store.md) | Fixed | `save_disks` killed a store that its plan may not kill |
+| [G-170](G-170-attached-hunt-confirms-another-program.md) | Fixed | A saved plan with no links ran an installed program of the same name |
+| [G-171](G-171-image-files-lose-modes-and-times.md) | Fixed | An image's files lost their modes and times on the node's disk |
+| [G-180](G-180-slow-cold-keys-hide-a-loss.md) | Fixed | Cold keys that lived too long hid a total loss under `max_loss` |
+| [G-181](G-181-old-settled-witnesses-rejected.md) | Fixed | The verifier rejected stored witnesses of settled reads |
+| [G-182](G-182-verifier-rejects-a-bank-witness.md) | Fixed | The verifier rejected a true witness of a bank as too hard or not minimal |
+| [G-183](G-183-bank-witness-shows-a-stale-read.md) | Fixed | A Jepsen bank's witness showed a read that may be stale |
+| [G-184](G-184-bank-files-pass-with-losses.md) | Fixed | More Jepsen banks passed with lost or invented transfers |
+| [G-185](G-185-one-slow-read-covers-every-add.md) | Fixed | One read that spanned every add passed an empty set |
+| [G-186](G-186-choose-drops-nil-in-a-conditional.md) | Fixed | `choose` still dropped a `nil` behind `and` and `or`, or under another name |
+| [G-187](G-187-unknown-commit-seen-by-another-key.md) | Fixed | An unknown blind write excused later losses although its transaction had been read |
 | [G-325](G-325-agent-dies-during-an-upgrade.md) | Fixed | A node kept its old files if its agent died during an upgrade |
 | [G-335](G-335-second-hunt-replaces-a-builds-failures.md) | Fixed | A later hunt with the same `--build` replaced that build's failures |
 | [G-336](G-336-against-another-plans-hunt.md) | Fixed | `--against` took the folder of another plan's hunt |
+| [G-365](G-365-fleet-hunt-from-saved-disks.md) | Fixed | A fleet's hunt blamed a correct store that started from saved disks |
+| [G-366](G-366-saved-keys-allow-a-rollback.md) | Fixed | `keys.json` allowed a value that had been read and overwritten |
 | [J-1 = W-1](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
 | [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Cannot be fixed | A hunt can pass although a machine that is out of reach holds a failure |
