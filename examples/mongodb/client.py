@@ -7,6 +7,9 @@ import pymongo  # ty: ignore[import-not-found]
 from faultline_adapter import Failed, Unknown, received, serve
 from pymongo import errors  # ty: ignore[import-not-found]
 
+# PyMongo 3.12 renamed it.
+NOT_PRIMARY = getattr(errors, "NotPrimaryError", None) or errors.NotMasterError
+
 
 def connect(node: str, timeout: float, **options: Any) -> Any:
     limits = dict.fromkeys(["serverSelectionTimeoutMS", "connectTimeoutMS", "socketTimeoutMS"], int(timeout * 1000))
@@ -50,7 +53,7 @@ class Client:
             raise Failed("not the primary")
         try:
             document = self.documents.find_one(key)
-        except errors.NotMasterError as error:
+        except NOT_PRIMARY as error:
             raise Failed("not the primary") from error
         return {"value": document and document["value"]}
 

@@ -1,11 +1,9 @@
-# G-27 The Python library's `prepare` has one operation's time for all nodes, so 15 slow ones are never ready
+# G-27 The libraries' `prepare` had one operation's time for all nodes, so 15 slow ones were never ready
 
-Status: open.
+Status: fixed.
 
-An independent test of the clients and outputs found it. 15 healthy nodes whose `ready` takes 0.8 s each are never ready. The library asks them in turn, and the program is killed at 11 s.
-
-What it takes: plain use.
-
-Where the cause is: libraries/python/faultline_adapter.py:322, A/program/process.rs:295. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/connectors/known_bug_g_27_prepare_gets_the_timeout_of_one_operation.py) is expected to fail.
+- **Found by** an independent test of the clients.
+- **Cause.** The Python library asked the nodes in turn, 0.8 s each, and its program was killed at 11 s. The Go library had one deadline of 1 s for them all.
+- **Fix.** Both prepare through the first node, and then ask the others at once. In Go each step has a timeout of its own.
+- **Tests.** `test_prepare_asks_every_node_at_once_and_needs_them_all` and `TestPrepareAsksTheLaterNodesAtOnceAndNeedsThemAll`, which failed before the fix.
+- **Cost.** A Python client with a `prepare` makes one more connection.

@@ -52,7 +52,8 @@ type Preparer interface {
 	Prepare(ctx context.Context, workload Workload) error
 }
 
-// Workload is what a Preparer is told. The keys are k0 up to one less than Keys.
+// Workload is what a Preparer is told. Registers and queues are k0 up to one less than Keys. The keys of other
+// models have no bound, and must be created on first use.
 type Workload struct {
 	Model        string
 	Keys         uint64

@@ -150,7 +150,7 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 	case r.session != nil:
 		return r.session.call(ctx, p, r)
 	case r.F == "prepare":
-		return nil, p.prepare(ctx, r)
+		return nil, p.prepare(r)
 	case r.F == "leader":
 		return fields{"leaders": p.leaders(ctx, r)}, nil
 	case r.F == "action" && action.Run != nil:
@@ -237,24 +237,50 @@ func operate(ctx context.Context, client Client, r request) (fields, error) {
 	return nil, Failed(fmt.Errorf("the client does not support %s", r.F))
 }
 
-func (p *pool) prepare(ctx context.Context, r request) error {
+// prepare asks the first node, and then all the others at once, since each may take the whole timeout.
+func (p *pool) prepare(r request) error {
+	errs := make([]error, len(r.Nodes))
+	var asked sync.WaitGroup
 	for index, node := range r.Nodes {
-		client, err := p.connect(ctx, node)
-		if err != nil {
-			return err
+		if index == 0 {
+			if err := p.prepareAt(node, r, true); err != nil {
+				return err
+			}
+			continue
 		}
-		if preparer, ok := client.(Preparer); ok && index == 0 {
-			err = preparer.Prepare(ctx, r.Workload)
-		}
-		if err == nil {
-			err = client.Ready(ctx)
-		}
-		go client.Close()
+		asked.Add(1)
+		go func(index int, node string) {
+			defer asked.Done()
+			errs[index] = p.prepareAt(node, r, false)
+		}(index, node)
+	}
+	asked.Wait()
+	for _, err := range errs {
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// prepareAt gives each of its steps a timeout of its own.
+func (p *pool) prepareAt(node string, r request, isFirst bool) error {
+	step := func(action func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(r.TimeoutMs)*time.Millisecond)
+		defer cancel()
+		return action(ctx)
+	}
+	var client Client
+	if err := step(func(ctx context.Context) (err error) { client, err = p.connect(ctx, node); return }); err != nil {
+		return err
+	}
+	defer func() { go client.Close() }()
+	if preparer, ok := client.(Preparer); ok && isFirst {
+		if err := step(func(ctx context.Context) error { return preparer.Prepare(ctx, r.Workload) }); err != nil {
+			return err
+		}
+	}
+	return step(client.Ready)
 }
 
 // leaders asks all the nodes at once, since any may be down or frozen, and takes the first name for each shard.

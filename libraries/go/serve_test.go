@@ -17,6 +17,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 )
 
 type fake struct {
@@ -268,4 +269,34 @@ func TestAnyErrorButAnUnreadableOneSaysThatANodeIsNotReady(t *testing.T) {
 		r := &rig{pool: newPool(Adapter{Connect: connect})}
 		expect(t, want, r.ask(request{F: "prepare", Nodes: []string{"a:1"}})["outcome"])
 	}
+}
+
+// meeting is ready only while another node is being asked too.
+type meeting struct {
+	fake
+	place chan bool
+}
+
+func (m *meeting) Ready(context.Context) error {
+	if m.node == "first" {
+		return nil
+	}
+	select {
+	case m.place <- true:
+	case <-m.place:
+	case <-time.After(10 * time.Second):
+		return errors.New("asked alone")
+	}
+	return map[string]error{"down": errors.New("down")}[m.node]
+}
+
+func TestPrepareAsksTheLaterNodesAtOnceAndNeedsThemAll(t *testing.T) {
+	place := make(chan bool)
+	r := rig{pool: newPool(Adapter{Connect: func(_ context.Context, node string) (Client, error) {
+		return &meeting{fake{node: node}, place}, nil
+	}})}
+	prepare := func(last string) any {
+		return r.ask(request{F: "prepare", Nodes: []string{"first", "a", last}})["error"]
+	}
+	expect(t, `[null,"down"]`, prepare("b"), prepare("down"))
 }

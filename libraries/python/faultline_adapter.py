@@ -363,14 +363,29 @@ class Adapter:
         self.runtime.spawn(close_when_idle())
 
     async def prepare(self, nodes, timeout, **workload):
-        for node in nodes:
-            client = await self.connect(node, timeout)
+        """Asks all the nodes at once, since each may take the whole timeout."""
+
+        async def visit(node: str, action: Callable) -> BaseException | None:
             try:
-                if node == nodes[0] and hasattr(client, "prepare"):
-                    await self.runtime.result(client.prepare(**workload))
-                await self.runtime.result(client.ready())
-            finally:
-                self.discard(client)
+                client = await self.connect(node, timeout)
+                try:
+                    await self.runtime.result(action(client))
+                finally:
+                    self.discard(client)
+            except BaseException as error:
+                return error
+            return None
+
+        if hasattr(self.client_class, "prepare"):
+            if not takes(self.client_class.prepare, "settings"):
+                workload.pop("settings", None)
+            if (error := await visit(nodes[0], lambda client: client.prepare(**workload))) is not None:
+                raise error
+        visits = [self.runtime.spawn(visit(node, lambda client: client.ready())) for node in nodes]
+        await self.runtime.wait(visits)
+        for each in visits:
+            if (error := each.result()) is not None:
+                raise error
 
     async def leader(self, nodes, timeout):
         """Asks all the nodes at once, since any may be down or frozen, and takes the first name for each shard."""
@@ -467,6 +482,10 @@ class Adapter:
             return client
         except (Exception, asyncio.CancelledError) as error:
             raise Failed(f"connecting: {error}") from error
+
+
+def takes(function: Callable, name: str) -> bool:
+    return any(it.name == name or it.kind == it.VAR_KEYWORD for it in inspect.signature(function).parameters.values())
 
 
 def is_damage(error):

@@ -13,6 +13,7 @@ import ssl
 import struct
 import subprocess
 import sys
+import threading
 import unittest
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -386,3 +387,20 @@ class Test(unittest.TestCase):
         self.assertEqual(self.ask("action", name="add", node="c:1", nodes=[])["output"], "add c:1")
         self.assertEqual(self.ask("probe", name="add", node="c:1", nodes=[], output="")["outcome"], "failed")
         self.assertEqual(self.clients, [])
+
+    def test_prepare_asks_every_node_at_once_and_needs_them_all(self):
+        all_asked = threading.Barrier(3, timeout=20)
+        self.adapter.client_class.ready = lambda client: (all_asked.wait(), client.host == "down" and throw(OSError()))
+        for last, outcome in ("c:1", "ok"), ("down:1", "unknown"):
+            self.assertEqual(self.ask("prepare", nodes=["a:1", "b:1", last])["outcome"], outcome)
+
+    def test_prepare_gets_a_group_models_settings_only_if_it_takes_them(self):
+        self.adapter.client_class.ready = lambda _: None
+        for prepare in (
+            lambda _, model, keys, redelivery_ms: None,
+            lambda _, model, keys, redelivery_ms, settings: None,
+            lambda _, **workload: workload["settings"],
+        ):
+            self.adapter.client_class.prepare = prepare
+            answer = self.ask("prepare", nodes=["a:1"], model="set", keys=1, redelivery_ms=1, settings={})
+            self.assertEqual(answer, {"id": 1, "outcome": "ok"})

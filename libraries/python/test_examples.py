@@ -72,6 +72,14 @@ class Test(unittest.TestCase):
         with mock.patch.object(sys, "argv", ["client.py", "serve", "1", "local"]), self.assertRaises(Failed):
             client_class("mongodb", pymongo=library)("a", 1, 1).read("k")
 
+    def test_mongodb_knows_a_refused_read_by_either_of_its_names(self):
+        for name in "NotMasterError", "NotPrimaryError":
+            library = mock.MagicMock(errors=mock.Mock(["ConnectionFailure", "OperationFailure", "ConfigurationError"]))
+            setattr(library.errors, name, Error)
+            library.MongoClient().test.documents.find_one.side_effect = Error
+            with mock.patch.object(sys, "argv", ["client.py", "serve", "1", "local"]), self.assertRaises(Failed):
+                client_class("mongodb", pymongo=library)("a", 1, 1).read("k")
+
     def test_garage_reads_every_page_of_a_listing(self):
         pages = {
             None: "<Key>k/1</Key><IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>",
