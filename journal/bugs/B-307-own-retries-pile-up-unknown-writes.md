@@ -1,11 +1,10 @@
-# B-307 Retries add unknown writes to an own model's key, until a correct store is `unknown`
+# B-307 Retries added unknown writes to an own model's key, until a correct store was `unknown`
 
-Status: open.
+Status: fixed.
 
-An independent test of the models found it. A key of an own model should retire after four unknown writes, but retries go on adding new ones to it, up to 13. After one pause of 10 s, a correct list is `unknown`: 9 keys were undecided, and the run took 312 s.
-
-What it takes: An ordinary fault.
-
-Where the cause is: run/driver/src/workloads/own.rs:109. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/models/known_bug_b_307_own_retries_pile_up_unknown_writes.py) is expected to fail.
+- **Found by** an independent test of the models.
+- **How it showed.** After one pause of 10 s, keys of a correct list had up to 13 unknown writes. Nine were undecided, and the run took 312 s.
+- **Cause.** A key retires at four unknown writes, but the retries of its last write went on.
+- **Fix.** A retry reads first, and writes only if the read succeeded. The same run passes in 15 s, with at most 5 on a key.
+- **Test.** `retries_add_no_unknown_writes_to_a_key_during_an_outage`.
+- **Cost.** One more read for each retry. A store that answers reads while its writes time out still gets each retry, since only a write can show that it takes them again.

@@ -11,6 +11,7 @@ mod check;
 mod concise;
 mod cue;
 mod disk;
+mod extra_registers;
 mod fault;
 mod fault_rules;
 mod faults;

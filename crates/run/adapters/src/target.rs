@@ -24,7 +24,7 @@ pub struct Target {
     pub nodes: Vec<SocketAddr>,
     pub members: Members,
     pub model: Model,
-    /// For the queue models, every key is in `0..keys`, audit queues included, so that they can be created in advance.
+    /// Every register and queue is in `0..keys`, so that they can be created in advance.
     pub keys: u64,
     /// Whether replies must have revisions.
     pub revisions: bool,
@@ -58,7 +58,7 @@ impl Target {
             nodes: store.provisioned().map(|node| (address_of(node), store.port).into()).collect(),
             members: Members::new(Topology::founding(store).serving(store)),
             model: plan.model_for_adapters(),
-            keys: workload.keys + plan.audit_queues(),
+            keys: plan.key_bound(),
             revisions: plan.checks_revisions(),
             timeout: workload.timeout,
             redelivery: workload.redelivery,

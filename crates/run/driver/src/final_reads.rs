@@ -18,6 +18,10 @@ use crate::lanes::Lanes;
 
 /// How many keys that no node can take are passed over before the rest wait for the next turn.
 const LOOK_AHEAD: usize = 64;
+/// However overloaded a node is, it may have so many reads in flight.
+const MIN_WINDOW: f64 = 2.0;
+/// What each answer adds to the window. It is quicker than TCP's, so that a store which ignores a few requests is not slowed.
+const WINDOW_GROWTH: f64 = 0.25;
 
 pub struct FinalReads {
     intent: Intent,
@@ -27,8 +31,33 @@ pub struct FinalReads {
     silent: BTreeSet<NodeId>,
     /// When each node was first asked since the last answer that [counts](Self::answered) for it.
     unanswered_since: FxHashMap<NodeId, Instant>,
+    windows: FxHashMap<NodeId, Window>,
     serves: Serves,
     timeout: Duration,
+}
+
+/// Limits the reads in flight at one node, as TCP's congestion window does. A node goes on serving the reads that have
+/// timed out, so an overloaded one would otherwise never answer another in time.
+#[derive(Default)]
+struct Window {
+    in_flight: u32,
+    /// `None` until a read has had no answer.
+    size: Option<f64>,
+}
+
+impl Window {
+    fn has_room(&self) -> bool {
+        self.size.is_none_or(|size| f64::from(self.in_flight) < size)
+    }
+
+    fn settle(&mut self, answer: &Answer) {
+        self.size = match answer {
+            Answer::Ok(_) => self.size.map(|size| size + WINDOW_GROWTH),
+            Answer::Unknown => Some(MIN_WINDOW.max(self.size.unwrap_or(self.in_flight.into()) / 2.0)),
+            Answer::Failed => self.size,
+        };
+        self.in_flight -= 1;
+    }
 }
 
 /// One key that still has replicas to ask.
@@ -57,6 +86,7 @@ impl FinalReads {
             in_flight: FxHashMap::default(),
             silent,
             unanswered_since: FxHashMap::default(),
+            windows: FxHashMap::default(),
             serves,
             timeout: plan.tester.final_reads_timeout,
         }
@@ -82,10 +112,12 @@ impl Source for FinalReads {
             let mut reading = self.waiting.pop_front()?;
             reading.unasked.retain(|node| !self.silent.contains(node));
             let (key, intent) = (reading.key, self.intent);
-            if let Some(permit) = reading.unasked.iter().find_map(|&node| lanes.only(node, key, intent, now))
-            {
+            let mut with_room =
+                reading.unasked.iter().filter(|node| self.windows.get(node).is_none_or(Window::has_room));
+            if let Some(permit) = with_room.find_map(|&node| lanes.only(node, key, intent, now)) {
                 let is_final = reading.needed == 1;
                 self.unanswered_since.entry(permit.lane.node).or_insert(now);
+                self.windows.entry(permit.lane.node).or_default().in_flight += 1;
                 self.in_flight.insert(key, reading);
                 return Some(Job {
                     key,
@@ -108,6 +140,7 @@ impl Source for FinalReads {
     fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {
         let node = job.permit.lane.node;
         let mut reading = self.in_flight.remove(&job.key).expect("a key has one read in flight");
+        self.windows.entry(node).or_default().settle(answer);
         reading.unasked.retain(|&other| other != node);
         if let Answer::Ok(_) = answer {
             reading.needed -= 1;

@@ -84,7 +84,7 @@ impl Load {
         let (workers, rate, now) = (settings.workers()?.count(), settings.rate(), Instant::now());
         let mut seeds = settings.rng();
         let mut rng = || SmallRng::from_rng(&mut seeds);
-        let write_once = WriteOnceKeys::new(&plan.workload, *number, rate);
+        let write_once = WriteOnceKeys::new(&plan.workload, number % plan.extra_register_ranges(), rate);
         let mut load = Load {
             generator: Generator::new(&plan.workload, settings.home(), write_once, rng())?,
             audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),

@@ -217,6 +217,7 @@ impl Driver {
             log: log.clone(),
             replies,
             late_replies: Default::default(),
+            reservation: (!plan.workload.model.properties().redelivers).then_some(plan.workload.redelivery),
             overtime: Overtime::new(plan, settings.workers()?.count()),
             follower: Follower::of_run(
                 &context.store,

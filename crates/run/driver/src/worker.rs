@@ -1,7 +1,8 @@
 //! One operation, from its durable start to its recorded outcome.
 //!
 //! The record's guarantees depend on the order of the steps in [`Assignment::carry_out`]: the clock is read
-//! immediately before and after the request, and a delivery is acknowledged only once it is on disk.
+//! immediately before and after the request, and an at-least-once delivery is acknowledged only once it is on disk. A FIFO
+//! queue's is acknowledged first, since only that takes the message for good.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,10 +14,10 @@ use clock::{Clock, Local};
 use clock_sync::Follower;
 use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
 use parking_lot::Mutex;
-use record::{Answer, Finish};
+use record::{Answer, Finish, UnrecordedValue};
 use recorder::{OverdueHandle, Writer};
 use results::Payloads;
-use results::event_log::EventLog;
+use results::event_log::{Arrival, EventLog};
 use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -69,6 +70,8 @@ pub struct WorkerContext {
     pub settling: Mutex<Settling>,
     pub shared_queues: Option<Mutex<SharedQueues>>,
     pub timeout: Duration,
+    /// For a queue that may deliver each message only once: for how long a delivery can be acknowledged.
+    pub reservation: Option<Duration>,
     pub commit_interval: Duration,
     pub records_ahead: bool,
     pub activity: Activity,
@@ -138,12 +141,19 @@ impl Assignment {
         let record_send = context.activity.record_send();
         context.outstanding.sent(record_send);
         let sent = context.clock.now();
-        let response = match &mut client {
+        let mut response = match &mut client {
             Ok(client) => {
                 before(&deadline, client.perform(worker.request(&job))).await.unwrap_or_else(timed_out)
             }
             Err(failure) => Err(failure.clone()),
         };
+        if let (Some(reservation), Ok(client), Ok(Response::Delivered(message))) =
+            (context.reservation, &mut client, &response)
+        {
+            let taken =
+                Box::pin(context.take_delivery(client.as_mut(), job.key, message, record_send + reservation));
+            response = taken.await.map(|()| Response::Value(Some(message.clone())));
+        }
         let received = context.clock.now();
 
         let revisions = match (&client, &response) {
@@ -246,6 +256,30 @@ impl WorkerContext {
         let (answer, _) = self.answer(key, intent, &response);
         let payload = if self.keep_payloads { kept(&response, written) } else { &[] };
         overdue.finish(&Finish { sent, received, answer, revisions }, payload);
+    }
+
+    /// Unless the acknowledgement succeeds before the delivery `expires`, the queue may still have the message.
+    async fn take_delivery(
+        &self,
+        client: &mut dyn Client,
+        key: Key,
+        message: &[u8],
+        expires: Instant,
+    ) -> Result<(), Failure> {
+        let why = match timeout(self.timeout, client.acknowledge()).await {
+            Ok(Ok(())) if Instant::now() < expires => return Ok(()),
+            Ok(Ok(())) => "it took longer than workload.redelivery".into(),
+            Ok(Err(error)) if matches!(error.downcast_ref(), Some(Failure::Unreadable(_))) => {
+                return Err(Failure::unreadable(error.context("acknowledging")));
+            }
+            Ok(Err(error)) => format!("{error:#}"),
+            Err(_elapsed) => "timed out".into(),
+        };
+        // A damaged message is a violation, whether or not it was taken.
+        let Value::Int(value) = self.payloads.read(message) else { return Ok(()) };
+        self.replies
+            .note_values(Arrival::BeforeFailure, [UnrecordedValue { group: key.0, value, key: None }]);
+        Err(Failure::unknown(format!("acknowledging: {why}")))
     }
 
     /// The store may forget a message only once the record is sure to remember its delivery.

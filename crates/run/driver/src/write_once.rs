@@ -12,11 +12,6 @@ use adapters::Key;
 use plan::Workload;
 use rand::Rng;
 
-/// A plan with this many keys already has enough cold ones.
-const ALREADY_COLD: u64 = 100_000;
-/// A driver has this many keys for each operation of its rate, within [`SIZES`].
-const KEYS_AN_OP_PER_S: f64 = 2.0;
-const SIZES: Range<u64> = 1024..16_384;
 /// A key is read this many turns before it is written again.
 const READ_AHEAD: u64 = 128;
 /// One turn in so many goes to the second set.
@@ -28,13 +23,10 @@ pub struct WriteOnceKeys {
 }
 
 impl WriteOnceKeys {
-    /// The keys of the driver that has this `number`, replacements included, and this `rate`.
+    /// The range of keys that has this `number`, for a driver with this `rate`.
     pub fn new(workload: &Workload, number: u32, rate: Option<f64>) -> Option<WriteOnceKeys> {
-        let size =
-            rate.map_or(SIZES.end, |rate| (rate * KEYS_AN_OP_PER_S) as u64).clamp(SIZES.start, SIZES.end);
-        let first = workload.keys + u64::from(number) * 2 * size;
-        (workload.vary && workload.model.properties().overwrites && workload.keys < ALREADY_COLD)
-            .then_some(WriteOnceKeys { keys: first..first + 2 * size, turns: 0 })
+        let keys = workload.extra_registers(number.into(), rate);
+        (!keys.is_empty()).then_some(WriteOnceKeys { keys, turns: 0 })
     }
 
     pub fn contains(&self, key: Key) -> bool {

@@ -313,6 +313,19 @@ fn a_write_that_is_called_failed_after_it_has_expired() {
 }
 
 #[test]
+fn a_client_that_has_only_the_keys_that_prepare_named() {
+    let lists = r#"    def append(self, key, value):
+        if int(key[1:]) < 100:
+            self.call("RPUSH", key, value)
+
+    def read_list(self, key):
+        return {"values": self.call("LRANGE", key, "0", "-1")}"#;
+    assert!(findings_under("'append'", lists, 1).contains("on first use"));
+    let value = "value if int(key[1:]) < 100 else value[::-1]";
+    findings_under("'eventual'", &hex_client("eventual", value, "raise"), 1);
+}
+
+#[test]
 fn a_stack_for_a_queue() {
     let methods = r#"    held = __import__("collections").defaultdict(list)
 

@@ -45,6 +45,28 @@ fn the_example_catches_a_seeded_bug_and_its_folder_needs_no_other_file() {
     assert_eq!(user_dir.against_schema("plan", &["run/plan.toml"]), [""; 0]);
 }
 
+/// A key retires at its fourth unknown write, when the other worker may have one in flight.
+#[test]
+fn retries_add_no_unknown_writes_to_a_key_during_an_outage() {
+    let user_dir = example();
+    let plan = user_dir.text("plan.toml");
+    let (store, _) = plan.split_once("[workload]").unwrap();
+    let rest = format!(
+        "[workload]\nmodel = {{ name = 'own', file = '{MODEL}' }}\n\
+         workers = 2\nrate = 200\ntimeout = '100ms'\nduration = '8s'\n\
+         [[faults.scripts]]\nname = 'outage'\nstart = '1s'\nsteps = [{{ at = '0s', until = '5s', fault.pause = 'all' }}]\n"
+    );
+    user_dir.write("plan.toml", &format!("{store}{rest}{ON_A_BUSY_MACHINE}"));
+    user_dir.run("faultline run plan.toml --out run; faultline export run --to jsonl --out history.jsonl", 0);
+    let mut unknown_writes = std::collections::BTreeMap::<String, Vec<i64>>::new();
+    for op in user_dir.text("history.jsonl").lines().map(|line| line.parse::<serde_json::Value>().unwrap()) {
+        if op["outcome"] == "unknown" && op["f"] != "get" {
+            unknown_writes.entry(op["key"].to_string()).or_default().push(op["start"].as_i64().unwrap());
+        }
+    }
+    assert!(matches!(unknown_writes.values().map(Vec::len).max(), Some(1..=7)), "{unknown_writes:?}");
+}
+
 #[test]
 fn a_mistake_that_the_trial_meets_is_refused_before_the_store_starts() {
     let user_dir = example();

@@ -92,6 +92,9 @@ impl<'a> Checker<'a> {
         if self.workload.keys > 1 {
             checks.push(check_of("a write changes only its own key", self.other_key().await));
         }
+        if self.workload.model == Model::Append {
+            checks.push(check_of("any key can be written", self.unprepared_list().await));
+        }
         if matches!(self.workload.model, Model::Append | Model::FifoQueue) {
             checks.push(check_of("values come back in the order of their writes", self.order().await));
         }
@@ -166,6 +169,15 @@ impl<'a> Checker<'a> {
         let has_changed = !self.await_effect(2 * POLL).await?.is_empty();
         Ok(has_changed
             .then(|| format!("A write to {other} showed in {KEY}. Give each key its own name in the store.")))
+    }
+
+    async fn unprepared_list(&mut self) -> Result<Option<String>> {
+        let (key, value) = (Key(self.workload.keys), self.value("09"));
+        self.watched_key.ask(Request::Append { key, value: &value }).await?;
+        let is_lost = self.watched_key.ask(Request::ReadList { key }).await? == Response::List(Vec::new());
+        Ok(is_lost.then(|| {
+            format!("An append to {key} was lost. A run replaces its lists, so create each on first use.")
+        }))
     }
 
     async fn order(&mut self) -> Result<Option<String>> {

@@ -39,6 +39,8 @@ pub async fn check(
         let answer_wait = hang_detection_time(plan).max(2 * target.timeout);
         let (missing_answers, timeout) = (MissingAnswers::of(&*adapter), target.timeout);
         let values = Values::of(&plan.workload);
+        // A run uses groups that `prepare` has not heard of.
+        let groups_used = target.keys;
         let example = Example {
             model,
             adapter,
@@ -49,7 +51,7 @@ pub async fn check(
             timeout,
             answer_wait,
             missing_answers,
-            groups_used: 0,
+            groups_used,
         };
         return Ok(example.checks().await?.into_iter().chain(naming).collect());
     }

@@ -106,10 +106,16 @@ impl SessionWorkload for OwnModel {
         if call.is_read { Vec::new() } else { vec![0] }
     }
 
+    /// Reads first, so that an outage adds no unknown writes to the key.
     async fn retry_write(&self, session: &mut Session<Settings>, key: Key, _: Part) -> Result<bool> {
-        let Some((call, _)) = self.draw(session, None, |operation| !operation.is_read) else {
-            return Ok(false);
-        };
-        Ok(session.call(To::Any, key, call).await?.ok().is_some())
+        for is_read in [true, false] {
+            let Some((call, _)) = self.draw(session, None, |operation| operation.is_read == is_read) else {
+                return Ok(false);
+            };
+            if session.call(To::Any, key, call).await?.ok().is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

@@ -219,3 +219,26 @@ async fn the_load_resumes_after_an_early_drain_and_ends_one_that_is_under_way() 
     let offered = rig.ask(Poll).await.counts.offered;
     rig.load_until(|progress| progress.counts.offered > offered + 100).await;
 }
+
+#[tokio::test]
+async fn a_fifo_queue_may_deliver_a_message_again_whose_acknowledgement_failed() {
+    let rig =
+        Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1\naudit_queues = 0\nredelivery = '1h'").await;
+    rig.store.state().has_receipts = true;
+    rig.store.state().acknowledgements_to_lose = 3;
+    rig.load_until(|_| rig.store.state().acknowledgements > 20).await;
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    let record = rig.record().await;
+    assert_legal(Model::FifoQueue, &record);
+    assert_eq!(record.iter().filter(|timed| !timed.op.is_ok()).count(), 3);
+}
+
+/// Each attempt makes more requests than that, and two sweeps make fewer.
+#[tokio::test]
+async fn a_drain_ends_although_every_attempt_has_an_unknown_dequeue() {
+    let rig = Rig::start(&QUEUES.replace("keys = 3", "keys = 1")).await;
+    rig.load_until(|progress| progress.counts.ok > 300).await;
+    rig.store.state().drops_one_in = Some(11);
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    assert_legal(Model::AtLeastOnceQueue, &rig.record().await);
+}

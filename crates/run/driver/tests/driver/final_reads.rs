@@ -78,3 +78,10 @@ async fn each_final_read_of_a_group_of_transactions_has_a_marker_of_its_own() {
     };
     assert_ne!(marker().await, marker().await);
 }
+
+#[tokio::test]
+async fn the_final_reads_slow_down_for_a_node_that_they_overload() {
+    let rig = Rig::start("workers = 200\ntimeout = '100ms'").await;
+    rig.store.state().slow_node = Some((NodeId(2), std::time::Instant::now()));
+    assert_eq!(rig.ask(read_finally(0..600)).await, [].into());
+}

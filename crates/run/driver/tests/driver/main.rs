@@ -596,3 +596,29 @@ async fn a_weak_reads_session_ends_if_it_fails_where_a_new_one_succeeds() {
     let failures = sessions.iter().map(|calls| calls.iter().filter(|is_ok| !**is_ok).count());
     assert!(matches!(failures.max(), Some(1 | 2)), "{sessions:?}");
 }
+
+#[tokio::test]
+async fn the_adapter_is_told_of_every_register_that_the_load_uses() {
+    let rig = Rig::start("rate = 2000").await;
+    rig.load_until(|progress| progress.counts.ok > 8000).await;
+    rig.ask(Stop::default()).await;
+    let last = rig.record().await.iter().map(|timed| timed.key).max().unwrap();
+    assert!((100..rig.store.target.keys).contains(&last), "k{last}");
+}
+
+#[tokio::test]
+async fn a_counter_retires_once_too_many_of_its_writes_overlap_within_the_skew() {
+    let rig =
+        Rig::with_tester(", clock_error.delay = '80ms'", "model = 'counter'\nworkers = 16\nrate = 3000")
+            .await;
+    rig.start_recorders().await;
+    rig.load_until(|progress| progress.counts.ok > 3000).await;
+    rig.ask(Stop::default()).await;
+    for (key, mut ops) in by_key(&rig.record().await) {
+        ops.retain(|op| op.call.name() == "add");
+        let is_just_before =
+            |one: &history::Op, other: &history::Op| (0..40_000_000).contains(&(other.start.0 - one.start.0));
+        let most = ops.iter().map(|last| ops.iter().filter(|op| is_just_before(op, last)).count()).max();
+        assert!(most <= Some(12), "k{key} had {most:?} adds in 40 ms");
+    }
+}

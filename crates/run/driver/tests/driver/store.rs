@@ -92,6 +92,12 @@ pub struct State {
     pub replicas_copy: Option<Bytes>,
     /// Like a built-in adapter, it leaves late replies to the driver.
     pub is_built_in: bool,
+    /// A FIFO queue awaits acknowledgements too.
+    pub has_receipts: bool,
+    /// So many acknowledgements fail, and have no effect.
+    pub acknowledgements_to_lose: usize,
+    /// This node takes 5 ms for each request in turn, even one that has been given up, and is busy until then.
+    pub slow_node: Option<(NodeId, Instant)>,
     pub requests: u64,
     pub acknowledgements: u64,
     pub garbles_acknowledgements: bool,
@@ -176,7 +182,7 @@ impl Store {
             Request::Enqueue { .. } if state.enqueues_to_lose > 0 => state.enqueues_to_lose -= 1,
             Request::Dequeue { .. } if state.idle_until > Some(now) => return Ok(Response::Value(None)),
             Request::Append { value, .. } | Request::Enqueue { value, .. } => held.push_back(entry(value)),
-            Request::Dequeue { .. } if self.target.model == Model::FifoQueue => {
+            Request::Dequeue { .. } if self.target.model == Model::FifoQueue && !state.has_receipts => {
                 return Ok(Response::Value(held.pop_front().map(|entry| entry.value)));
             }
             Request::Dequeue { .. } => {
@@ -292,6 +298,15 @@ impl Client for Connection {
         if self.unanswered {
             return pending().await;
         }
+        let served_at = self.store.state().slow_node.as_mut().filter(|(node, _)| *node == self.node).map(
+            |(_, busy_until)| {
+                *busy_until = Instant::now().max(*busy_until) + Duration::from_millis(5);
+                *busy_until
+            },
+        );
+        if let Some(at) = served_at {
+            tokio::time::sleep_until(at.into()).await;
+        }
         let panics = self.store.state().panics;
         assert!(!panics, "a length that the client library did not expect");
         let response = self.store.apply(request);
@@ -315,6 +330,9 @@ impl Client for Connection {
             let requests = self.store.state().requests;
             self.store.state().hung_reads.push(requests);
             return pending().await;
+        }
+        if let GroupCall::Counter(_) = call {
+            return Ok(history::counter::Reply::Count(0).into());
         }
         if let GroupCall::WeakReads(_) = call {
             return Registers(self).perform_call(key, call).await;
@@ -365,6 +383,11 @@ impl Client for Connection {
         let mut state = self.store.state();
         state.acknowledgements += 1;
         anyhow::ensure!(!state.garbles_acknowledgements, Failure::unreadable("a bad checksum"));
+        if let Some(left) = state.acknowledgements_to_lose.checked_sub(1) {
+            state.acknowledgements_to_lose = left;
+            state.values.values_mut().flatten().for_each(|entry| entry.hidden_until = Instant::now());
+            anyhow::bail!("the node was killed");
+        }
         state.values.entry(key).or_default().retain(|entry| entry.value != message);
         Ok(())
     }

@@ -6,6 +6,7 @@
 mod draws;
 
 use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ pub(super) trait Draw: Listed {
     const HOT_SHARE: f64 = 0.7;
     /// A driver has a cold key for each worker, up to this many. The checkers hold their histories in memory.
     const MAX_COLD_KEYS: usize = 32;
-    /// A key retires once this many of its writes are under way or have an unknown outcome.
+    /// A key retires once this many of its writes are under way, have an unknown outcome, or ended within the clock skew.
     const MAX_PENDING_WRITES: u32 = u32::MAX;
 
     fn writes_per_key(&self) -> u32;
@@ -95,6 +96,8 @@ struct KeyState<K> {
     known: K,
     calls: u32,
     pending_writes: u32,
+    /// When each of the pending writes that has ended will precede a new call.
+    ended_writes: VecDeque<Instant>,
 }
 
 pub(super) fn open<M: Draw>(model: M, resources: Resources) -> Box<dyn Workload> {
@@ -203,6 +206,9 @@ impl<M: Draw> SessionWorkload for Promises<M> {
             let mut state = key.state();
             let call = self.model.draw(session, &mut state.known, is_hot);
             let is_write = !M::observes(&call);
+            while state.ended_writes.pop_front_if(|at| *at <= Instant::now()).is_some() {
+                state.pending_writes -= 1;
+            }
             state.pending_writes += u32::from(is_write);
             state.calls += 1;
             if state.calls == 1 {
@@ -216,7 +222,10 @@ impl<M: Draw> SessionWorkload for Promises<M> {
         };
         let answer = session.call(To::Any, key.key(), call).await?;
         let mut state = key.state();
-        state.pending_writes -= u32::from(is_write && !matches!(answer, Answer::Unknown));
+        if is_write && !matches!(answer, Answer::Unknown) {
+            let now = self.worker_context.follower.now();
+            state.ended_writes.push_back(Instant::now() + now.latest.since(now.earliest));
+        }
         if let Answer::Ok(reply) = answer {
             M::learn(&mut state.known, &reply);
         }
