@@ -8,4 +8,6 @@ A settled read now goes to the node itself, in `ttl` too. The same store gets a 
 
 Test: `a_settled_read_shows_the_replicas_own_copy` in `adapters`.
 
-Cost: one more connection for each client of the final reads. Neither kind of read of `nats-kv` names a replica, and we did not check that adapter.
+Cost: one more connection for each client of the final reads.
+
+`nats-kv` had the same mistake, since neither kind of its reads names a replica. Its settled read uses a consumer that is placed on the node, as `nats-log` does. That costs about one consumer for each replica, for each read.

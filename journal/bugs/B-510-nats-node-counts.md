@@ -1,11 +1,10 @@
-# B-510 The NATS adapters are never ready on one server, or on seven
+# B-510 The NATS adapters were never ready on one server, or on seven
 
-Status: open.
+Status: fixed.
 
-An independent test of the clients found it. The NATS adapters never find seven healthy servers ready ("maximum replicas is 5"), so the brief's 15 nodes can't be tested. On one server `nats-stream` is never ready, and `nats-log` was invalid. No rule or document names a limit.
-
-What it takes: plain use.
-
-Where the cause is: A/nats/mod.rs:113, A/nats/replicas.rs:24, A/nats/log/replica.rs:85. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/clients/known_bug_b_510_nats_node_counts.py) is expected to fail.
+- **Found by** an independent test of the clients.
+- **Cause.** A single server names no cluster, which was taken for a missing leader. And NATS allows at most 5 replicas.
+- **Fix.** One server needs no cluster. A plan with over 5 nodes that serve is refused before it runs.
+- **Rejected.** Five replicas on seven servers. A fault on a minority of the nodes could then take a stream's majority, and the store would be blamed.
+- **Tests.** `only_a_single_server_may_name_no_cluster`, and a case in `plan/tests/errors.rs`. The finder's run of one server failed before the fix, and passes.
+- **Cost.** None.

@@ -1,11 +1,9 @@
-# B-511 The RabbitMQ adapter is never ready behind proxies
+# B-511 The RabbitMQ adapter was never ready behind proxies
 
-Status: open.
+Status: fixed.
 
-An independent test of the clients found it. `rabbitmq` creates its queues only through n1, so brokers behind a group of proxies are never ready.
-
-What it takes: a rare set-up (the first group serves no clients).
-
-Where the cause is: A/rabbitmq.rs:55. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/clients/known_bug_b_511_rabbitmq_behind_a_proxy.py) is expected to fail.
+- **Found by** an independent test of the clients.
+- **Cause.** It created its queues only through n1, which may serve no clients.
+- **Fix.** It creates them through the first node that serves.
+- **Test.** `a_queue_is_created_through_the_first_node_that_serves`, which failed before the fix. The finder's run passes.
+- **Cost.** None.

@@ -122,6 +122,13 @@ fn adapter(plan: &Plan) -> Checked {
             settings.ttl
         );
     }
+    if matches!(adapter, Adapter::NatsKv { .. } | Adapter::NatsStream {} | Adapter::NatsLog { .. }) {
+        require!(
+            crate::Topology::founding(&plan.store).serving(&plan.store).len() <= 5,
+            "store.nodes",
+            "this adapter keeps a replica on each node that serves, and NATS allows at most 5; use fewer nodes"
+        );
+    }
     if let (Adapter::NatsLog { .. }, Some(GroupModel::Log(log))) = (adapter, load.model.group()) {
         require!(
             !log.transactions && log.consumer_groups == 0,

@@ -85,6 +85,9 @@ fn errors_for_one_adapter() {
     refused_for("etcd", "[workload]\nmodel = { name = 'ttl', ttl = '2100ms' } # here", "whole seconds");
     refused_for("nats-stream", &format!("{queues}\nredelivery = \"0s\" # here"), "give 1ms or more");
 
+    let six = STORE.replace("\"etcd\"", "\"nats-kv\"").replace("nodes = 3", "nodes = 6 # here");
+    assert_refused(&six, &Overrides::default(), "at most 5");
+
     let model = |table: &str| format!("[workload]\nmodel = {{ {table} }} # here");
     refused_for("nats-log", &model("name = 'log', transactions = true"), "leave them out");
     refused_for("nats-log", &model("name = 'log', consumer_groups = 1"), "leave them out");

@@ -150,11 +150,7 @@ pub trait Client: Send {
     /// [`Value::as_bytes`](history::Value::as_bytes) and [`Value::of_bytes`](history::Value::of_bytes). A built-in adapter
     /// makes each with `received::value`, as soon as it arrives.
     async fn perform_call(&mut self, group: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
-        match call {
-            GroupCall::WeakReads(call) => weak_reads::perform(self, group, call).await,
-            GroupCall::Eventual(call) => eventual::perform(self, group, call).await,
-            _ => Err(Failure::unsupported()),
-        }
+        perform_on_a_register(self, group, call).await
     }
 
     /// The revisions that came with the last [`Response`]. `docs/models/revisions.md` says what they promise.
@@ -183,6 +179,19 @@ pub trait Client: Send {
     /// do, and then the caller must find that out.
     fn keep_open(&mut self) -> bool {
         false
+    }
+}
+
+/// The calls of the models that any client of registers has.
+pub(crate) async fn perform_on_a_register(
+    client: &mut (impl Client + ?Sized),
+    group: Key,
+    call: &GroupCall,
+) -> Result<GroupReply, Failure> {
+    match call {
+        GroupCall::WeakReads(call) => weak_reads::perform(client, group, call).await,
+        GroupCall::Eventual(call) => eventual::perform(client, group, call).await,
+        _ => Err(Failure::unsupported()),
     }
 }
 

@@ -26,12 +26,15 @@ pub(crate) fn report(error: impl Display) {
     }
 }
 
-/// The clients for NATS and AMQP give the reason that they drop a connection only to the log. A process that runs a
+/// The clients for NATS, AMQP and ZooKeeper give the reason that they drop a connection only to the log. A process that runs a
 /// driver must add this layer to its subscriber.
 pub fn broken_frame_layer<S: Subscriber + for<'a> LookupSpan<'a>>() -> impl Layer<S> {
     let may_tell = |site: &Metadata| {
-        matches!(site.target(), "async_nats" | "lapin::io_loop" | "lapin::channel")
+        matches!(site.target(), "async_nats" | "lapin::io_loop" | "lapin::channel" | "lapin::channels")
             && site.fields().field("error").is_some()
+            || site.target() == "zookeeper_client::session"
+                && site.is_event()
+                && *site.level() == tracing::Level::INFO
     };
     ParseErrors.with_filter(filter_fn(may_tell).with_max_level_hint(tracing::Level::DEBUG))
 }
@@ -46,11 +49,16 @@ impl<S: Subscriber> Layer<S> for ParseErrors {
             "error" => error = format!("{value:?}"),
             _ => {}
         });
-        let is_amqp = message == "parse error" || error.contains("frame too large");
+        // The adapter opens only channel 1, whose last frames may follow its closing.
+        let is_amqp = message == "parse error"
+            || ["frame too large", "unexpected basic get-ok"].iter().any(|text| error.contains(text))
+            || error.starts_with("invalid channel: ") && error != "invalid channel: 1";
         // NATS's parser makes its own `io::Error`, and a socket's errors come from the OS.
         let is_nats = message == "disconnected" && error.starts_with("Some(Custom {");
         if is_amqp || is_nats {
             report(error);
+        } else if crate::zookeeper::is_parse_error(&message) {
+            report(message);
         }
     }
 }

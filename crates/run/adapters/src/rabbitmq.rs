@@ -50,9 +50,12 @@ impl Adapter for Rabbitmq {
         let mut arguments = FieldTable::default();
         arguments.insert("x-queue-type".into(), AMQPValue::LongString("quorum".into()));
         arguments.insert("x-delivery-limit".into(), AMQPValue::LongInt(DELIVERY_LIMIT));
-        for (node, session) in &sessions {
+        // The default is 3 replicas, which would not survive the faults that a larger store is meant to.
+        arguments
+            .insert("x-quorum-initial-group-size".into(), AMQPValue::LongInt(self.target.nodes.len() as i32));
+        for (index, (node, session)) in sessions.iter().enumerate() {
             // The other nodes only look, which proves that they are in the first one's cluster.
-            let options = QueueDeclareOptions { durable: true, passive: node.0 > 0, ..Default::default() };
+            let options = QueueDeclareOptions { durable: true, passive: index > 0, ..Default::default() };
             for key in (0..self.target.keys).map(Key) {
                 let declared =
                     session.channel.queue_declare(key.to_string().into(), options, arguments.clone());

@@ -6,6 +6,7 @@
 //! `NodeExists` and `BadVersion` are certain, because the leader decided them in place of the write.
 //! Losing the connection or the session says nothing about what was already sent.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
@@ -22,9 +23,17 @@ use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_tr
 const TOMBSTONE: &[u8] = b"deleted";
 /// How the library's error begins for a reply whose number is that of no request.
 const UNASKED: &str = "recv response with xid";
+/// ZooKeeper's error codes, with room for those of later releases.
+const ERROR_CODES: Range<i32> = -200..0;
 
 /// Long enough that a session outlives the time for which a cut-off server goes on answering.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Whether the library logs this `message` because it drops a connection at bytes that it can't parse.
+pub(crate) fn is_parse_error(message: &str) -> bool {
+    message.starts_with("enter state ")
+        && (message.contains("unable to unmarshal") || message.contains(UNASKED))
+}
 
 pub struct Zookeeper {
     pub target: Target,
@@ -143,6 +152,7 @@ impl Client for Session {
             Error::NodeExists | Error::BadVersion => Failure::certain(error),
             Error::UnmarshalError { .. } => Failure::unreadable(error),
             Error::UnexpectedError(why) if why.starts_with(UNASKED) => Failure::unreadable(why),
+            Error::UnexpectedErrorCode(code) if !ERROR_CODES.contains(&code) => Failure::unreadable(error),
             _ => Failure::unknown(error),
         })
     }

@@ -108,7 +108,11 @@ async fn nats() {
     assert!(nats_loses(whole(holding("dg\"="))).await, "damaged JSON");
     assert!(nats_loses(whole(holding("dg!="))).await, "damaged base64");
     assert!(!nats_loses(whole(holding("dg=="))).await);
-    assert!(!nats_loses(whole(String::new())).await, "a reply with no payload");
+    assert!(nats_loses(whole(String::new())).await, "a reply with neither a payload nor a status");
+    assert!(
+        !nats_loses(|inbox| format!("HMSG {inbox} 0 16 16\r\nNATS/1.0 429\r\n\r\n\r\n")).await,
+        "a status"
+    );
     assert!(
         !nats_loses(|inbox| format!("HMSG {inbox} 0 16 16\r\nNATS/1.0 503\r\n\r\n\r\n")).await,
         "no responders"
@@ -148,6 +152,10 @@ async fn rabbitmq() {
     let get_empty = b"\x01\0\x01\0\0\0\x05\0\x3c\0\x48\0\xce";
     assert!(rabbitmq_loses(&[&get_empty[..12], b"\xcf"].concat()).await);
     assert!(rabbitmq_loses(&[&get_empty[..3], b"\x40", &get_empty[4..]].concat()).await, "a length of 1 GiB");
+    assert!(rabbitmq_loses(&[b"\x01\x01", &get_empty[2..]].concat()).await, "a channel that is not open");
+    assert!(rabbitmq_loses(b"\x03\x01\x01\0\0\0\x01m\xce").await, "a body on such a channel");
+    let get_ok = [&b"\x01\0\x01\0\0\0\x13\0\x3c\0\x47"[..], &[0; 15], b"\xce"].concat();
+    assert!(rabbitmq_loses(&get_ok.repeat(2)).await, "a delivery that nobody asked for");
     assert!(!rabbitmq_loses(get_empty).await);
     assert!(!rabbitmq_loses(&get_empty[..9]).await);
 }
@@ -345,6 +353,10 @@ async fn etcd_watch_after_an_intact_response() {
 
 /// `reply` is given the request's number.
 async fn zookeeper_loses(reply: impl Fn([u8; 4]) -> Vec<u8>) -> bool {
+    zookeeper_loses_with(b"", reply).await
+}
+
+async fn zookeeper_loses_with(trailer: &[u8], reply: impl Fn([u8; 4]) -> Vec<u8>) -> bool {
     const HANDSHAKE: i32 = 0;
     const PING: i32 = -2;
     loses_reply("zookeeper", Model::Register, async |socket| {
@@ -360,7 +372,11 @@ async fn zookeeper_loses(reply: impl Fn([u8; 4]) -> Vec<u8>) -> bool {
                 PING => ([&number[..], &[0; 12]].concat(), false),
                 _ => (reply(number), true),
             };
-            socket.write_all(&[&(body.len() as u32).to_be_bytes(), &body[..]].concat()).await.unwrap();
+            let trailer = if is_last { trailer } else { b"" };
+            socket
+                .write_all(&[&(body.len() as u32).to_be_bytes(), &body[..], trailer].concat())
+                .await
+                .unwrap();
             if is_last {
                 return;
             }
@@ -376,6 +392,15 @@ async fn zookeeper() {
     assert!(!zookeeper_loses(found).await);
     assert!(zookeeper_loses(|number| number.to_vec()).await, "a header that is too short");
     assert!(zookeeper_loses(|_| found([7; 4])).await, "a reply to no request");
+    assert!(zookeeper_loses_with(b"\0\0\0\x03abc", found).await, "a malformed frame after the reply");
+    let second = [&84u32.to_be_bytes()[..], &found([7; 4])].concat();
+    assert!(zookeeper_loses_with(&second, found).await, "a second reply");
+    for (code, is_damaged) in [(0x1234_5678i32, true), (-1, false), (-128, false)] {
+        assert_eq!(
+            zookeeper_loses(|number| [&number[..], &[0; 8], &code.to_be_bytes()].concat()).await,
+            is_damaged
+        );
+    }
 }
 
 #[tokio::test]

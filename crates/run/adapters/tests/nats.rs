@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use adapters::{Key, Members, Target, open};
-use history::{GroupCall, Model, NodeId, log};
+use history::{GroupCall, Model, NodeId, eventual, log};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -21,19 +21,36 @@ fn stream_info() -> Value {
     })
 }
 
+fn consumer_info() -> Value {
+    let position = json!({ "consumer_seq": 0, "stream_seq": 0 });
+    json!({
+        "stream_name": "KV_faultline", "name": "c", "created": "2026-01-01T00:00:00Z",
+        "config": async_nats::jetstream::consumer::Config::default(),
+        "delivered": position, "ack_floor": position,
+        "num_ack_pending": 0, "num_redelivered": 0, "num_waiting": 0, "num_pending": 1,
+    })
+}
+
 /// Says that the stream has a leader, and answers every read with `read_error`.
 async fn serve(client: TcpStream, read_error: Value) -> std::io::Result<()> {
     let (reader, mut writer) = client.into_split();
     writer.write_all(b"INFO {\"max_payload\":65536}\r\n").await?;
-    let mut lines = BufReader::new(reader).lines();
+    let (mut lines, mut last_subscription) = (BufReader::new(reader).lines(), String::new());
     while let Some(line) = lines.next_line().await? {
         let reply = match line.split(' ').collect::<Vec<_>>()[..] {
             ["PING"] => "PONG\r\n".to_owned(),
+            ["SUB", _, id] => {
+                last_subscription = id.to_owned();
+                continue;
+            }
             ["PUB", subject, inbox, _] => {
-                let is_read = subject.contains("MSG.GET");
-                let body = if is_read { json!({ "error": read_error }) } else { stream_info() }.to_string();
-                // The client's subscription for replies has the id 0.
-                format!("MSG {inbox} 0 {}\r\n{body}\r\n", body.len())
+                let body = match subject {
+                    _ if subject.contains("MSG.GET") => json!({ "error": read_error }).to_string(),
+                    _ if subject.contains("CONSUMER.CREATE") => consumer_info().to_string(),
+                    _ if subject.contains("MSG.NEXT") => "own-copy".into(),
+                    _ => stream_info().to_string(),
+                };
+                format!("MSG {inbox} {last_subscription} {}\r\n{body}\r\n", body.len())
             }
             _ => continue,
         };
@@ -42,7 +59,7 @@ async fn serve(client: TcpStream, read_error: Value) -> std::io::Result<()> {
     Ok(())
 }
 
-async fn prepare(read_error: Value) -> anyhow::Result<()> {
+async fn bucket(read_error: Value) -> anyhow::Result<std::sync::Arc<dyn adapters::Adapter>> {
     let server = TcpListener::bind("127.0.0.1:0").await?;
     let target = Target {
         revisions: false,
@@ -59,7 +76,22 @@ async fn prepare(read_error: Value) -> anyhow::Result<()> {
             tokio::spawn(serve(client, read_error.clone()));
         }
     });
-    open(&plan::Adapter::NatsKv { reads: plan::NatsReads::Leader }, target, None)?.prepare().await
+    open(&plan::Adapter::NatsKv { reads: plan::NatsReads::Leader }, target, None)
+}
+
+async fn prepare(read_error: Value) -> anyhow::Result<()> {
+    bucket(read_error).await?.prepare().await
+}
+
+#[tokio::test]
+async fn a_settled_read_shows_the_servers_own_copy_and_not_the_leaders() {
+    let bucket = bucket(json!({ "code": 404, "err_code": 10037 })).await.unwrap();
+    let (mut client, read) =
+        (bucket.connect(NodeId(0)).await.unwrap(), GroupCall::Eventual(eventual::Call::SettledRead));
+    assert_eq!(
+        client.perform_call(Key(0), &read).await,
+        Ok(eventual::Reply::Value(Some("own-copy".into())).into())
+    );
 }
 
 /// Those refusals would otherwise count against `store.min_success`, and make the run invalid.

@@ -168,11 +168,12 @@ async fn a_hang_is_unknown() {
 
 #[tokio::test]
 async fn a_call_of_a_group_model_is_the_documented_line() {
-    let echo = r#"read -r line; printf '{"id":1,"outcome":"failed","error":"%s"}\n' "$(echo $line | tr -d '"')"; cat"#;
+    let echo = r#"read hello; echo '{"id":0,"outcome":"ok"}'
+        read -r line; printf '{"id":2,"outcome":"failed","error":"%s"}\n' "$(echo $line | tr -d '"')"; cat"#;
     let (program, renew) =
         (program_for(lock::Settings::default().into(), echo), lock::Call::Renew { token: 7 });
     let answer = client(&program).await.perform_call(Key(1), &GroupCall::Lock(renew)).await;
-    let start = "{id:1,f:lock-renew,node:127.0.0.1:7,key:k1,session:0,args:{token:7},settings:{";
+    let start = "{id:2,f:lock-renew,node:127.0.0.1:7,key:k1,session:1,args:{token:7},settings:{";
     assert!(matches!(&answer, Err(Failure::Certain(line)) if line.starts_with(start)), "{answer:?}");
 }
 
@@ -331,4 +332,12 @@ async fn a_program_that_exits_at_close_has_lost_no_reply_of_an_operation_that_wa
     assert!(client.perform(READ).now_or_never().is_none());
     program.close_consumers().await;
     assert_eq!(failures.try_iter().collect::<Vec<_>>(), [false]);
+}
+
+#[tokio::test]
+async fn a_copy_that_is_never_prepared_gets_hello_first_too() {
+    let script = r#"read a; case $a in *hello*) echo '{"id":0,"outcome":"ok","models":["lock"]}';; *) exit;; esac
+        read b; echo '{"id":1,"outcome":"ok","leader":"127.0.0.1:7"}'; cat"#;
+    let program = program_for(lock::Settings::default().into(), script);
+    assert_eq!(program.shards().await.unwrap()[0].leader, Some(NodeId(0)));
 }

@@ -14,11 +14,12 @@ const START: &[u8] = b"\0\x0a\0\x0a\0\x09\0\0\0\0\0\0\0\x05PLAIN\0\0\0\x05en_US"
 const TUNE: &[u8] = b"\0\x0a\0\x1e\x07\xff\0\x02\0\0\0\x3c";
 
 fn adapter(broker: &TcpListener, redelivery: Duration) -> anyhow::Result<Arc<dyn Adapter>> {
-    let (nodes, timeout) = (vec![broker.local_addr()?], Duration::from_secs(1));
+    let (nodes, timeout) = (vec![broker.local_addr()?; 5], Duration::from_secs(1));
     let target = Target {
         revisions: false,
         nodes,
-        members: Members::new([NodeId(0)]),
+        // The others are behind it.
+        members: Members::new([NodeId(4)]),
         model: Model::AtLeastOnceQueue,
         keys: 1,
         timeout,
@@ -62,8 +63,7 @@ async fn a_silent_consumer_is_given_up_before_its_deliveries_are_due_again() {
     assert!(!heartbeat.is_zero() && heartbeat * 3 < redelivery, "a heartbeat of {heartbeat:?}");
 }
 
-#[tokio::test]
-async fn a_queue_is_declared_with_a_delivery_limit_that_no_run_reaches() {
+async fn assert_declared_with(wanted: &[u8]) {
     let broker = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let adapter = adapter(&broker, Duration::from_secs(100)).unwrap();
     tokio::spawn(async move { adapter.prepare().await });
@@ -77,6 +77,21 @@ async fn a_queue_is_declared_with_a_delivery_limit_that_no_run_reaches() {
     exchange(&mut client, b"\0\x0a\0\x29\0").await;
     exchange_on(1, &mut client, b"\0\x14\0\x0b\0\0\0\0").await;
     let declared = exchange_on(1, &mut client, b"\0\x55\0\x0b").await;
-    let limit = b"x-delivery-limitI\x7f\xff\xff\xff";
-    assert!(declared.windows(limit.len()).any(|field| field == limit), "{}", declared.escape_ascii());
+    assert!(declared.windows(wanted.len()).any(|field| field == wanted), "{}", declared.escape_ascii());
+}
+
+#[tokio::test]
+async fn a_queue_is_declared_with_a_delivery_limit_that_no_run_reaches() {
+    assert_declared_with(b"x-delivery-limitI\x7f\xff\xff\xff").await;
+}
+
+#[tokio::test]
+async fn a_queue_is_declared_with_a_replica_on_every_node() {
+    assert_declared_with(b"x-quorum-initial-group-sizeI\0\0\0\x05").await;
+}
+
+/// The flags follow the queue's name: 1 is passive, and 2 is durable.
+#[tokio::test]
+async fn a_queue_is_created_through_the_first_node_that_serves() {
+    assert_declared_with(b"k0\x02").await;
 }

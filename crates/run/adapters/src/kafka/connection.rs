@@ -29,6 +29,9 @@ impl Connection {
     /// A broker sends nothing unasked, so an idle connection is readable only if it has been closed.
     pub fn is_open(&self) -> bool {
         let read = self.frames.get_ref().try_read(&mut [0]);
+        if matches!(read, Ok(1)) {
+            broken_frames::report("a reply to no request");
+        }
         read.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     }
 
@@ -59,5 +62,25 @@ impl Connection {
         let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version))?;
         ensure!(header.correlation_id == self.correlation_id, "the response is to another request");
         R::Response::decode(&mut frame, version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn bytes_on_an_idle_connection_are_reported() {
+        let (broker, (report, reports)) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), std::sync::mpsc::channel());
+        broken_frames::report_to(Box::new(move |failure| drop(report.send(failure))));
+        let connection = Connection::open(broker.local_addr().unwrap()).await.unwrap();
+        broker.accept().await.unwrap().0.write_all(b"abc").await.unwrap();
+        connection.frames.get_ref().readable().await.unwrap();
+        assert!(!connection.is_open());
+        assert!(reports.try_iter().any(|failure| failure.what.contains("a reply to no request")));
     }
 }

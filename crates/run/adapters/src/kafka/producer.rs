@@ -17,7 +17,7 @@ use plan::KafkaAcks;
 
 use super::router::{Destination, Router};
 use super::topics::topic_name;
-use crate::{Failure, Key};
+use crate::{Failure, Key, broken_frames};
 
 pub struct Producer {
     pub id: ProducerId,
@@ -95,7 +95,10 @@ impl Producer {
         let response = router.call_with_retries(&Destination::Leader(key, partition), &request).await?;
         let appended = response.responses.iter().flat_map(|topic| &topic.partition_responses).next();
         let offset = appended.and_then(|appended| appended.base_offset.try_into().ok());
-        offset.ok_or_else(|| Failure::unknown("the response has no offset"))
+        // It is reported from here, since a transaction makes any failure before its end a certain one.
+        offset
+            .ok_or_else(|| Failure::unknown("the response has no offset"))
+            .inspect_err(|failure| broken_frames::report(failure))
     }
 
     fn batch(&self, first_sequence: i32, values: &[Bytes]) -> Vec<Record> {

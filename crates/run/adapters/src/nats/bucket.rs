@@ -1,19 +1,19 @@
 //! A key-value bucket: a stream that keeps the last message of each subject.
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use async_nats::HeaderMap;
 use async_nats::header::NATS_EXPECTED_LAST_SUBJECT_SEQUENCE;
+use async_nats::jetstream::consumer::{DeliverPolicy, pull};
 use async_nats::jetstream::message::StreamMessage;
-use async_nats::jetstream::stream::{
-    Config, DirectGetErrorKind, DiscardPolicy, LastRawMessageErrorKind, Stream,
-};
+use async_nats::jetstream::stream::{Config, DirectGetErrorKind, DiscardPolicy, RawMessage, Stream};
 use bytes::Bytes;
-use history::{NodeId, Revisions};
+use history::{GroupCall, GroupReply, NodeId, Revisions, eventual};
 use plan::NatsReads;
 use tokio::time::timeout;
 
-use super::{PREPARE_TIMEOUT, Server, failure_at_reply};
-use crate::{Adapter, Client, Failure, Request, Response, Shard, Target, async_trait};
+use super::{Answer, ErrorCode, PREPARE_TIMEOUT, Server, failure_at_reply};
+use crate::adapter::perform_on_a_register;
+use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, received};
 
 const STREAM: &str = "KV_faultline";
 const SUBJECTS: &str = "$KV.faultline";
@@ -29,7 +29,7 @@ impl NatsKv {
     async fn open(&self, node: NodeId) -> anyhow::Result<Bucket> {
         let server = Server::dial(&self.target, node).await?;
         let stream = server.jetstream().get_stream_no_info(STREAM).await?;
-        Ok(Bucket { server, stream, reads: self.reads, sequence: None })
+        Ok(Bucket { server, target: self.target.clone(), node, stream, reads: self.reads, sequence: None })
     }
 }
 
@@ -66,6 +66,8 @@ impl Adapter for NatsKv {
 
 struct Bucket {
     server: Server,
+    target: Target,
+    node: NodeId,
     stream: Stream<()>,
     reads: NatsReads,
     /// The sequence number of the message that was last read or published, which NATS calls the key's revision.
@@ -76,11 +78,7 @@ impl Bucket {
     /// Only the stream's own "no message found" means that a key is absent.
     async fn last(&mut self, subject: &str) -> Result<Option<StreamMessage>, Failure> {
         let last = match self.reads {
-            NatsReads::Leader => match self.stream.get_last_raw_message_by_subject(subject).await {
-                Err(error) if error.kind() == LastRawMessageErrorKind::NoMessageFound => Ok(None),
-                Err(error) if error.kind() == LastRawMessageErrorKind::Other => Err(failure_at_reply(&error)),
-                found => found.map(Some).map_err(Failure::unknown),
-            },
+            NatsReads::Leader => self.last_at_the_leader(subject).await,
             NatsReads::Direct => match self.stream.direct_get_last_for_subject(subject).await {
                 Err(error) if error.kind() == DirectGetErrorKind::NotFound => Ok(None),
                 Err(error) if error.kind() == DirectGetErrorKind::Other => Err(failure_at_reply(&error)),
@@ -89,6 +87,41 @@ impl Bucket {
         }?;
         self.sequence = last.as_ref().map(|message| message.sequence);
         Ok(last)
+    }
+
+    /// The library's own request takes an empty reply and a status for the same error.
+    async fn last_at_the_leader(&self, subject: &str) -> Result<Option<StreamMessage>, Failure> {
+        #[derive(serde::Deserialize)]
+        struct Found {
+            message: RawMessage,
+        }
+        let request = async_nats::Request::new()
+            .payload(serde_json::json!({ "last_by_subj": subject }).to_string().into());
+        match self.server.ask(format!("$JS.API.STREAM.MSG.GET.{STREAM}"), request).await? {
+            Answer::Ok(Found { message }) => message.try_into().map(Some).map_err(Failure::unreadable),
+            Answer::Err { error } if error.error_code() == ErrorCode::NO_MESSAGE_FOUND => Ok(None),
+            Answer::Err { error } => Err(Failure::unknown(error)),
+        }
+    }
+
+    /// Either kind of ordinary read may be answered by another replica.
+    async fn own_copy(&self, subject: String) -> anyhow::Result<Option<Bytes>> {
+        let selection = pull::Config {
+            filter_subject: subject,
+            deliver_policy: DeliverPolicy::All,
+            ..pull::Config::default()
+        };
+        let reader = self.server.create_reader(&self.target, STREAM, self.node, selection).await?;
+        if reader.num_pending == 0 {
+            return Ok(None);
+        }
+        let request = async_nats::Request::new().inbox(self.server.client.new_inbox()).payload("1".into());
+        let message = self
+            .server
+            .request(format!("$JS.API.CONSUMER.MSG.NEXT.{STREAM}.{}", reader.name), request)
+            .await?;
+        ensure!(message.status.is_none(), "{}", message.description.unwrap_or_default());
+        Ok(Some(message.payload))
     }
 
     async fn swap(
@@ -129,6 +162,17 @@ impl Client for Bucket {
             Request::Cas { expect, value, .. } => self.swap(subject, expect, value).await,
             _ => Err(Failure::unsupported()),
         }
+    }
+
+    async fn perform_call(&mut self, key: Key, call: &GroupCall) -> Result<GroupReply, Failure> {
+        if *call != GroupCall::Eventual(eventual::Call::SettledRead) {
+            return perform_on_a_register(self, key, call).await;
+        }
+        let copy = self
+            .own_copy(format!("{SUBJECTS}.{key}"))
+            .await
+            .map_err(|error| Failure::of(error, Failure::unknown))?;
+        Ok(eventual::Reply::Value(copy.as_deref().map(received::value)).into())
     }
 
     fn revisions(&self) -> Revisions {

@@ -8,6 +8,7 @@
 
 mod bucket;
 mod log;
+mod placement;
 mod queue;
 mod replicas;
 
@@ -25,6 +26,7 @@ use async_nats::jetstream::{self, ErrorCode};
 use async_nats::{ConnectOptions, HeaderMap, Message, Subscriber};
 use bytes::Bytes;
 use history::NodeId;
+use serde::de::DeserializeOwned;
 
 use crate::{Failure, Shard, Target};
 
@@ -64,6 +66,19 @@ impl Server {
         })
     }
 
+    /// For a request whose reply is JSON, or only a status such as 429.
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        subject: String,
+        request: async_nats::Request,
+    ) -> Result<Answer<T>, Failure> {
+        let reply = self.request(subject, request).await?;
+        match reply.status.filter(|_| reply.payload.is_empty()) {
+            Some(status) => Err(Failure::unknown(status)),
+            None => serde_json::from_slice(&reply.payload).map_err(Failure::unreadable),
+        }
+    }
+
     /// For a request that has several replies.
     async fn request_many(&self, subject: String, request: &serde_json::Value) -> anyhow::Result<Subscriber> {
         let inbox = self.client.new_inbox();
@@ -75,10 +90,7 @@ impl Server {
     /// Returns the message's sequence number in its stream.
     async fn publish(&self, subject: String, headers: HeaderMap, payload: &[u8]) -> Result<u64, Failure> {
         let request = async_nats::Request::new().headers(headers).payload(Bytes::copy_from_slice(payload));
-        let answer = self.request(subject, request).await?;
-        match serde_json::from_slice::<Answer<PublishAck>>(&answer.payload)
-            .map_err(|error| failure_at_reply(&error))?
-        {
+        match self.ask::<PublishAck>(subject, request).await? {
             Answer::Ok(ack) => Ok(ack.sequence),
             Answer::Err { error } if error.error_code() == ErrorCode::STREAM_WRONG_LAST_SEQUENCE => {
                 Err(Failure::certain("wrong last sequence"))
@@ -94,11 +106,7 @@ fn failure_at_reply(error: &(dyn Error + 'static)) -> Failure {
     let is_of_request = |cause: &(dyn Error + 'static)| {
         cause.is::<async_nats::RequestError>() || cause.is::<jetstream::context::RequestError>()
     };
-    let is_undecodable = match causes().find_map(|cause| cause.downcast_ref::<serde_json::Error>()) {
-        // A reply that is only a status, such as 429, has no payload.
-        Some(json) => !(json.is_eof() && json.column() == 0),
-        None => error.source().is_some() && !causes().any(is_of_request),
-    };
+    let is_undecodable = error.source().is_some() && !causes().any(is_of_request);
     if is_undecodable { Failure::unreadable(error) } else { Failure::unknown(error) }
 }
 

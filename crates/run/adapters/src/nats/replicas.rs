@@ -21,7 +21,11 @@ where
 {
     let (mut seen_current, mut caught_up) = (BTreeSet::new(), 0);
     for _ in 0..MAX_LOOKS {
-        let cluster = look().await?.filter(|cluster| cluster.leader.is_some()).context("no leader yet")?;
+        let cluster = look().await?;
+        if cluster.is_none() && members == 1 {
+            return Ok(());
+        }
+        let cluster = cluster.filter(|cluster| cluster.leader.is_some()).context("no leader yet")?;
         let followers = || cluster.replicas.iter();
         seen_current.extend(followers().filter(|it| it.current).map(|it| it.name.clone()));
         caught_up = followers().filter(|it| !it.offline && seen_current.contains(&it.name)).count();
@@ -61,6 +65,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn followers_that_take_turns_to_be_behind_have_caught_up() {
         assert!(is_settled(&[[true, false], [true, false], [false, true]]).await);
+    }
+
+    #[tokio::test]
+    async fn only_a_single_server_may_name_no_cluster() {
+        for members in [1, 3] {
+            assert_eq!(ensure_settled(members, || async { Ok(None) }).await.is_ok(), members == 1);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -65,8 +65,17 @@ impl Program {
         }
     }
 
-    fn process(&self) -> anyhow::Result<Process> {
-        self.instances.lock().current(|| self.start_process())
+    async fn process(&self) -> anyhow::Result<Process> {
+        let process = self.instances.lock().current(|| self.start_process())?;
+        Ok(self.greeted(process).await)
+    }
+
+    /// Only `prepare` judges the answer.
+    async fn greeted(&self, process: Process) -> Process {
+        if self.target.model.group().is_some() {
+            process.greet().await;
+        }
+        process
     }
 
     fn start_process(&self) -> anyhow::Result<Process> {
@@ -81,7 +90,8 @@ impl Program {
     /// Each shard's leader, as the program names it. A program need not know who leads, so any failure to say
     /// means that nobody is named.
     async fn leader_names(&self) -> anyhow::Result<Vec<Option<String>>> {
-        let answer = self.process()?.ask(Question::Leader { nodes: self.target.member_addresses() }).await;
+        let answer =
+            self.process().await?.ask(Question::Leader { nodes: self.target.member_addresses() }).await;
         Ok(answer.map_or(vec![None], |answer| answer.leaders.unwrap_or(vec![answer.leader])))
     }
 
@@ -92,9 +102,9 @@ impl Program {
 
     /// A program that speaks only version 1 refuses `hello`, or ends at it.
     async fn require_model(&self, name: &str) -> anyhow::Result<()> {
-        let why = match self.process()?.ask(Question::Hello { protocol: protocol::VERSION }).await {
-            Ok(answer) if answer.models.iter().any(|model| model == name) => return Ok(()),
-            Ok(answer) => format!("its answer to `hello` lists the models {:?}", answer.models),
+        let why = match self.process().await?.greet().await {
+            Ok(models) if models.iter().any(|model| model == name) => return Ok(()),
+            Ok(models) => format!("its answer to `hello` lists the models {models:?}"),
             Err(failure) => {
                 format!("it did not accept `hello`, of protocol version {} ({failure})", protocol::VERSION)
             }
@@ -109,7 +119,7 @@ impl Adapter for Program {
         if let Some(model) = self.target.model.group() {
             self.require_model(model.name()).await?;
         }
-        let process = self.process()?;
+        let process = self.process().await?;
         match process.ask(Question::prepare(&self.target)).await {
             Ok(_) => Ok(()),
             Err(failure) if process.is_alive() => Err(failure.into()),
@@ -141,7 +151,7 @@ impl Adapter for Program {
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
         let process = self.instances.lock().for_a_client(|| self.start_process())?;
         Ok(Box::new(Channel {
-            process,
+            process: self.greeted(process).await,
             instances: self.instances.clone(),
             node_id: node,
             node: self.target.address(node),
@@ -180,12 +190,18 @@ impl Adapter for Program {
 
     async fn perform_action(&self, name: &str, node: NodeId) -> anyhow::Result<String> {
         let (node, nodes) = (self.target.address(node), self.target.member_addresses());
-        Ok(self.process()?.ask(Question::Action { name, node, nodes }).await?.output.unwrap_or_default())
+        Ok(self
+            .process()
+            .await?
+            .ask(Question::Action { name, node, nodes })
+            .await?
+            .output
+            .unwrap_or_default())
     }
 
     async fn probe_action(&self, name: &str, node: NodeId, output: &str) -> anyhow::Result<String> {
         let (node, nodes) = (self.target.address(node), self.target.member_addresses());
-        let answer = self.process()?.ask(Question::Probe { name, node, nodes, output }).await?;
+        let answer = self.process().await?.ask(Question::Probe { name, node, nodes, output }).await?;
         Ok(answer.output.unwrap_or_else(|| "the adapter's probe passed".into()))
     }
 }

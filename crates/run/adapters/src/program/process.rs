@@ -73,6 +73,7 @@ pub struct Process {
     timeout: Duration,
     is_busy: Arc<AtomicBool>,
     was_stopped: Arc<AtomicBool>,
+    greeting: Arc<tokio::sync::OnceCell<Result<Vec<String>, Failure>>>,
 }
 
 struct Call {
@@ -88,7 +89,21 @@ impl Process {
         let pending = Arc::<Mutex<Pending>>::default();
         let (is_busy, was_stopped) = (child.is_busy.clone(), child.was_stopped.clone());
         tokio::spawn(supervise(child, unsent, pending.clone(), timeout, shared));
-        Process { calls, next_id: Arc::default(), pending, timeout, is_busy, was_stopped }
+        Process {
+            calls,
+            next_id: Arc::default(),
+            pending,
+            timeout,
+            is_busy,
+            was_stopped,
+            greeting: Arc::default(),
+        }
+    }
+
+    /// Says `hello`, unless that has been answered already. Returns the models that the program lists.
+    pub async fn greet(&self) -> &Result<Vec<String>, Failure> {
+        let hello = Question::Hello { protocol: super::protocol::VERSION };
+        self.greeting.get_or_init(|| async { Ok(self.ask(hello).await?.models) }).await
     }
 
     /// Returns once every operation is answered, or one has been reported as overdue.

@@ -1,14 +1,10 @@
 //! A poll of one replica's own copy.
-//!
-//! No request names a replica. But a consumer that is not replicated reads the copy of the server that it is placed
-//! on, and the reply to its creation names that server. So consumers are created until one is on the right server.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use async_nats::StatusCode;
-use async_nats::jetstream::consumer::{AckPolicy, DeliverPolicy, pull};
+use async_nats::jetstream::consumer::{DeliverPolicy, pull};
 use async_nats::jetstream::{self};
 use futures::StreamExt;
 use history::log::Offset;
@@ -18,10 +14,8 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::{MAX_POLL_MESSAGES, Server};
+use crate::nats::placement::IDLE_LIMIT;
 use crate::{Failure, Target, received};
-
-/// The server deletes a consumer that has been idle for this long.
-const IDLE_LIMIT: Duration = Duration::from_secs(10);
 
 /// A stream, a replica of it, and the offset of the next message to read there.
 type Position = (String, NodeId, Offset);
@@ -69,24 +63,10 @@ impl ReplicaReaders {
     }
 
     async fn create(&self, server: &Server, stream: &str, replica: NodeId, from: Offset) -> Result<Consumer> {
-        let wanted = Server::dial(&self.target, replica).await?.client.server_info().server_name;
-        let jetstream = server.jetstream();
-        let config = pull::Config {
-            deliver_policy: DeliverPolicy::ByStartSequence { start_sequence: from },
-            ack_policy: AckPolicy::None,
-            num_replicas: 1,
-            memory_storage: true,
-            inactive_threshold: IDLE_LIMIT * self.target.speed,
-            ..pull::Config::default()
-        };
-        loop {
-            let created = jetstream.create_consumer_on_stream(config.clone(), stream).await?;
-            let info = created.cached_info();
-            if info.cluster.as_ref().and_then(|cluster| cluster.leader.as_ref()) == Some(&wanted) {
-                return Ok(Consumer { name: info.name.clone(), delivered: 0, last_used: Instant::now() });
-            }
-            jetstream.delete_consumer_from_stream(&info.name, stream).await?;
-        }
+        let deliver_policy = DeliverPolicy::ByStartSequence { start_sequence: from };
+        let config = pull::Config { deliver_policy, ..pull::Config::default() };
+        let name = server.create_reader(&self.target, stream, replica, config).await?.name;
+        Ok(Consumer { name, delivered: 0, last_used: Instant::now() })
     }
 }
 
