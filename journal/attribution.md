@@ -29,7 +29,8 @@ The nemesis's supervision lost `exposure.rs`, `unplanned_kill.rs` and seven keys
 | BPF at `signal_deliver` | All, with the process | Root, and reading the kernel's `k_sigaction`, which only a GPL program may | Rejected |
 | A perf ring buffer | All, with the process | Root, and an event for each CPU on each node | Rejected for its descriptors |
 | A perf counter, filtered on `sa_handler == SIG_DFL` | All, without the process | Root | Taken |
-| A pidfd for each process at each poll | Those that live through a poll | Linux 6.15 | Taken without root |
+| A pidfd for each process at each poll | Those that live through a poll | Linux 6.15 | Taken without root, and not enough |
+| A trap at the first calls of each process, for a pidfd or a trace | All but a raw `clone` | Linux 5.19 | [Added](bugs/A-5-helper-segfault-passes.md) |
 
 A counter does not say whose exception it was. So the exit of the first process or of the server by such a signal absorbs the count, and what is left after 200 ms, while neither is ending, is a helper's.
 

@@ -1,13 +1,17 @@
 # A-5 A segmentation fault in a process that does not listen passed
 
-Status: fixed.
+Status: open.
 
 PostgreSQL's WAL writer died of SIGSEGV, its parent started another, and the run passed with no note. Init watched only the first process and the one that listens.
 
 With root, two inherited counters on `signal_deliver` now count each SIGSEGV and SIGFPE that has no handler, in any process of the node (`sandbox/src/inside/exceptions.rs`). What the
 first process and the server don't account for is a helper's crash. Without root, init keeps a pidfd for each process that a poll finds. [The journal](../attribution.md#hardware-exceptions) has the options.
 
-The tests are `a_hardware_exception_is_reported_in_any_process_that_does_not_handle_it` and `as_root_a_kill_does_not_hide_the_exception_of_a_short_lived_helper` in `sandbox/tests/faults/exits.rs`,
-and two cases in `verdict/tests/golden/scripts/attribution/exits.txt`.
+Polling missed a process that lived between two polls, and before Linux 6.15 any that its parent reaped (J-4, W-7). So without tracepoints init traps the calls with which a C library or a runtime begins a process: `set_robust_list`, `set_tid_address` and `arch_prctl`.
+It takes the pidfd there, or on an older kernel traces the process. A trap at `fork` comes before the child exists, and one at `wait` misses a parent that ignores SIGCHLD.
 
-Left: without root, an exception is missed if its parent reaps the process, and either Linux is older than 6.15 or the process lived between two polls. A helper that handles the signal and then aborts, as a JVM does, is not a crash.
+The tests are `a_hardware_exception_is_reported_in_any_process_that_does_not_handle_it` in `sandbox/tests/faults/exits.rs`, two cases in `verdict/tests/golden/scripts/attribution/exits.txt`, and `sandbox/tests/faults/helpers.rs`.
+Three of the last failed without root before the traps. The older kernel is an imitation.
+
+Cost: without root every store has the seccomp filter, and the tracing that goes with it, which only the FUSE disk, clock faults and older kernels needed. The traps need x86-64 and Linux 5.19.
+Without root and without those, or for a raw `clone` that loads no program, only the polls remain. `known_bug_a_5_the_crash_of_a_raw_clone_is_reported_without_tracepoints` shows that.

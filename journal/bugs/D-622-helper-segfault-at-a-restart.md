@@ -8,5 +8,5 @@ A process that init has itself asked to stop now counts as crashed if it ends wi
 
 The test is `a_helper_may_answer_sigterm_with_an_error_but_not_with_a_segmentation_fault` in `sandbox/tests/faults/lifecycle.rs`.
 
-Any other status of such a process is still not judged. Its server has stopped by then, and a correct helper may exit with an error or abort when it loses its server. A plan names no other process of the store,
+Since [J-5](J-5-helper-abort-passes.md) an abort counts too. An exit code of such a process is still not judged. Its server has stopped by then, and a correct helper may exit with an error when it loses its server. A plan names no other process of the store,
 so nothing tells that helper from a faulty engine, and to judge either is to blame the other. Data that such a stop loses is still found by the checker.

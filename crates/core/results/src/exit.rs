@@ -58,7 +58,7 @@ pub enum StoreProcess {
     Command,
     /// The one that listens on the store's port, under a first process that still runs.
     Server,
-    /// Any other. Only its hardware exceptions are reported, since a helper may fail in a healthy store.
+    /// Any other. Only its death by a crash signal is reported, since a helper may exit with an error in a healthy store.
     Helper,
 }
 

@@ -8,7 +8,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicI32};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 
 use anyhow::{Result, anyhow};
@@ -17,6 +17,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::core_dump::CoreDumps;
+use super::exceptions::{Deliveries, Snapshot};
 use super::pause::{Freezer, signal_all};
 use super::processes;
 use crate::channel::Channel;
@@ -36,6 +37,10 @@ pub struct DiskKill {
     pub is_holding: AtomicBool,
     /// The dumps that the kill has cut short.
     pub dumps: CoreDumps,
+    /// They must have been opened before init's second thread began.
+    pub deliveries: OnceLock<Arc<Deliveries>>,
+    /// What had crashed before the kill, until init's first thread takes that.
+    before_kill: Mutex<Option<Snapshot>>,
     /// The store's first process, or 0.
     pub first_process: AtomicI32,
     /// The supervised server, or 0.
@@ -61,6 +66,10 @@ impl DiskKill {
             && !self.dumps.has(server)
     }
 
+    pub fn take_snapshot(&self) -> Option<Snapshot> {
+        lock(&self.before_kill).take()
+    }
+
     pub fn sockets_at_error(&self) -> Vec<u64> {
         lock(&self.sockets_at_error).clone()
     }
@@ -83,6 +92,7 @@ impl DiskKill {
             self.exiting_server.store(if is_exiting { server } else { 0 }, SeqCst);
             let known = |pid| (pid != 0).then(|| Pid::from_raw(pid));
             self.dumps.note(known(self.first_process.load(SeqCst)), known(server));
+            *lock(&self.before_kill) = Some(Snapshot::take(self.deliveries.get()));
             self.has_begun.store(true, SeqCst);
         }
     }

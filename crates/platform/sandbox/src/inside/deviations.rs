@@ -106,6 +106,11 @@ pub fn of(process: Pid) -> Option<DeviationKind> {
     })
 }
 
+/// For a process that has ended unidentified.
+pub fn of_any() -> Option<DeviationKind> {
+    SINCE_START.with_borrow(|all| all.kinds.first().copied())
+}
+
 /// The first deviation of each kind after each of the store's last starts, oldest first.
 pub fn recent() -> Vec<Deviation> {
     RECENT.with_borrow(|all| {

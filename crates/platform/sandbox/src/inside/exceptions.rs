@@ -1,83 +1,251 @@
-//! Detects a hardware exception in any process of the node, such as a database's log writer that its parent replaces.
+//! Detects the crash of any process of the node, such as a database's log writer that its parent replaces.
 //!
-//! Linux tells only a parent how a process ended. With root, a tracepoint counts each SIGSEGV and SIGFPE that is delivered
-//! with no handler, so a runtime that handles its own faults, as the JVM does, is not counted. Without root, init keeps a
-//! pidfd for each process that it finds at a poll, which gives the status on Linux 6.15 or later.
+//! Linux tells only a parent how a process ended. With root, a tracepoint counts each of the [`SIGNALS`] that is delivered
+//! with no handler, so a runtime that handles its own faults, as the JVM does, is not counted. Without root, init traps a
+//! call with which each process begins, and takes a pidfd for it, which gives the status on Linux 6.15 or later. On an older
+//! kernel it traces the process instead.
 //!
-//! A count does not say which process it was. The exceptions of the first process and of the server are reported with
-//! their exits, so what is left over is a helper's.
+//! A count does not say which process it was. The crashes of the first process and of the server are reported with their
+//! exits, so what is left over is a helper's. A correct helper may abort when it loses another process, so only a hardware
+//! exception counts if it comes with a kill or with one of those exits.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal;
+use libc::sock_filter;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::ptrace;
+use nix::sys::signal::Signal::{self, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
 use nix::unistd::Pid;
 
+use super::alerts::DiskKill;
 use super::processes::{self, Event};
-use super::supervised::{open_pidfd, wait_status};
-use crate::ExitStatus;
+use super::seccomp::{Call, Test, compile};
+use super::supervised::{open_pidfd, wait_status, zombie_status};
+use super::tracer::{self, Tracer};
 use crate::health::Counters;
+use crate::{ExitStatus, WRAPPER_DELAY};
 
-const SIGNALS: [Signal; 2] = [Signal::SIGSEGV, Signal::SIGFPE];
+const SIGNALS: [Signal; 5] = [SIGSEGV, SIGFPE, SIGABRT, SIGBUS, SIGILL];
 /// How long after the delivery a process shows that it is ending.
 const SETTLING_TIME: Duration = Duration::from_millis(200);
-/// Each takes one of init's descriptors. The oldest processes are watched, since a store starts its own workers first.
+/// Each takes one of init's descriptors. Any more processes are traced.
 const MAX_WATCHED: usize = 256;
+/// Glibc makes the first in each new program and fork, musl the second, and any program with thread-local data the third.
+#[cfg(target_arch = "x86_64")]
+pub const FIRST_CALLS: &[i64] = &[libc::SYS_set_robust_list, libc::SYS_set_tid_address, libc::SYS_arch_prctl];
+#[cfg(not(target_arch = "x86_64"))]
+pub const FIRST_CALLS: &[i64] = &[];
+
+thread_local! {
+    /// For each of [`SIGNALS`], whether a traced thread has ended by it since the last look.
+    static TRACED: Cell<[bool; SIGNALS.len()]> = const { Cell::new([false; _]) };
+}
+
+/// The tracepoints' counts of each of [`SIGNALS`].
+pub struct Deliveries(Vec<Counters>);
+
+/// What had crashed by some moment. Init's second thread can take this, as it needs no descriptor of a process.
+#[derive(Default)]
+pub struct Snapshot {
+    counts: Vec<u64>,
+    unreaped: Vec<Pid>,
+}
 
 pub struct Exceptions {
     source: Source,
-    /// For each of [`SIGNALS`], since when an exception has not been reported.
-    unreported: [Option<Instant>; 2],
+    disk_kill: Option<Arc<DiskKill>>,
+    /// For each of [`SIGNALS`], since when a crash has not been reported.
+    unreported: [Option<Instant>; SIGNALS.len()],
     due: Option<Instant>,
+    /// From the beginning of a kill until the store has been reaped.
+    is_killed: bool,
+    /// When the server's or the first process's end was last reported.
+    reported_at: Option<Instant>,
 }
 
 enum Source {
-    Tracepoints([Counters; 2]),
-    /// A process whose exit has been reported has none, and stays listed until it is reaped.
+    /// With the counts at the last look.
+    Tracepoints(Arc<Deliveries>, Vec<u64>),
+    /// A process whose status has been taken has none, and stays listed until it is reaped.
     Pidfds(BTreeMap<Pid, Option<OwnedFd>>),
 }
 
-impl Exceptions {
-    /// Covers all that init starts later. Tracepoints are slow to close, so a node that serves nobody does without.
-    pub fn new(serves: bool) -> Exceptions {
+/// Meets each new process before it can crash, where there are no tracepoints.
+pub struct NewProcesses {
+    needs_tracing: bool,
+    /// How many more pidfds may be taken.
+    room: usize,
+    found: BTreeMap<Pid, OwnedFd>,
+}
+
+impl Deliveries {
+    /// Covers all that init starts later. `None` without root, or without tracepoints.
+    pub fn open() -> Option<Arc<Deliveries>> {
         let count = |signal: Signal| {
             let filter = format!("sig == {} && sa_handler == {}", signal as i32, libc::SIG_DFL);
             Counters::open([("signal/signal_deliver", filter)]).ok().filter(|counters| !counters.is_empty())
         };
-        let source = match serves.then(|| SIGNALS.map(count)) {
-            Some([Some(segv), Some(fpe)]) => Source::Tracepoints([segv, fpe]),
-            _ => Source::Pidfds(BTreeMap::new()),
-        };
-        Exceptions { source, unreported: [None; 2], due: None }
+        SIGNALS.into_iter().map(count).collect::<Option<_>>().map(|all| Arc::new(Deliveries(all)))
+    }
+}
+
+impl Snapshot {
+    pub fn take(deliveries: Option<&Arc<Deliveries>>) -> Snapshot {
+        match deliveries {
+            Some(it) => {
+                Snapshot { counts: it.0.iter().map(Counters::count).collect(), ..Snapshot::default() }
+            }
+            None => {
+                Snapshot { unreaped: processes::numbered("/proc").unwrap_or_default(), ..Snapshot::default() }
+            }
+        }
+    }
+}
+
+impl NewProcesses {
+    pub fn new(needs_tracing: bool) -> NewProcesses {
+        NewProcesses { needs_tracing, room: MAX_WATCHED, found: BTreeMap::new() }
     }
 
-    /// Notes the exceptions since the last look.
-    pub fn look(&mut self) {
-        let mut seen = Vec::new();
+    pub fn filter(&self) -> Vec<sock_filter> {
+        let trap = |call: &i64| compile(&[Test::Is(0, *call as u32)], libc::SECCOMP_RET_USER_NOTIF);
+        FIRST_CALLS.iter().flat_map(trap).collect()
+    }
+
+    /// Returns the call if it is none of those in the [filter](Self::filter).
+    pub fn serve<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
+        if !FIRST_CALLS.contains(&call.data.nr.into()) {
+            return Some(call);
+        }
+        // A process's later threads have no pidfd, and init reaps its own children.
+        let has_other_parent = |status: String| processes::status_field(&status, "PPid") != Some("1");
+        if let Ok(pidfd) = open_pidfd(call.thread)
+            && processes::read(call.thread, "status").is_some_and(has_other_parent)
+        {
+            match self.needs_tracing || self.found.len() >= self.room {
+                true => tracer::attach(call.thread, tracer),
+                false => _ = self.found.insert(call.thread, pidfd),
+            }
+        }
+        call.proceed();
+        None
+    }
+
+    pub fn has_found_any(&self) -> bool {
+        !self.found.is_empty()
+    }
+}
+
+/// Call it when a traced thread has stopped at its exit.
+pub fn note_exit(thread: Pid) {
+    if let Some(index) = ptrace::getevent(thread).ok().and_then(|status| index_of(status as i32)) {
+        let mut traced = TRACED.get();
+        traced[index] = true;
+        TRACED.set(traced);
+    }
+}
+
+impl Exceptions {
+    pub fn new(deliveries: Option<Arc<Deliveries>>, disk_kill: Option<Arc<DiskKill>>) -> Exceptions {
+        disk_kill.iter().zip(&deliveries).for_each(|(kill, it)| _ = kill.deliveries.set(it.clone()));
+        let counts = Snapshot::take(deliveries.as_ref()).counts;
+        let source = deliveries.map_or(Source::Pidfds(BTreeMap::new()), |it| Source::Tracepoints(it, counts));
+        Exceptions {
+            source,
+            disk_kill,
+            unreported: [None; _],
+            due: None,
+            is_killed: false,
+            reported_at: None,
+        }
+    }
+
+    /// Takes over the pidfds of the processes that have begun.
+    pub fn watch(&mut self, new: &mut NewProcesses) {
+        if new.has_found_any() && new.found.len() >= new.room {
+            self.look();
+        }
+        let Source::Pidfds(watched) = &mut self.source else { return };
+        for (pid, pidfd) in std::mem::take(&mut new.found) {
+            watched.entry(pid).or_insert(Some(pidfd));
+        }
+        new.room = MAX_WATCHED.saturating_sub(watched.len());
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        Snapshot::take(if let Source::Tracepoints(deliveries, _) = &self.source {
+            Some(deliveries)
+        } else {
+            None
+        })
+    }
+
+    /// Notes the crashes since the last look.
+    fn look(&mut self) {
+        let now = self.snapshot();
+        // Init's second thread leaves its snapshot before it kills, so if there is none yet, `now` precedes that kill.
+        match self.disk_kill.as_ref().and_then(|kill| kill.take_snapshot()) {
+            Some(at_kill) => {
+                self.note_until(at_kill);
+                self.is_killed = true;
+                self.note_until(self.snapshot());
+            }
+            None => self.note_until(now),
+        }
+    }
+
+    fn note_until(&mut self, Snapshot { counts, unreaped }: Snapshot) {
+        let (mut seen, traced) = (Vec::new(), TRACED.take());
         match &mut self.source {
-            Source::Tracepoints(counters) => {
-                seen.extend(
-                    SIGNALS
-                        .into_iter()
-                        .zip(counters)
-                        .filter_map(|(signal, it)| (it.take() > 0).then_some(signal as i32)),
-                );
+            Source::Tracepoints(_, earlier) => {
+                for (index, (count, earlier)) in counts.into_iter().zip(earlier).enumerate() {
+                    seen.extend((count > *earlier).then_some(index));
+                    *earlier = count.max(*earlier);
+                }
             }
             Source::Pidfds(watched) => {
-                // A process that is gone from this list has been reaped, so its pidfd has the status if it ever will.
-                let living = processes::numbered("/proc").unwrap_or_default();
-                for (_, pidfd) in watched.extract_if(.., |pid, _| !living.contains(pid)) {
-                    seen.extend(pidfd.as_ref().and_then(wait_status).and_then(fatal_signal));
+                seen.extend((0..SIGNALS.len()).filter(|&index| traced[index]));
+                for (_, pidfd) in watched.extract_if(.., |pid, _| !unreaped.contains(pid)) {
+                    seen.extend(pidfd.as_ref().and_then(wait_status).and_then(index_of));
                 }
-                for pid in living {
+                for pid in unreaped {
                     if watched.len() < MAX_WATCHED && !watched.contains_key(&pid) {
                         watched.extend(open_pidfd(pid).ok().map(|pidfd| (pid, Some(pidfd))));
                     }
                 }
             }
         }
-        seen.into_iter().for_each(|signal| self.note(signal));
+        seen.into_iter().for_each(|index| self.note(index));
+    }
+
+    /// As [`look`](Self::look), and also reads the status of each process that its parent has yet to reap.
+    pub fn look_closely(&mut self) {
+        let mut seen = Vec::new();
+        if let Source::Pidfds(watched) = &mut self.source {
+            let has_ended = |it: &OwnedFd| {
+                poll(&mut [PollFd::new(it.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(1)
+            };
+            for (&pid, pidfd) in watched.iter_mut().filter(|(_, pidfd)| pidfd.as_ref().is_some_and(has_ended))
+            {
+                seen.extend(zombie_status(pid).inspect(|_| *pidfd = None).and_then(index_of));
+            }
+        }
+        self.look();
+        seen.into_iter().for_each(|index| self.note(index));
+    }
+
+    /// Call it just before every process is killed.
+    pub fn begin_kill(&mut self) {
+        self.look_closely();
+        self.is_killed = true;
+    }
+
+    pub fn end_kill(&mut self) {
+        (self.is_killed, self.reported_at) = (false, None);
     }
 
     /// Init has reaped this process, and so knows its status on any kernel.
@@ -85,23 +253,25 @@ impl Exceptions {
         if let Source::Pidfds(watched) = &mut self.source
             && !matches!(watched.remove(&end.pid), Some(None))
         {
-            fatal_signal(end.status).into_iter().for_each(|signal| self.note(signal));
+            index_of(end.status).into_iter().for_each(|index| self.note(index));
         }
     }
 
-    /// The exit of this process is being reported. If that was by an exception, it stands for those that came with it.
+    /// The exit of this process is being reported, and stands for the crashes that came with it.
     pub fn note_reported(&mut self, process: Pid, status: &ExitStatus) {
         if let Source::Pidfds(watched) = &mut self.source {
             watched.insert(process, None);
         }
-        if status.is_hardware_exception() {
-            self.take();
+        self.reported_at = Some(Instant::now());
+        self.look();
+        for (index, at) in self.unreported.iter_mut().enumerate() {
+            at.take_if(|_| status.is_hardware_exception() || !status_of(index).is_hardware_exception());
         }
     }
 
-    /// When the exceptions that have been noted may be taken, if there are any.
+    /// When the crashes that have been noted may be taken, if there are any.
     pub fn due(&self) -> Option<Instant> {
-        self.due
+        self.due.filter(|_| self.unreported.iter().any(Option::is_some))
     }
 
     /// They may be those of a process that is still ending.
@@ -109,24 +279,38 @@ impl Exceptions {
         self.due = Some(Instant::now() + SETTLING_TIME);
     }
 
-    /// The status of each kind of exception that has not been reported, and how long ago it was first seen.
-    pub fn take(&mut self) -> Vec<(ExitStatus, Duration)> {
-        self.look();
-        self.due = None;
-        let unreported = SIGNALS.into_iter().zip(std::mem::take(&mut self.unreported));
-        unreported
-            .filter_map(|(signal, at)| Some((ExitStatus::Signal(signal.to_string()), at?.elapsed())))
-            .collect()
+    /// When a helper's abort no longer goes with the last reported exit. [Look](Self::look_if_due) then.
+    pub fn next_look(&self) -> Option<Instant> {
+        self.reported_at.map(|at| at + WRAPPER_DELAY)
     }
 
-    fn note(&mut self, signal: i32) {
-        if let Some(index) = SIGNALS.iter().position(|each| *each as i32 == signal) {
-            let at = *self.unreported[index].get_or_insert_with(Instant::now);
-            self.due.get_or_insert(at + SETTLING_TIME);
+    pub fn look_if_due(&mut self) {
+        if self.next_look().is_some_and(|at| at <= Instant::now()) {
+            self.look_closely();
+            self.reported_at = None;
+        }
+    }
+
+    /// The status of each kind of crash that has not been reported, and how long ago it was first seen.
+    pub fn take(&mut self) -> Vec<(ExitStatus, Duration)> {
+        self.look();
+        let unreported = std::mem::take(&mut self.unreported).into_iter().enumerate();
+        unreported.filter_map(|(index, at)| Some((status_of(index), at?.elapsed()))).collect()
+    }
+
+    fn note(&mut self, index: usize) {
+        if status_of(index).is_hardware_exception() || !(self.is_killed || self.reported_at.is_some()) {
+            self.due = self.due().or(Some(Instant::now() + SETTLING_TIME));
+            self.unreported[index].get_or_insert_with(Instant::now);
         }
     }
 }
 
-fn fatal_signal(status: i32) -> Option<i32> {
-    libc::WIFSIGNALED(status).then(|| libc::WTERMSIG(status))
+fn status_of(index: usize) -> ExitStatus {
+    ExitStatus::Signal(SIGNALS[index].to_string())
+}
+
+/// Which of [`SIGNALS`] ended a process with this raw `status`.
+fn index_of(status: i32) -> Option<usize> {
+    SIGNALS.iter().position(|&signal| libc::WIFSIGNALED(status) && libc::WTERMSIG(status) == signal as i32)
 }

@@ -27,6 +27,7 @@ use super::clock::NodeClock;
 use super::command::{self, SideCommand};
 use super::deviations::Scope;
 use super::disk::{self, NodeDisk};
+use super::exceptions::{Deliveries, NewProcesses};
 use super::exits::Exits;
 use super::fuse::Daemon;
 use super::installed::Installed;
@@ -119,6 +120,8 @@ impl Init {
         }
         let root = Root::build(&node.id.to_string(), sandbox.nodes, &sandbox.host, &node.program)?;
         command::add_shared_folder(&sandbox.folder, &root)?;
+        // Tracepoints are slow to close, so a node that serves nobody does without.
+        let deliveries = node.port.and_then(|_| Deliveries::open());
         let mut disk = NodeDisk::create(&node, installed, &sandbox.folder, &root, daemon, freezer.clone())?;
         let boot = Boot::open(node.persistent.as_deref(), &root)?;
         let mappings = node.persistent.as_deref().zip(disk.fuse());
@@ -134,9 +137,11 @@ impl Init {
         let preparation = if disk.is_new() { Preparation::Due } else { Preparation::Done };
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
         let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone(), next_survey: None };
-        let traps = Traps::new(clock, daemon.clone(), disk.space_watch().cloned(), tracer);
-        let mut store = Store::new(node, exits, freezer.clone(), daemon)?;
+        let meets_processes = node.port.is_some() && deliveries.is_none();
+        let mut store = Store::new(node, exits, freezer.clone(), daemon.clone(), deliveries)?;
         store.choose_image(next_image);
+        let new_processes = meets_processes.then(|| NewProcesses::new(store.needs_tracing()));
+        let traps = Traps::new(clock, daemon, disk.space_watch().cloned(), new_processes, tracer);
         Ok(Init {
             preparation,
             throttle: Throttle::new(freezer),
@@ -167,6 +172,7 @@ impl Init {
             let cause = self.sleep(&channel)?;
             if cause == WakeCause::OnlyTrap {
                 self.traps.serve_one()?;
+                self.store.watch_new_processes(&mut self.traps);
                 if self.traps.tracer.exits.is_empty() {
                     continue;
                 }
@@ -265,7 +271,7 @@ impl Init {
         }
         self.child_ended.read_signal()?;
         // Reap first, so that a trigger on a crash's last log line can't make the crash look like a kill.
-        self.store.reap(self.traps.take_exits())?;
+        self.store.reap(&mut self.traps)?;
         self.store.watch_server(&mut self.traps.tracer)?;
         self.store.enforce_limits()?;
         self.store.stop_orphans()?;

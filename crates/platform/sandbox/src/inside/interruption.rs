@@ -11,7 +11,7 @@ use nix::sys::ptrace;
 use nix::unistd::Pid;
 
 use super::tracer::{ERESTARTNOINTR, ERESTARTSYS, call_number};
-use super::{space, woken};
+use super::{exceptions, space, woken};
 
 /// The thread must have stopped for a signal, or because init interrupted it.
 pub fn undo(thread: Pid, stays_traced: bool) -> nix::Result<()> {
@@ -59,6 +59,7 @@ fn was_withdrawn(thread: Pid, registers: &user_regs_struct) -> bool {
     registers.rax.cast_signed() == ERESTARTSYS
         && (ONLY_BY_A_TRAP.contains(&call)
             || space::FREEING.contains(&call)
+            || exceptions::FIRST_CALLS.contains(&call)
             || locks_with_priority(registers)
             || truncates_a_file(thread, registers)
             || polls_for_a_child(call, registers))

@@ -13,15 +13,26 @@ pub struct IoErrors {
     delivered: Option<Instant>,
     /// Whether a process that already ran at that time has since opened a listener.
     is_passed_on: bool,
+    /// The last delivery, if only helpers have ended since. The server may yet end with it.
+    held: Option<Instant>,
+    /// The last delivery of all. A helper may have had it, whichever server listens by now.
+    last: Option<Instant>,
 }
 
 impl IoErrors {
     /// Notes what the disk says as a process ends, and returns what that process may have had.
     pub fn at_exit(&mut self, delivered_ago: Option<Duration>) -> Option<IoError> {
-        if let Some(age) = delivered_ago {
-            *self = IoErrors { delivered: Some(Instant::now() - age), is_passed_on: false };
+        if let at @ Some(_) = delivered_ago.map(|age| Instant::now() - age).or(self.held) {
+            *self = IoErrors { delivered: at, is_passed_on: false, held: None, last: at };
         }
         self.delivered.map(|at| IoError { age: at.elapsed(), is_its_own: !self.is_passed_on })
+    }
+
+    /// As [`at_exit`](Self::at_exit), for a process that the server outlives.
+    pub fn at_helpers_exit(&mut self, delivered_ago: Option<Duration>) -> Option<IoError> {
+        self.held = delivered_ago.map(|age| Instant::now() - age).or(self.held);
+        self.last = self.held.or(self.last);
+        self.last.map(|at| IoError { age: at.elapsed(), is_its_own: true })
     }
 
     pub fn is_pending(&self) -> bool {
@@ -30,6 +41,6 @@ impl IoErrors {
 
     /// A server listens on a socket that was opened after the error.
     pub fn note_new_server(&mut self, ran_at_error: bool) {
-        *self = IoErrors { delivered: self.delivered.filter(|_| ran_at_error), is_passed_on: true };
+        (self.delivered, self.is_passed_on) = (self.delivered.filter(|_| ran_at_error), true);
     }
 }

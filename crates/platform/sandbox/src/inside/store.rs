@@ -20,7 +20,7 @@ use results::{EXIT_LOG_LINE, OutsideSignal, StoreProcess, exit_id};
 
 use super::command::{self, SideCommand};
 use super::core_dump::CoreDumps;
-use super::exceptions::Exceptions;
+use super::exceptions::{Deliveries, Exceptions};
 use super::exits::Exits;
 use super::fuse::Daemon;
 use super::image::Switch;
@@ -97,10 +97,12 @@ impl Store {
         exits: Exits,
         freezer: Arc<Freezer>,
         daemon: Option<Rc<Daemon>>,
+        deliveries: Option<Arc<Deliveries>>,
     ) -> Result<Store> {
         let setup_cpu = cpu(UsageWho::RUSAGE_CHILDREN)?;
         // Closing the counters is slow, so the survey's nodes, which serve nobody, have none.
         let sigterms = node.port.map(|_| Sigterms::new(freezer.cgroup_id())).unwrap_or_default();
+        let exceptions = Exceptions::new(deliveries, daemon.as_ref().map(|daemon| daemon.kill.clone()));
         Ok(Store {
             program: node.program,
             next_image: None,
@@ -121,7 +123,7 @@ impl Store {
             dumps: CoreDumps::default(),
             exits,
             own_restarts: 0,
-            exceptions: Exceptions::new(node.port.is_some()),
+            exceptions,
             io_errors: IoErrors::default(),
             booted_at: Instant::now(),
             setup_cpu,
@@ -209,7 +211,7 @@ impl Store {
     }
 
     pub fn status(&mut self) -> Result<Status> {
-        self.exceptions.look();
+        self.exceptions.look_closely();
         let living: Duration =
             processes::list_processes()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
         let daemon_cpu = self.daemon.as_deref().map_or(Ok(Duration::ZERO), Daemon::cpu)?;
@@ -286,7 +288,7 @@ impl Store {
                 log::note(format_args!("started the command `{:.200}`", command.join(" ")))
             }
         }
-        self.reap(traps.take_exits())?;
+        self.reap(traps)?;
         let running = self.probe_running()?;
         Ok(if self.is_killed_by_disk() {
             Evidence::confirmed("the store ran until a trigger fired")
@@ -329,12 +331,14 @@ impl Store {
 
     /// Kills and reaps everything.
     pub fn stop(&mut self) -> Result<()> {
+        self.exceptions.begin_kill();
         self.stop_and_judge(None, self.supervised.awaits_reaping())
     }
 
     /// As [`Self::stop`], but notes the crash of a process that had begun to exit. An exit takes as long as the memory
     /// takes to free, and SIGKILL does not change its status.
     pub fn stop_as_fault(&mut self) -> Result<()> {
+        self.exceptions.begin_kill();
         let first_process = self.main_process().filter(|_| self.orphans.is_none());
         // Before a kill at the disk's request, init's second thread has looked at the server.
         let may_have_ended = |server| self.is_killed_by_disk() || has_begun_to_exit(server);
@@ -366,6 +370,7 @@ impl Store {
             self.note_exit_before_kill(end);
         }
         self.note_helpers_exceptions();
+        self.exceptions.end_kill();
         self.dumps().forget();
         self.daemon.iter().for_each(|daemon| daemon.kill.has_begun.store(false, SeqCst));
         self.has_stopped = true;
@@ -450,8 +455,19 @@ impl Store {
         if was_running { self.resume().and(outcome) } else { outcome }
     }
 
-    /// Records the children that have exited. `seen` are those that were reaped elsewhere.
-    pub fn reap(&mut self, mut seen: Vec<Event>) -> Result<()> {
+    /// Whether only a tracer learns how another's child has ended.
+    pub fn needs_tracing(&self) -> bool {
+        self.supervised.needs_tracing()
+    }
+
+    pub fn watch_new_processes(&mut self, traps: &mut Traps) {
+        traps.new_processes.iter_mut().for_each(|new| self.exceptions.watch(new));
+    }
+
+    /// Records the children that have exited, and those that the `traps` have reaped.
+    pub fn reap(&mut self, traps: &mut Traps) -> Result<()> {
+        self.watch_new_processes(traps);
+        let mut seen = traps.take_exits();
         while let Ok(Some(event)) = Event::next(libc::WNOHANG) {
             seen.push(event);
         }
@@ -485,6 +501,7 @@ impl Store {
 
     /// Reports the exceptions that are not those of the first process or of the server, once that is certain.
     fn watch_helpers(&mut self) {
+        self.exceptions.look_if_due();
         if self.exceptions.due().is_none_or(|due| due > Instant::now()) {
             return;
         }
@@ -499,8 +516,16 @@ impl Store {
 
     fn note_helpers_exceptions(&mut self) {
         for (status, age) in self.exceptions.take() {
-            let exit =
-                Exit { process: StoreProcess::Helper, age, ..Exit::new(rand::random(), status.clone()) };
+            // A daemon that has ended may have caused the crash.
+            let Ok(delivered_ago) = self.take_io_error() else { return };
+            let exit = Exit {
+                process: StoreProcess::Helper,
+                age,
+                uptime: self.booted_at.elapsed().saturating_sub(age),
+                io_error: self.io_errors.at_helpers_exit(delivered_ago),
+                deviation: deviations::of_any(),
+                ..Exit::new(rand::random(), status.clone())
+            };
             let id = exit_id(self.exits.note_alone(exit));
             self.output.copy_to_log();
             log::note(format_args!("{EXIT_LOG_LINE}, with {status}, in a process beside its server {id}"));
@@ -532,6 +557,7 @@ impl Store {
             .chain(self.supervisor().and(self.orphans.as_ref()).and_then(|orphans| orphans.next_due))
             .chain(self.exits.next_save())
             .chain(self.exceptions.due())
+            .chain(self.exceptions.next_look())
             .min()
     }
 

@@ -4,7 +4,7 @@
 //! the first, init keeps a pidfd for it, from which Linux 6.15 gives the exit status whoever reaps it. Until then
 //! the status is in `/proc`, and init reads it there, since a parent may never reap. An older kernel tells only the
 //! parent and a tracer, so there init traces the server. A helper may fail, or be killed by its parent, in a
-//! healthy store, so of other processes only the hardware exceptions count.
+//! healthy store, so of other processes only the [crash signals](super::exceptions) count.
 
 use std::cell::Cell;
 use std::fs;
@@ -175,7 +175,7 @@ impl SupervisedServer {
 }
 
 /// The raw status of a process that has ended and has not been reaped, if init may read it.
-fn zombie_status(pid: Pid) -> Option<i32> {
+pub fn zombie_status(pid: Pid) -> Option<i32> {
     let status = processes::raw_status(pid)?;
     // Linux shows 0 to a reader that may not trace the process, and refuses the same reader this link.
     fs::read_link(format!("/proc/{pid}/exe")).err().filter(|error| error.kind() == ErrorKind::NotFound)?;

@@ -110,6 +110,7 @@ pub fn resume(stop: Event) {
         // Or else its pidfd would be ready before its parent could reap it.
         libc::PTRACE_EVENT_EXIT => {
             super::deviations::note_exit(stop.pid);
+            super::exceptions::note_exit(stop.pid);
             detach(stop)
         }
         // A stop by SIGSTOP lasts until SIGCONT.

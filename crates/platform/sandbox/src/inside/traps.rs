@@ -3,6 +3,7 @@
 //! Those that read or wait on a clock go to the [`NodeClock`]. `sync` and `syncfs` are trapped if the disk is FUSE, since
 //! the kernel would report success without telling the daemon. On ext4, those that free space go to the [`SpaceWatch`], and
 //! `sync` is trapped since it would save every other node's disk too.
+//! Without tracepoints, the first calls of each process go to [`NewProcesses`].
 //! If any call is trapped, so are those that [`Signals`] needs.
 
 use std::fs::File;
@@ -19,6 +20,7 @@ use nix::unistd::syncfs;
 
 use super::clock::NodeClock;
 use super::disk;
+use super::exceptions::NewProcesses;
 use super::fuse::Daemon;
 use super::processes::{self, Event};
 use super::root::DISK;
@@ -40,6 +42,7 @@ pub struct Traps {
     pub clock: Option<NodeClock>,
     pub signals: Signals,
     pub tracer: Tracer,
+    pub new_processes: Option<NewProcesses>,
     daemon: Option<Rc<Daemon>>,
     space: Option<Rc<SpaceWatch>>,
     listener: Option<Listener>,
@@ -52,12 +55,14 @@ impl Traps {
         clock: Option<NodeClock>,
         daemon: Option<Rc<Daemon>>,
         space: Option<Rc<SpaceWatch>>,
+        new_processes: Option<NewProcesses>,
         tracer: Tracer,
     ) -> Traps {
         Traps {
             clock,
             signals: Signals::default(),
             tracer,
+            new_processes,
             daemon,
             space,
             listener: None,
@@ -77,6 +82,7 @@ impl Traps {
         if self.space.is_some() && cfg!(target_arch = "x86_64") {
             filter.extend(trap(&libc::SYS_sync));
         }
+        filter.extend(self.new_processes.iter().flat_map(NewProcesses::filter));
         if filter.is_empty() && !may_be_traced {
             return Ok(None);
         }
@@ -170,6 +176,10 @@ impl Traps {
         }
         let (id, call) = (call.id, self.signals.serve(call, &mut self.tracer));
         self.signals.note_served(id);
+        let call = match &mut self.new_processes {
+            Some(new) => call.and_then(|call| new.serve(call, &mut self.tracer)),
+            None => call,
+        };
         self.clock.iter_mut().zip(&call).for_each(|(clock, call)| clock.note(call));
         if call.as_ref().is_some_and(|call| SYNCS.contains(&call.data.nr.into())) {
             self.signals.note_sync();

@@ -16,12 +16,12 @@ use crate::fuse::fuse;
 use crate::lifecycle::exits;
 use crate::rig::*;
 
-fn serving(command: &str) -> NodeSpec {
+pub fn serving(command: &str) -> NodeSpec {
     NodeSpec { port: Some(7000), ..script(command) }
 }
 
 /// A node whose first process is `command`, on a kernel before Linux 6.15. `flags` are for old_kernel.c.
-fn on_an_old_kernel(command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
+pub fn on_an_old_kernel(command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
     serving_on_an_old_kernel(include_str!("server.c"), command, flags)
 }
 
@@ -66,7 +66,7 @@ fn await_zombie(rig: &Rig, line: usize) {
 }
 
 /// The exits, including any that a wrapper's might still follow.
-fn all_exits(rig: &Rig) -> Vec<ExitStatus> {
+pub fn all_exits(rig: &Rig) -> Vec<ExitStatus> {
     rig.act(&[N1], Action::Kill);
     exits(rig)
 }
@@ -475,7 +475,7 @@ const HELPERS: &str = r#"#include <signal.h>
             if (!fork()) {
                 while (unlink("/data/go")) usleep(1000);
                 if (way == 0) signal(SIGSEGV, recover);
-                if (way == 1) abort();
+                if (way == 1) exit(1);
                 way == 3 ? raise(SIGFPE) : (*nowhere = zero);
             }
             wait(0), write(1, "\n", 1);
@@ -501,22 +501,6 @@ fn a_hardware_exception_is_reported_in_any_process_that_does_not_handle_it() {
         let reported = rig.sandbox.status(N1).unwrap().recent_exits;
         assert!(reported.iter().all(|exit| exit.process == StoreProcess::Helper), "{reported:?}");
     }
-}
-
-/// No poll finds the process, and the kill comes before its exception would have been reported.
-#[test]
-fn as_root_a_kill_does_not_hide_the_exception_of_a_short_lived_helper() {
-    let rig = Rig::running(1, serving("sh -c 'kill -SEGV $$' 2>/dev/null; echo over; sleep 1000"));
-    assert!(eventually(|| rig.output(N1).contains(&"over".to_owned())));
-    assert_eq!(all_exits(&rig), [ExitStatus::Signal("SIGSEGV".into())]);
-}
-
-/// A node with no port has no tracepoints, like one without root.
-#[test]
-fn known_bug_a_5_the_exception_of_a_short_lived_helper_is_reported_without_tracepoints() {
-    let rig = Rig::running(1, script("sleep 0.5; sh -c 'kill -SEGV $$' 2>/dev/null; echo over; sleep 1000"));
-    assert!(eventually(|| rig.output(N1).contains(&"over".to_owned())));
-    assert_eq!(all_exits(&rig), [ExitStatus::Signal("SIGSEGV".into())]);
 }
 
 #[test]

@@ -262,7 +262,7 @@ fn a_restart_loop_does_not_hide_a_crash() {
 
 #[test]
 fn a_supervisor_may_restart_its_server_and_run_helpers_that_fail() {
-    let rig = serving("while :; do serve 'exit 0'; sh -c 'kill -ABRT $$'; serve 'kill TERM, $$'; done");
+    let rig = serving("while :; do serve 'exit 0'; sh -c 'exit 134'; serve 'kill TERM, $$'; done");
     assert!(eventually(|| rig.output(N1).iter().filter(|line| line.contains("serving")).count() > 5));
     assert_eq!(exits(&rig), []);
 }

@@ -10,6 +10,7 @@ mod deadlines;
 mod disk;
 mod exits;
 mod fuse;
+mod helpers;
 mod holds;
 mod host_files;
 mod host_sync;

@@ -1,5 +1,5 @@
 // Runs the program INIT as if on a kernel that lacks PIDFD_GET_INFO. With NO_PTRACE, nothing can be traced either.
-// With NO_BPF, no BPF program can be loaded. With PRELOAD, INIT loads that library.
+// With NO_BPF, no BPF program can be loaded, and with NO_PERF no tracepoint counted. With PRELOAD, INIT loads that library.
 // With LINUX_5_15, there is no `cachestat` and no SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV.
 #include <errno.h>
 #include <linux/filter.h>
@@ -24,6 +24,9 @@ int main(int count, char **arguments) {
       UNLESS(451, 1), FAIL(ENOSYS),
       UNLESS(SYS_seccomp, 4), LOAD(args[1]), BPF_JUMP(BPF_JMP | BPF_JSET, 1 << 5, 0, 1), FAIL(EINVAL),
       BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+#endif
+#ifdef NO_PERF
+      UNLESS(SYS_perf_event_open, 1), FAIL(EPERM),
 #endif
 #ifdef NO_BPF
       UNLESS(SYS_bpf, 1), FAIL(EPERM),
