@@ -53,9 +53,11 @@ impl Plan {
             })
     }
 
-    /// `store.save_first_start`, with its default worked out. A store that relies on POSIX alone must sync its set-up.
+    /// `store.save_first_start`, with its default worked out. A store that claims to sync must sync its set-up too.
     pub fn saves_first_start(&self) -> bool {
-        self.store.save_first_start.unwrap_or(self.store.persistence != Some(Persistence::Strict))
+        self.store
+            .save_first_start
+            .unwrap_or(!self.store.syncs && self.store.persistence != Some(Persistence::Strict))
     }
 
     /// The same plan with no faults but these scripts. It keeps its disk, which the other faults may have chosen.

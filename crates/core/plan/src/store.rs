@@ -124,10 +124,10 @@ pub struct Store {
     /// Whether a power loss may replace appended data with zeros, under `own-name` or `strict`.
     #[serde(default = "yes")]
     pub zero_fill: bool,
-    /// Whether the disk is synced once the store is first ready. By default it is, except under `strict`.
-    // On, a power loss can't undo the store's set-up; no gain was measured. Off under `strict`, since it let a store
-    // pass that did not sync a directory in its first start. Turn it on there only if the set-up need not survive a
-    // power loss. See journal/audit.md.
+    /// Whether the disk is synced once the store is first ready. By default it is only with `syncs = false`, and never under `strict`.
+    // On, a power loss can't undo the store's set-up; no gain was measured. Off, since it let a store pass that did not
+    // sync a file of its first start. Turn it on only if the set-up need not survive an early power loss. See
+    // journal/bugs/W-26-first-start-is-saved.md.
     #[serde(default)]
     pub save_first_start: Option<bool>,
     /// Whether the store syncs a write before acknowledging it. If not, a power loss counts towards

@@ -208,7 +208,7 @@ fn trial(host: &Host, abilities: &[Ability]) -> Result<()> {
         let spec = FuseSpec {
             bytes: DISK_BYTES,
             persistence: Persistence::Journal,
-            survival: Survival::Nothing,
+            survival: Survival::Fragment,
             sync_latency: Default::default(),
             evicts_failed_syncs: true,
             speed: 1,

@@ -175,7 +175,8 @@ pub struct FuseSpec {
 /// What a power loss may keep of the changes that were not synced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Survival {
-    Nothing,
+    /// No whole change, and at most the beginning of each file's first write.
+    Fragment,
     /// Any part that the model allows, but never a size without the data that was appended to reach it.
     Partial,
     /// As `Partial`, and also a size whose data reads as zeros, except under [`Persistence::Journal`].

@@ -173,8 +173,8 @@ fn disk_of(plan: &Plan) -> Disk {
         Some(Persistence::Strict) => sandbox::Persistence::Strict,
     };
     let survival = match zero_fill {
-        // Behave like ext4, so that the verdict does not depend on which kind of disk the machines support.
-        _ if plan.either_disk_will_do() => sandbox::Survival::Nothing,
+        // Like ext4, which may take its place, this keeps no whole write that was not synced.
+        _ if plan.either_disk_will_do() => sandbox::Survival::Fragment,
         false => sandbox::Survival::Partial,
         true => sandbox::Survival::PartialOrZeros,
     };

@@ -29,3 +29,19 @@ fn as_root_power_loss_falls_back_to_ext4_where_there_is_no_fuse() {
     let plan = std::fs::read_to_string(outcome.folder().join("plan.toml")).unwrap();
     assert!(plan.contains("persistence = \"ext4\""), "{plan}");
 }
+
+/// The store's first start writes its identity and never syncs it. A later start needs that.
+#[test]
+fn as_root_a_sync_that_the_first_start_lacks_is_tested_by_default() {
+    require_root();
+    let store = "[ -e begun ] || { echo id > identity; touch begun; sync begun .; }; [ -s identity ] || exit 3; \
+        exec faultline-refstore --data=/data/store --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3";
+    let step = "{ at = '0s', until = '200ms', fault.power-loss = 'n1' }";
+    for (setting, verdict) in [("", Verdict::StoreFailure), ("store.save_first_start = true", Verdict::Pass)] {
+        let plan = format!(
+            "store.command = ['sh', '-c', '{store}']\nstore.ready.heal = '5s'\nworkload.duration = '3s'
+            tester.final_reads_timeout = '5s'\nfaults.scripts = [{{ name = 'early', steps = [{step}] }}]\n{setting}"
+        );
+        Setup::new(&plan).finish().assert_verdict(verdict);
+    }
+}

@@ -175,6 +175,17 @@ impl Disk {
         if self.has_power { self.fs.sync_all(self.fs.last_seq()) } else { Ok(()) }
     }
 
+    /// `sync` never fails, since it has no way to tell the store.
+    pub fn fails_syncfs(&mut self) -> bool {
+        let operation = Operation::sync_all();
+        if !self.has_power || !self.faults.fails(DiskOperation::Sync, &operation) {
+            return false;
+        }
+        self.fs.fail_sync_of_all().into_iter().for_each(|ino| self.handles.note_failure(ino, None));
+        self.injected_error(&operation);
+        true
+    }
+
     pub fn holds_slowed_sync(&self) -> bool {
         self.held.iter().any(|sync| sync.is_slowed)
     }
@@ -336,7 +347,7 @@ impl Disk {
         let saved = match operation {
             Operation::Store(_) if fails => {
                 if self.fs.fail_sync(ino, until) {
-                    self.handles.note_failure(ino, handle);
+                    self.handles.note_failure(ino, Some(handle));
                 }
                 return Err(self.injected_error(operation));
             }

@@ -29,9 +29,9 @@ impl Handles {
         self.last
     }
 
-    /// Notes that a sync through `handle` has failed to write pages of the file.
-    pub fn note_failure(&mut self, ino: Ino, handle: Handle) {
-        self.failures.insert(ino, Failure { last_open: self.last, told: HashSet::from([handle]) });
+    /// Notes that a sync, through `handle` if it is of this file alone, has failed to write pages of the file.
+    pub fn note_failure(&mut self, ino: Ino, handle: Option<Handle>) {
+        self.failures.insert(ino, Failure { last_open: self.last, told: HashSet::from_iter(handle) });
     }
 
     /// Whether this sync must report an earlier one's failure.

@@ -36,6 +36,8 @@ pub enum Command {
     EvictFailedSyncs,
     /// Makes everything durable.
     SyncAll,
+    /// Fails the store's `syncfs` if a fault says so. Answered with whether it did.
+    FailsSyncfs,
     /// Answered with how long a slow disk delays the store's `sync` or `syncfs`, if the disk is slow.
     MeetSlowDisk,
     /// Answered with a `bool`.

@@ -4,7 +4,7 @@
 //! file keeps no data in memory.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::io;
 use std::ops::Range;
 
@@ -38,6 +38,7 @@ pub enum Undo {
     Grow,
     /// A truncation or a punched hole. Its blocks are not freed until it is durable.
     Discard {
+        range: Range<u64>,
         blocks: BTreeMap<u64, Block>,
         edges: Vec<OldBytes>,
     },
@@ -192,8 +193,8 @@ impl Contents {
     /// Undoes the changes that `loss` drops, makes the rest durable, and returns how many bytes were lost.
     /// The caller must recompute which blocks are in use.
     ///
-    /// A truncation is a barrier within its file: what came before one that survives is kept, and what came
-    /// after one that is lost is lost. A real disk may lose more.
+    /// A truncation is a barrier only for the units that it touches: what came before one that survives is kept, and
+    /// what came after one that is lost is lost.
     pub fn lose(&mut self, image: &Image, loss: &mut Loss) -> io::Result<u64> {
         self.evict_unsaved(image)?;
         let mut changes = Vec::from(std::mem::take(&mut self.pending));
@@ -206,11 +207,19 @@ impl Contents {
         let first = earlier.iter().rposition(is_discard).map_or(0, |index| index + 1);
         let end =
             later.iter().position(is_discard).map_or(changes.len(), |index| surviving.size.index + index);
-        let size = surviving.size.size_at(&changes).unwrap_or(self.size);
-        let durable_size = changes.get(first).map_or(size, |change| change.old_size);
-        for change in changes.drain(end..).rev() {
-            self.undo(image, change)?;
+        let (size, latest_size) = (surviving.size.size_at(&changes).unwrap_or(self.size), self.size);
+        let size_before = |index: usize| changes.get(index).map_or(size, |change| change.old_size);
+        let (synced_size, truncated_size, unit) = (size_before(0), size_before(first), loss.unit());
+        let discarded: HashSet<Range<u64>> = changes.iter().filter_map(Change::discarded).collect();
+        let is_ordered = |piece: &Range<u64>| {
+            let start = piece.start / unit * unit;
+            discarded.iter().any(|range| range.start < start + unit && start < range.end)
+        };
+        for change in changes[end..].iter_mut().rev() {
+            self.undo(image, change, unit, is_ordered)?;
         }
+        // A write that has not been undone may lie beyond the size that its change noted.
+        self.size = latest_size.max(self.size);
         if size < self.size {
             self.discard(image, size..u64::MAX)?;
         }
@@ -219,9 +228,15 @@ impl Contents {
         let mut kept = 0;
         for (index, change) in changes.iter().enumerate().rev() {
             let Undo::Write(old) = &change.undo else { continue };
-            for piece in pieces(old.range.start..old.range.end.min(size), loss.unit()) {
-                let point = Point { index, offset: piece.start };
-                if index < first || point < loss.survives_until(&mut surviving, piece.start, durable_size) {
+            for piece in pieces(old.range.start..old.range.end.min(size), unit) {
+                let (point, is_ordered) = (Point { index, offset: piece.start }, is_ordered(&piece));
+                if is_ordered && index >= end {
+                    continue;
+                }
+                let durable_size = if is_ordered { truncated_size } else { synced_size };
+                if (is_ordered && index < first)
+                    || point < loss.survives_until(&mut surviving, piece.start, durable_size)
+                {
                     kept += piece.end - piece.start;
                 } else {
                     self.put(image, piece.start, &old.get(piece))?;
@@ -231,19 +246,28 @@ impl Contents {
         Ok(written - kept)
     }
 
-    fn undo(&mut self, image: &Image, change: Change) -> io::Result<()> {
+    /// Of a write, undoes only the pieces of one `unit` that `is_chosen`.
+    fn undo(
+        &mut self,
+        image: &Image,
+        change: &mut Change,
+        unit: u64,
+        is_chosen: impl Fn(&Range<u64>) -> bool,
+    ) -> io::Result<()> {
         self.size = change.old_size;
-        let overwritten = match change.undo {
-            Undo::Grow => Vec::new(),
-            Undo::Write(old) => vec![old],
-            Undo::Discard { blocks, edges } => {
-                self.blocks.extend(blocks);
+        let overwritten = match &mut change.undo {
+            Undo::Grow => &[][..],
+            Undo::Write(old) => std::slice::from_ref(old),
+            Undo::Discard { blocks, edges, .. } => {
+                self.blocks.extend(std::mem::take(blocks));
                 edges
             }
         };
-        overwritten
-            .into_iter()
-            .try_for_each(|old| self.put(image, old.range.start, &old.get(old.range.clone())))
+        for old in overwritten {
+            let mut chosen = pieces(old.range.clone(), unit).filter(&is_chosen);
+            chosen.try_for_each(|piece| self.put(image, piece.start, &old.get(piece)))?;
+        }
+        Ok(())
     }
 
     /// Notes what the disk still has for each page that was last written by a change up to `failed_until`.
@@ -293,7 +317,7 @@ impl Contents {
             self.put(image, edge.start, &vec![0; (edge.end - edge.start) as usize])?;
         }
         let blocks = self.blocks.extract_if(whole.start..whole.end.max(whole.start), |_, _| true).collect();
-        Ok(Undo::Discard { blocks, edges })
+        Ok(Undo::Discard { range, blocks, edges })
     }
 
     fn old_bytes(&self, image: &Image, range: Range<u64>) -> io::Result<OldBytes> {
@@ -322,6 +346,10 @@ impl Change {
     /// What was written, if it is a write.
     pub fn range(&self) -> Option<Range<u64>> {
         if let Undo::Write(old) = &self.undo { Some(old.range.clone()) } else { None }
+    }
+
+    fn discarded(&self) -> Option<Range<u64>> {
+        if let Undo::Discard { range, .. } = &self.undo { Some(range.clone()) } else { None }
     }
 
     pub fn memory(&self) -> usize {

@@ -70,6 +70,13 @@ impl FileSystem {
         self.inode_mut(ino).contents.fail_sync(until)
     }
 
+    /// Fails a sync of each of the store's files, and returns those that had data to save.
+    pub fn fail_sync_of_all(&mut self) -> Vec<Ino> {
+        let mut files = Vec::from_iter(self.dirty.iter().copied());
+        files.retain(|&ino| self.inode(ino).parent != ROOT && self.fail_sync(ino, self.last_seq));
+        files
+    }
+
     pub fn has_failed_syncs(&self) -> bool {
         self.inodes.values().any(|inode| inode.contents.has_failed_sync())
     }

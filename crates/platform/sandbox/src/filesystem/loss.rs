@@ -18,6 +18,8 @@ const SECTOR: u64 = 512;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Style {
     Everything,
+    /// As `Everything`, but each file's first write is torn.
+    AllButFragment,
     /// Names survive. So may sizes, if the model allows zero-filled tails.
     Data,
     /// All survives but the end of each file's last write.
@@ -73,12 +75,16 @@ impl Loss {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let style =
             STYLES.choose_weighted(&mut random, |(_, weight)| *weight).expect("the weights are positive").0;
-        let style = if survival == Survival::Nothing { Style::Everything } else { style };
+        let style = match (survival, style) {
+            (Survival::Fragment, Style::Everything | Style::Data) => Style::Everything,
+            (Survival::Fragment, _) => Style::AllButFragment,
+            _ => style,
+        };
         let unit = if random.random_ratio(2, 3) { SECTOR } else { BLOCK };
         let fills_zeros =
             random.random() && survival == Survival::PartialOrZeros && model != Persistence::Journal;
         let cut = match style {
-            Style::Everything => 0,
+            Style::Everything | Style::AllButFragment => 0,
             Style::Data | Style::TornWrite => Seq::MAX,
             Style::Suffix | Style::Scattered => pending.choose(&mut random).copied().unwrap_or(0),
         };
@@ -105,6 +111,7 @@ impl Loss {
         let data = match self.style {
             _ if has_failed_sync => Some(Point::before(0)),
             Style::Everything | Style::Data => Some(Point::before(0)),
+            Style::AllButFragment => Some(self.tear(changes, 0).unwrap_or(Point::before(0))),
             Style::TornWrite => {
                 let torn = (0..changes.len()).rev().find_map(|index| self.tear(changes, index));
                 Some(torn.unwrap_or(Point::before(changes.len().saturating_sub(1))))
@@ -170,6 +177,13 @@ impl fmt::Display for Loss {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.style {
             Style::Everything => return f.write_str("all that was unsynced was dropped"),
+            Style::AllButFragment => {
+                write!(
+                    f,
+                    "all that was unsynced was dropped, and each file's first write torn at {} bytes",
+                    self.unit
+                )
+            }
             Style::Data => f.write_str("unsynced data was dropped and names were kept"),
             Style::TornWrite => write!(f, "each file's last write was torn at {} bytes", self.unit),
             Style::Suffix => write!(f, "the latest changes were dropped, torn at {} bytes", self.unit),

@@ -334,3 +334,37 @@ fn a_lost_write_stays_within_its_file_whatever_has_happened_to_that() {
     }
     assert!(drawn > 500, "{drawn}");
 }
+
+/// The distinct contents of a synced file of 2 blocks of ones, after `change` and a power loss.
+fn outcomes(survival: Survival, change: impl Fn(&mut FileSystem, Ino)) -> BTreeSet<Vec<u8>> {
+    let outcome = |seed| {
+        let (mut fs, top) = new(Persistence::Journal);
+        fs.survival = survival;
+        let ino = make(&mut fs, top, "file", Kind::File);
+        fs.write(ino, 0, &[1; 2 * BLOCK as usize]).unwrap();
+        sync(&mut fs, ino);
+        change(&mut fs, ino);
+        fs.lose_power(seed).unwrap();
+        contents(&fs, ino)
+    };
+    (0..200).map(outcome).collect()
+}
+
+#[test]
+fn a_truncation_does_not_order_the_writes_to_the_rest_of_its_file() {
+    let header = |fs: &mut FileSystem, ino| _ = fs.write(ino, 0, &[2]).unwrap();
+    let cut = |fs: &mut FileSystem, ino| fs.truncate(ino, BLOCK).unwrap();
+    for steps in [[header, cut], [cut, header]] {
+        let found = outcomes(Survival::Partial, |fs, ino| steps.iter().for_each(|step| step(fs, ino)));
+        let found = BTreeSet::from_iter(found.iter().map(|bytes| (bytes[0], bytes.len() as u64 / BLOCK)));
+        assert_eq!(found, [(1, 1), (1, 2), (2, 1), (2, 2)].into());
+    }
+}
+
+#[test]
+fn the_default_disk_tears_the_first_unsynced_write_and_keeps_none_whole() {
+    let append =
+        |fs: &mut FileSystem, ino| _ = fs.write(ino, fs.inode(ino).contents.size, &[2; 1200]).unwrap();
+    let found = outcomes(Survival::Fragment, |fs, ino| (0..2).for_each(|_| append(fs, ino)));
+    assert_eq!(Vec::from_iter(found.iter().map(|bytes| bytes.len() - 2 * BLOCK as usize)), [0, 512, 1024]);
+}

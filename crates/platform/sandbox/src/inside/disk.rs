@@ -318,9 +318,9 @@ impl NodeDisk {
     }
 
     /// Watches for trouble under the disk, and for anyone flushing ext4 behind the store's back.
-    pub fn look(&mut self) {
+    pub fn look(&mut self, has_store_flushed: bool) {
         match &mut self.medium {
-            Medium::Ext4(ext4) => ext4.look(),
+            Medium::Ext4(ext4) => ext4.look(has_store_flushed),
             Medium::Fuse(fuse) => fuse.look(),
             Medium::Directory(_) | Medium::PersistentDirectory => {}
         }
@@ -451,6 +451,14 @@ impl Drop for HostDirectory {
             log::note(format_args!("cannot remove {}: {error:#}", self.name));
         }
     }
+}
+
+/// Does what `syncfs` would, and returns that call's outcome.
+pub fn syncfs(daemon: &Daemon) -> Result<nix::Result<i64>> {
+    if daemon.ask(Command::FailsSyncfs)? {
+        return Ok(Err(Errno::EIO));
+    }
+    sync_all(daemon).map(|()| Ok(0))
 }
 
 /// Does what `sync` would, for a FUSE disk.

@@ -3,8 +3,7 @@
 //! Whatever has reached the loop device survives, and whatever is only in the page cache is lost. It is
 //! mounted only in the node's own namespace: a copy anywhere else would keep the dead one alive.
 
-use std::collections::VecDeque;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -35,10 +34,8 @@ use crate::{Beneath, Evidence};
 /// stops each sync from reaching the host's disk, where it would prove nothing and wait on other runs.
 const MOUNT_OPTIONS: &str = "commit=3600,nobarrier,noinit_itable";
 
-/// The kernel writes a dirty page back about twice a minute. This many flushes mean that something else is
-/// flushing, and that no write stays unsynced for even 500 ms.
-const SUSPICIOUS_FLUSHES: usize = 5;
-const FLUSH_MEMORY: Duration = Duration::from_secs(2);
+/// How long a page may stay dirty before Linux writes it back, in hundredths of a second.
+const DIRTY_EXPIRY: &str = "/proc/sys/vm/dirty_expire_centisecs";
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 const BLOCK_BYTES: u64 = 4096;
@@ -64,18 +61,22 @@ struct Mounted {
     /// Holds `synced` on disk, and is overwritten at the last moment before the power goes.
     canary: File,
     synced: u64,
-    tripwire: Tripwire,
-    flushes: VecDeque<Instant>,
+    /// The second is set half of `write_back_age` after the first. So write-back trips only the first, and a flush both.
+    tripwires: [Tripwire; 2],
+    write_back_age: Duration,
+    /// When something outside the node last flushed the disk, unless the store or init has done so since.
+    flushed_at: Option<Instant>,
     last_check: Instant,
 }
 
-/// A file that always has an unsynced write, so that finding that write on the device shows that the disk was flushed while
+/// A file that has an unsynced write, so that finding that write on the device shows that the disk was flushed while
 /// the store ran. Asking the kernel whether the file is dirty would need Linux 6.5.
 struct Tripwire {
     file: File,
     /// Where the file's block is on the device.
     offset: u64,
     unsynced: u64,
+    set_at: Option<Instant>,
 }
 
 impl Ext4 {
@@ -123,14 +124,17 @@ impl Ext4 {
     pub fn flush(&mut self) -> Result<()> {
         let mounted = self.mounted.as_mut().context("the disk is not mounted")?;
         syncfs(&mounted.canary)?;
-        Ok(mounted.tripwire.set()?)
+        Ok(mounted.note_own_flush()?)
     }
 
     pub fn next_check_at(&self) -> Option<Instant> {
         self.mounted.as_ref().map(|mounted| mounted.last_check + CHECK_INTERVAL)
     }
 
-    pub fn look(&mut self) {
+    pub fn look(&mut self, has_store_flushed: bool) {
+        if let Some(mounted) = self.mounted.as_mut().filter(|_| has_store_flushed) {
+            let _ = mounted.note_own_flush();
+        }
         self.space.release_closed();
         self.health.shortage = self.space.take_shortage().or(self.health.shortage.take());
         if let Some(mounted) =
@@ -166,12 +170,15 @@ impl Ext4 {
         let root = Beneath::open("/")?;
         let unsynced: Option<u64> = files.iter().map(|file| dirty_pages(&root.read(file).ok()?)).sum();
         self.space.unmounting();
-        self.look();
+        self.look(false);
         self.health.unmounting();
         // Nothing may be synced from here on: a commit of the journal would save the store's renames too.
         mounted.canary.write_all_at(&(!mounted.synced).to_ne_bytes(), 0)?;
         shut_down(&mounted.canary)?;
-        let (synced, flushes) = (mounted.synced, mounted.flushes.len());
+        let synced = mounted.synced;
+        // Write-back would by now have saved all that an earlier flush did.
+        let flushed_ago =
+            mounted.flushed_at.map(|at| at.elapsed()).filter(|&age| age < mounted.write_back_age);
         drop(mounted);
 
         unmount()?;
@@ -185,9 +192,9 @@ impl Ext4 {
             Evidence::unconfirmed("the disk lost a write that was synced")
         } else if let Err(error) = looked {
             Evidence::unconfirmed(format!("cannot tell whether the disk was flushed from outside: {error}"))
-        } else if flushes >= SUSPICIOUS_FLUSHES {
+        } else if let Some(age) = flushed_ago {
             Evidence::unconfirmed(format!(
-                "the disk kept unsynced writes: all of it was flushed {flushes} times in the last {FLUSH_MEMORY:?}"
+                "the disk kept unsynced writes: something on the host, such as `sync`, flushed it {age:.1?} earlier"
             ))
         } else {
             let dropped = unsynced.map(|pages| format!(", with {pages} unsynced pages of the store's"));
@@ -209,11 +216,18 @@ impl Ext4 {
         self.health.mounted(Path::new(DISK))?;
         self.space.mounted();
         let open = |name| Beneath::open(DISK)?.create(name);
-        let (canary, tripwire, synced) =
-            (open(CANARY)?, Tripwire::plant(open("tripwire")?)?, rand::random::<u64>());
+        let (canary, synced) = (open(CANARY)?, rand::random::<u64>());
+        let tripwires = [Tripwire::plant(open("tripwire")?)?, Tripwire::plant(open("second-tripwire")?)?];
+        let write_back_age = Duration::from_millis(10) * fs::read_to_string(DIRTY_EXPIRY)?.trim().parse()?;
         canary.write_all_at(&synced.to_ne_bytes(), 0)?;
-        self.mounted =
-            Some(Mounted { canary, synced, tripwire, flushes: VecDeque::new(), last_check: Instant::now() });
+        self.mounted = Some(Mounted {
+            canary,
+            synced,
+            tripwires,
+            write_back_age,
+            flushed_at: None,
+            last_check: Instant::now(),
+        });
         self.flush()
     }
 }
@@ -231,12 +245,24 @@ impl Drop for Ext4 {
 impl Mounted {
     fn look(&mut self, image: &File) -> io::Result<()> {
         self.last_check = Instant::now();
-        self.flushes.retain(|flush| flush.elapsed() < FLUSH_MEMORY);
-        if self.tripwire.is_on(image)? {
-            self.flushes.push_back(self.last_check);
-            self.tripwire.set()?;
+        let [older, younger] = &mut self.tripwires;
+        let is_half_due = older.set_at.is_some_and(|at| at.elapsed() >= self.write_back_age / 2);
+        if !older.is_on(image)? {
+            return if is_half_due && younger.set_at.is_none() { younger.set() } else { Ok(()) };
         }
+        // A tripwire that has not been set is on the device too.
+        if younger.is_on(image)? {
+            (self.flushed_at, younger.set_at) = (Some(self.last_check), None);
+            return older.set();
+        }
+        older.set_at = None;
+        self.tripwires.swap(0, 1);
         Ok(())
+    }
+
+    fn note_own_flush(&mut self) -> io::Result<()> {
+        (self.flushed_at, self.tripwires[1].set_at) = (None, None);
+        self.tripwires[0].set()
     }
 }
 
@@ -250,13 +276,13 @@ impl Tripwire {
         Errno::result(unsafe { libc::ioctl(file.as_raw_fd(), FIBMAP as _, &mut block) })
             .context("cannot find a file's block on the loop device")?;
         ensure!(block != 0, "a synced file has no block on the loop device");
-        Ok(Tripwire { file, offset: u64::from(block) * BLOCK_BYTES, unsynced: 0 })
+        Ok(Tripwire { file, offset: u64::from(block) * BLOCK_BYTES, unsynced: 0, set_at: None })
     }
 
     /// If this fails, the tripwire stays on the device, and so every look finds a flush.
     fn set(&mut self) -> io::Result<()> {
         self.file.write_all_at(&(self.unsynced + 1).to_ne_bytes(), 0)?;
-        self.unsynced += 1;
+        (self.unsynced, self.set_at) = (self.unsynced + 1, Some(Instant::now()));
         Ok(())
     }
 

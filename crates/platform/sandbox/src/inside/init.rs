@@ -292,7 +292,7 @@ impl Init {
         }
         self.outage.iter_mut().for_each(Outage::note_segments);
         self.half_open.probe_if_due();
-        self.disk.look();
+        self.disk.look(std::mem::take(&mut self.traps.has_flushed));
         Ok(())
     }
 

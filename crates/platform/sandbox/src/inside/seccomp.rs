@@ -130,9 +130,10 @@ impl Handover {
 }
 
 impl Listener {
-    /// Makes the call of this [`id`](Call::id), which has been left unanswered, return 0.
-    pub fn complete(&self, id: u64) {
-        self.respond(libc::seccomp_notif_resp { id, val: 0, error: 0, flags: 0 });
+    /// As [`Call::answer`], for the call of this [`id`](Call::id), which has been left unanswered.
+    pub fn answer(&self, id: u64, outcome: nix::Result<i64>) {
+        let error = outcome.err().map_or(0, |error| -(error as i32));
+        self.respond(libc::seccomp_notif_resp { id, val: outcome.unwrap_or(0), error, flags: 0 });
     }
 
     fn respond(&self, response: libc::seccomp_notif_resp) {
@@ -179,7 +180,7 @@ impl Call<'_> {
 
     /// Makes the call return without being carried out.
     pub fn answer(self, outcome: nix::Result<i64>) {
-        self.respond(outcome.unwrap_or(0), outcome.err().map_or(0, |error| -(error as i32)), 0);
+        self.listener.answer(self.id, outcome);
     }
 
     /// As [`answer`](Self::answer), with an error that only the kernel knows.

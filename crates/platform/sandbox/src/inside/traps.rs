@@ -2,7 +2,7 @@
 //!
 //! Those that read or wait on a clock go to the [`NodeClock`]. `sync` and `syncfs` are trapped if the disk is FUSE, since
 //! the kernel would report success without telling the daemon. On ext4, those that free space go to the [`SpaceWatch`], and
-//! `sync` is trapped since it would save every other node's disk too.
+//! `sync` is trapped since it would save every other node's disk too, and `syncfs` to tell it from the host's.
 //! Without tracepoints, the first calls of each process go to [`NewProcesses`].
 //! If any call is trapped, so are those that [`Signals`] needs.
 
@@ -46,8 +46,10 @@ pub struct Traps {
     daemon: Option<Rc<Daemon>>,
     space: Option<Rc<SpaceWatch>>,
     listener: Option<Listener>,
-    /// The calls of `sync` and `syncfs` that a slow disk delays: when each is due, and its id.
-    slowed_syncs: Vec<(Instant, u64)>,
+    /// The calls of `sync` and `syncfs` that a slow disk delays: when each is due, its id and its number.
+    slowed_syncs: Vec<(Instant, u64, i32)>,
+    /// Set when the store has synced the whole of its ext4 disk.
+    pub has_flushed: bool,
 }
 
 impl Traps {
@@ -67,6 +69,7 @@ impl Traps {
             space,
             listener: None,
             slowed_syncs: Vec::new(),
+            has_flushed: false,
         }
     }
 
@@ -80,7 +83,7 @@ impl Traps {
         let is_required = !filter.is_empty();
         filter.extend(self.space.iter().flat_map(|_| space::filter()));
         if self.space.is_some() && cfg!(target_arch = "x86_64") {
-            filter.extend(trap(&libc::SYS_sync));
+            filter.extend(SYNCS.iter().flat_map(trap));
         }
         filter.extend(self.new_processes.iter().flat_map(NewProcesses::filter));
         if filter.is_empty() && !may_be_traced {
@@ -146,15 +149,16 @@ impl Traps {
     }
 
     pub fn next_slowed_sync(&self) -> Option<Instant> {
-        self.slowed_syncs.iter().map(|(due, _)| *due).min()
+        self.slowed_syncs.iter().map(|(due, ..)| *due).min()
     }
 
     /// Carries out each delayed `sync` or `syncfs` that `is_due`.
     pub fn finish_slowed_syncs(&mut self, is_due: impl Fn(Instant) -> bool) -> Result<()> {
-        let due = Vec::from_iter(self.slowed_syncs.extract_if(.., |(due, _)| is_due(*due)));
-        if let (Some(daemon), Some(listener), false) = (&self.daemon, &self.listener, due.is_empty()) {
-            disk::sync_all(daemon)?;
-            due.into_iter().for_each(|(_, id)| listener.complete(id));
+        let due = Vec::from_iter(self.slowed_syncs.extract_if(.., |(due, ..)| is_due(*due)));
+        if let (Some(daemon), Some(listener)) = (&self.daemon, &self.listener) {
+            for (_, id, number) in due {
+                listener.answer(id, sync(daemon, number)?);
+            }
         }
         Ok(())
     }
@@ -192,18 +196,29 @@ impl Traps {
             (None, ..) => {}
             (Some(call), Some(daemon), _) if SYNCS.contains(&call.data.nr.into()) => {
                 match daemon.ask::<Option<Duration>>(Command::MeetSlowDisk)? {
-                    Some(delay) => self.slowed_syncs.push((Instant::now() + delay, call.id)),
-                    None => disk::sync_all(daemon).map(|()| call.answer(Ok(0)))?,
+                    Some(delay) => self.slowed_syncs.push((Instant::now() + delay, call.id, call.data.nr)),
+                    None => listener.answer(call.id, sync(daemon, call.data.nr)?),
                 }
             }
-            (Some(call), None, _) if i64::from(call.data.nr) == libc::SYS_sync => {
-                // As with `sync` itself, an error goes to whoever next syncs the file.
-                let _ = syncfs(File::open(DISK)?);
-                call.answer(Ok(0));
+            (Some(call), None, _) if SYNCS.contains(&call.data.nr.into()) => {
+                // After `sync`, an error goes to whoever next syncs the file.
+                let (outcome, can_fail) =
+                    (syncfs(File::open(DISK)?), i64::from(call.data.nr) == libc::SYS_syncfs);
+                call.answer(if can_fail { outcome.map(|()| 0) } else { Ok(0) });
+                self.has_flushed = true;
             }
             (Some(call), _, Some(clock)) => clock.serve(call, &mut self.tracer),
             (Some(call), _, None) => call.answer(Err(Errno::ENOSYS)),
         }
         Ok(())
+    }
+}
+
+/// Carries out the one of [`SYNCS`] with this `number` on a FUSE disk, and returns its outcome.
+fn sync(daemon: &Daemon, number: i32) -> Result<nix::Result<i64>> {
+    if i64::from(number) == libc::SYS_syncfs {
+        disk::syncfs(daemon)
+    } else {
+        disk::sync_all(daemon).map(|()| Ok(0))
     }
 }

@@ -369,3 +369,36 @@ fn as_root_a_file_that_is_replaced_without_a_sync_is_never_left_empty_on_a_disk_
         assert_power_loss_leaves(disk, write, "grep -H '[nx]' *", expected, if_synced);
     }
 }
+
+#[test]
+fn as_root_syncfs_reports_a_failed_sync_and_a_retry_does_not_save_its_pages() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    shell.run("echo old > log; sync log");
+    shell.fail(DiskOperation::Sync, Some(1));
+    assert_eq!(shell.run("echo new 1<> log; sync -f log 2>/dev/null; echo $?; sync -f log"), "0 1");
+    assert_confirmed(shell.0.probe(sandbox::Condition::DiskFaultMet(sandbox::DiskFaultKind::Error)));
+    shell.restart_after(Action::Kill);
+    assert_eq!(shell.run("cat log"), "0 old");
+}
+
+#[test]
+fn as_root_msync_reports_a_failed_sync_of_a_mapped_page() {
+    let source = r#"int main(void) { char *page = mmap(0, 1, PROT_WRITE, MAP_SHARED, open("log", O_RDWR), 0);
+        *page = 'x'; return msync(page, 1, MS_SYNC) ? errno : 0; }"#;
+    let program = crate::controls::compile("map", source, "-w -include errno.h -include fcntl.h -include sys/mman.h");
+    let node = sandbox::NodeSpec { disk: fuse(Persistence::Journal), ..script("") };
+    let shell = Shell::of(crate::controls::shipping(&program, "map", node));
+    shell.run("echo old > log; sync log");
+    shell.fail(DiskOperation::Sync, Some(1));
+    assert_eq!(shell.run("map"), libc::EIO.to_string());
+    shell.restart_after(Action::Kill);
+    assert_eq!(shell.run("cat log"), "0 old");
+}
+
+/// Linux keeps such pages unless it is short of memory, so a store may build on them and lose them later.
+#[test]
+fn as_root_known_bug_w_24_a_failed_syncs_pages_outlast_a_restart_by_default() {
+    let shell = after_a_failed_sync(journal());
+    shell.restart_after(Action::Kill);
+    assert_eq!(shell.run(PAGES), "0 a b c");
+}

@@ -243,6 +243,19 @@ fn as_root_sabotage_a_disk_that_is_flushed_from_outside() {
 }
 
 #[test]
+fn as_root_one_flush_from_outside_refutes_a_power_loss_and_the_stores_own_do_not() {
+    let store = crate::fuse::Shell::on(EXT4);
+    store.run("echo unsynced > log");
+    shell(&format!("sync -f {}", store.0.inside(N1, "/data").display()));
+    assert_refuted(store.0.attempt(Action::PowerLoss { seed: 0 }), "kept unsynced writes");
+    crate::host_sync::unless_the_host_syncs(|| {
+        store.start();
+        store.run("sync; for _ in {1..8}; do sleep 0.11; sync -f .; done");
+        crate::host_sync::lose_power(&store.0, &[N1], 0)
+    });
+}
+
+#[test]
 fn as_root_sabotage_a_disk_that_is_flushed_from_outside_on_linux_5_15() {
     let flags = format!("'-DINIT={:?}' -DLINUX_5_15", fixture());
     let init = crate::controls::compile("init", include_str!("old_kernel.c"), &flags);

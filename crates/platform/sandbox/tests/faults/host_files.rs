@@ -55,7 +55,7 @@ fn as_root_a_disk_is_not_copied_while_a_paused_node_still_runs() {
 #[test]
 fn as_root_a_kept_disk_is_never_used_as_another_kind() {
     let (persistence, survival, sync_latency) =
-        (Persistence::Journal, Survival::Nothing, [Duration::ZERO; 2]);
+        (Persistence::Journal, Survival::Fragment, [Duration::ZERO; 2]);
     let fuse = Disk::Fuse(FuseSpec {
         bytes: 64 << 20,
         persistence,
