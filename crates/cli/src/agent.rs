@@ -97,12 +97,7 @@ const METRICS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     sandbox::gain_privilege()?;
-    if !arguments.local && sandbox::deny_unconfined_vsock()? {
-        tracing::warn!(
-            "this kernel does not confine vsock, so stores and adapters can't use io_uring or 32-bit sockets here. \
-             To allow those, load vsock on Linux 7.0 or later, or leave it unloaded and set kernel.modules_disabled"
-        );
-    }
+    sandbox::deny_unconfined_vsock(arguments.local)?;
     sandbox::share_one_heap();
     // One thread, since 1,000 agents may share a machine and all slow work runs on blocking threads.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

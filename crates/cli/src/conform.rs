@@ -25,7 +25,7 @@ pub struct Arguments {
 /// Exits as a verdict would: 1 if a rule is broken, or else 3 if one could not be checked.
 pub fn run(Arguments { plan, vars }: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let mut plan = Plan::load(&plan, &Overrides { vars, ..Overrides::default() }).map_err(usage)?;
-    sandbox::gain_privilege().map_err(usage)?;
+    sandbox::gain_privilege().and_then(|()| sandbox::deny_unconfined_vsock(true)).map_err(usage)?;
     image::pull(&mut plan.store).map_err(usage)?;
     let store = LocalStore::create(&plan, &std::env::current_exe()?)
         .map_err(|error| usage(format!("can't make the store's nodes: {error:#}; see `faultline doctor`")))?;

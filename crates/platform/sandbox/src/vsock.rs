@@ -1,7 +1,7 @@
-//! Keeps a team's programs from vsock on a kernel that can't confine it to a network namespace.
+//! Keeps stores and adapters from vsock on a kernel that can't confine it to a network namespace.
 //!
 //! Every store and adapter is denied `socket(AF_VSOCK)`. But a filter can't see which socket `io_uring` or the 32-bit
-//! `socketcall` makes, so on such a kernel a fleet denies those whole.
+//! `socketcall` makes, so on such a kernel those are denied whole.
 
 use std::fs;
 use std::mem::offset_of;
@@ -10,6 +10,7 @@ use std::path::Path;
 use anyhow::Result;
 use libc::seccomp_data;
 use linux_raw_sys::ptrace::AUDIT_ARCH_I386;
+use nix::errno::Errno;
 
 use crate::inside::seccomp::{self, Test};
 use crate::isolation::{ARCHITECTURE, FIRST_X32_CALL};
@@ -19,9 +20,29 @@ const I386_SOCKETCALL: u32 = 102;
 /// The first argument of a `socketcall` that makes a socket.
 const SYS_SOCKET: u32 = 1;
 
-/// Applies to this process and all that it starts, so call it before any thread starts. Returns whether it denied anything.
-pub fn deny_unconfined_vsock() -> Result<bool> {
-    deny_if_unconfined(Path::new("/proc"))
+/// If this is 1, the stores of a local run may use `io_uring`, and so reach the machine's vsock. That is for a store that needs
+/// a ring and that its user trusts. See journal/bugs/W-46-local-store-reaches-vsock.md.
+const ALLOW: &str = "FAULTLINE_ALLOW_UNCONFINED_VSOCK";
+
+/// Applies to this process and all that it starts, so call it before any thread starts.
+pub fn deny_unconfined_vsock(is_local: bool) -> Result<()> {
+    let is_allowed = is_local && std::env::var_os(ALLOW).is_some_and(|value| value == "1");
+    if !is_allowed && deny_if_unconfined(Path::new("/proc"))? && !is_local {
+        tracing::warn!(
+            "this kernel does not confine vsock, so stores and adapters can't use io_uring or 32-bit sockets here. \
+             To allow those, load vsock on Linux 7.0 or later, or leave it unloaded and set kernel.modules_disabled"
+        );
+    }
+    Ok(())
+}
+
+/// For a node's log, where it explains the error of a store that needs a ring.
+pub(crate) fn advice_on_rings() -> Option<String> {
+    // SAFETY: the kernel refuses the null pointer, if no filter has refused the call.
+    let outcome = Errno::result(unsafe { libc::syscall(libc::SYS_io_uring_setup, 0, 0_usize) });
+    (outcome == Err(Errno::ENOSYS)).then(|| {
+        format!("io_uring is not available. If the kernel has it, {ALLOW}=1 allows it in a local run")
+    })
 }
 
 fn deny_if_unconfined(proc: &Path) -> Result<bool> {
@@ -52,8 +73,6 @@ fn is_unconfined(proc: &Path) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use nix::errno::Errno;
-
     use super::*;
 
     /// Whether a thread is denied rings on a machine with these files. The call is invalid, so it makes none.

@@ -93,3 +93,22 @@ fn as_root_an_agent_denies_rings_on_a_machine_that_does_not_confine_vsock() {
     let said = String::from_utf8(agent.output().unwrap().stderr).unwrap();
     assert!(said.contains("can't use io_uring or 32-bit sockets here"), "{said}");
 }
+
+/// The store's call is invalid, so it makes no ring and no socket.
+#[test]
+fn as_root_a_local_run_denies_rings_there_too_unless_its_user_allows_them() {
+    let folder = Scratch::default();
+    fs::write(folder.path("misc"), "121 vsock\n").unwrap();
+    let disguise = format!(
+        r#"mount --bind {:?} /proc/misc; mount -t tmpfs none /proc/sys/net/vsock 2>/dev/null; exec "$@""#,
+        folder.path("misc")
+    );
+    let store = "store.command = ['perl', '-e', 'syscall 425, 0, 0; die qq(denied: ), $! == 38 ? 1 : 0']";
+    for (setting, expected) in [("", "denied: 1"), ("1", "denied: 0")] {
+        let setting = format!("FAULTLINE_ALLOW_UNCONFINED_VSOCK={setting}");
+        let wrapper = ["env", &setting, "unshare", "--mount", "sh", "-c", &disguise, "sh"];
+        let outcome = e2e::Setup::new(store).under(&wrapper).finish();
+        let log = fs::read_to_string(outcome.folder().join("logs/n1.log")).unwrap();
+        assert!(log.contains(expected), "{log}");
+    }
+}

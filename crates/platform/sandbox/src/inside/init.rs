@@ -129,6 +129,7 @@ impl Init {
             mappings.map(|(folder, fuse)| Mappings::open(folder, fuse.daemon.clone())).transpose()?;
         root.enter()?;
         disk.prepare()?;
+        crate::vsock::advice_on_rings().into_iter().for_each(log::note);
         let clock = (node.settable_clock || node.variable_clock_rate || node.speed.is_some())
             .then(|| NodeClock::new(node.variable_clock_rate, node.speed))
             .transpose()?;

@@ -72,3 +72,13 @@ fn as_root_a_kept_disk_is_never_used_as_another_kind() {
     let error = Rig::empty(1, None).sandbox.add_node(node(EXT4)).unwrap_err().to_string();
     assert!(error.contains("is FUSE, and can't be used as ext4"), "{error}");
 }
+
+#[test]
+fn a_running_store_can_neither_open_nor_copy_a_descriptor_of_init() {
+    // Calls 434 and 438 are `pidfd_open` and `pidfd_getfd`. The store's own process is the control.
+    let store = r#"exec perl -e '$| = 1; for $pid ($$ + 0, 1) { $pidfd = syscall 434, $pid, 0;
+        $opened = grep { -e "/proc/$pid/fd/$_" or -e "/proc/$pid/task/$pid/fd/$_" } 0..255;
+        $copied = grep { syscall(438, $pidfd, $_ + 0, 0) >= 0 } 0..255;
+        printf "%d %d\n", $opened > 0, $copied > 0 } sleep'"#;
+    assert_eq!(Rig::running(1, script(store)).await_lines(N1, 2), ["1 1", "0 0"]);
+}
