@@ -35,7 +35,7 @@ the inits took half of all CPU. Sixteen such runs on one machine completed fewer
 Each init's CPU fell from 0.29 to 0.08 cores, in single runs on a busy machine.
 
 Runs at true speed are not rewritten, although `clock-rate` pays for the same traps. Init does not see a wait that the shim converts, so it can't move that
-wait when the rate changes, and a Go thread that is preempted inside the five replaced bytes would crash. Either could blame a correct store. At speed it could only give a lead.
+wait when the rate changes. That could blame a correct store. At speed it could only give a lead. Go's `Syscall6` is [never rewritten](bugs/W-68-rewritten-call-crashes-go.md).
 
 ## Whether it finds bugs sooner
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum DeviationKind {
-    /// A traced thread took an ignored signal that may have woken another thread.
+    /// A traced thread took an ignored signal that may have woken another thread, or that cut its own transfer short.
     InterruptedWait,
     /// The store traced its own thread, so init could not restart a trapped call that a signal ended.
     InterruptedCall,
@@ -39,7 +39,7 @@ impl fmt::Display for DeviationKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::InterruptedWait => {
-                "the store was traced, which lets signals that it ignores end a wait with EINTR"
+                "the store was traced, which lets signals that it ignores end a wait with EINTR or cut a transfer short"
             }
             Self::InterruptedCall => {
                 "the store traced its own thread, which lets a signal end a trapped call with EINTR"

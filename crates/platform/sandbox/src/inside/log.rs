@@ -82,8 +82,13 @@ impl Output {
 
     /// Logs the last output of a store that has ended, which is too late to be an event.
     pub fn drain(&mut self) {
-        self.copy_to_log();
+        self.copy_last_words();
         self.lines = Lines::default();
+    }
+
+    /// As [`copy_to_log`](Self::copy_to_log), and a full log gets the last lines too. Call it when a process has ended.
+    pub fn copy_last_words(&mut self) {
+        self.copy_to_log();
         let (tail, left_out) = (std::mem::take(&mut self.tail), std::mem::take(&mut self.left_out));
         let kept = if room_below(self.max_bytes) > tail.len() { &tail[..] } else { &[] };
         if left_out > kept.len() {

@@ -6,6 +6,7 @@
 //! The few fields that are needed are picked out here, and not by a library that parses whole files as
 //! UTF-8: a process that was left out for its odd name would make a probe of a kill or a pause wrong.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -140,6 +141,14 @@ pub fn listening_on(port: u16) -> Result<Option<(Pid, Vec<u64>)>> {
     let parent = |pid| status_field(&read(pid, "status")?, "PPid")?.parse().ok().map(Pid::from_raw);
     let server = holders.iter().find(|&&pid| parent(pid).is_some_and(|parent| !holders.contains(&parent)));
     Ok(server.map(|&pid| (pid, inodes)))
+}
+
+/// What the store's descriptors lead to, as `/proc` names it. `None` if some process hides its own.
+pub fn all_open_files() -> Option<HashSet<PathBuf>> {
+    let processes = list_processes().ok()?;
+    let is_closed =
+        |file: &std::io::Result<_>| file.as_ref().is_err_and(|it| it.kind() != ErrorKind::PermissionDenied);
+    processes.iter().flat_map(Process::open_files).filter(|file| !is_closed(file)).map(Result::ok).collect()
 }
 
 /// The inodes of the sockets that listen on any port.

@@ -3,18 +3,22 @@
 //!
 //! The thread writes the rest, one buffer at a time, and stops at each call's entry and exit. At any other stop it gets its
 //! own registers back with the count so far, so a signal that has a handler cuts the write short as it does in Linux.
+//! A transfer that init can't finish, such as `sendfile` or one with a timeout, is a [deviation](super::deviations).
 
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ffi::CString;
 use std::mem;
+use std::time::Instant;
 
 use libc::user_regs_struct;
 use nix::sys::ptrace;
 use nix::sys::socket::sockopt::{self, ReceiveTimeout, SendTimeout};
 use nix::sys::socket::{SockType, getsockopt};
 use nix::unistd::Pid;
+use results::DeviationKind;
 
+use super::deviations::{self, Scope};
 use super::processes::{self, Event, status_field};
 use super::tracer::{AT_SYSCALL, ERESTARTSYS, call_number, signal_at};
 use super::{tracee, woken};
@@ -41,7 +45,45 @@ pub fn go_on(stop: Event) -> bool {
     }
     let has_written_a_buffer = give_up(stop);
     let is_interruption = stop.status >> 8 == libc::PTRACE_EVENT_STOP << 8 | libc::SIGTRAP;
-    (has_written_a_buffer || is_interruption || signal_at(stop) != 0) && write_next(stop).is_some()
+    let goes_on =
+        (has_written_a_buffer || is_interruption || signal_at(stop) != 0) && write_next(stop).is_some();
+    if !goes_on
+        && signal_at(stop) != 0
+        && was_cut_short(stop) == Some(true)
+        && let Some(process) = processes::process_of(stop.pid)
+    {
+        deviations::record(DeviationKind::InterruptedWait, Scope::Process(process), Instant::now());
+    }
+    goes_on
+}
+
+/// Whether a blocking transfer has ended early, with a signal that its thread ignores.
+fn was_cut_short(stop: Event) -> Option<bool> {
+    let (thread, registers) = (stop.pid, ptrace::getregs(stop.pid).ok()?);
+    let user_regs_struct { rax, rdi, rdx, r10, r8, .. } = registers;
+    let is_below = |length: u64| (1..length).contains(&rax) || rax.cast_signed() == -i64::from(libc::EINTR);
+    let (is_short, descriptors) = match call_number(registers.orig_rax) {
+        libc::SYS_sendfile => (is_below(r10), vec![rdi]),
+        libc::SYS_splice => (is_below(r8), vec![rdi, rdx]),
+        _ => (next_buffer(thread, &registers)?.0 & libc::MSG_DONTWAIT == 0, vec![rdi]),
+    };
+    let may_block = |descriptor: u64| {
+        file_type(thread, descriptor as i32) != Some(libc::S_IFREG)
+            && blocks(thread, descriptor as i32) == Some(true)
+    };
+    // SIGPIPE comes because the transfer has ended.
+    let signal = signal_at(stop);
+    Some(
+        is_short
+            && signal != libc::SIGPIPE
+            && descriptors.into_iter().any(may_block)
+            && ignores(thread, signal)?,
+    )
+}
+
+fn blocks(thread: Pid, descriptor: i32) -> Option<bool> {
+    let file = processes::read(thread, &format!("fdinfo/{descriptor}"))?;
+    Some(i32::from_str_radix(status_field(&file, "flags")?, 8).ok()? & libc::O_NONBLOCK == 0)
 }
 
 /// Gives the thread the result of its write so far, if init was finishing one. Returns whether the last buffer went whole.
@@ -71,6 +113,7 @@ fn write_next(stop: Event) -> Option<()> {
     let (flags, [address, length]) = next_buffer(thread, &registers)?;
     let descriptor = registers.rdi as i32;
     let (rax, r10) = match file_type(thread, descriptor)? {
+        _ if call_number(registers.orig_rax) == libc::SYS_recvmsg => return None,
         libc::S_IFIFO => (libc::SYS_write, 0),
         // A timeout would begin again with each call.
         libc::S_IFSOCK if call_number(registers.orig_rax) == libc::SYS_recvfrom => {
@@ -83,9 +126,7 @@ fn write_next(stop: Event) -> Option<()> {
         }
         _ => return None,
     };
-    let file = processes::read(thread, &format!("fdinfo/{descriptor}"))?;
-    let mode = i32::from_str_radix(status_field(&file, "flags")?, 8).ok()?;
-    if mode & libc::O_NONBLOCK != 0 || flags & libc::MSG_DONTWAIT != 0 || !ignores(thread, signal_at(stop))? {
+    if !blocks(thread, descriptor)? || flags & libc::MSG_DONTWAIT != 0 || !ignores(thread, signal_at(stop))? {
         return None;
     }
     let (rip, orig_rax, rax, r10) = (registers.rip - SYSCALL_LENGTH, u64::MAX, rax as u64, r10 as u64);
@@ -110,6 +151,9 @@ fn next_buffer(thread: Pid, registers: &user_regs_struct) -> Option<(i32, [u64; 
         libc::SYS_writev => (0, vector([rsi, rdx])?),
         // A `msghdr` has its vector after two words about the address.
         libc::SYS_sendmsg => (rdx, vector(tracee::read_words(thread, rsi + 16)?)?),
+        libc::SYS_recvmsg if rdx as i32 & libc::MSG_WAITALL != 0 => {
+            (rdx, vector(tracee::read_words(thread, rsi + 16)?)?)
+        }
         _ => return None,
     };
     for [address, length] in buffers {

@@ -395,7 +395,7 @@ impl Store {
         // A daemon that has ended may have caused the exit.
         let Ok(exit) = self.exit(StoreProcess::Command, end.pid, status.clone()) else { return };
         let id = exit_id(self.exits.note_end(exit));
-        self.output.copy_to_log();
+        self.output.copy_last_words();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, just before a kill {id}"));
     }
 
@@ -527,7 +527,7 @@ impl Store {
                 ..Exit::new(rand::random(), status.clone())
             };
             let id = exit_id(self.exits.note_alone(exit));
-            self.output.copy_to_log();
+            self.output.copy_last_words();
             log::note(format_args!("{EXIT_LOG_LINE}, with {status}, in a process beside its server {id}"));
         }
     }
@@ -615,7 +615,7 @@ impl Store {
             return Ok(());
         }
         let id = exit_id(self.exits.note_supervised(exit));
-        self.output.copy_to_log();
+        self.output.copy_last_words();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
         Ok(())
     }

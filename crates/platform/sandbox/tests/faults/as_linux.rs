@@ -385,7 +385,8 @@ fn as_root_syncfs_reports_a_failed_sync_and_a_retry_does_not_save_its_pages() {
 fn as_root_msync_reports_a_failed_sync_of_a_mapped_page() {
     let source = r#"int main(void) { char *page = mmap(0, 1, PROT_WRITE, MAP_SHARED, open("log", O_RDWR), 0);
         *page = 'x'; return msync(page, 1, MS_SYNC) ? errno : 0; }"#;
-    let program = crate::controls::compile("map", source, "-w -include errno.h -include fcntl.h -include sys/mman.h");
+    let program =
+        crate::controls::compile("map", source, "-w -include errno.h -include fcntl.h -include sys/mman.h");
     let node = sandbox::NodeSpec { disk: fuse(Persistence::Journal), ..script("") };
     let shell = Shell::of(crate::controls::shipping(&program, "map", node));
     shell.run("echo old > log; sync log");
@@ -401,4 +402,13 @@ fn as_root_known_bug_w_24_a_failed_syncs_pages_outlast_a_restart_by_default() {
     let shell = after_a_failed_sync(journal());
     shell.restart_after(Action::Kill);
     assert_eq!(shell.run(PAGES), "0 a b c");
+}
+
+#[test]
+fn as_root_known_bug_j_65_a_power_loss_resets_the_uptime() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    let uptime = |line: String| line.split(' ').nth(1).unwrap().parse::<f64>().unwrap();
+    let before = uptime(shell.run("sleep 2; cat /proc/uptime"));
+    shell.restart_after(POWER_LOSS);
+    assert!(uptime(shell.run("cat /proc/uptime")) < before);
 }

@@ -143,3 +143,27 @@ fn a_ring_with_no_deadline_meets_no_deviation_at_a_jump() {
     let (rig, _program) = waiting("ring-length wall 100", Some(offset(-HOUR_MILLIS)));
     assert_eq!((rig.await_lines(N1, 2).remove(1), rig.deviations()), ("ok".into(), vec![]));
 }
+
+#[test]
+fn a_sockets_timeout_is_reported_for_as_long_as_any_process_has_the_socket() {
+    let source = r#"int main(void) { int shared = socket(AF_INET, SOCK_DGRAM, 0);
+        setsockopt(shared, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 1000}, sizeof(struct timeval));
+        if (FORKS && !fork()) pause();
+        close(shared), usleep(2000), write(1, "\n", 1), pause(); }"#;
+    for forks in [1, 0] {
+        let folder =
+            compile("store", source, &format!("-w -DFORKS={forks} -include unistd.h -include sys/socket.h"));
+        let node = NodeSpec { variable_clock_rate: true, ..script("exec store") };
+        let rig = Rig::running(1, shipping(&folder, "store", node));
+        rig.await_lines(N1, 1);
+        drop(rig.attempt(Action::SetClockRate { percent: -50 }));
+        assert_eq!(rig.deviations(), vec![DeviationKind::EarlyTimer; forks]);
+    }
+}
+
+/// Only a reported problem keeps a wrong answer from being blamed on the store.
+#[test]
+fn known_bug_j_56_an_early_deadline_in_a_polled_ring_is_a_problem() {
+    let (rig, _program) = waiting("ring-polled wall 100", Some(offset(-HOUR_MILLIS)));
+    assert!(rig.await_lines(N1, 2)[1] == "ok" || rig.problems() == [Cause::Deviation]);
+}

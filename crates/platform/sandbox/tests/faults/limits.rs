@@ -73,3 +73,12 @@ fn memory_that_a_child_of_vfork_borrows_is_counted_once() {
     assert!(eventually(|| log(&rig).contains("alive") || log(&rig).contains("for using over")));
     assert_eq!(rig.sandbox.status(N1).unwrap().state, State::Running);
 }
+
+#[test]
+fn a_full_log_has_the_last_lines_before_a_crash_that_the_store_survives() {
+    let limits = Limits { log_bytes: Some(1 << 20), ..Limits::default() };
+    let store = script("seq 300000; sh -c 'echo last; kill -SEGV $$'; sleep 1000");
+    let rig = Rig::running(1, NodeSpec { limits, port: Some(7000), ..store });
+    assert!(eventually(|| rig.sandbox.status(N1).unwrap().unplanned_exits > 0));
+    assert!(log(&rig).contains("left out") && log(&rig).contains("300000\nlast\n"));
+}

@@ -94,3 +94,9 @@ fn as_root_a_node_that_dies_with_its_daemon_has_its_mapped_pages_or_is_not_intac
         assert_a_page_is_kept_under(protection, |rig| signal(rig.daemon(N1), "KILL"));
     }
 }
+
+#[test]
+fn known_bug_j_59_a_node_that_has_lost_a_small_segment_of_data_counts_as_a_lost_disk() {
+    let write = "perl -e 'shmwrite shmget(7, 8, 01600), q(term=7), 0, 8 or die'";
+    assert_eq!(after_recreation(script(""), write, |_| (), "true"), None);
+}

@@ -264,3 +264,49 @@ fn as_root_no_signal_interrupts_a_sync_as_the_store_attaches_to_its_own_thread_u
 fn as_root_a_thread_that_was_made_as_init_attached_is_traced_too() {
     assert_holds_on(&[trapping()], "missed");
 }
+
+/// A traced process makes a `transfer` that blocks, and then its child ends. Returns the node's deviations.
+fn deviations_after(transfer: &str) -> Vec<DeviationKind> {
+    let source = r#"static void nothing(int signal) {} static char big[8 << 20];
+        int main(void) { int ends[2], file = memfd_create("", 0); ftruncate(file, sizeof big);
+            sigaction(SIGUSR1, &(struct sigaction){.sa_handler = nothing}, 0), socketpair(AF_UNIX, SOCK_STREAM, 0, ends);
+            if (!fork()) read(ends[1], big, 1), usleep(50000), _exit(0);
+            TRANSFER; wait(0), write(1, "\n", 1), pause(); }"#;
+    let headers = ["unistd", "signal", "sys/mman", "sys/socket", "sys/sendfile", "sys/wait"];
+    let flags = format!("-w -D_GNU_SOURCE{}", headers.map(|it| format!(" -include {it}.h")).concat());
+    let folder = compile("store", &source.replace("TRANSFER", transfer), &flags);
+    let rig = Rig::running(
+        1,
+        shipping(&folder, "store", NodeSpec { program: program("exec store"), ..trapping() }),
+    );
+    rig.await_lines(N1, 1);
+    rig.deviations()
+}
+
+#[test]
+fn as_root_a_transfer_that_an_ignored_signal_cuts_short_is_a_deviation() {
+    let timed = "setsockopt(*ends, SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){99}, 16), write(*ends, big, sizeof big)";
+    for transfer in ["sendfile(*ends, file, 0, sizeof big)", timed] {
+        assert_eq!(deviations_after(transfer), [DeviationKind::InterruptedWait], "{transfer}");
+    }
+    assert_eq!(deviations_after("sendfile(*ends, file, 0, 100)"), []);
+}
+
+#[test]
+fn as_root_known_bug_j_53_a_signal_that_is_taken_at_a_change_of_mask_ends_no_wait_unreported() {
+    // The second thread sleeps between signals, so it never stops twice in a row.
+    let source = r#"static void nothing(int signal) {}
+        static void *take(void *unused) { sigset_t one = {0}; sigaddset(&one, SIGUSR2);
+            for (;;) usleep(2000), kill(getpid(), SIGWINCH), sigprocmask(SIG_BLOCK, &one, 0), sigprocmask(SIG_UNBLOCK, &one, 0); }
+        int main(void) { pthread_t taker; int poller = epoll_create1(0), failed = 0;
+            sigaction(SIGUSR1, &(struct sigaction){.sa_handler = nothing}, 0), pthread_create(&taker, 0, take, 0);
+            for (int i = 0; i < 50; i++) failed |= epoll_wait(poller, &(struct epoll_event){0}, 1, 10) < 0;
+            dprintf(1, "%d\n", failed), pause(); }"#;
+    let headers = ["unistd", "signal", "stdio", "pthread", "sys/epoll"].map(|it| format!(" -include {it}.h"));
+    let folder = compile("store", source, &format!("-w -pthread{}", headers.concat()));
+    let rig = Rig::running(
+        1,
+        shipping(&folder, "store", NodeSpec { program: program("exec store"), ..trapping() }),
+    );
+    assert!(rig.await_lines(N1, 1) == ["0"] || rig.deviations() == [DeviationKind::InterruptedWait]);
+}

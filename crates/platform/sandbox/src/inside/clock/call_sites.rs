@@ -57,7 +57,7 @@ impl TrapCounts {
     }
 }
 
-/// How many bytes at the end of `code` can be run elsewhere, if that is enough for a jump.
+/// How many bytes at the end of `code` can be run elsewhere, if their first instruction is long enough for a jump.
 fn movable_length(code: &[u8], call: i32) -> Option<usize> {
     let after = |rest: &[u8]| Some(movable_length(rest, call)? + code.len() - rest.len());
     match *code {
@@ -65,8 +65,6 @@ fn movable_length(code: &[u8], call: i32) -> Option<usize> {
         [.., 0xb8, a, b, c, d] if i32::from_le_bytes([a, b, c, d]) == call => Some(5),
         // `mov r9, [rsp + 8]`, in glibc's `syscall`.
         [.., 0x4c, 0x8b, 0x4c, 0x24, 0x08] => Some(5),
-        // `mov rsi, rcx; mov rdi, rbx`, in Go's `Syscall6`. A thread that is preempted between the two just then would crash.
-        [.., 0x48, 0x89, 0xce, 0x48, 0x89, 0xdf] => Some(6),
         // What glibc does after `mov eax, CALL`: `mov edi, [rsp + N]`, `xor sil, N`, `and esi, N` and `xor edx, edx`.
         [ref rest @ .., 0x8b, 0x7c, 0x24, _]
         | [ref rest @ .., 0x40, 0x80, 0xf6, _]
@@ -143,6 +141,13 @@ mod tests {
             [Some(5), Some(11), Some(15), None]
         );
         assert_eq!(movable_length(&futex, 0xe8), None);
+    }
+
+    /// A thread may be preempted between any two instructions, and must not wake inside the jump.
+    #[test]
+    fn a_jump_replaces_only_one_instruction() {
+        // `mov rsi, rcx; mov rdi, rbx`, in Go's `Syscall6`.
+        assert_eq!(movable_length(&[0x48, 0x89, 0xce, 0x48, 0x89, 0xdf], 0xe8), None);
     }
 
     #[test]

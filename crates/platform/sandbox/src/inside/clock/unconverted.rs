@@ -3,9 +3,11 @@
 //! A converted interval or socket option would be read back wrong, and init can't move a deadline that a ring has taken. So
 //! init keeps a table of them, and records a [deviation](deviations) once one may have expired by a clock that was not true.
 
-use std::collections::HashMap;
+use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use libc::sock_filter;
@@ -49,9 +51,11 @@ enum Timer {
     Alarm,
     /// The interval of the POSIX timer with this id.
     Interval(i32),
-    /// The interval of a `timerfd`, or one of a socket's timeouts.
-    Descriptor {
-        number: i32,
+    /// The interval of the `timerfd` with this descriptor.
+    Descriptor(i32),
+    /// One of a socket's timeouts, which belongs to no one process.
+    Socket {
+        inode: u64,
         option: u32,
     },
     RingTimeout,
@@ -98,6 +102,7 @@ impl Timers {
             return;
         };
         for (timer, expiry) in changes {
+            let process = if let Timer::Socket { .. } = timer { Pid::this() } else { process };
             self.record_expired();
             self.on_time.remove(&(process, timer));
             self.off_time.remove(&(process, timer));
@@ -130,7 +135,9 @@ impl Timers {
         for ((process, timer), expiry) in self.off_time.extract_if(|_, expiry| expiry.first <= now) {
             let (kind, scope) = match timer {
                 Timer::Alarm | Timer::Interval(_) => (DeviationKind::EarlyTimer, Scope::Process(process)),
-                Timer::Descriptor { .. } | Timer::RingTimeout => (DeviationKind::EarlyTimer, Scope::Node),
+                Timer::Descriptor(_) | Timer::Socket { .. } | Timer::RingTimeout => {
+                    (DeviationKind::EarlyTimer, Scope::Node)
+                }
                 Timer::RingMonotonicDeadline | Timer::RingWallDeadline => {
                     (DeviationKind::RingDeadline, Scope::Node)
                 }
@@ -143,12 +150,15 @@ impl Timers {
     /// Forgets the timers that can't expire any more.
     fn prune(&mut self) {
         self.record_expired();
-        let exists = |(process, timer): &(Pid, Timer)| {
-            let path = match timer {
-                Timer::Descriptor { number, .. } => format!("/proc/{process}/fd/{number}"),
-                _ => format!("/proc/{process}"),
-            };
-            !fs::symlink_metadata(path).is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        // A descriptor outlives its setter's copy in a child, or under another number.
+        let open_files: LazyCell<Option<HashSet<PathBuf>>> = LazyCell::new(processes::all_open_files);
+        let is_open =
+            |name: &str| open_files.as_ref().is_none_or(|files| files.contains(&PathBuf::from(name)));
+        let exists = |(process, timer): &(Pid, Timer)| match timer {
+            Timer::Descriptor(_) => is_open("anon_inode:[timerfd]"),
+            Timer::Socket { inode, .. } => is_open(&format!("socket:[{inode}]")),
+            _ => !fs::metadata(format!("/proc/{process}"))
+                .is_err_and(|error| error.kind() == ErrorKind::NotFound),
         };
         self.on_time.retain(|key, expiry| (expiry.repeats || Instant::now() < expiry.first) && exists(key));
         self.off_time.retain(|key, expiry| exists(key) || expiry.first <= Instant::now());
@@ -231,10 +241,15 @@ fn timer_set_by(call: &Call, now: Instant) -> Option<(Timer, Option<Expiry>)> {
         // The interval comes first.
         libc::SYS_setitimer => (Timer::Alarm, timeval(second.checked_add(16)?)?, !timeval(second)?.is_zero()),
         libc::SYS_setsockopt => {
-            (Timer::Descriptor { number: first as i32, option: third as u32 }, timeval(fourth)?, true)
+            let file = fs::read_link(format!("/proc/{}/fd/{}", call.thread, first as i32)).ok();
+            let inode =
+                |file: PathBuf| file.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok();
+            // A process that hides its descriptors keeps every timer from being pruned, so any number will do.
+            let inode = file.and_then(inode).unwrap_or(first);
+            (Timer::Socket { inode, option: third as u32 }, timeval(fourth)?, true)
         }
         libc::SYS_timerfd_settime => {
-            (Timer::Descriptor { number: first as i32, option: 0 }, read(third, Duration::from_nanos)?, true)
+            (Timer::Descriptor(first as i32), read(third, Duration::from_nanos)?, true)
         }
         libc::SYS_timer_settime => {
             // A profiler's timer counts CPU time.
