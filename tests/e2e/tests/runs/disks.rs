@@ -37,7 +37,8 @@ fn as_root_a_sync_that_the_first_start_lacks_is_tested_by_default() {
     let store = "[ -e begun ] || { echo id > identity; touch begun; sync begun .; }; [ -s identity ] || exit 3; \
         exec faultline-refstore --data=/data/store --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3";
     let step = "{ at = '0s', until = '200ms', fault.power-loss = 'n1' }";
-    for (setting, verdict) in [("", Verdict::StoreFailure), ("store.save_first_start = true", Verdict::Pass)] {
+    for (setting, verdict) in [("", Verdict::StoreFailure), ("store.save_first_start = true", Verdict::Pass)]
+    {
         let plan = format!(
             "store.command = ['sh', '-c', '{store}']\nstore.ready.heal = '5s'\nworkload.duration = '3s'
             tester.final_reads_timeout = '5s'\nfaults.scripts = [{{ name = 'early', steps = [{step}] }}]\n{setting}"
