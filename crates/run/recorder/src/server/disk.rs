@@ -10,6 +10,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use record::FileName;
+use rustix::fs::{Advice, fadvise};
+
+/// The kernel keeps a page that a range covers only in part.
+const PAGE_BYTES: u64 = 4096;
 
 pub trait Disk: Send + Sync {
     /// Returns once both the bytes and the name would survive a power loss.
@@ -22,6 +26,11 @@ pub trait Disk: Send + Sync {
     fn read(&self, name: FileName, range: Range<u64>) -> io::Result<Vec<u8>>;
 
     fn version(&self, name: FileName) -> io::Result<Version>;
+
+    /// Makes the next read of the synced bytes `from` that offset on come from the disk, and not from the page cache.
+    fn evict(&self, _name: FileName, _from: u64) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Differs whenever anyone has changed or replaced the file.
@@ -80,6 +89,10 @@ impl Disk for Folder {
     fn version(&self, name: FileName) -> io::Result<Version> {
         let file = fs::metadata(self.path(name))?;
         Ok(Version { inode: file.ino(), length: file.len(), changed: (file.ctime(), file.ctime_nsec()) })
+    }
+
+    fn evict(&self, name: FileName, from: u64) -> io::Result<()> {
+        Ok(fadvise(File::open(self.path(name))?, from - from % PAGE_BYTES, None, Advice::DontNeed)?)
     }
 }
 

@@ -25,6 +25,8 @@ pub struct File {
     marks: Vec<(FrameNo, u64)>,
     /// The file's version when it was last read back and found to hold `frames`.
     pub audited: Option<Version>,
+    /// How many bytes the next audit may take from the page cache, since an earlier one read them from the disk.
+    pub tested_bytes: u64,
     /// How many attempts in a row to read it back have failed with an error that may pass.
     pub read_errors: u32,
 }
@@ -37,6 +39,7 @@ impl File {
             frames: Ranges::default(),
             marks: Vec::new(),
             audited: None,
+            tested_bytes: 0,
             read_errors: 0,
         };
         file.extend(bytes);

@@ -89,3 +89,38 @@ impl Storage {
         write().inspect_err(|_| _ = self.bytes.fetch_sub(bytes as u64, Ordering::Relaxed))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clock::{Exchange, Local};
+    use history::Time;
+    use record::{Encoder, StreamId};
+
+    use super::*;
+    use crate::server::disk::Folder;
+
+    fn bytes_read_from_disks() -> u64 {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn an_audit_reads_the_disk_and_not_the_page_cache() {
+        // The system's temporary folder may be in memory.
+        let folder = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let storage = Storage::new(Box::new(Folder::new(folder.path().into())), None);
+        let stream = Stream { id: StreamId(0), salt: 7 };
+        let mut encoder = Encoder::new(stream, 0..1, CHUNK_BYTES);
+        for _ in 0..100_000 {
+            encoder.exchange(Exchange { sent: Local(0), received: Local(0), stamp: Time(0), leap_ns: 0 });
+        }
+        let frame = encoder.cut().unwrap().unwrap().bytes;
+        storage.restore(stream, FrameNo(0)..FrameNo(1), &frame).unwrap();
+        let audits: [fn(&Storage); 2] = [|storage| drop(storage.inventory(true)), Storage::periodic_audit];
+        for audit in audits {
+            let before = bytes_read_from_disks();
+            audit(&storage);
+            assert!(bytes_read_from_disks() - before >= frame.len() as u64);
+        }
+    }
+}

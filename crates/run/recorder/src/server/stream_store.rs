@@ -215,7 +215,8 @@ impl StreamStore {
         let mut index = lock(&self.index);
         index.periodic_audit += 1;
         if let Some(place) = index.periodic_audit.checked_rem(index.files.len()) {
-            index.files[place].audited = None;
+            let file = &mut index.files[place];
+            (file.audited, file.tested_bytes) = (None, 0);
         }
     }
 
@@ -225,6 +226,7 @@ impl StreamStore {
         if as_expected {
             let file = &mut lock(&self.index).files[place];
             (file.audited, file.read_errors) = (found.audited.filter(|_| file.length == found.length), 0);
+            file.tested_bytes = found.length;
             return Ok(());
         }
         warn!("{} is damaged or gone; what it held will be restored from another copy", found.name);
@@ -240,7 +242,8 @@ impl StreamStore {
     fn inspect(&self, disk: &dyn Disk, place: usize) -> io::Result<(File, bool)> {
         let expected = lock(&self.index).files[place].clone();
         let audited = disk.version(expected.name).ok();
-        let bytes = empty_if_gone(disk.read(expected.name, 0..expected.length))?;
+        let evicted = disk.evict(expected.name, expected.tested_bytes);
+        let bytes = empty_if_gone(evicted.and_then(|()| disk.read(expected.name, 0..expected.length)))?;
         let mut found = File::holding(expected.name, &bytes);
         found.audited = audited;
         let as_expected = found.frames == expected.frames;
