@@ -8,6 +8,6 @@ because an open connection to etcd outlives a certificate. Credentials were chec
 A run is now refused, with exit code 2, unless its team's certificate lasts for its load and two hours more. That is checked again when the run leaves the queue. An agent fails the new check `certificate` once its own
 has expired, or 12 hours before that if it is free, and serves the metric `faultline_agent_certificate_expiry_seconds`.
 
-Cost: a fleet whose certificates are not renewed stops taking runs 12 hours before they expire. A run of over 12 hours can still outlast its agents' certificate, and etcd's own is not checked.
+Cost: a fleet whose certificates are not renewed stops taking runs 12 hours before they expire. Longer runs, and etcd's own certificate, are [J-36](J-36-run-outlasts-a-certificate.md).
 
 Tests: `a_run_that_would_outlast_its_teams_certificate_is_refused` and `an_agent_whose_certificate_is_about_to_expire_is_sick` in `e2e/tests/fleet/certificates.rs`.

@@ -138,17 +138,14 @@ impl Arguments {
         anyhow::ensure!(!listen.ip().is_unspecified(), "--listen needs an address that others can reach");
         let credentials = Credentials::load(&self.credentials)?;
         anyhow::ensure!(credentials.identity()? == Identity::Agent, "--credentials needs the `agent` folder");
-        let dialer = Dialer::new(&credentials)?;
+        let (dialer, etcd) = (Dialer::new(&credentials)?, coordination::resolve(&etcd)?);
         let data = std::path::absolute(self.data)?;
         let archive = self.archive.unwrap_or_else(|| data.join("archive").display().to_string());
         Ok(Config {
             name: self.name.map_or_else(host_name, Ok)?,
             listen,
-            access: Access {
-                store: Coordinator::etcd(coordination::resolve(&etcd)?, dialer.clone()),
-                dialer,
-                credentials,
-            },
+            access: Access { store: Coordinator::etcd(etcd.clone(), dialer.clone()), dialer, credentials },
+            etcd,
             program: std::env::current_exe()?,
             build: BUILD.into(),
             archive_store: Some(ArchiveStore::open(&archive)?),

@@ -25,6 +25,8 @@ pub struct Health {
     pub disk_bytes: u64,
     /// The free disk space that a run may use, accurate to 10%.
     pub free_disk_bytes: u64,
+    /// The whole hours until the agent's certificate or etcd's expires.
+    pub certificate_hours: Option<u64>,
     /// The address at which the agent answers other agents' network probes.
     pub tunnel: Option<SocketAddrV4>,
 }

@@ -116,8 +116,18 @@ impl Credentials {
 
     /// When the certificate expires. Open connections outlive it, but no new one can be made.
     pub fn expiry(&self) -> anyhow::Result<SystemTime> {
+        self.expiry_of(&self.leaf()?)
+    }
+
+    /// The same of the peer's certificate.
+    pub fn expiry_of_peer(&self, stream: &crate::Stream) -> anyhow::Result<SystemTime> {
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        self.expiry_of(chain.first().context("the peer has no certificate")?)
+    }
+
+    fn expiry_of(&self, certificate: &CertificateDer) -> anyhow::Result<SystemTime> {
         let end_of_time = UnixTime::since_unix_epoch(Duration::from_secs(u64::MAX));
-        match self.verifier()?.verify_client_cert(&self.leaf()?, &[], end_of_time) {
+        match self.verifier()?.verify_client_cert(certificate, &[], end_of_time) {
             Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
                 not_after, ..
             })) => Ok(SystemTime::UNIX_EPOCH + Duration::from_secs(not_after.as_secs())),

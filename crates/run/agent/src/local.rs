@@ -148,6 +148,7 @@ impl Local {
             }
         };
         let config = Config {
+            etcd: Vec::new(),
             name: Self::MACHINE.parse()?,
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             access: Access { store: store.clone(), dialer: Dialer::new(&credentials)?, credentials },

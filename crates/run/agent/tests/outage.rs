@@ -25,6 +25,7 @@ async fn an_agent_keeps_its_port_and_keeps_trying_for_as_long_as_etcd_is_away() 
             dialer,
             credentials,
         },
+        etcd: Vec::new(),
         cores: None,
         folders: Folders::Fleet(data.path().into()),
         program: "faultline".into(),

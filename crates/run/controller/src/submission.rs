@@ -41,7 +41,9 @@ impl Submission<'_> {
     pub async fn start(&self, tell: impl Fn(String)) -> Result<RunSpec> {
         let Submission { access, run, plan, on_failure, max_wait, .. } = *self;
         let wanted = machines_for(plan, Mode::Fleet);
-        let needs = Needs { build: Some(self.build.into()), ..needs(plan) };
+        let certificate_hours =
+            plan.workload.duration.saturating_add(CERTIFICATE_MARGIN).as_secs().div_ceil(3600);
+        let needs = Needs { build: Some(self.build.into()), certificate_hours, ..needs(plan) };
         self.check_certificate()?;
         let members = Member::all(&access.store).await?;
         needs.check_possible(wanted, &members).map_err(Unfit)?;

@@ -27,6 +27,8 @@ pub struct Needs {
     /// The required kernel features, as names of [`sandbox::Ability`].
     pub abilities: BTreeSet<String>,
     pub disk_bytes: u64,
+    /// For how long the run needs the agent's certificate and etcd's.
+    pub certificate_hours: u64,
     /// Machines on which the run's set-up has failed. They are granted again only if the run can't start
     /// without them.
     pub avoid: BTreeSet<MachineName>,
@@ -123,6 +125,17 @@ impl Needs {
         if let Some((check, detail)) = health.problems.first_key_value() {
             let tense = if health.recovering { "have just failed" } else { "fail" };
             return Some(Obstacle { summary: format!("{tense} the {check} check"), detail: detail.clone() });
+        }
+        if let Some(left) = health.certificate_hours.filter(|left| *left < self.certificate_hours) {
+            return Some(Obstacle {
+                summary: format!(
+                    "depend on a certificate that expires within {} hours",
+                    self.certificate_hours
+                ),
+                detail: format!(
+                    "its own or etcd's has {left} hours left; renew them with `faultline fleet certs`"
+                ),
+            });
         }
         self.abilities.iter().find_map(|name| {
             let trial = health.abilities.get(name).cloned().unwrap_or(Err("it was not tried".into()));

@@ -16,6 +16,8 @@ pub struct Config {
     /// Where other machines reach this one: by TCP for the agent, and by UDP for a run's tunnel.
     pub listen: SocketAddr,
     pub access: Access,
+    /// The members of the fleet's etcd, whose certificates the agent checks.
+    pub etcd: Vec<SocketAddr>,
     pub folders: Folders,
     /// How many cores a hunt may count on, if not all that the agent may use.
     pub cores: Option<usize>,

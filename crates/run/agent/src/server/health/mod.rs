@@ -5,18 +5,20 @@
 //! problem that is seen while the machine is free starts a probation. A team therefore can't take machines
 //! out of service beyond its own run.
 
+mod certificates;
 mod host;
 mod network;
 mod probation;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use coordination::{Coordinator, Health, LeaseId};
 use sandbox::{Ability, Capabilities};
 use tokio::sync::Mutex;
 use tracing::{info, warn};
 
+use self::certificates::CertificateCheck;
 use self::host::HostCheck;
 use self::probation::Probation;
 use super::reserve::Reserve;
@@ -42,8 +44,6 @@ const TRIAL_INTERVAL: Duration = Duration::from_secs(15 * 60);
 const INTERVAL_WHEN_FREE: Duration = Duration::from_secs(10);
 /// A run's roles must leave a sick machine before the store seems not to recover.
 const INTERVAL_WHEN_HOSTING: Duration = Duration::from_secs(3);
-/// A machine takes no run this close to the end of its certificate. A night's run has six hours of load.
-const CERTIFICATE_MARGIN: Duration = Duration::from_secs(12 * 3600);
 
 type Problems = BTreeMap<String, String>;
 
@@ -65,6 +65,7 @@ pub struct Checks {
 
 struct State {
     host: HostCheck,
+    certificates: CertificateCheck,
     probation: Probation,
     published: Option<(LeaseId, Health)>,
 }
@@ -72,7 +73,12 @@ struct State {
 impl Checks {
     pub fn new(config: Config) -> Checks {
         let probation = Probation::new(config.limits.probation);
-        let state = Mutex::new(State { host: HostCheck::default(), probation, published: None });
+        let state = Mutex::new(State {
+            host: HostCheck::default(),
+            certificates: CertificateCheck::default(),
+            probation,
+            published: None,
+        });
         Checks { network: NetworkCheck::new(config.clone()), config, trial: Mutex::default(), state }
     }
 
@@ -107,14 +113,20 @@ impl Checks {
             MachineUse::FailedSetUp => false,
         };
         let capabilities = self.capabilities(good_enough).await?;
-        let (host, network) = tokio::join!(
+        let state = &mut *state;
+        let (host, (certificate_hours, certificate), network) = tokio::join!(
             state.host.run(&self.config, before == MachineUse::Free),
+            state.certificates.run(&self.config, before == MachineUse::Free),
             self.network.run(capabilities.overlay.is_ok())
         );
         let (space, mut problems) = host;
         problems.extend(network.map(|why| (network::CHECK.to_owned(), why)));
         let is_free = [before, machine_use()] == [MachineUse::Free; 2];
-        problems.extend(self.check_certificate(is_free).map(|why| ("certificate".to_owned(), why)));
+        problems.extend(
+            certificate
+                .filter(|_| is_free || before != MachineUse::Free)
+                .map(|why| ("certificate".to_owned(), why)),
+        );
         let (problems, recovering) = state.probation.update(problems, is_free, Instant::now());
         Ok(Health {
             problems,
@@ -122,18 +134,8 @@ impl Checks {
             abilities: Ability::ALL.map(|ability| (ability.to_string(), capabilities.of(ability))).into(),
             disk_bytes: space.total,
             free_disk_bytes: Reserve::of(&self.config, space).room_for_run(0),
+            certificate_hours,
             tunnel: self.network.address(),
-        })
-    }
-
-    /// An open connection to etcd outlives the certificate, so nothing else would show that it has expired. A run
-    /// that is under way is left alone until then.
-    fn check_certificate(&self, is_free: bool) -> Option<String> {
-        let expiry = self.config.access.credentials.expiry().ok()?;
-        let margin = if is_free { CERTIFICATE_MARGIN } else { Duration::ZERO };
-        (expiry < SystemTime::now() + margin).then(|| {
-            let expiry = humantime::format_rfc3339_seconds(expiry);
-            format!("the agent's certificate ends at {expiry}; install a new one, and restart the agent")
         })
     }
 
@@ -160,6 +162,7 @@ impl Checks {
 fn is_news(old: &Health, new: &Health) -> bool {
     !old.problems.keys().eq(new.problems.keys())
         || !old.lacks().map(|(name, _)| name).eq(new.lacks().map(|(name, _)| name))
-        || (old.recovering, old.tunnel) != (new.recovering, new.tunnel)
+        || (old.recovering, old.tunnel, old.certificate_hours)
+            != (new.recovering, new.tunnel, new.certificate_hours)
         || old.free_disk_bytes.abs_diff(new.free_disk_bytes) > old.free_disk_bytes / 10
 }
