@@ -8,4 +8,4 @@ An agent now refuses a folder whose `cache`, `disks` or `.scratch` holds anythin
 
 Tests: `a_folder_in_which_the_agent_would_delete_anothers_file_is_refused`, and `a_folder_of_an_earlier_build_is_taken_and_is_the_agents_from_then_on`.
 
-Cost: one file in the data folder. What is put in those three folders after the agent has taken them is still deleted, as the mark's text says.
+Cost: one file in the data folder. What is put in those three folders after the agent has taken them is [J-38](J-38-operators-files-in-a-taken-folder.md).

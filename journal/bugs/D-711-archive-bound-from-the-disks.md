@@ -16,4 +16,4 @@ Tests: the guard's own, on written tables; `as_root_an_agent_keeps_an_archive_th
 An overlay or a second NFS export has a device of its own, so one that was mounted at or above the removed folder hid the overlap. The guard now takes an overlay's folder to be in each of its layers too,
 and names an export by its server and path.
 
-Not covered: a mount that is made during a removal, and a second name that the mount table does not show, such as another name of one server.
+A mount that is made during a removal, and a second name that the mount table does not show, are [J-32](J-32-archive-behind-an-unseen-mount.md).

@@ -145,7 +145,7 @@ impl Beneath {
             unlinked => return Ok(unlinked?),
         }
         let attempt = || {
-            self.directory(name)?.empty()?;
+            self.directory_to_remove(name)?.empty()?;
             io::Result::Ok(unlinkat(self, name, AtFlags::REMOVEDIR)?)
         };
         // Another removal of the same tree may move a deep directory to a place that this one has passed.
@@ -171,7 +171,7 @@ impl Beneath {
                     has_moved = true;
                     return Ok(renameat(self, &name, top, format!(".deep-{:016x}", rand::random::<u64>()))?);
                 }
-                has_moved |= self.directory(&name)?.empty_to_depth(top, levels_left - 1)?;
+                has_moved |= self.directory_to_remove(&name)?.empty_to_depth(top, levels_left - 1)?;
                 Ok(unlinkat(self, &name, AtFlags::REMOVEDIR)?)
             });
             match removed {
@@ -181,6 +181,14 @@ impl Beneath {
             }
         }
         Ok(has_moved)
+    }
+
+    /// Refuses a mount point, which can't be removed anyway, and whose files are someone else's.
+    fn directory_to_remove(&self, name: &OsStr) -> io::Result<Beneath> {
+        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let rules = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV;
+        let opened = openat2(self, name, flags, Mode::empty(), rules);
+        Ok(Beneath(opened.map_err(|error| if error == Errno::XDEV { Errno::BUSY } else { error })?))
     }
 
     fn lacks(&self, name: &OsStr) -> bool {
@@ -309,5 +317,24 @@ mod tests {
             assert_eq!(error.kind(), ErrorKind::NotFound);
         }
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn as_root_a_removal_does_not_descend_into_a_mount() {
+        use nix::mount::{MsFlags, mount};
+        let folder = tempfile::tempdir().unwrap();
+        let at = |name: &str| folder.path().join(name);
+        ["top/inner/point", "archive"].iter().for_each(|name| fs::create_dir_all(at(name)).unwrap());
+        fs::write(at("archive/result"), "").unwrap();
+        let remove = || {
+            nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
+            let none = None::<&str>;
+            mount(none, "/", none, MsFlags::MS_REC | MsFlags::MS_PRIVATE, none).unwrap();
+            mount(Some(&at("archive")), &at("top/inner/point"), none, MsFlags::MS_BIND, none).unwrap();
+            remove_tree(&at("top")).unwrap_err();
+            remove_tree(&at("top/inner/point")).unwrap_err();
+        };
+        std::thread::scope(|scope| scope.spawn(remove).join().unwrap());
+        assert!(at("archive/result").exists());
     }
 }

@@ -181,3 +181,18 @@ async fn as_root_a_run_is_archived_on_its_own_stores_machines_and_disturbs_no_ot
         names.iter().all(|name| fs::read_to_string(here.path().join("back").join(name)).unwrap() == *name)
     );
 }
+
+/// The attempt is what the agent would see if `runs` were a second name of its archive, which the mount table does not show.
+#[tokio::test]
+async fn pruning_a_run_leaves_an_archived_copy_that_is_in_its_folder() {
+    let fleet = Fleet::up(2, 1);
+    let (red, here) = (fleet.access("team-red"), tempfile::tempdir().unwrap());
+    let (run, reservation) = admitted(&red, 1).await;
+    let folder = fleet.data(&reservation.agents[0].machine().name).join(format!("runs/red/{run}"));
+    write(&folder.join("attempt-1/result"), "kept");
+    write(&here.path().join("result"), "kept");
+    archive::save(&red, &run, here.path(), &[]).await.unwrap();
+    Reservation::release(&red, &run).await.unwrap();
+    eventually("the run is pruned", async || fs::read_dir(&folder).map_or(0, Iterator::count) <= 1).await;
+    assert!(folder.join("attempt-1/result").exists() && !folder.join("logs").exists());
+}

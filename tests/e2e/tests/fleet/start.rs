@@ -112,3 +112,34 @@ fn as_root_a_local_run_denies_rings_there_too_unless_its_user_allows_them() {
         assert!(log.contains(expected), "{log}");
     }
 }
+
+/// With such a reserve the agent is always short of space, and so clears its cache. The attempts are what it would see if its
+/// archive had a second name that the mount table does not show.
+#[tokio::test]
+async fn an_agent_deletes_only_its_own_files_from_a_folder_that_it_has_taken() {
+    let fleet = Fleet::up_with(1, 1, &[("FAULTLINE_RESERVE", "1PB"), ("FAULTLINE_KEEP", "1s")]);
+    let (red, data) = (fleet.access("team-red"), fleet.data("m1"));
+    let (run, _) = crate::admitted(&red, 1).await;
+    let shipped = format!("cache/red/{}", "0".repeat(64));
+    let own = ["disks/red/old/n1/disk/file", &shipped, ".scratch/files-00000000/store"];
+    let others = [
+        "disks/notes",
+        "disks/red/old/n1/root.qcow2",
+        "disks/red/old/attempt-1/result.json",
+        "cache/notes.txt",
+        "cache/red/etcd.deb",
+        ".scratch/notes.txt",
+    ];
+    for file in others.iter().chain(&own) {
+        crate::write(&data.join(file), "");
+        fs::File::open(data.join(file)).and_then(|file| file.set_modified(std::time::UNIX_EPOCH)).ok();
+    }
+    agent::Reservation::release(&red, &run).await.unwrap();
+    let has_any = |files: &[&str]| files.iter().any(|file| data.join(file).exists());
+    eventually("the agent has deleted its own files", async || {
+        let is_done = !has_any(&own);
+        assert_eq!(Vec::from_iter(others.into_iter().filter(|file| !has_any(&[file]))), [""; 0]);
+        is_done
+    })
+    .await;
+}

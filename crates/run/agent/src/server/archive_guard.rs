@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use super::folder;
+use super::{folder, ownership};
 
 #[derive(Clone)]
 pub struct ArchiveGuard {
@@ -22,6 +22,12 @@ impl ArchiveGuard {
     pub fn remove(&self, path: &Path) -> Result<()> {
         self.check(path)?;
         folder::remove(path)
+    }
+
+    /// As [`ownership::remove_own`], unless that might reach the archive.
+    pub fn remove_own(&self, top: &Path, depth: usize, is_ours: fn(&Path) -> bool) -> Result<()> {
+        self.check(top)?;
+        ownership::remove_own(top, depth, is_ours)
     }
 
     /// Fails if deleting what is in `path` might reach the archive.

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rpc::Dialer;
 
 use super::folder::Space;
+use super::ownership::is_shipped;
 use crate::Bundle;
 use crate::request::NodeImage;
 use crate::transfer::{Keep, Transfer, TransferRequest};
@@ -82,7 +83,9 @@ impl Cache {
         }
         for entry in fs::read_dir(&self.folder)? {
             let entry = entry?;
-            if entry.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEPT_UNUSED) {
+            if is_shipped(&entry.path())
+                && entry.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEPT_UNUSED)
+            {
                 fs::remove_file(entry.path())?;
             }
         }

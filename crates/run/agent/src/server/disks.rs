@@ -18,6 +18,7 @@ use sandbox::{Incarnation, Sandbox};
 
 use super::archive_guard::ArchiveGuard;
 use super::folder;
+use super::ownership::is_part_of_a_disk;
 use super::{Config, Folders, blocking};
 use crate::SurvivingState;
 
@@ -119,7 +120,7 @@ fn runs_with_disks(config: &Config) -> Result<Vec<(Team, RunId)>> {
 async fn discard(config: &Config, team: &Team, run: &RunId) -> Result<()> {
     let disks = config.folders.disks().join(team.as_str()).join(run.as_str());
     let guard = config.archive_guard();
-    blocking(move || guard.remove(&disks)).await
+    blocking(move || guard.remove_own(&disks, 2, is_part_of_a_disk)).await
 }
 
 /// The fastest level, because the node waits for the copy.

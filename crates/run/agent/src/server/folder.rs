@@ -14,6 +14,7 @@ use coordination::{RunId, Team};
 use rustix::process::{getegid, geteuid};
 use walkdir::WalkDir;
 
+use super::ownership;
 use crate::{FileInfo, RelativePath};
 
 pub const CACHE: &str = "cache";
@@ -55,6 +56,14 @@ impl Folders {
         self.root().join(".scratch")
     }
 
+    /// A hunt's folder stays, since it may hold a finding.
+    pub(crate) fn clear_scratch(&self) -> anyhow::Result<()> {
+        match self {
+            Self::Fleet(_) => ownership::remove_own(&self.scratch(), 1, ownership::is_scratch),
+            Self::Local(_) | Self::Guest { .. } => remove(&self.scratch()),
+        }
+    }
+
     /// Holds the nodes' disks.
     pub(crate) fn disks(&self) -> PathBuf {
         match self {
@@ -81,11 +90,11 @@ impl Folders {
         let lock = open().with_context(|| format!("can't make {}", root.display()))?;
         lock.try_lock().with_context(|| format!("another agent is using {}", root.display()))?;
         if let Self::Fleet(_) = self {
-            super::ownership::adopt(self)?;
+            ownership::adopt(self)?;
             super::hunt_runs::keep_abandoned(self).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
         // An agent whose disk is read-only still joins the fleet, to say so.
-        if let Err(error) = remove(&self.scratch()) {
+        if let Err(error) = self.clear_scratch() {
             tracing::warn!("{error:#}");
         }
         Ok(lock)
@@ -218,7 +227,7 @@ pub fn runs_in(folder: &Path) -> anyhow::Result<Vec<(Team, RunId)>> {
 
 /// The entries of a folder that are named as a `T` is.
 pub fn names_in<T: FromStr>(folder: &Path) -> anyhow::Result<Vec<T>> {
-    if !folder.exists() {
+    if !folder.is_dir() {
         return Ok(Vec::new());
     }
     let entries: Vec<_> = fs::read_dir(folder)?.collect::<Result<_, _>>()?;

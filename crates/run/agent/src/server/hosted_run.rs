@@ -166,11 +166,12 @@ impl HostedRun {
     /// Kills the roles and the nodes, which ends every fault. Only the run's folder and its kept disks stay.
     pub async fn tear_down(&self) -> anyhow::Result<()> {
         let killed = self.end_sandbox(|_| true).await;
-        let (scratch, cache) = (self.config.folders.scratch(), self.cache());
+        let (folders, cache) = (self.config.folders.clone(), self.cache());
         let (run, guard) = (self.folder.clone(), self.config.archive_guard());
         let is_guest = matches!(self.config.folders, folder::Folders::Guest { .. });
         blocking(move || {
-            guard.remove(&scratch)?;
+            guard.check(&folders.scratch())?;
+            folders.clear_scratch()?;
             // A hunter has the roles' user, and the cache is the fleet's agent's.
             if is_guest {
                 return Ok(());

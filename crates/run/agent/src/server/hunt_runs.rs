@@ -25,17 +25,18 @@ pub fn note_owner(hunt_folder: &Path, team: &Team, hunt: &RunId) -> Result<()> {
     Ok(Draft::replace(&hunt_folder.join(OWNER), &serde_json::to_vec(&(team, hunt))?)?)
 }
 
-/// Keeps the findings of the hunts that an earlier agent hosted.
+/// Keeps the findings of the hunts that an earlier agent hosted, and removes the rest of their folders.
 pub fn keep_abandoned(folders: &Folders) -> Result<()> {
     let entries = fs::read_dir(folders.scratch()).into_iter().flatten().flatten();
-    entries.map(|entry| keep_findings(folders, &entry.path())).fold(Ok(()), Result::and)
+    let hunts = entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"hunt-"));
+    hunts
+        .map(|hunt| keep_findings(folders, &hunt.path()).and_then(|()| folder::remove(&hunt.path())))
+        .fold(Ok(()), Result::and)
 }
 
 /// Call it once the hunt has no process here.
 pub fn keep_findings(folders: &Folders, hunt_folder: &Path) -> Result<()> {
-    let is_a_hunts =
-        hunt_folder.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"hunt-"));
-    if !is_a_hunts || !hunt_folder.join(OWNER).exists() {
+    if !hunt_folder.join(OWNER).exists() {
         return Ok(());
     }
     let numbers = folder::names_in::<u64>(&hunt_folder.join(folder::RUNS))?.into_iter();

@@ -1,8 +1,8 @@
 //! Whether a data folder is an agent's. Faultline deletes only what it made.
 //!
-//! An agent empties its cache, its nodes' disks and its scratch folder without looking at what they hold. So it takes
-//! a folder only if those three hold nothing that an agent would not have put there, and then marks it. A folder of an
-//! earlier build has no mark, so the files' names must decide. The rest of the folder may hold anything.
+//! An agent knows its files in its cache, its nodes' disks and its scratch folder by their names, and deletes no others.
+//! Another program may use the same names, so it takes a folder only if those three hold nothing else, and then marks it.
+//! The rest of the folder may hold anything.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,11 +13,12 @@ use tracing::warn;
 use walkdir::WalkDir;
 
 use super::archive_guard::ArchiveGuard;
-use super::folder::{CACHE, Folders, RUNS};
+use super::folder::{self, CACHE, Folders, RUNS};
+use crate::archive::{ATTEMPT_PREFIX, MANIFEST};
 
 const MARK: &str = ".faultline-agent";
 const NOTE: &str =
-    "A Faultline agent uses this folder, and deletes whatever is in cache, disks and .scratch.\n";
+    "A Faultline agent uses this folder, and manages cache, disks and .scratch. Put nothing in those.\n";
 
 pub fn adopt(folders: &Folders) -> Result<()> {
     let (root, mark) = (folders.root(), folders.root().join(MARK));
@@ -71,18 +72,36 @@ fn first_foreign(top: &Path, depth: usize, is_ours: fn(&Path) -> bool) -> Option
     foreign.map(walkdir::DirEntry::into_path)
 }
 
+/// Removes the entries `depth` levels below `top` that `is_ours` knows, and the folders above them that are then empty.
+pub fn remove_own(top: &Path, depth: usize, is_ours: fn(&Path) -> bool) -> Result<()> {
+    for entry in WalkDir::new(top).max_depth(depth).contents_first(true).into_iter().flatten() {
+        if entry.depth() < depth {
+            fs::remove_dir(entry.path()).ok();
+        } else if is_ours(entry.path()) {
+            folder::remove(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether an entry of a run's folder is the run's own. The others would be archived copies, if the folder is a second name
+/// of the archive's that the mount table does not show.
+pub fn is_not_archived(path: &Path) -> bool {
+    !name(path).starts_with(ATTEMPT_PREFIX) && !path.with_file_name(MANIFEST).exists()
+}
+
 /// `TEAM/HASH`
-fn is_shipped(path: &Path) -> bool {
+pub fn is_shipped(path: &Path) -> bool {
     Hash::from_hex(name(path)).is_ok() || name(path).starts_with(".partial")
 }
 
 /// `TEAM/RUN/NODE/disk` or `TEAM/RUN/NODE/boot`
-fn is_part_of_a_disk(path: &Path) -> bool {
+pub fn is_part_of_a_disk(path: &Path) -> bool {
     let number = path.parent().and_then(|node| name(node).strip_prefix('n'));
     number.is_some_and(|number| number.parse::<u16>().is_ok()) && ["disk", "boot"].contains(&name(path))
 }
 
-fn is_scratch(path: &Path) -> bool {
+pub fn is_scratch(path: &Path) -> bool {
     name(path) == "site" || ["files-", "image-"].iter().any(|prefix| name(path).starts_with(prefix))
 }
 

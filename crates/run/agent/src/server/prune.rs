@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::folder;
+use super::ownership::is_not_archived;
 use super::{Config, Folders, blocking, disks};
 use crate::archive::Archive;
 
@@ -38,7 +39,7 @@ async fn prune(config: &Config, runs: &Path) -> anyhow::Result<()> {
         if is_due(config, &team, &run).await? {
             config.access.store.of_run(&team, &run).clear().await?;
             let (folder, guard) = (config.folders.run(&team, &run), config.archive_guard());
-            blocking(move || guard.remove(&folder)).await?;
+            blocking(move || guard.remove_own(&folder, 1, is_not_archived)).await?;
             info!("pruned run {run} of team {team}");
         }
     }

@@ -154,7 +154,7 @@ impl Host {
         let (root, reserve) = (self.config.folders.root().to_owned(), self.config.reserve);
         let guard = self.config.archive_guard();
         let clear = move || match Space::at(&root)?.is_short_after(0, reserve) {
-            true => guard.remove(&root.join(folder::CACHE)),
+            true => guard.remove_own(&root.join(folder::CACHE), 2, super::ownership::is_shipped),
             false => Ok(()),
         };
         match *occupancy {
