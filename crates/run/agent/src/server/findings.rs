@@ -38,13 +38,15 @@ impl Outcome {
         parse(&read_limited(result, MAX_MANIFEST_BYTES)?)
     }
 
-    /// A gap in the record takes precedence in the verdict, so the verdict alone does not show a violation.
+    /// A gap in the record takes precedence in the verdict, so the verdict alone does not show a violation. An earlier
+    /// build's reasons have no class, and any of them may be a suspicion.
     fn has_finding(&self) -> bool {
         self.keys.violated > 0
+            || self.keys.unknown > 0
             || !self.store_failures.is_empty()
             || !self.leads.is_empty()
-            || self.reasons.iter().any(|reason| reason.class == Some(ReasonClass::Suspicion))
-            || matches!(self.verdict, Verdict::Violation | Verdict::StoreFailure)
+            || self.reasons.iter().any(|reason| reason.class != Some(ReasonClass::Shortfall))
+            || matches!(self.verdict, Verdict::Violation | Verdict::StoreFailure | Verdict::Unknown)
     }
 }
 
@@ -76,11 +78,27 @@ pub(super) fn may_fail_its_hunt(folder: &Path) -> bool {
         };
         Record::open(&RunDir::at(folder).record()).is_ok_and(|record| record.each_event(check).is_err())
     };
-    may_hold_a_finding(folder)
-        || match Outcome::read(&folder.join(RESULT_FILE)) {
-            Ok(outcome) => {
-                matches!(outcome.verdict, Verdict::Incomplete | Verdict::Unknown) || outcome.keys.unknown > 0
-            }
-            Err(_) => has_exit() || has_lost_a_reply(),
-        }
+    may_hold_a_finding(folder) || !folder.join(RESULT_FILE).exists() && (has_exit() || has_lost_a_reply())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_run_whose_reasons_are_all_shortfalls_holds_no_finding() {
+        let holds_one = |reason: serde_json::Value| {
+            let (folder, keys) = (tempfile::tempdir().unwrap(), KeyCounts::default());
+            let result = json!({"verdict": reason["verdict"], "keys": keys, "reasons": [reason]});
+            std::fs::write(folder.path().join(RESULT_FILE), result.to_string()).unwrap();
+            may_hold_a_finding(folder.path())
+        };
+        assert!(!holds_one(json!({"verdict": "invalid", "class": "shortfall"})));
+        assert_eq!(
+            ["invalid", "incomplete", "unknown"].map(|it| holds_one(json!({"verdict": it}))),
+            [true; 3]
+        );
+    }
 }
