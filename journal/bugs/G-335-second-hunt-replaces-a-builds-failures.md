@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-An independent test of the operator's tools saw it by reading. If the later hunt missed a failure, the next `--against` called that failure new, and blamed its own commit.
+An independent test of the operator's tools saw it by reading, and a later one reproduced it as G-167. If the later hunt missed a failure, the next `--against` called that failure new, and blamed its own commit.
 
 The coordinator overwrote the build's entry. It now adds the earlier failures, if both hunts shipped the same files and images. To add them always would be worse:
 with `--build main`, a failure that was fixed long ago would stay known, and its return would pass. A store that ships nothing can't be told from its next build, so its entry is still replaced.

@@ -148,7 +148,10 @@ async fn as_root_a_hunt_tracks_a_finding_from_build_to_build_and_keeps_it_on_two
         (&second["verdict"], &second["findings"][0]["known"]),
         (&json!("violation"), &json!("also in one"))
     );
-    let third = gate("--against=two", 0);
+    let third = gate("--against=two --build=main", 0);
+    for _ in 0..2 {
+        gate(&format!("{CORRUPTS} --build=main --against=main"), 1);
+    }
     assert_eq!(third["gone"][0]["signature"], finding["signature"], "{third:#}");
     let short = gate("--against=two --min-episodes=1", 5);
     assert!(

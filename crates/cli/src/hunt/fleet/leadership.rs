@@ -42,6 +42,13 @@ impl<'a> Leadership<'a> {
         Ok(Some((Leadership { spec, lease, store, team, committed }, hunt)))
     }
 
+    /// A gate that records its new failures in the build that it compares itself with would pass when it is run again.
+    fn may_record(&self, build: &str, Ledger { tally, .. }: &Ledger) -> bool {
+        let is_own_baseline =
+            self.spec.settings.against.as_ref().is_some_and(|against| against.name == build);
+        tally.runs() > 0 && (!is_own_baseline || tally.runs_with_new_failures().is_empty())
+    }
+
     /// Makes the hunt's ledger durable, and returns how many bytes that took.
     pub async fn commit(&mut self, hunt: &mut Hunt) -> Result<usize> {
         if *hunt.ledger() == self.committed {
@@ -52,7 +59,7 @@ impl<'a> Leadership<'a> {
             if !cancellation::close(&self.store).await? {
                 hunt.interrupt();
             }
-            if let Some(name) = self.spec.build.as_ref().filter(|_| hunt.ledger().tally.runs() > 0) {
+            if let Some(name) = self.spec.build.as_ref().filter(|name| self.may_record(name, hunt.ledger())) {
                 let own = hunt.ledger().as_build(name, self.spec.files().digest());
                 let add = |earlier: Option<Build>| {
                     let mut build = own.clone();
