@@ -140,7 +140,9 @@ impl Arguments {
         anyhow::ensure!(credentials.identity()? == Identity::Agent, "--credentials needs the `agent` folder");
         let (dialer, etcd) = (Dialer::new(&credentials)?, coordination::resolve(&etcd)?);
         let data = std::path::absolute(self.data)?;
-        let archive = self.archive.unwrap_or_else(|| data.join("archive").display().to_string());
+        let archive =
+            self.archive.unwrap_or_else(|| data.join(ArchiveStore::DEFAULT_DIRECTORY).display().to_string());
+        let archive = ArchiveStore::open(&archive)?.with_earlier_directory(&data)?;
         Ok(Config {
             name: self.name.map_or_else(host_name, Ok)?,
             listen,
@@ -148,8 +150,10 @@ impl Arguments {
             etcd,
             program: std::env::current_exe()?,
             build: BUILD.into(),
-            archive_store: Some(ArchiveStore::open(&archive)?),
-            secrets: [self.credentials, archive.into()].iter().flat_map(|path| path.canonicalize()).collect(),
+            secrets: ([self.credentials].into_iter().chain(archive.local_directory()))
+                .flat_map(|path| path.canonicalize())
+                .collect(),
+            archive_store: Some(archive),
             folders: Folders::Fleet(data),
             cores: self.cores.map(usize::from),
             keep: self.keep,

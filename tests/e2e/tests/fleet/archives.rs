@@ -196,3 +196,18 @@ async fn pruning_a_run_leaves_an_archived_copy_that_is_in_its_folder() {
     eventually("the run is pruned", async || fs::read_dir(&folder).map_or(0, Iterator::count) <= 1).await;
     assert!(folder.join("attempt-1/result").exists() && !folder.join("logs").exists());
 }
+
+#[tokio::test]
+async fn a_team_fetches_what_is_left_of_its_own_run_whose_manifests_are_lost() {
+    let fleet = Fleet::up_with(2, 1, &[("FAULTLINE_KEEP", "1h")]);
+    let (red, run, here) = (fleet.access("team-red"), RunId::random(), tempfile::tempdir().unwrap());
+    ["result", "log"].iter().for_each(|name| write(&here.path().join(name), "kept"));
+    let archive::Archived { keepers, attempt, .. } =
+        archive::save(&red, &run, here.path(), &[]).await.unwrap();
+    for copy in keepers.iter().map(|keeper| fleet.data(keeper).join(format!("archive/red/{run}/{attempt}"))) {
+        ["log", ".manifest.json"].iter().for_each(|name| write(&copy.join(name), "damaged"));
+    }
+    let to = fleet.folder.path("fetched");
+    archive::fetch(&red, &run, &to).await.unwrap_err();
+    assert_eq!(fs::read_to_string(to.join(format!("superseded/{attempt}/result"))).unwrap(), "kept");
+}

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use agent::archive;
 use coordination::{Role, RunId};
@@ -187,4 +187,29 @@ async fn a_download_is_resumed_for_as_long_as_it_makes_progress() {
     let red = bucket.fleet.access("team-red");
     archive::save(&red, &run, here.path(), &[]).await.unwrap();
     assert!(fetched(&red, &run, "broken").await == Some(text));
+}
+
+#[tokio::test]
+async fn a_run_in_a_bucket_is_recorded_again_by_a_fleet_whose_etcd_is_empty() {
+    let (mut bucket, run, here) = (Bucket::up(), RunId::random(), folder_with("record/a", "frames"));
+    let saved = archive::save(&bucket.fleet.access("team-red"), &run, here.path(), &[]).await.unwrap();
+    bucket.fleet = Bucket::fleet_of(1, &bucket.url);
+    let archive = archive::Archive::of(&bucket.fleet.access("team-red"), &run).unwrap();
+    eventually("the run has an entry", async || archive.entry().await.unwrap().is_some()).await;
+    assert_eq!(archive.entry().await.unwrap().unwrap().value.manifest, saved.manifest);
+}
+
+#[tokio::test]
+async fn a_run_from_before_the_fleet_had_a_bucket_is_fetched_repaired_and_deleted() {
+    let (earlier, run, here) = (Fleet::up(2, 1), RunId::random(), folder_with("record/a", "frames"));
+    archive::save(&earlier.access("team-red"), &run, here.path(), &[]).await.unwrap();
+    let bucket = Bucket::up();
+    let fleet = &bucket.fleet;
+    e2e::output(Command::new("cp").arg("-a").arg(earlier.data("m1").join("archive")).arg(fleet.data("m1")));
+    assert_eq!(fetched(&fleet.access("team-red"), &run, "record/a").await.unwrap(), "frames");
+    let copies =
+        || ["m1", "m2"].map(|machine| fleet.data(machine).join(format!("archive/red/{run}")).exists());
+    eventually("the run has two copies", async || copies() == [true; 2]).await;
+    e2e::output(&mut fleet.command("team-red", &["fleet", "delete", run.as_str()]));
+    assert_eq!(copies(), [false; 2]);
 }

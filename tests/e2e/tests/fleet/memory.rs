@@ -60,6 +60,7 @@ async fn restore(fleet: &Fleet, run: RunId, keeper: &str, times_listed: usize) -
         coverage: Default::default(),
         result_machine: None,
         superseded: Vec::new(),
+        checked: None,
     };
     blue.team().unwrap().put(&Archived::ALL.key(&run), &archived).await.unwrap();
     let client = blue.dialer.client(m1(&blue).await.agent);

@@ -5,9 +5,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use blake3::Hash;
 use coordination::{MachineName, Revision};
 use tracing::info;
 
@@ -19,6 +20,13 @@ use super::{
 };
 use crate::RelativePath;
 use crate::server::{blocking, folder};
+
+pub(crate) struct FinishedAttempt {
+    pub name: RelativePath,
+    /// When its manifest was stored.
+    pub at: SystemTime,
+    pub bytes: u64,
+}
 
 impl Archived {
     pub(super) fn is_adopted(&self) -> bool {
@@ -34,7 +42,7 @@ impl Keeper<'_> {
             let at = fs::metadata(attempt.under(&self.folder).join(MANIFEST)).ok()?.modified().ok()?;
             is_older(at, min_age).then_some(at)
         };
-        let Archive { fleet, store, run_store, run } = self.archive;
+        let fleet = &self.archive.fleet;
         if fleet.attempts(self.name).await?.iter().find_map(finished_at).is_none() {
             return Ok(());
         }
@@ -48,29 +56,13 @@ impl Keeper<'_> {
         let copy = attempt.under(&self.folder);
         let (hash, bytes) =
             blocking(move || Ok((hash_of(&copy.join(MANIFEST), u64::MAX)?, folder::size_of(&copy)))).await?;
-        let archived = Archived {
-            keepers,
-            bytes,
-            at,
-            attempt,
-            manifest: Some(hash.to_string()),
-            coverage: Coverage::Only(Vec::new()),
-            // The attempt may be a replaced controller's.
-            result_machine: run_store.value(&RESULT_MACHINE).await?.flatten(),
-            superseded: Vec::new(),
-        };
+        let archived =
+            self.archive.entry_of(FinishedAttempt { name: attempt, at, bytes }, keepers, hash).await?;
         let _room = memory.await?;
         if archived.keepers.len() < COPIES || !self.has_true_manifest(&archived).await? {
             return Ok(());
         }
-        let key = Archived::ALL.key(run);
-        let commit = (store.transaction().require(&key, Revision::ABSENT))
-            .require(&DELETED.key(run), Revision::ABSENT)
-            .require(&ARCHIVING.key(run), Revision::ABSENT);
-        if commit.put(&key, &archived).commit().await?.is_some() {
-            info!("run {run} had a finished copy and no entry, and is recorded as archived again");
-        }
-        Ok(())
+        self.archive.record_again(&archived).await
     }
 
     /// Only the files can show that a manifest is undamaged. If one of them disagrees with it, either may be damaged, and
@@ -81,7 +73,9 @@ impl Keeper<'_> {
             condition => return Ok(condition.is_good()),
         }
         let copy = archived.attempt.under(&self.folder);
-        let files = Arc::new(blocking(move || files_on_disk(&copy, std::slice::from_ref(&copy))).await?);
+        let files = Arc::new(
+            blocking(move || files_on_disk(&copy, std::slice::from_ref(&copy), MAX_MANIFEST_BYTES)).await?,
+        );
         let (name, mut mismatches) = (file_of(&archived.attempt, MANIFEST), BTreeMap::new());
         for holder in &archived.keepers {
             let Ok(json) = self.archive.fleet.read(holder, &name, MAX_MANIFEST_BYTES).await else { continue };
@@ -98,6 +92,53 @@ impl Keeper<'_> {
 }
 
 impl Archive {
+    /// Commits an `attempt` in the bucket that `machine` reads, if it was finished `min_age` ago. Call it only for a run that
+    /// has ended.
+    pub(crate) async fn adopt_from_bucket(
+        &self,
+        machine: &MachineName,
+        attempt: FinishedAttempt,
+        min_age: Duration,
+    ) -> Result<()> {
+        if !is_older(attempt.at, min_age) {
+            return Ok(());
+        }
+        let hash = self.fleet.hash(machine, &file_of(&attempt.name, MANIFEST)).await?;
+        self.record_again(&self.entry_of(attempt, vec![machine.clone()], hash).await?).await
+    }
+
+    async fn entry_of(
+        &self,
+        attempt: FinishedAttempt,
+        keepers: Vec<MachineName>,
+        manifest: Hash,
+    ) -> Result<Archived> {
+        Ok(Archived {
+            keepers,
+            bytes: attempt.bytes,
+            at: attempt.at,
+            attempt: attempt.name,
+            manifest: Some(manifest.to_string()),
+            coverage: Coverage::Only(Vec::new()),
+            // The attempt may be a replaced controller's.
+            result_machine: self.run_store.value(&RESULT_MACHINE).await?.flatten(),
+            superseded: Vec::new(),
+            checked: None,
+        })
+    }
+
+    async fn record_again(&self, archived: &Archived) -> Result<()> {
+        let Archive { store, run, .. } = self;
+        let key = Archived::ALL.key(run);
+        let commit = (store.transaction().require(&key, Revision::ABSENT))
+            .require(&DELETED.key(run), Revision::ABSENT)
+            .require(&ARCHIVING.key(run), Revision::ABSENT);
+        if commit.put(&key, archived).commit().await?.is_some() {
+            info!("run {run} had a finished copy and no entry, and is recorded as archived again");
+        }
+        Ok(())
+    }
+
     /// The attempt with the most finished copies, and of those the latest, with the machines that have one.
     async fn best_attempt(&self, machines: &[MachineName]) -> Option<(RelativePath, Vec<MachineName>)> {
         let finished_on = |machine| async move {

@@ -40,6 +40,10 @@ pub struct Archived {
     /// found them in its directory.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub superseded: Vec<(MachineName, RelativePath)>,
+    /// When a machine that was about to prune the run last began or finished hashing the archive, and whether it has found
+    /// that intact.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checked: Option<(SystemTime, bool)>,
 }
 
 /// The machines whose files an archive has. No other machine prunes the run.

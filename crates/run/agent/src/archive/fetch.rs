@@ -17,8 +17,8 @@ use tracing::warn;
 
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, TooLarge, parse, unless_lost};
 use super::{
-    Archive, Archived, FILES_AT_ONCE, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, ask_all, file_of, has_hash,
-    is_at_top, is_record_manifest, is_under, is_under_in_any_segment, names,
+    Archive, Archived, Depth, FILES_AT_ONCE, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, ask_all, file_of,
+    has_hash, is_at_top, is_record_manifest, is_under, is_under_in_any_segment, names,
 };
 use crate::RelativePath;
 use crate::server::blocking;
@@ -102,6 +102,9 @@ impl Archive {
                 break;
             }
             sleep(FIND_PAUSE).await;
+            // A keeper can make its manifest again from its files.
+            let keepers = copies.iter().filter(|_| !archived.is_in_bucket()).map(|copy| copy.machine.clone());
+            ask_all(&Vec::from_iter(keepers), |keeper| self.fleet.restore(keeper, Depth::Names)).await;
             copies = self.find_copies(archived).await?;
         }
         if !is_found(&copies) {

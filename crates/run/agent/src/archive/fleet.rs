@@ -62,6 +62,8 @@ pub trait Fleet: Send + Sync {
     /// Fails with [`TooLarge`](super::TooLarge) if the file has more than `max_bytes`, and with
     /// [`NotFound`](std::io::ErrorKind::NotFound) if it does not exist.
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>>;
+    /// Reads all of an archived file, and keeps none of it.
+    async fn hash(&self, machine: &MachineName, name: &RelativePath) -> Result<Hash>;
     /// The attempts of which the machine's archive has files, finished or not.
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>>;
     /// The files that the machine's archive has of one attempt.
@@ -183,6 +185,12 @@ impl Fleet for Agents {
 
     async fn read(&self, machine: &MachineName, name: &RelativePath, max_bytes: u64) -> Result<Vec<u8>> {
         self.open(machine, name).await?.receive_bytes(max_bytes).await
+    }
+
+    async fn hash(&self, machine: &MachineName, name: &RelativePath) -> Result<Hash> {
+        let mut transfer = self.open(machine, name).await?;
+        let hash = transfer.receive(&mut tokio::io::sink()).await?;
+        transfer.confirm().await.map(|()| hash)
     }
 
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>> {

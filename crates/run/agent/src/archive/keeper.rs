@@ -98,6 +98,9 @@ impl Keeper<'_> {
             }
             audit = self.audit(&archived, Depth::Names).await?;
         }
+        if !audit.has_manifest && self.rebuild_manifest(&archived).await? {
+            audit = self.audit(&archived, Depth::Names).await?;
+        }
         if audit.has_manifest && !archived.keepers.contains(self.name) {
             let join = |now: Option<Archived>| {
                 let mut now = now.filter(|now| now.attempt == archived.attempt)?;
@@ -109,6 +112,19 @@ impl Keeper<'_> {
             joined.context("the run's archive was replaced or deleted meanwhile")?;
         }
         Ok(audit.condition())
+    }
+
+    /// Makes the manifest again from this copy's files. Returns false unless that has the hash in the run's entry.
+    async fn rebuild_manifest(&self, archived: &Archived) -> Result<bool> {
+        let (copy, archived) = (archived.attempt.under(&self.folder), archived.clone());
+        let max_bytes = self.max_manifest_bytes;
+        blocking(move || {
+            let files = files_on_disk(&copy, std::slice::from_ref(&copy), max_bytes);
+            let json = unless_lost(files.and_then(|files| Ok(serde_json::to_vec(&files)?)))?;
+            let json = json.filter(|json| archived.manifest.is_some() && archived.accepts_manifest(json));
+            Ok(json.is_some_and(|json| replace(&copy, MANIFEST, &json).is_ok()))
+        })
+        .await
     }
 
     /// Whether this machine is a keeper, and has not checked its copy's contents for `interval`.
@@ -145,7 +161,7 @@ impl Keeper<'_> {
         let keepers = &archived.keepers[..archived.keepers.len().min(COPIES)];
         let committed = self.archive.sources_on(keepers, &archived, MAX_MANIFEST_BYTES).await?;
         let (good, whole) = if archived.is_in_bucket() {
-            let is_whole = self.archive.is_whole_in_bucket(keepers, &archived).await?;
+            let is_whole = self.archive.is_whole_in_bucket(keepers, &archived, Depth::Names).await?;
             (is_whole, is_whole)
         } else {
             let conditions = self.archive.conditions(&archived, Depth::Names).await;
@@ -366,7 +382,7 @@ impl Stray {
             Some(own) => own,
             None if !self.is_finished || self.attempt == *committed_attempt => return true,
             // The manifest is damaged, and any file beside it may be the only copy.
-            None => match files_on_disk(&self.manifest.with_file_name(""), &self.paths) {
+            None => match files_on_disk(&self.manifest.with_file_name(""), &self.paths, MAX_MANIFEST_BYTES) {
                 Ok(files) => files,
                 Err(_) => return false,
             },
@@ -403,8 +419,8 @@ impl Stray {
     }
 }
 
-/// The manifest of what a `copy` has at these `paths`. Fails if that is more than a manifest may list.
-pub(super) fn files_on_disk(copy: &Path, paths: &[PathBuf]) -> Result<Manifest> {
+/// The manifest of what a `copy` has at these `paths`. Fails if that takes over `max_bytes`.
+pub(super) fn files_on_disk(copy: &Path, paths: &[PathBuf], max_bytes: u64) -> Result<Manifest> {
     let mut bytes = 0;
     let is_listed = |entry: &walkdir::DirEntry| {
         !entry.file_name().as_encoded_bytes().starts_with(b".") && entry.file_name() != TRIMMED
@@ -414,7 +430,7 @@ pub(super) fn files_on_disk(copy: &Path, paths: &[PathBuf]) -> Result<Manifest> 
         let file = entry?.into_path();
         let path = RelativePath::within(copy, &file)?;
         bytes += (path.as_str().len() + size_of::<blake3::Hash>()) as u64;
-        ensure!(bytes <= MAX_MANIFEST_BYTES, "the copy has too many files");
+        ensure!(bytes <= max_bytes, TooLarge { max_bytes });
         Ok((path, hash_of(&file, u64::MAX)?))
     };
     entries.filter(|entry| !entry.as_ref().is_ok_and(|it| it.file_type().is_dir())).map(describe).collect()

@@ -44,6 +44,7 @@ use futures::{StreamExt, stream};
 use self::fleet::{Agents, Fleet};
 use crate::RelativePath;
 
+pub(crate) use adoption::FinishedAttempt;
 pub use deletion::Deletion;
 pub use entry::{Archived, Coverage, RESULT_MACHINE, UNARCHIVED};
 pub use gather::Retrieval;

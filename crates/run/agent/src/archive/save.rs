@@ -106,6 +106,7 @@ impl Archive {
             coverage,
             result_machine,
             superseded: Vec::new(),
+            checked: None,
         };
         let key = Archived::ALL.key(run);
         let commit =

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, anyhow, ensure};
-use coordination::MachineName;
+use coordination::{Entry, MachineName, Revision};
 use tracing::{info, warn};
 
+use super::entry::ARCHIVING;
 use super::fetch::Sources;
 use super::{
     Archive, Archived, COPIES, Condition, Depth, KEEPERS_TRIED, Keeper, MANIFEST, MAX_MANIFEST_BYTES,
@@ -96,12 +97,13 @@ impl Archive {
         folder: &Path,
         keep: Duration,
     ) -> Result<bool> {
-        let archived = match self.entry().await {
+        let entry = match self.entry().await {
             // A team writes this key, and one team's malformed value must not stop the others' pruning.
             Err(coordination::Error::Malformed { .. }) => None,
-            entry => entry?.map(|entry| entry.value),
+            entry => entry?,
         };
-        let Some(archived) = archived.filter(|archived| is_older(archived.at, keep)) else {
+        let Some(Entry { value: archived, revision, .. }) = entry.filter(|it| is_older(it.value.at, keep))
+        else {
             return Ok(false);
         };
         let (folder, holder) = (folder.to_owned(), machine.clone());
@@ -115,11 +117,36 @@ impl Archive {
         if !origin.is_ok_and(is_archived) {
             return Ok(false);
         }
+        if !self.is_intact(machine, &archived, Depth::Names).await? {
+            return Ok(false);
+        }
+        // A run may have had 1,000 machines, each of which looks at it within a quarter of `keep`. One hashes for all.
+        let lasts = (keep / 2).max(keep.min(Duration::from_secs(1)) * 3);
+        if let Some((_, is_intact)) = archived.checked.filter(|(at, _)| !is_older(*at, lasts)) {
+            return Ok(is_intact);
+        }
+        let key = Archived::ALL.key(&self.run);
+        // A write of the entry would fail the commit of a fetch that is archiving the run again.
+        let begin = (self.store.transaction().require(&key, revision))
+            .require(&ARCHIVING.key(&self.run), Revision::ABSENT)
+            .put(&key, &Archived { checked: Some((SystemTime::now(), false)), ..archived.clone() });
+        if begin.commit().await?.is_none() || !self.is_intact(machine, &archived, Depth::Contents).await? {
+            return Ok(false);
+        }
+        let finish = |now: Option<Archived>| {
+            let now = now.filter(|now| now.attempt == archived.attempt)?;
+            Some(Archived { checked: Some((SystemTime::now(), true)), ..now })
+        };
+        Ok(self.store.update(&key, finish).await?.is_some())
+    }
+
+    /// Whether the bucket, which `machine` can read, or two keepers have all of the run.
+    async fn is_intact(&self, machine: &MachineName, archived: &Archived, depth: Depth) -> Result<bool> {
         if archived.is_in_bucket() {
             let readers = [machine.clone(), archived.keepers[0].clone()];
-            return self.is_whole_in_bucket(&readers, &archived).await;
+            return self.is_whole_in_bucket(&readers, archived, depth).await;
         }
-        let conditions = self.conditions(&archived, Depth::Names).await;
+        let conditions = self.conditions(archived, depth).await;
         Ok(conditions.iter().filter(|(_, condition)| condition.is_good()).count() >= COPIES)
     }
 
@@ -128,9 +155,20 @@ impl Archive {
         &self,
         readers: &[MachineName],
         archived: &Archived,
+        depth: Depth,
     ) -> Result<bool> {
         let Sources { copies, manifest } = self.sources_on(readers, archived, MAX_MANIFEST_BYTES).await?;
         let Some(json) = manifest.filter(|_| !copies[0].is_trimmed) else { return Ok(false) };
+        if depth == Depth::Contents {
+            let manifest: Manifest = blocking(move || parse(&json)).await?;
+            for (path, hash) in manifest.iter() {
+                if self.fleet.hash(&copies[0].machine, &archived.attempt.join(&path)).await.ok() != Some(hash)
+                {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
+        }
         let Ok(files) = self.fleet.archived_files(&copies[0].machine, &archived.attempt).await else {
             return Ok(false);
         };

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use coordination::{RunId, Team};
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
@@ -27,9 +28,11 @@ use tracing::warn;
 use super::blocking;
 use super::folder::{self, Space};
 use crate::RelativePath;
-use crate::archive::{ATTEMPT_PREFIX, MANIFEST, MAX_MANIFEST_BYTES, PART_BYTES};
+use crate::archive::{ATTEMPT_PREFIX, FinishedAttempt, MANIFEST, PART_BYTES};
 use crate::transfer::{Message, NO_SUCH_FILE, Transfer};
 
+/// In the agent's data folder: a link to the last directory that was its archive.
+const LAST_DIRECTORY: &str = ".archive";
 /// Runs share this many locks.
 const LOCKS: usize = 256;
 /// How long a bucket may send nothing during a read, before the rest is asked for again.
@@ -43,9 +46,14 @@ pub struct ArchiveStore {
     locks: Arc<[Mutex<()>; LOCKS]>,
     /// A path with no links. `None` for a bucket.
     pub(super) directory: Option<PathBuf>,
+    /// For a bucket, the directory in which the agent archived runs before. Those are still read, repaired and deleted.
+    earlier: Option<Arc<ArchiveStore>>,
 }
 
 impl ArchiveStore {
+    /// Within the agent's data folder.
+    pub const DEFAULT_DIRECTORY: &str = "archive";
+
     /// `place` is a directory, or `s3://BUCKET/PREFIX` with the usual `AWS_*` variables set.
     pub fn open(place: &str) -> anyhow::Result<Self> {
         let open = || match place.strip_prefix("s3://") {
@@ -56,13 +64,54 @@ impl ArchiveStore {
                 if let Err(error) = std::fs::create_dir_all(&directory) {
                     warn!("can't make the archive at {place} yet: {error}");
                 }
-                let directory = directory.canonicalize().unwrap_or(directory);
-                let prefix = Path::from_absolute_path(&directory)?;
-                let objects = Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix));
-                Ok(Self::new(objects.clone(), objects, Some(directory)))
+                Self::in_directory(directory)
             }
         };
         open().with_context(|| format!("can't open the archive at {place}"))
+    }
+
+    /// Adds to a bucket the directory that the agent with this `data` folder last had.
+    pub fn with_earlier_directory(self, data: &std::path::Path) -> anyhow::Result<Self> {
+        if self.directory.is_some() {
+            return Ok(self);
+        }
+        let last = data.join(LAST_DIRECTORY).read_link().unwrap_or(data.join(Self::DEFAULT_DIRECTORY));
+        Ok(Self { earlier: Some(Arc::new(Self::in_directory(last)?)), ..self })
+    }
+
+    /// Notes a directory in the agent's `data` folder, for [`with_earlier_directory`](Self::with_earlier_directory).
+    pub(super) fn note_directory(&self, data: &std::path::Path) -> io::Result<()> {
+        let link = data.join(LAST_DIRECTORY);
+        let Some(new) = self.directory.as_ref().filter(|_| link.read_link().ok() != self.directory) else {
+            return Ok(());
+        };
+        std::fs::remove_file(&link).ok();
+        std::os::unix::fs::symlink(new, link)
+    }
+
+    /// The part of the archive that is on this machine, which is the earlier directory if the agent has a bucket.
+    pub(super) fn local(&self) -> &ArchiveStore {
+        self.earlier.as_deref().unwrap_or(self)
+    }
+
+    pub fn local_directory(&self) -> Option<PathBuf> {
+        self.local().directory.clone()
+    }
+
+    /// The part of the archive that has this file or folder, if either has.
+    async fn holder_of(&self, name: &Path) -> &ArchiveStore {
+        let earlier = self.earlier.as_ref().and_then(|earlier| earlier.directory.as_ref());
+        match earlier.zip(Path::from_url_path(name).ok()) {
+            Some((top, name)) if tokio::fs::metadata(top.join(name.as_ref())).await.is_ok() => self.local(),
+            _ => self,
+        }
+    }
+
+    fn in_directory(directory: PathBuf) -> anyhow::Result<Self> {
+        let directory = directory.canonicalize().unwrap_or(directory);
+        let prefix = Path::from_absolute_path(&directory)?;
+        let objects = Arc::new(PrefixStore::new(LocalFileSystem::new().with_fsync(true), prefix));
+        Ok(Self::new(objects.clone(), objects, Some(directory)))
     }
 
     fn bucket(place: &str) -> anyhow::Result<Self> {
@@ -83,7 +132,13 @@ impl ArchiveStore {
         slow_reads: Arc<dyn ObjectStore>,
         directory: Option<PathBuf>,
     ) -> Self {
-        Self { objects, slow_reads, directory, locks: Arc::new(std::array::from_fn(|_| Mutex::new(()))) }
+        Self {
+            objects,
+            slow_reads,
+            directory,
+            earlier: None,
+            locks: Arc::new(std::array::from_fn(|_| Mutex::new(()))),
+        }
     }
 
     /// Held while this agent restores or removes the run's files.
@@ -94,7 +149,12 @@ impl ArchiveStore {
     /// The attempts of which there are files here.
     pub(super) async fn attempts(&self, team: &Team, run: &RunId) -> anyhow::Result<Vec<RelativePath>> {
         let prefix = Self::name(team, run, &RelativePath::default());
-        let listing = self.objects.list_with_delimiter(Some(&prefix)).await?;
+        let mut listing = self.objects.list_with_delimiter(Some(&prefix)).await?;
+        if let Some(earlier) = &self.earlier {
+            listing
+                .common_prefixes
+                .extend(earlier.objects.list_with_delimiter(Some(&prefix)).await?.common_prefixes);
+        }
         let names =
             listing.common_prefixes.iter().chain(listing.objects.iter().map(|object| &object.location));
         let names = names.filter_map(|name| Some(name.prefix_match(&prefix)?.next()?.as_ref().to_owned()));
@@ -108,13 +168,15 @@ impl ArchiveStore {
         team: &Team,
         run: &RunId,
         attempt: &RelativePath,
+        max_bytes: u64,
     ) -> anyhow::Result<Vec<RelativePath>> {
         let prefix = Self::name(team, run, attempt);
-        let (mut objects, mut files, mut bytes) = (self.objects.list(Some(&prefix)), Vec::new(), 0);
+        let (mut objects, mut files, mut bytes) =
+            (self.holder_of(&prefix).await.objects.list(Some(&prefix)), Vec::new(), 0);
         while let Some(object) = objects.try_next().await? {
             let name = object.location.as_ref().get(prefix.as_ref().len() + 1..).unwrap_or_default();
             bytes += name.len() as u64;
-            ensure!(bytes <= MAX_MANIFEST_BYTES, "the attempt has more files than a manifest may list");
+            ensure!(bytes <= max_bytes, "the attempt has too many files to list");
             files.extend(
                 Path::from_url_path(name).ok().and_then(|name| name.as_ref().parse::<RelativePath>().ok()),
             );
@@ -132,6 +194,39 @@ impl ArchiveStore {
             runs.extend(object.location.parts().nth(1).and_then(|run| run.as_ref().parse::<RunId>().ok()));
         }
         Ok(runs)
+    }
+
+    /// Every team's runs in a bucket.
+    pub(super) async fn all_in_bucket(&self) -> anyhow::Result<Vec<(Team, RunId)>> {
+        let mut runs = Vec::new();
+        for folder in self.objects.list_with_delimiter(None).await?.common_prefixes {
+            let Some(team) = folder.filename().and_then(|name| name.parse::<Team>().ok()) else { continue };
+            let of_team = self.objects.list_with_delimiter(Some(&folder)).await?.common_prefixes;
+            runs.extend(of_team.iter().filter_map(|run| Some((team.clone(), run.filename()?.parse().ok()?))));
+        }
+        Ok(runs)
+    }
+
+    /// The run's latest attempt in a bucket that has a manifest.
+    pub(super) async fn last_in_bucket(
+        &self,
+        team: &Team,
+        run: &RunId,
+    ) -> anyhow::Result<Option<FinishedAttempt>> {
+        for name in self.attempts(team, run).await?.into_iter().rev() {
+            let prefix = Self::name(team, run, &name);
+            let (mut objects, mut bytes, mut finished) = (self.objects.list(Some(&prefix)), 0, None);
+            while let Some(object) = objects.try_next().await? {
+                match object.location.filename() {
+                    Some(MANIFEST) => finished = Some(object.last_modified.into()),
+                    _ => bytes += object.size,
+                }
+            }
+            if let Some(at) = finished {
+                return Ok(Some(FinishedAttempt { name, at, bytes }));
+            }
+        }
+        Ok(None)
     }
 
     pub(super) fn name(team: &Team, run: &RunId, path: &RelativePath) -> Path {
@@ -154,6 +249,12 @@ impl ArchiveStore {
     /// partial copy never looks complete.
     pub(super) async fn delete(&self, team: &Team, run: &RunId) -> anyhow::Result<bool> {
         let _lock = self.lock(team, run).lock().await;
+        let was_in_earlier =
+            OptionFuture::from(self.earlier.as_ref().map(|it| it.delete_objects(team, run))).await;
+        Ok(self.delete_objects(team, run).await? | was_in_earlier.transpose()?.unwrap_or(false))
+    }
+
+    async fn delete_objects(&self, team: &Team, run: &RunId) -> anyhow::Result<bool> {
         let prefix = Self::name(team, run, &RelativePath::default());
         let mut names: Vec<Path> =
             self.objects.list(Some(&prefix)).map_ok(|one| one.location).try_collect().await?;
@@ -198,7 +299,7 @@ impl ArchiveStore {
     }
 
     pub(super) async fn withdraw(&self, name: Path, transfer: &mut Transfer) -> anyhow::Result<()> {
-        let chunks = self.read(&name).await?.map_err(io::Error::other);
+        let chunks = self.holder_of(&name).await.read(&name).await?.map_err(io::Error::other);
         transfer.send_message(Message::Ready).await?;
         transfer.send(StreamReader::new(chunks)).await.map(drop)
     }

@@ -42,7 +42,7 @@ impl Config {
     }
 
     pub(super) fn archive_guard(&self) -> ArchiveGuard {
-        let archive = self.archive_store.as_ref().and_then(|store| store.directory.clone());
+        let archive = self.archive_store.as_ref().and_then(ArchiveStore::local_directory);
         ArchiveGuard { data: self.folders.root().into(), archive }
     }
 
@@ -50,7 +50,8 @@ impl Config {
     /// started, so this is repeated before each run and each deposit.
     pub(super) fn keep_private(&self) -> anyhow::Result<()> {
         let Folders::Fleet(data) = &self.folders else { return Ok(()) };
-        let archive = self.archive_store.as_ref().and_then(|archive_store| archive_store.directory.as_ref());
+        let archive =
+            self.archive_store.as_ref().and_then(|archive_store| archive_store.local().directory.as_ref());
         [data].into_iter().chain(archive).try_for_each(|folder| super::folder::make_private(folder))
     }
 

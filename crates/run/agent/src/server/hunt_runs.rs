@@ -86,7 +86,7 @@ fn move_folder(from: &Path, to: &Path) -> Result<()> {
 /// only one need look `in_bucket`.
 pub async fn list(config: &Config, team: &Team, hunt: &RunId, in_bucket: bool) -> Result<BTreeSet<u64>> {
     let archive = config.archive_store.as_ref().context("this machine has no archive")?;
-    let tops = [config.folders.root().join(folder::RUNS)].into_iter().chain(archive.directory.clone());
+    let tops = [config.folders.root().join(folder::RUNS)].into_iter().chain(archive.local_directory());
     let mut runs: Vec<RunId> = Vec::new();
     for folder in tops.map(|top| top.join(team.as_str())) {
         runs.extend(blocking(move || folder::names_in::<RunId>(&folder)).await?);

@@ -60,11 +60,15 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> anyhow::Re
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
         .context("can't raise the limit on open files")?;
-    if let Some(archive) = config.archive_store.as_ref().and_then(|store| store.directory.as_ref()) {
+    if let Some(archive) = config.archive_store.as_ref().and_then(|store| store.local().directory.as_ref()) {
         ownership::ensure_safe_for_archive(&config.folders, archive)?;
     }
     let _lock = config.folders.take_over()?;
     config.keep_private()?;
+    if let Some(Err(error)) = config.archive_store.as_ref().map(|it| it.note_directory(config.folders.root()))
+    {
+        tracing::warn!("can't note where the archive is: {error}");
+    }
     tokio::select! {
         never = config.access.store.expire_leases() => never,
         never = prune::keep_pruning(&config) => never,

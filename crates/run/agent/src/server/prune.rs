@@ -12,7 +12,7 @@ use tracing::{info, warn};
 
 use super::folder;
 use super::ownership::is_not_archived;
-use super::{Config, Folders, blocking, disks};
+use super::{ArchiveStore, Config, Folders, blocking, disks};
 use crate::archive::Archive;
 
 pub async fn keep_pruning(config: &Config) -> ! {
@@ -24,8 +24,7 @@ pub async fn keep_pruning(config: &Config) -> ! {
             warn!("can't prune old runs: {error:#}");
         }
         let (retention, keep) = (config.retention, config.keep);
-        if let Some(archive) =
-            config.archive_store.as_ref().and_then(|archive_store| archive_store.directory.clone())
+        if let Some(archive) = config.archive_store.as_ref().and_then(ArchiveStore::local_directory)
             && let Err(error) = blocking(move || retention.apply(&archive, keep)).await
         {
             warn!("can't trim the archive: {error:#}");

@@ -16,10 +16,14 @@ use tokio::fs::File;
 use super::host::Host;
 use super::hosted_run::HostedRun;
 use super::{ArchiveStore, blocking, folder, hunt_runs, reserve, upkeep};
+use crate::archive::MAX_MANIFEST_BYTES;
 use crate::hunting::{Borrow, EndLoan, HandIn, ListRuns, TakeShare};
 use crate::request::*;
 use crate::reservation::{Survey, TakeSurvey};
 use crate::transfer::{Keep, Message, Transfer, TransferRequest};
+
+/// The names of about 60,000 files of a record.
+const MAX_TEAM_LISTING_BYTES: u64 = 4 << 20;
 
 pub async fn serve(host: &Arc<Host>, listener: &Listener) -> Infallible {
     listener.serve_with_links(router(host), |connection| transfer(host.clone(), connection)).await
@@ -40,8 +44,15 @@ fn router(host: &Arc<Host>) -> Router<Host> {
         host.archive_store()?.attempts(&team, &run).await
     };
     let files = |host: Arc<Host>, peer, ListArchivedFiles(team, run, attempt)| async move {
-        ensure!(peer == Identity::Agent, "only agents may list an archived run's files");
-        host.archive_store()?.files_of(&team, &run, &attempt).await
+        may_read_archive(&peer, &team)?;
+        let (max_bytes, _room) = match peer {
+            Identity::Agent => (MAX_MANIFEST_BYTES, None),
+            _ => (
+                MAX_TEAM_LISTING_BYTES,
+                Some(host.memory.admit_restore(&team, MAX_TEAM_LISTING_BYTES).await?),
+            ),
+        };
+        host.archive_store()?.files_of(&team, &run, &attempt, max_bytes).await
     };
     let restore = |host: Arc<Host>, peer, RestoreCopy(team, run, depth)| async move {
         may_read_archive(&peer, &team)?;

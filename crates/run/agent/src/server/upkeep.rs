@@ -1,20 +1,22 @@
-//! This agent's care of the runs in its directory archive: it restores their copies, and finishes their deletion.
+//! This agent's care of the runs in its archive: it restores their copies and their entries, and finishes their deletion.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use coordination::{Claim, RunId, Team};
+use coordination::{Claim, Machine, RunId, Team};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::health::MachineUse;
 use super::host::Host;
-use super::{Config, Folders, blocking, folder};
+use super::{ArchiveStore, Config, Folders, blocking, folder};
 use crate::archive::{Archive, Condition, Depth, IsLost, Keeper, MAX_MANIFEST_BYTES, TooLarge};
 
+/// Every machine sees the same bucket, so only this many look after it.
+const BUCKET_TENDERS: usize = 2;
 const MIN_ROUND: Duration = Duration::from_secs(1);
 /// A free machine checks each copy's contents once in this many times `--keep`, which is a day by default.
 const CHECK_WHEN_FREE: u32 = 24;
@@ -24,8 +26,51 @@ const CHECK_WHEN_HOSTING: u32 = 7 * CHECK_WHEN_FREE;
 const USUAL_MANIFEST_BYTES: [u64; 2] = [1 << 20, 8 << 20];
 
 pub async fn keep_copies(host: &Host) -> Infallible {
+    tokio::select! {
+        never = tend_directory(host) => never,
+        never = tend_bucket(host) => never,
+    }
+}
+
+/// Gives the runs in a bucket their entries back, if etcd loses those.
+async fn tend_bucket(host: &Host) -> Infallible {
     let config = &host.config;
-    let Some(directory) = config.archive_store.as_ref().and_then(|store| store.directory.clone()) else {
+    let Some(bucket) = config.archive_store.as_ref().filter(|store| store.directory.is_none()) else {
+        return std::future::pending().await;
+    };
+    loop {
+        let list = async {
+            let machines = config.access.store.list(&Machine::ALL).await?;
+            let is_on_duty = machines.keys().take(BUCKET_TENDERS).any(|name| name == config.name.as_str());
+            if is_on_duty { bucket.all_in_bucket().await } else { Ok(Vec::new()) }
+        };
+        let runs =
+            list.await.inspect_err(|error| warn!("can't list the bucket: {error:#}")).unwrap_or_default();
+        let pause = config.keep.max(MIN_ROUND).div_f64(runs.len() as f64 + 1.0);
+        sleep(pause).await;
+        for (team, run) in runs {
+            sleep(pause).await;
+            if let Err(error) = adopt_from(bucket, host, &team, &run).await {
+                warn!("can't record run {run} of team {team} as archived: {error:#}");
+            }
+        }
+    }
+}
+
+async fn adopt_from(bucket: &ArchiveStore, host: &Host, team: &Team, run: &RunId) -> Result<()> {
+    let (config, archive) = (&host.config, Archive::of_team(&host.config.access, team, run));
+    if archive.entry().await?.is_none()
+        && config.access.store.get(&Claim::key(run)).await?.is_none()
+        && let Some(attempt) = bucket.last_in_bucket(team, run).await?
+    {
+        archive.adopt_from_bucket(&config.name, attempt, config.keep).await?;
+    }
+    Ok(())
+}
+
+async fn tend_directory(host: &Host) -> Infallible {
+    let config = &host.config;
+    let Some(directory) = config.archive_store.as_ref().and_then(ArchiveStore::local_directory) else {
         return std::future::pending().await;
     };
     // When each keeper that has been silent in every round since was first found so.
@@ -106,13 +151,13 @@ pub async fn delete(config: &Config, team: &Team, run: &RunId) -> Result<bool> {
 
 fn keeper<'a>(config: &'a Config, archive: &'a Archive, team: &Team, run: &RunId) -> Result<Keeper<'a>> {
     let store = config.archive_store.as_ref().context("this machine has no archive")?;
-    let directory = store.directory.as_ref().context("this machine's archive is a bucket")?;
+    let directory = store.local_directory().context("this machine's archive is a bucket")?;
     Ok(Keeper {
         archive,
         name: &config.name,
         folder: directory.join(format!("{team}/{run}")),
         lock: store.lock(team, run),
-        check_room: Box::new(|bytes| store.check_room(bytes, config.reserve)),
+        check_room: Box::new(|bytes| store.local().check_room(bytes, config.reserve)),
         max_manifest_bytes: MAX_MANIFEST_BYTES,
     })
 }

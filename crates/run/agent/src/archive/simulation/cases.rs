@@ -507,3 +507,25 @@ async fn a_run_that_has_lost_one_file_for_good_keeps_two_copies_of_the_rest() {
         assert!(["result.json", "record/frames"].iter().all(|name| folder.path().join(name).exists()));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_machine_prunes_a_run_whose_archive_has_a_damaged_file() {
+    for has_bucket in [false, true] {
+        let (simulation, archived) = Simulation::archived_by_m3(has_bucket).await;
+        for keeper in &archived.keepers {
+            write(&simulation.copy_on(keeper, &archived).join("record/frames"), "");
+        }
+        simulation.tend(simulation.machine(3)).await;
+        assert_eq!(simulation.fetch_whole().await.0, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_last_copy_is_fetched_and_copied_although_its_manifest_is_damaged() {
+    let (simulation, archived) = Simulation::archived_by_m3(false).await;
+    simulation.tend_all().await;
+    write(&simulation.copy_on(&archived.keepers[0], &archived).join(MANIFEST), "damaged");
+    folder::remove(&simulation.copy_on(&archived.keepers[1], &archived)).unwrap();
+    assert_eq!(simulation.fetch_whole().await.0, [""; 0]);
+    simulation.assert_survives_any_loss(false).await;
+}

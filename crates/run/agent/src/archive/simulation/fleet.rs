@@ -180,6 +180,10 @@ impl Fleet for Arc<World> {
         read_limited(&name.under(&self.archive_folder(machine)), max_bytes)
     }
 
+    async fn hash(&self, machine: &MachineName, name: &RelativePath) -> Result<Hash> {
+        Ok(blake3::hash(&self.read(machine, name, u64::MAX).await?))
+    }
+
     async fn attempts(&self, machine: &MachineName) -> Result<Vec<RelativePath>> {
         self.call(machine).await?;
         let entries = fs::read_dir(self.archive_folder(machine)).into_iter().flatten().flatten();

@@ -261,7 +261,9 @@ async fn the_files_of_an_attempt_with_no_good_manifest_are_fetched_as_unchecked(
         };
         simulation.tend_all().await;
         for keeper in &first.keepers {
-            write(&simulation.copy_on(keeper, &first).join(MANIFEST), "{\"evidence/sha");
+            for name in [MANIFEST, "logs/m1.log"] {
+                write(&simulation.copy_on(keeper, &first).join(name), "damaged");
+            }
         }
         let (missing, folder) = simulation.fetch_whole().await;
         let result = folder.path().join(format!("superseded/{}/result.json", first.attempt));
