@@ -95,7 +95,10 @@ impl Finished<Started> {
             let facts = needs_facts.then(|| RunDir::at(&self.folder).facts().ok()).flatten();
             let leads = Lead::all_of(result, facts.as_ref());
             let mut summary = Box::new(Summary::of(result, leads, seen, is_saturated));
-            facts.iter().for_each(|facts| summary.note_missed_step(facts));
+            summary.missed_step = match &facts {
+                Some(facts) => facts.journal.missed_by_any_script(&facts.plan).map(|why| hunt::clip(&why)),
+                None => self.tag.has_scripts.then(|| "the run's facts.json could not be read".to_owned()),
+            };
             let has_found_nothing =
                 summary.failures.is_empty() && summary.leads.is_empty() && summary.suspicion.is_none();
             if self.was_cancelled && has_found_nothing {

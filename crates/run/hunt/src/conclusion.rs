@@ -96,8 +96,8 @@ impl Tally {
         if runs < needed && *missed > 0 {
             let missed = count(*missed, "run");
             let why = format!(
-                "{runs} of the {needed} runs that confirm the fix were made, since {step} never occurred in {missed}; \
-                 see that this build still has the events that the plan waits for"
+                "{runs} of the {needed} runs that confirm the fix were made, since a script did not run as written in {missed}: \
+                 {step}; see that this build still has the events and the files that the plan names"
             );
             return unsaved.into_iter().chain([why]).collect();
         }

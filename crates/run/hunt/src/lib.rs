@@ -33,4 +33,4 @@ pub use orders::{Order, Plans};
 pub use settings::{Build, Fix, Pace, Settings};
 pub use shrinking::{Reduction, Shrinking};
 pub use slots::{SATURATED, next_slots};
-pub use summary::{Coverage, Summary};
+pub use summary::{Coverage, Summary, clip};

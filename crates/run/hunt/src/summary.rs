@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use plan::{FaultKind, Script, Vars};
+use plan::{FaultKind, Vars};
 use results::Counts;
-use results::journal::Injection;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use verdict::{Facts, Failure, Reason, RunResult, Verdict};
+use verdict::{Failure, Reason, RunResult, Verdict};
 
 use crate::Lead;
 
@@ -34,7 +33,7 @@ pub struct Summary {
     pub load: Duration,
     /// Whether the run fell short of its load or its faults on a saturated machine, and showed nothing but known failures.
     pub is_starved: bool,
-    /// A step or an event of the plan's scripts that occurred in no episode. Such a run confirms no fix.
+    /// Why one of the plan's scripts never ran as written. A shrunk plan's are optional, so such a run passes, but confirms no fix.
     pub missed_step: Option<String>,
     pub kinds_left_out: BTreeMap<FaultKind, String>,
     pub operations: Counts,
@@ -108,25 +107,6 @@ impl Summary {
         }
     }
 
-    /// Sets [`missed_step`](Self::missed_step). A shrunk plan's scripts are optional, so its run passes without them.
-    pub fn note_missed_step(&mut self, Facts { plan, journal, .. }: &Facts) {
-        let missed_in = |script: &Script| {
-            let episodes = journal.episodes.iter().filter(|episode| episode.script == *script);
-            // A step that names its nodes is injected even if its event never occurs.
-            let waits = episodes.clone().flat_map(|episode| &episode.waits);
-            let has_occurred = |event| waits.clone().any(|wait| wait.event == event && wait.occurred);
-            if let Some(wait) = waits.clone().find(|wait| !has_occurred(wait.event.clone())) {
-                return Some(clip(&format!("the event `{}` of the script \"{}\"", wait.event, script.name)));
-            }
-            let took_effect =
-                |step| episodes.clone().any(|it| it.faults.get(step).is_some_and(Injection::is_confirmed));
-            let step = (0..script.steps.len()).find(|step| !took_effect(*step))?;
-            let kind = script.steps[step].fault.kind();
-            Some(clip(&format!("the {kind} in step {} of the script \"{}\"", step + 1, script.name)))
-        };
-        self.missed_step = plan.faults.scripts.iter().find_map(missed_in);
-    }
-
     /// Whether the run rules out the hunt's pass by itself, even with `--allow-known`.
     pub(crate) fn rules_out_a_pass(&self) -> bool {
         self.suspicion.is_some() || self.failures.iter().any(|failure| failure.known.is_none())
@@ -155,6 +135,6 @@ impl Coverage {
     }
 }
 
-pub(crate) fn clip(text: &str) -> String {
+pub fn clip(text: &str) -> String {
     text.chars().take(MAX_TEXT_CHARS).collect()
 }

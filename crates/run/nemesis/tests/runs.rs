@@ -11,6 +11,7 @@ mod incidents;
 mod model;
 mod reach;
 mod recoveries;
+mod shrunk;
 mod side_by_side;
 mod tolerance;
 mod unplanned_kills;

@@ -154,7 +154,7 @@ pub struct Injection {
     /// The steps that a script of the plan lays over this one, and that had not had half of that overlap by its heal.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed_steps: Vec<usize>,
-    /// For a step of a required script, how it differed from the plan in its nodes or its order, if it did.
+    /// How the step differed from its script in its nodes, its files or its order, if it did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deviation: Option<String>,
     #[serde(default)]
@@ -218,13 +218,13 @@ impl Episode {
     }
 
     /// An operator action that was not seen to be undone is not retried: that may be the store's doing. Nor is a deviation
-    /// in a script that will repeat anyway.
+    /// in a script that is optional or will repeat anyway.
     pub fn needs_retry(&self) -> bool {
         let misfired = |fault: &Injection| {
             !(fault.took_effect() || fault.not_reached)
                 || fault.missed_the_load
                 || !fault.missed_steps.is_empty()
-                || fault.deviation.is_some() && !self.script.repeat
+                || fault.deviation.is_some() && !self.script.repeat && !self.script.optional
         };
         let mut unhealed = self.faults.iter().filter(|fault| fault.has_unconfirmed_heal());
         matches!(self.ending, Some(Ending::Recovered(_)))

@@ -1,4 +1,4 @@
-//! Whether the plan's required scripts ran as they were written.
+//! Whether the plan's scripts ran as they were written.
 //!
 //! A script tests a combination of faults, so it counts only if one run of it had every event and every step.
 
@@ -15,6 +15,16 @@ impl Journal {
         closest.flatten().collect()
     }
 
+    /// What the closest run lacked, of the first of the plan's scripts that never ran as written, optional or not.
+    pub fn missed_by_any_script(&self, plan: &Plan) -> Option<String> {
+        self.scripts(plan).find_map(|(script, runs)| {
+            match runs.iter().map(|run| run.lacks(&plan.store)).min_by_key(Vec::len) {
+                Some(lacks) => lacks.into_iter().next(),
+                None => Some(format!("the script \"{}\" was never run", script.name)),
+            }
+        })
+    }
+
     /// Each required script that ran as written, with those runs.
     pub fn scripts_met<'a>(&'a self, plan: &'a Plan) -> impl Iterator<Item = (&'a Script, Vec<&'a Episode>)> {
         self.required_scripts(plan).filter_map(|(script, mut runs)| {
@@ -27,8 +37,11 @@ impl Journal {
         &'a self,
         plan: &'a Plan,
     ) -> impl Iterator<Item = (&'a Script, Vec<&'a Episode>)> {
-        let required = plan.faults.scripts.iter().enumerate().filter(|(_, script)| !script.optional);
-        required.map(|(turn, script)| {
+        self.scripts(plan).filter(|(script, _)| !script.optional)
+    }
+
+    fn scripts<'a>(&'a self, plan: &'a Plan) -> impl Iterator<Item = (&'a Script, Vec<&'a Episode>)> {
+        plan.faults.scripts.iter().enumerate().map(|(turn, script)| {
             // Two scripts may share a name.
             let is_run =
                 |episode: &&Episode| episode.turn == turn || script.repeat && episode.script == *script;

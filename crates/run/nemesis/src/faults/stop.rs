@@ -9,7 +9,7 @@ use futures::future::join_all;
 use plan::Fault;
 use rand::Rng;
 use results::event_log::Hazard;
-use results::journal::Nodes;
+use results::journal::{Nodes, names};
 use sandbox::{Action, Condition, Evidence, NOTHING_TO_DAMAGE};
 
 use super::{Kind, Mechanism, Outcome, note_met, saying};
@@ -118,6 +118,11 @@ impl Stop {
         if lacking.is_empty() || on_any_file == *action || !step.running.episode.borrow().script.optional {
             return answer;
         }
+        let why = format!(
+            "no file of {} matches the step's `files`, so another was damaged",
+            names(&lacking).join(" ")
+        );
+        step.note(|injection| injection.deviation = Some(why));
         let mut pieces = BTreeMap::from_iter(self.nodes.iter().zip(answer?));
         pieces.extend(lacking.iter().zip(step.cluster().act(&lacking, &on_any_file).await?));
         Ok(pieces.into_values().collect())

@@ -65,6 +65,7 @@ impl<'a> Restores<'a> {
     /// the reads before it to show what the last episode lost.
     pub fn paced(&self, mut turn: Turn) -> Turn {
         if self.plan.faults.scripts.iter().any(|script| script.name == turn.script.name) {
+            turn.quiet = turn.quiet.max(self.wait_of_a_repeat(&turn.script));
             return turn;
         }
         let quiet = turn.quiet.max(self.plan.backup_lag());
@@ -84,6 +85,30 @@ impl<'a> Restores<'a> {
         turn
     }
 
+    /// How long an optional `script` that repeats, as those of a shrunk plan do, waits before it takes a backup. Otherwise
+    /// its restores would have nothing to keep, and would excuse the whole load.
+    fn wait_of_a_repeat(&self, script: &Script) -> Duration {
+        let has = |script: &Script, action| {
+            script
+                .steps
+                .iter()
+                .any(|step| matches!(&step.fault, Fault::Action { name, .. } if name == action))
+        };
+        let takes_a_backup = has(script, BACKUP) || has(script, RESTORE) && self.backup.is_none();
+        let lag = self.plan.backup_lag();
+        let is_checked =
+            lag < self.plan.workload.duration && self.plan.faults.scripts.iter().any(|it| has(it, RESTORE));
+        if !(script.optional && script.repeat && takes_a_backup && is_checked) {
+            return Duration::ZERO;
+        }
+        let last_excused = self.past.last().map(|it| lag + it.until.since(it.backup)).unwrap_or_default();
+        self.min_writing_time().max(lag + last_excused).saturating_sub(self.written())
+    }
+
+    fn written(&self) -> Duration {
+        self.writing.map(|writing| writing.until.since(writing.from)).unwrap_or_default()
+    }
+
     /// The next step towards a restore that has values to keep, if the run needs one and has had none.
     pub fn owed(&self) -> Option<Turn> {
         let Plan { store, faults, workload, seed, .. } = self.plan;
@@ -92,10 +117,9 @@ impl<'a> Restores<'a> {
         if !is_needed || self.has_had_values_to_keep || self.plan.backup_lag() >= workload.duration {
             return None;
         }
-        let written = self.writing.map(|writing| writing.until.since(writing.from)).unwrap_or_default();
         let quiet = self
             .min_writing_time()
-            .saturating_sub(written)
+            .saturating_sub(self.written())
             .max(faults.quiet.least)
             .max(self.plan.backup_lag());
         let (name, nodes) = match self.is_due_after(quiet) {

@@ -1,0 +1,52 @@
+//! A shrunk plan's scripts are optional and repeat. Its run confirms a fix only if each ran as written.
+
+use super::*;
+
+const AS_SHRUNK: &str = "optional = true\nrepeat = true\n";
+
+fn assert_passes_and_misses(run: &Run, journal: &Journal, words: &str) {
+    assert!(journal.invalid_reasons(&run.plan).is_empty() && journal.retries().next().is_none());
+    let why = journal.missed_by_any_script(&run.plan).unwrap_or_default();
+    assert!(why.contains(words), "{why:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_another_file_confirms_no_fix() {
+    let script = script("", &step(0, 50, "bit-flip = { nodes = 'n1 n2', bits = 1, files = ['wal'] }"));
+    for flags in [AS_SHRUNK, "optional = true"] {
+        let run = Run::new(&format!("{script}{flags}")).await;
+        assert_eq!(run.run_once().await.missed_by_any_script(&run.plan), None);
+
+        let run = Run::new(&format!("{script}{flags}")).await;
+        run.model.facts().lack_named_files = [NodeId(1)].into();
+        assert_passes_and_misses(&run, &run.run_once().await.journal, "no file of n2 matches");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_that_too_few_nodes_met_confirms_no_fix() {
+    let run =
+        Run::new(&(script("", &step(0, 200, "slow-disk = { nodes = 'n1 n2', by = '1s' }")) + AS_SHRUNK))
+            .await;
+    run.model.facts().diskless = [NodeId(0)].into();
+    assert_passes_and_misses(&run, &run.run_once().await.journal, "only n2 met it");
+}
+
+#[tokio::test(start_paused = true)]
+async fn restores_that_repeat_have_values_to_keep_and_leave_a_third_of_the_load_unexcused() {
+    let action = |name, nodes| {
+        script("", &step(0, 200, &format!("action = {{ name = '{name}', nodes = '{nodes}' }}"))) + AS_SHRUNK
+    };
+    for scripts in [action("restore", "all"), action("backup", "n1") + &action("restore", "all")] {
+        let tables = "[store.actions]\nbackup = { inside = true, run = ['save'] }\nrestore.run = ['load']
+            [workload.model]\nname = 'eventual'\nmax_staleness = '100ms'";
+        let mut run = Run::new(&format!("{scripts}{tables}")).await;
+        run.load.end = Time(0) + Duration::from_secs(10);
+        let journal = run.run_once().await;
+        let (restores, lag) = (&journal.restores.finished, run.plan.backup_lag());
+        assert!(restores.len() > 2 && restores[0].backup.since(Time(0)) > 2 * lag, "{restores:?}");
+        assert!(restores.windows(2).all(|pair| pair[1].backup.since(pair[0].until) > 2 * lag));
+        let excused = history::Restore::time_excused(restores, lag, Time(0));
+        assert!(excused < Duration::from_secs(10) * 2 / 3, "{excused:?}");
+    }
+}
