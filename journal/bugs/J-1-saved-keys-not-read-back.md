@@ -15,7 +15,7 @@ The check is gone. `keys.json` lists every key with its allowed values, and the 
 and all of them in the final reads. A list that can show no loss is refused. An old run's folder keeps its check, in which a wrong value no longer settles.
 
 The checker and the verifier take every key to begin empty. Giving keys initial values would have changed both, the record and every export. Instead the driver, which already turns payloads into values,
-records an allowed answer as no value and any other as damaged text. So the anomaly is called a corrupt value even if the key is absent, and a key that changes between two allowed values is not noticed.
+records an allowed answer as no value and any other as damaged text. [G-367](G-367-old-key-changes-unseen.md) has what that left.
 
 The list can outgrow etcd's limit on a value, so it is no longer in the plan. The agent copies it from the shipped disks to each driver and controller.
 

@@ -44,6 +44,10 @@ fn never_written(reader: &Op, value: &Value, history: &[Op]) -> Diagnosis {
                 Named(write)
             ),
         ),
+        None if value.is_a_lost_saved_value() => Diagnosis::new(
+            Anomaly::LostWrite,
+            format!("{reader} saw {value}, although nothing had deleted the earlier run's write."),
+        ),
         None => Diagnosis::new(
             Anomaly::CorruptValue,
             format!("{reader} saw {value}, which no client ever sent to this key."),

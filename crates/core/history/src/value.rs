@@ -27,6 +27,15 @@ enum Tagged {
 }
 
 impl Value {
+    /// A wrong answer for a key of saved disks is recorded as text: what was found or `nothing`, these words, and the key.
+    pub const IN_PLACE_OF_SAVED: &str = "in place of the saved value";
+
+    /// Whether this stands for the absence of a value that saved disks held.
+    pub fn is_a_lost_saved_value(&self) -> bool {
+        let Value::Text(text) = self else { return false };
+        text.strip_prefix("nothing ").is_some_and(|rest| rest.starts_with(Value::IN_PLACE_OF_SAVED))
+    }
+
     /// What a store returned, with any byte that is not printable ASCII escaped. A payload has none.
     pub fn of_bytes(bytes: &[u8]) -> Value {
         Value::Text(Arc::new(bytes[..bytes.len().min(MAX_BYTES)].escape_ascii().to_string()))

@@ -62,7 +62,7 @@ pub use network::{Bandwidth, Link, LinkQuality, Network, NodeSet, Region};
 pub use objectives::Objectives;
 pub use plan_error::PlanError;
 pub use render::{Launch, Renderer, Topology};
-pub use saved_disks::{AllowedValues, SavedKeys, disk_archive};
+pub use saved_disks::{AllowedValues, SavedDamage, SavedKeys, Unsettled, disk_archive};
 pub use script::{Role, Script, Step, Waits};
 pub use store::{ExpectedExit, ImagePin, Limits, Ready, Serves, Store, Tolerance};
 pub use template::Template;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use history::{Model, NodeId};
+use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::rules::{Checked, require};
@@ -25,9 +26,33 @@ pub struct SavedKeys {
     pub next_key: u64,
     /// By the store's number for each key.
     pub values: BTreeMap<u64, AllowedValues>,
+    /// Those keys that may hold several values. Earlier versions did not list them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unsettled: BTreeMap<u64, Unsettled>,
+    /// By node, the damage from faults that the store had not repaired.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub damage: BTreeMap<String, SavedDamage>,
     /// The user's word that a run may pass with no old value to read.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_no_values: bool,
+}
+
+/// What limits the order of a key's values. Each write's value can occur only once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsettled {
+    /// The digest that the final read found, which comes before the others.
+    pub last_read: Option<String>,
+    /// How many deletes had no answer.
+    pub deletes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum SavedDamage {
+    /// The node may lack writes that it had acknowledged.
+    DataLoss,
+    /// The node may also stop when it finds the damage.
+    Corruption,
 }
 
 /// What earlier versions wrote in place of [`SavedKeys::values`]: one digest each for a sample of the keys, by name.
@@ -90,6 +115,18 @@ impl Store {
             .unwrap_or_default())
     }
 
+    /// The nodes that began with this `damage`.
+    pub fn saved_with(&self, damage: SavedDamage) -> BTreeSet<NodeId> {
+        self.node_ids().filter(|node| self.saved_damage.get(&node.to_string()) == Some(&damage)).collect()
+    }
+
+    /// The nodes that count against `tolerates.damaged_disks` from the start.
+    pub fn damaged_from_the_start(&self) -> BTreeSet<NodeId> {
+        let mut nodes = &self.saved_with(SavedDamage::DataLoss) | &self.saved_with(SavedDamage::Corruption);
+        nodes.retain(|node| !self.group_of(*node).tolerates.repairs);
+        nodes
+    }
+
     /// Call it before the shipped files are looked for.
     pub(crate) fn ship_saved_disks(&mut self, plan_file: &Path) -> Checked {
         let Some(folder) = &self.start_from else { return Ok(()) };
@@ -128,6 +165,7 @@ impl Store {
     pub(crate) fn read_saved_keys(&mut self) -> Checked {
         // The plan of an earlier version's run has its sample as a check.
         self.checks.retain(|_, check| check.reads.is_empty());
+        self.saved_damage.clear();
         let Some(name) = self.start_from.as_ref().and_then(|folder| folder.file_name()) else {
             return Ok(());
         };
@@ -141,11 +179,19 @@ impl Store {
             );
         }
         // Without the list, the run could reuse a key and blame the store for the value that it finds there.
-        let SavedKeys { next_key, values, has_no_values } = SavedKeys::read(&folder).map_err(|error| {
-            let remedy = "save the disks again, or write `{}` there if no run of Faultline wrote to them";
-            PlanError::at(FIELD, format!("{}: {error}; {remedy}", SavedKeys::FILE))
-        })?;
-        self.first_key = Some(next_key);
+        let SavedKeys { next_key, values, has_no_values, damage, .. } =
+            SavedKeys::read(&folder).map_err(|error| {
+                let remedy = "save the disks again, or write `{}` there if no run of Faultline wrote to them";
+                PlanError::at(FIELD, format!("{}: {error}; {remedy}", SavedKeys::FILE))
+            })?;
+        (self.first_key, self.saved_damage) = (Some(next_key), damage);
+        require!(
+            self.tolerates_damage(&self.damaged_from_the_start()),
+            FIELD,
+            "faults had damaged the disks of {}, which is more than this plan tolerates; give it the store.tolerates \
+             of the plan that saved them",
+            Vec::from_iter(self.saved_damage.keys().cloned()).join(" ")
+        );
         require!(
             next_key == 0 || has_no_values || values.values().any(|allowed| !allowed.contains(&None)),
             FIELD,
@@ -182,6 +228,9 @@ mod tests {
 
     const OF_AN_EARLIER_VERSION: &str = r#"{"next_key": 9, "digests": {"k7": "5f3c"}}"#;
 
+    const PRESENT: &str = r#"{"next_key": 9, "values": {"7": [null, "5f3c"]},
+        "unsettled": {"7": {"last_read": null, "deletes": 0}}, "damage": {"n1": "corruption"}}"#;
+
     #[test]
     fn the_sample_of_an_earlier_version_is_a_list_with_one_value_a_key() {
         let saved = SavedKeys::parse(OF_AN_EARLIER_VERSION.as_bytes()).unwrap();
@@ -191,7 +240,7 @@ mod tests {
 
     #[test]
     fn no_change_of_one_byte_gives_a_list_whose_keys_the_load_would_write() {
-        for json in [OF_AN_EARLIER_VERSION, r#"{"next_key": 9, "values": {"7": [null, "5f3c"]}}"#] {
+        for json in [OF_AN_EARLIER_VERSION, PRESENT] {
             for (place, byte) in (0..json.len()).flat_map(|place| (0..=255).map(move |byte| (place, byte))) {
                 let mut json = json.as_bytes().to_vec();
                 json[place] = byte;

@@ -57,6 +57,10 @@ pub struct Store {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schemars(extend("readOnly" = true))]
     pub first_key: Option<u64>,
+    /// By node, what an earlier run's faults did to the saved disks. Runs write this.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schemars(extend("readOnly" = true))]
+    pub saved_damage: BTreeMap<String, crate::SavedDamage>,
     /// Runs on the clients' network for each node, and exits with 0 once that node is ready.
     #[serde(default)]
     pub readiness: Vec<Template>,

@@ -64,3 +64,26 @@ fn no_shipped_folder_stands_in_for_saved_disks_of_the_same_name() {
     assert!(with("./a/final").is_ok());
     assert!(with("b/final").map(drop).unwrap_err().to_string().contains("rename one"));
 }
+
+#[test]
+fn saved_damage_counts_against_what_the_later_plan_tolerates() {
+    let checkout = tempdir().unwrap();
+    save_disks(&checkout.path().join("final"), 1);
+    fs::write(checkout.path().join("final/n2.tar.zst"), "").unwrap();
+    fs::write(checkout.path().join("final/keys.json"), r#"{"damage": {"n2": "data-loss"}}"#).unwrap();
+    let store = STORE.replace("nodes = 1", "nodes = 2\nstart_from = 'final'");
+    let tolerating = |disks| load(checkout.path(), &format!("{store}\ntolerates.damaged_disks = {disks}"));
+    assert_eq!(tolerating(1).unwrap().store.damaged_from_the_start(), [history::NodeId(1)].into());
+    assert!(tolerating(0).map(drop).unwrap_err().to_string().contains("had damaged the disks of n2"));
+}
+
+#[test]
+fn without_its_table_of_substitutions_a_saved_plan_does_not_show_where_a_variable_went() {
+    let [mut filled, plain] = ["nodes = '{{ size }}'", "nodes = 3"].map(|nodes| {
+        let store = STORE.replace("nodes = 1", nodes).replace("['sh']", "['sh', '{{ size }}']");
+        load(Path::new("."), &format!("seed = 1\nvars.size = 3\n{store}")).unwrap()
+    });
+    assert_ne!(saved(filled.clone()), saved(plain.clone()));
+    filled.substituted.clear();
+    assert_eq!(saved(filled), saved(plain));
+}

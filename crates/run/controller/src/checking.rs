@@ -144,7 +144,7 @@ impl Run {
             }
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
         }
-        if saves_disks && let Err(error) = self.save_final_disks().await {
+        if saves_disks && let Err(error) = self.save_final_disks(&facts).await {
             facts.problems.push(format!("the disks were not saved for tester.save_disks: {error:#}"));
             result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));

@@ -1,14 +1,18 @@
 //! Saving every node's disk at the end of a run, for a later run to start from.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use agent::Place;
 use anyhow::{Result, ensure};
 use coordination::RoleKind;
 use futures::future::try_join_all;
-use plan::FaultKind;
+use plan::{FaultKind, SavedDamage, SavedKeys};
+use results::event_log::Hazard;
 use sandbox::{Action, Condition, STOP_TIMEOUT};
 use tokio::time::sleep;
+use verdict::Facts;
+use verdict::attribution::Timeline;
 
 use crate::run::Run;
 use crate::world::blocking;
@@ -19,7 +23,7 @@ const MAX_STOP_TIME: Duration = Duration::from_secs(45);
 
 impl Run {
     /// Stops every node before it copies any disk, so that the copies are of a state that the cluster was in.
-    pub(crate) async fn save_final_disks(&self) -> Result<()> {
+    pub(crate) async fn save_final_disks(&self, facts: &Facts) -> Result<()> {
         let (layout, plan) = (self.machines.layout(), &self.run_spec.plan);
         // The nemesis would start the nodes again.
         for agent in self.machines.agents() {
@@ -51,7 +55,7 @@ impl Run {
             crate::saved_keys::write(
                 plan,
                 self.run_dir.folder(),
-                plan.store.saved_keys(&self.context.folder)?,
+                SavedKeys { damage: damage_after(facts), ..plan.store.saved_keys(&self.context.folder)? },
             )
         })
     }
@@ -72,4 +76,11 @@ impl Run {
         }
         Ok(())
     }
+}
+
+fn damage_after(facts: &Facts) -> BTreeMap<String, SavedDamage> {
+    let timeline = Timeline::of(&facts.plan, facts.log.iter());
+    let corrupt = timeline.exposures().nodes_with(|hazard| hazard == Hazard::Corruption);
+    let lost = timeline.kills().damaged().iter().map(|node| (node.to_string(), SavedDamage::DataLoss));
+    lost.chain(corrupt.iter().map(|node| (node.to_string(), SavedDamage::Corruption))).collect()
 }

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use coordination::RoleKind;
 use futures::future::try_join_all;
 use history::{Call, Found, Moment, NodeId, Op, Outcome, Reply, Value};
-use plan::{AllowedValues, Plan, SavedKeys};
+use plan::{AllowedValues, Plan, SavedKeys, Unsettled};
 use record::{Record, Timed};
 use results::{FINAL_DISKS, Payloads};
 
@@ -19,10 +19,19 @@ impl Run {
     /// The checkers know only of those that the load has sampled. Returns the nodes that were given up on.
     pub(crate) async fn read_old_keys(&self) -> Result<BTreeSet<NodeId>> {
         let saved = self.run_spec.plan.store.saved_keys(&self.context.folder)?;
-        let keys = Vec::from_iter(saved.values.into_keys().map(|key| SavedKeys::FIRST_IN_A_RUN + key));
         let drivers = Vec::from_iter(Slot::all(RoleKind::Driver, &self.run_spec.plan));
-        let parts = keys.chunks(keys.len().div_ceil(drivers.len()).max(1)).zip(drivers);
-        let reads = Vec::from_iter(parts.map(|(keys, driver)| self.read_keys(driver, keys, BTreeSet::new())));
+        // Each driver judges a key that may change against its own earlier reads.
+        let part = |index| {
+            let keys = saved.values.iter().enumerate();
+            let own =
+                keys.filter(|(place, (_, allowed))| place % drivers.len() == index || allowed.len() > 1);
+            Vec::from_iter(own.map(|(_, (key, _))| SavedKeys::FIRST_IN_A_RUN + key))
+        };
+        let parts =
+            Vec::from_iter((0..drivers.len()).map(part).zip(&drivers).filter(|(keys, _)| !keys.is_empty()));
+        let reads = Vec::from_iter(
+            parts.iter().map(|(keys, driver)| self.read_keys(**driver, keys, BTreeSet::new())),
+        );
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 }
@@ -63,21 +72,25 @@ impl Ending {
 
     /// `None` if the key had no final read, or held a damaged value. Its run has not passed then.
     fn allowed(mut self, payloads: Payloads) -> Option<AllowedValues> {
-        let mut payload = Vec::new();
-        let digest = |value| match value {
-            Some(Value::Text(_)) => None,
-            Some(Value::Int(value)) => {
-                payloads.write(value, &mut payload);
-                Some(Some(results::payload_digest(&payload)))
-            }
-            None => Some(None),
-        };
         let mut values = BTreeSet::from([self.last_read?.1]);
         let can_apply = |call: &Call, values: &BTreeSet<_>| !matches!(call, Call::Cas { expect, .. } if !values.contains(expect));
         while let Some(next) = self.unanswered.iter().position(|call| can_apply(call, &values)) {
             values.insert(written(&self.unanswered.swap_remove(next)).cloned());
         }
-        values.into_iter().map(digest).collect()
+        values.into_iter().map(|value| digest(payloads, value)).collect()
+    }
+}
+
+/// `None` for a damaged value.
+fn digest(payloads: Payloads, value: Option<Value>) -> Option<Option<String>> {
+    match value {
+        Some(Value::Text(_)) => None,
+        Some(Value::Int(value)) => {
+            let mut payload = Vec::new();
+            payloads.write(value, &mut payload);
+            Some(Some(results::payload_digest(&payload)))
+        }
+        None => Some(None),
     }
 }
 
@@ -88,8 +101,8 @@ fn written(call: &Call) -> Option<&Value> {
     }
 }
 
-/// Writes the list beside the disks. The run's whole record must be in its `folder`.
-pub(crate) fn write(plan: &Plan, folder: &Path, old: SavedKeys) -> Result<()> {
+/// Writes the `saved` list beside the disks, with this run's keys added. The run's whole record must be in its `folder`.
+pub(crate) fn write(plan: &Plan, folder: &Path, mut saved: SavedKeys) -> Result<()> {
     let mut endings = BTreeMap::<u64, Ending>::new();
     let record = Record::open(&folder.join(Record::FOLDER))?;
     let Ok(first_pass) = record.each(|Timed { key, op, is_final, .. }| {
@@ -108,10 +121,17 @@ pub(crate) fn write(plan: &Plan, folder: &Path, old: SavedKeys) -> Result<()> {
     );
 
     let (first, payloads) = (plan.store.first_key.unwrap_or(0), Payloads::of(&plan.workload));
-    let next_key = first + endings.last_key_value().map_or(0, |(key, _)| *key) + 1;
-    let new = endings.into_iter().filter_map(|(key, ending)| Some((first + key, ending.allowed(payloads)?)));
-    let saved =
-        SavedKeys { next_key, values: old.values.into_iter().chain(new).collect(), has_no_values: false };
+    (saved.next_key, saved.has_no_values) =
+        (first + endings.last_key_value().map_or(0, |(key, _)| *key) + 1, false);
+    for (key, ending) in endings {
+        let deletes = ending.unanswered.iter().filter(|call| **call == Call::Delete).count();
+        let last_read = ending.last_read.clone().and_then(|(_, value)| digest(payloads, value)).flatten();
+        let Some(allowed) = ending.allowed(payloads) else { continue };
+        saved
+            .unsettled
+            .extend((allowed.len() > 1).then_some((first + key, Unsettled { last_read, deletes })));
+        saved.values.insert(first + key, allowed);
+    }
     Ok(std::fs::write(folder.join(FINAL_DISKS).join(SavedKeys::FILE), serde_json::to_vec(&saved)?)?)
 }
 

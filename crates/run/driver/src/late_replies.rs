@@ -57,7 +57,7 @@ impl WorkerContext {
                 () = context.late_replies.given_up.cancelled() => None,
             };
             let Some(Late { outcome, mut values }) = late else { return finish(&context, timed_out()) };
-            values.retain(|it| context.old_keys.seen(key, Some(it.value.as_bytes())) != Some(None));
+            values.retain(|it| !context.old_keys.may_hold(key, it.value.as_bytes()));
             context.replies.note_late_answer(context.payloads, key, values);
             finish(&context, outcome);
         })

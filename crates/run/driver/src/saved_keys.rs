@@ -4,11 +4,14 @@
 //! value that the saved disks allow is recorded as no value, and any other answer as text, like a damaged payload. From there
 //! on these reads are retried, recorded and judged like any others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use adapters::Key;
+use clock::Local;
 use history::{NodeId, Value};
-use plan::{AllowedValues, SavedKeys, Store};
+use parking_lot::Mutex;
+use plan::{AllowedValues, SavedKeys, Store, Unsettled};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
@@ -17,42 +20,85 @@ const READS_A_START: usize = 16;
 /// In between, one operation in so many is such a read, since the driver may not notice a short restart.
 const OPERATIONS_A_READ: u64 = 32;
 
-/// Sorted by the run's numbers for them.
 #[derive(Default)]
-pub struct OldKeys(Vec<(u64, AllowedValues)>);
+pub struct OldKeys {
+    /// Sorted by the run's numbers for them.
+    allowed: Vec<(u64, AllowedValues)>,
+    /// By the store's numbers, for those that may hold several values.
+    changes: Mutex<BTreeMap<u64, Changes>>,
+}
 
 impl OldKeys {
-    pub fn of(saved: SavedKeys) -> OldKeys {
-        OldKeys(
-            saved
-                .values
+    pub fn of(SavedKeys { values, unsettled, .. }: SavedKeys) -> OldKeys {
+        let several = values.iter().filter(|(_, allowed)| allowed.len() > 1);
+        OldKeys {
+            changes: Mutex::new(several.map(|(key, _)| (*key, Changes::of(unsettled.get(key)))).collect()),
+            allowed: values
                 .into_iter()
                 .map(|(key, allowed)| (SavedKeys::FIRST_IN_A_RUN + key, allowed))
                 .collect(),
-        )
+        }
     }
 
     pub fn has(&self, key: Key) -> bool {
         self.allowed(key).is_some()
     }
 
-    /// What to record of a read that `found` this, or `None` if `key` is not an old one.
-    pub fn seen(&self, key: Key, found: Option<&[u8]>) -> Option<Option<Value>> {
-        let is_allowed = self.allowed(key)?.contains(&found.map(results::payload_digest));
-        let name = Key(SavedKeys::in_the_store(key.0)?);
-        let describe = || match found {
-            None => format!("nothing in place of the saved value of {name}"),
-            Some(bytes) => format!(
-                "{} in place of the saved value of {name}",
-                bytes[..bytes.len().min(64)].escape_ascii()
-            ),
+    pub fn may_hold(&self, key: Key, value: &[u8]) -> bool {
+        self.allowed(key).is_some_and(|allowed| allowed.contains(&Some(results::payload_digest(value))))
+    }
+
+    /// What to record of a `read` that `found` this, or `None` if `key` is not an old one.
+    pub fn seen(&self, key: Key, found: Option<&[u8]>, read: Range<Local>) -> Option<Option<Value>> {
+        let (allowed, name) = (self.allowed(key)?, Key(SavedKeys::in_the_store(key.0)?));
+        let digest = found.map(results::payload_digest);
+        let wrong = if !allowed.contains(&digest) {
+            Value::IN_PLACE_OF_SAVED
+        } else if self.changes.lock().get_mut(&name.0).is_some_and(|changes| !changes.admits(digest, read)) {
+            "after a later value"
+        } else {
+            return Some(None);
         };
-        Some((!is_allowed).then(|| record::damaged(describe().as_bytes())))
+        let found =
+            found.map_or("nothing".into(), |bytes| bytes[..bytes.len().min(64)].escape_ascii().to_string());
+        Some(Some(record::damaged(format!("{found} {wrong} of {name}").as_bytes())))
     }
 
     fn allowed(&self, Key(key): Key) -> Option<&AllowedValues> {
         SavedKeys::in_the_store(key)?;
-        Some(&self.0[self.0.binary_search_by_key(&key, |(key, _)| *key).ok()?].1)
+        Some(&self.allowed[self.allowed.binary_search_by_key(&key, |(key, _)| *key).ok()?].1)
+    }
+}
+
+/// The values that this driver has seen a key hold. A write takes effect once, so a value that was replaced can't return.
+struct Changes {
+    values: BTreeMap<Option<String>, Held>,
+    may_be_absent_twice: bool,
+}
+
+struct Held {
+    written_by: Local,
+    replaced_by: Option<Local>,
+}
+
+impl Changes {
+    fn of(key: Option<&Unsettled>) -> Changes {
+        let first = Held { written_by: Local(i64::MIN), replaced_by: None };
+        Changes {
+            values: BTreeMap::from_iter(key.map(|key| (key.last_read.clone(), first))),
+            may_be_absent_twice: key.is_none_or(|key| key.deletes > usize::from(key.last_read.is_some())),
+        }
+    }
+
+    fn admits(&mut self, found: Option<String>, read: Range<Local>) -> bool {
+        for (_, other) in
+            self.values.iter_mut().filter(|(value, held)| **value != found && held.written_by < read.start)
+        {
+            other.replaced_by.get_or_insert(read.end);
+        }
+        let may_return = found.is_none() && self.may_be_absent_twice;
+        let held = self.values.entry(found).or_insert(Held { written_by: read.end, replaced_by: None });
+        may_return || held.replaced_by.is_none_or(|replaced| replaced >= read.start)
     }
 }
 
@@ -92,6 +138,6 @@ impl OldKeySample {
     }
 
     fn draw(&mut self, keys: &OldKeys) -> Option<Key> {
-        keys.0.choose(&mut self.rng).map(|(key, _)| Key(*key))
+        keys.allowed.choose(&mut self.rng).map(|(key, _)| Key(*key))
     }
 }

@@ -4,6 +4,7 @@
 //! immediately before and after the request, and an at-least-once delivery is acknowledged only once it is on disk. A FIFO
 //! queue's is acknowledged first, since only that takes the message for good.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -160,7 +161,7 @@ impl Assignment {
             (Ok(client), Ok(_)) if context.has_revisions(job.key) => client.revisions().boxed(),
             _ => None,
         };
-        let (answer, error_text) = context.answer(job.key, job.intent, &response);
+        let (answer, error_text) = context.answer(job.key, job.intent, &response, sent..received);
         context.outstanding.answered(record_send..Instant::now(), &answer);
         context.delays.note(job.permit.lane, record_send, &answer);
         let mut finish = Finish { sent, received, answer, revisions };
@@ -253,7 +254,7 @@ impl WorkerContext {
             Ok(LateReply::Group(_)) => (Err(misfit()), None),
             Err(failure) => (Err(failure), None),
         };
-        let (answer, _) = self.answer(key, intent, &response);
+        let (answer, _) = self.answer(key, intent, &response, sent..received);
         let payload = if self.keep_payloads { kept(&response, written) } else { &[] };
         overdue.finish(&Finish { sent, received, answer, revisions }, payload);
     }
@@ -370,9 +371,10 @@ impl WorkerContext {
         key: Key,
         intent: Intent,
         response: &Result<Response, Failure>,
+        during: Range<Local>,
     ) -> (Answer, Option<String>) {
         let reply = response.as_ref().map_err(Failure::clone);
-        self.outcome(reply.and_then(|response| self.reply(key, intent, response).ok_or_else(misfit)))
+        self.outcome(reply.and_then(|response| self.reply(key, intent, response, during).ok_or_else(misfit)))
     }
 
     /// What to record, and the error's text. A reply that can't be recorded is unknown, and rules out a pass.
@@ -410,13 +412,15 @@ impl WorkerContext {
         }
     }
 
-    fn reply(&self, key: Key, intent: Intent, response: &Response) -> Option<Reply> {
+    fn reply(&self, key: Key, intent: Intent, response: &Response, during: Range<Local>) -> Option<Reply> {
         use Intent::{Append, Cas, Delete, Dequeue, Enqueue, EnqueueFiller, Read, ReadList, Write};
         let read = |bytes: &[u8]| self.payloads.read(bytes);
         Some(match (intent, response) {
             (Write | Delete | Append | Enqueue | EnqueueFiller, Response::Done) => Reply::Done,
             (Read | Dequeue, Response::Value(value)) => Reply::Saw(
-                self.old_keys.seen(key, value.as_deref()).unwrap_or_else(|| value.as_deref().map(read)),
+                self.old_keys
+                    .seen(key, value.as_deref(), during)
+                    .unwrap_or_else(|| value.as_deref().map(read)),
             ),
             (Dequeue, Response::Delivered(value)) => Reply::Saw(Some(read(value))),
             (ReadList, Response::List(values)) => {

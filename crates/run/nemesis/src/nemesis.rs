@@ -254,6 +254,12 @@ impl Nemesis {
     /// Heals what a predecessor may have left in force. How much of its open episodes happened is unknown, so none of
     /// them counts, and their turns are repeated.
     async fn take_over(&self, journal: &Journal, past: &mut ScheduleState<'_>) -> Result<()> {
+        let Executor { plan, failures, .. } = &self.executor;
+        past.fault_budget.damaged.extend(plan.store.damaged_from_the_start());
+        let corrupt = plan.store.saved_with(plan::SavedDamage::Corruption);
+        if !corrupt.is_empty() && journal.episodes.is_empty() {
+            failures.expose(Hazard::Corruption, &corrupt).await?;
+        }
         for batch in journal.batches() {
             let (first, mut episodes) = (past.episodes(), batch.episodes().to_vec());
             episodes.iter().for_each(|episode| self.executor.open(episode, past));

@@ -147,6 +147,7 @@ fn a_run_starts_from_saved_disks_and_finds_a_release_that_drops_their_data() {
     dropped.assert_verdict(Verdict::Violation);
     let mut violations = dropped.result.run_verdict.all_violations();
     assert!(violations.all(|it| it.explanation.contains("nothing in place of the saved value")));
+    assert_eq!(dropped.result.failures[0].signature, "register/lost-write");
     assert!(dropped.verify());
 
     let list = old.folder().join("disks/final/keys.json");

@@ -25,3 +25,20 @@ fn the_nodes_are_killed_for_their_disks_only_if_the_plan_kills_them_all() {
         run(&format!("test {check} flushed || exit; exec {STORE}"), &start_from(&old)).assert_pass();
     }
 }
+
+#[test]
+fn a_store_may_find_the_damage_that_an_earlier_run_left_on_its_disk() {
+    let store = "store.tolerates.repairs = false
+        store.init = ['sh', '-c', 'seq 2000 > table']
+        store.repair = ['sh', '-c', 'seq 2000 > table']";
+    let flip = "faults.scripts = [{ name = 'flip', steps = [
+        { at = '0s', until = '200ms', fault.bit-flip = { nodes = 'n1', bits = 1, files = ['table'] } }] }]";
+    let old = run(&format!("exec {STORE}"), &format!("{store}\n{flip}\ntester.save_disks = true"));
+    let kill =
+        "faults.scripts = [{ name = 'kill', steps = [{ at = '0s', until = '200ms', fault.kill = 'n1' }] }]";
+    let checks_at_a_restart = format!("mkdir started || seq 2000 | cmp -s - table || exit 3; exec {STORE}");
+    let new = run(&checks_at_a_restart, &format!("{store}\n{kill}\n{}", start_from(&old)));
+    new.assert_pass();
+    let log = std::fs::read_to_string(new.folder().join("logs/n1.log")).unwrap();
+    assert!(log.contains("with exit code 3"), "{log}");
+}

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use coordination::Needs;
 use history::Model;
 use hunt::Settings;
-use plan::{ImagePin, Overrides, Plan, Store};
+use plan::{ImagePin, Overrides, Plan, SavedDamage, Store};
 use serde::{Deserialize, Serialize};
 
 use crate::exit::usage;
@@ -56,6 +56,8 @@ struct Variant {
     /// From the saved disks, if the plan starts from any.
     #[serde(default)]
     first_key: Option<u64>,
+    #[serde(default)]
+    saved_damage: BTreeMap<String, SavedDamage>,
 }
 
 impl Spec {
@@ -90,7 +92,8 @@ impl Spec {
                 let mut plan = Plan::load(file, &spec.overrides(seed)).map_err(with_seed)?;
                 image::pull(&mut plan.store).map_err(usage)?;
                 let shipment = Shipment::of(&Bundle::sources(&plan.store)).map_err(usage)?;
-                let (Store { ship, pins, first_key, .. }, model) = (plan.store, plan.workload.model);
+                let (Store { ship, pins, first_key, saved_damage, .. }, model) =
+                    (plan.store, plan.workload.model);
                 spec.variants.push(Variant {
                     written,
                     ship,
@@ -98,6 +101,7 @@ impl Spec {
                     bundle: shipment.bundle(),
                     model,
                     first_key,
+                    saved_damage,
                 });
                 shipments.push(shipment);
                 in_vain = 0;
@@ -119,7 +123,7 @@ impl Spec {
             Plan::parse(&self.text, &PathBuf::from(format!("{}.toml", self.name)), &self.overrides(seed))?;
         let written = written(&plan)?;
         let variant = self.variants.iter().find(|variant| variant.written == written);
-        let Variant { ship, pins, bundle, model, first_key, .. } = variant.with_context(|| {
+        let Variant { ship, pins, bundle, model, first_key, saved_damage, .. } = variant.with_context(|| {
             format!(
                 "it draws files that none of the first {SEEDS_TRIED} seeds did; fix that variable with --var"
             )
@@ -127,6 +131,7 @@ impl Spec {
         (plan.store.ship, plan.store.pins, plan.store.digests) =
             (ship.clone(), pins.clone(), bundle.digests());
         (plan.workload.model, plan.store.first_key) = (*model, *first_key);
+        plan.store.saved_damage.clone_from(saved_damage);
         Ok(plan)
     }
 

@@ -43,3 +43,45 @@ async fn only_a_value_that_the_list_allows_is_recorded_as_unchanged() {
         assert_eq!(replies, vec![Reply::Saw(recorded.map(Value::from)); 3]);
     }
 }
+
+/// The final read of k0 found "last". Writes of "a" and "b" had no answer, nor had so many `deletes`. The store then holds
+/// each of `values` in turn, where `-` is nothing, and `|` replaces the driver.
+async fn allows(deletes: u32, values: &'static str) -> bool {
+    let [last, a, b] = ["last", "a", "b"].map(|value| results::payload_digest(value.as_bytes()));
+    let mut rig = Rig::with_saved_keys(&format!(
+        r#"{{"next_key": 1, "values": {{"0": [null, "{last}", "{a}", "{b}"]}},
+            "unsettled": {{"0": {{"last_read": "{last}", "deletes": {deletes}}}}}}}"#
+    ))
+    .await;
+    for value in values.split(' ') {
+        if value == "|" {
+            rig.replace_driver().await;
+            continue;
+        }
+        rig.store.state().forgery = (value != "-").then(|| value.into());
+        rig.ask(read_finally(OLD..OLD + 1)).await;
+    }
+    rig.record_of_every_driver()
+        .await
+        .iter()
+        .all(|timed| timed.op.reply().is_none_or(|reply| *reply == Reply::Saw(None)))
+}
+
+#[tokio::test]
+async fn an_old_key_never_returns_to_a_value_that_it_has_left() {
+    for (deletes, values, is_legal) in [
+        (1, "last b - a", true),
+        (2, "- a -", true),
+        (1, "- a -", false),
+        (1, "a last", false),
+        (1, "a b a", false),
+    ] {
+        assert_eq!(allows(deletes, values).await, is_legal, "{values}");
+    }
+}
+
+#[tokio::test]
+async fn known_bug_g_367_an_old_key_never_returns_to_a_value_that_another_driver_saw_it_leave() {
+    assert!(allows(1, "a | b").await);
+    assert!(!allows(1, "a | last").await);
+}

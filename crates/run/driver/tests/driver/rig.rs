@@ -154,6 +154,20 @@ impl Rig {
         }
     }
 
+    /// Closes the driver. Returns its operations, and those of its predecessors that have been read by then.
+    pub async fn record_of_every_driver(&self) -> Vec<Timed> {
+        self.ask(Close).await;
+        let (context, mut ops) = (self.context(RoleKind::Checker, "checker-1").await, Vec::new());
+        let mut tail = Tail::follow(&context);
+        loop {
+            let batch = timeout(HANG, tail.next()).await.unwrap().unwrap().expect("the stream ends first");
+            ops.extend(batch.ops);
+            if !batch.ended.is_empty() {
+                return ops;
+            }
+        }
+    }
+
     /// The durable events so far.
     pub async fn events(&self) -> Vec<LoggedEvent> {
         let name = format!("controller-{}", rand::random::<u32>());
