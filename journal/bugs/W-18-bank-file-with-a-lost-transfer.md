@@ -13,4 +13,4 @@ The list proposed to give the first and last reads to the checker's search. That
 It ran out of its 1.5 GB while it minimized the witness, with 400 transfers between them, so a read from just before the loss takes the first one's place.
 That still failed on one seed of the first six. So minimizing a witness of these models gives each try 32 MiB, and keeps an operation that it can't show to be needless in that. Before, such a proved violation became `unknown`.
 
-Tests: `a_bank_may_lag_and_may_not_lose_a_transfer`, on 20 seeds of a simulated store (100 passed once), and `a_banks_balances_must_add_up_and_not_be_negative`, whose rule gained the same condition. Both failed before the fix.
+Tests: `a_bank_may_lag_and_may_not_lose_a_transfer`, on 100 seeds of a simulated store, and `a_banks_balances_must_add_up_and_not_be_negative`, whose rule gained the same condition. Both failed before the fix.

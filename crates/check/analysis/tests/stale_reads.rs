@@ -217,7 +217,7 @@ fn simulated_bank(seed: u64, lag: usize, loses: bool, last_f: &str) -> String {
 
 #[test]
 fn a_bank_may_lag_and_may_not_lose_a_transfer() {
-    for seed in 0..20 {
+    for seed in 0..100 {
         for (lag, loses, last_f, expected) in [
             (0, false, "final-read", Verdict::Pass),
             (100, false, "read", Verdict::Pass),

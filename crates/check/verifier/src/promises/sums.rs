@@ -15,8 +15,9 @@ use crate::typed::{Rules, Typed};
 /// How many sums a search may compute, and how many of them it may hold at once.
 const MAX_WORK: usize = 1 << 30;
 const MAX_HELD: usize = 1 << 23;
-/// The checker keeps an operation in a witness unless a short search shows it to be needless, and so does this.
-const MAX_WORK_FOR_A_PART: usize = 1 << 16;
+/// The checker keeps an operation in a witness unless a short search shows it to be needless. So in a longer key,
+/// only the bounds are asked whether a witness is minimal.
+const LONGEST_KEY_TO_SEARCH_PARTS: usize = 16;
 /// The search recurses once for each.
 const MAX_OBSERVATIONS: usize = 64;
 
@@ -52,7 +53,7 @@ impl Rules<counter::Call, counter::Reply> for counter::Settings {
     }
 
     fn confirm_part(&self, ops: &[CounterOp], part: &[CounterOp]) -> Result<(), Rejection> {
-        refute_counter(ops, part, MAX_WORK_FOR_A_PART).or(Err(Rejection::Legal))
+        refute_counter(ops, part, work_for_a_part(ops.len())).or(Err(Rejection::Legal))
     }
 }
 
@@ -63,6 +64,10 @@ fn refute_counter(ops: &[CounterOp], witness: &[CounterOp], max_work: usize) -> 
         &Vec::from_iter([Step::zero()].into_iter().chain(bound_by(ops, witness).iter().map(step))),
         max_work,
     )
+}
+
+fn work_for_a_part(operations: usize) -> usize {
+    if operations <= LONGEST_KEY_TO_SEARCH_PARTS { MAX_WORK } else { 0 }
 }
 
 fn amount(op: &CounterOp) -> i128 {
@@ -92,7 +97,7 @@ impl Rules<bank::Call, bank::Reply> for bank::Settings {
     }
 
     fn confirm_part(&self, ops: &[BankOp], part: &[BankOp]) -> Result<(), Rejection> {
-        refute_bank(self, ops, part, MAX_WORK_FOR_A_PART).or(Err(Rejection::Legal))
+        refute_bank(self, ops, part, work_for_a_part(ops.len())).or(Err(Rejection::Legal))
     }
 }
 
