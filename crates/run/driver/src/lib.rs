@@ -13,6 +13,7 @@ mod activity;
 mod audit;
 mod backlog;
 mod client_pool;
+mod control_key;
 mod delays;
 mod drain;
 mod exhaustion;

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
 use crate::audit::{AuditQueues, QueuePool};
+use crate::control_key::{Control, ControlKey};
 use crate::generator::{Draw, Generator};
 use crate::job::{Intent, Job, Retries, Source};
 use crate::lanes::{Change, Lanes, Permit};
@@ -50,6 +51,7 @@ pub struct Load {
     /// When the load was paused, as of the last tick.
     paused: Option<Instant>,
     probe_rate: ProbeRate,
+    control_key: ControlKey,
     probes: usize,
     /// How many probes have been for a node or a kind of operation.
     service_probes: usize,
@@ -94,6 +96,7 @@ impl Load {
             retries: Retries::of(&plan.workload),
             paused: None,
             probe_rate: ProbeRate::new(plan, workers),
+            control_key: ControlKey::new(plan.store.ready.heal, now),
             probes: 0,
             service_probes: 0,
             serves: plan.serves(),
@@ -219,6 +222,21 @@ impl Load {
         self.probe_rate.spend(now);
         self.probes += 1;
         Some(self.sampled(job))
+    }
+
+    fn control(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let (key, kind) = match self.control_key.take_due(now)? {
+            Control::Read(key) => (key, Kind::Read),
+            Control::Write(key) => (key, Kind::Write),
+            Control::WriteAnyKey => (self.draw_operation().key, Kind::Write),
+        };
+        if self.worker_context.waits.lock().is_failing(Subject::of(kind, key, 0), now) {
+            return None;
+        }
+        let intent = self.retries.intent(kind == Kind::Read);
+        self.generator.issued(key);
+        self.control_key.issued(key, now);
+        Some(self.sampled(self.job(key, intent, lanes.regardless(None, key, intent, now))))
     }
 
     fn probe_key(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
@@ -371,7 +389,7 @@ impl Source for Load {
         self.advance_pace(now);
         self.note_changes(lanes, now);
         if let Some(paused) = self.paused {
-            return self.probe(lanes, paused, now);
+            return self.probe(lanes, paused, now).or_else(|| self.control(lanes, now));
         }
         let job =
             self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now)).or_else(|| {
@@ -403,7 +421,15 @@ impl Source for Load {
             // The generator would go on to write a key that it had learned of.
             _ if self.worker_context.old_keys.has(key) => {}
             true => self.audit.settle(job, id, answer, now),
-            false => self.settle_drawn(job, id, answer, now),
+            false => {
+                self.control_key.settled(
+                    key,
+                    permit.granted,
+                    !intent.observes(),
+                    matches!(answer, Answer::Ok(_)),
+                );
+                self.settle_drawn(job, id, answer, now)
+            }
         }
         self.rereads.settled(key, permit.granted);
         self.worker_context.waits.lock().settled(subject(job), permit.granted, Outcome::of(answer), now);

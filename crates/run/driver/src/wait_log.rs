@@ -80,6 +80,9 @@ impl WaitLog {
             log_reports(context);
 
             let time = context.follower.now().middle();
+            if is_probing && probing.is_none() {
+                log_controls(context);
+            }
             let from = probing.map_or(time, |so_far| so_far.from);
             let so_far = if is_probing { Some(Interval { from, until: time }) } else { probing };
             probing = so_far.filter(|_| is_probing);
@@ -87,6 +90,7 @@ impl WaitLog {
             let piece = Interval { from: logged.unwrap_or(so_far.from), until: so_far.until };
             if !is_probing || piece.until.since(piece.from) >= limit / 16 {
                 let (slot, unreachable) = (self.settings.slot(), self.unreachable.lock().clone());
+                log_controls(context);
                 context.log.append(piece, RunEvent::Health(HealthEvent::Probing { slot, unreachable }));
                 self.appended.send_replace(Some(so_far));
                 logged = is_probing.then_some(piece.until);
@@ -139,8 +143,20 @@ impl WaitLog {
     }
 }
 
+fn log_controls(context: &WorkerContext) {
+    let place = placing(context.follower.now().middle());
+    let pieces = context.waits.lock().take_controls(Instant::now());
+    for (from, until, controls) in pieces {
+        let during = Interval { from: place(from), until: place(until) };
+        context.log.append(during, RunEvent::Health(HealthEvent::Controls(controls)));
+    }
+}
+
 fn log_reports(context: &WorkerContext) {
     let reports = context.waits.lock().take_reports();
+    if reports.iter().any(|report| matches!(report.subject.kind, Kind::LastWrite | Kind::Final(_))) {
+        log_controls(context);
+    }
     for Report { subject, since, until, attempts, probes, probes_by_node, sporadic_for, state } in reports {
         let (subject, place) = (logged(subject), placing(context.follower.now().middle()));
         let event = match state {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use history::Interval;
 use plan::Plan;
-use results::event_log::{HealthEvent, RunEvent};
+use results::event_log::{HealthEvent, RunEvent, Subject};
 use results::journal::Nodes;
 
 use super::MIN_PROBES;
+use super::controls::{ControlLog, ProbedWait};
 use super::keys::Probes;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, length};
@@ -43,6 +44,7 @@ pub(super) enum Doubt {
     NotProbed,
     HardlyAsked,
     Erratic,
+    NotSingledOut,
     OnlyWithoutLoad,
 }
 
@@ -58,6 +60,7 @@ pub(super) struct Limit<'a> {
     probing: Vec<(Interval, u32, &'a Nodes)>,
     /// Each long wait of a key that ended in a success, and how many probes that took.
     served: Vec<(Interval, Probes<'a>)>,
+    controls: Option<ControlLog>,
 }
 
 impl<'a> Limit<'a> {
@@ -87,6 +90,7 @@ impl<'a> Limit<'a> {
             watched: Spans::from_iter(watched),
             probing,
             served,
+            controls: ControlLog::of(&facts.log),
         }
     }
 
@@ -147,10 +151,30 @@ impl<'a> Limit<'a> {
             |it: &Interval| it.until.0 <= last_failure.0 && is_whole(it) && self.was_probed(silence, *it);
         let mut proofs = candidates.filter(is_proof).peekable();
         proofs.peek().ok_or(Doubt::HardlyAsked)?;
-        proofs
-            .find(|it| !self.may_be_chance(silence, *it, overdue))
-            .filter(|_| !self.is_erratic(silence, window))
-            .ok_or(Doubt::Erratic)
+        let mut proofs = proofs.filter(|it| !self.may_be_chance(silence, *it, overdue)).peekable();
+        proofs.peek().filter(|_| !self.is_erratic(silence, window)).ok_or(Doubt::Erratic)?;
+        proofs.find(|it| self.is_singled_out(silence, window, *it)).ok_or(Doubt::NotSingledOut)
+    }
+
+    /// Whether the store's answers to other requests show that this subject's failures are no chance.
+    fn is_singled_out(&self, silence: &Silence, window: &Window, during: Interval) -> bool {
+        let (Some(ready), Some(controls)) = (window.ready, &self.controls) else { return true };
+        let wait =
+            ProbedWait { during, limit: self.length, probing: &self.probing.iter().map(|it| it.0).collect() };
+        match &silence.what {
+            What::Key(subject) if subject.is_final => controls.singles_out_final(
+                silence.probes,
+                Interval { from: ready, ..during },
+                silence.during.from,
+            ),
+            What::Key(subject) => {
+                controls.singles_out_key(subject.kind == Subject::WRITE, silence.probes, wait)
+            }
+            What::Service(Service::Node(_)) | What::Readiness { .. } => true,
+            What::Service(service) => {
+                controls.singles_out_kind(*service == Service::Writes, silence.probes, wait)
+            }
+        }
     }
 
     /// Whether other requests were served to probes in this `wait`, after so many tries that this one may be unlucky. A

@@ -9,6 +9,7 @@
 //! the cluster was healthy and the tester out of the way, so a stall or a failover needs no rule. Trouble on a host is
 //! left to attribution, which may withdraw a miss. `crates/check/verdict/README.md` has the rules in prose.
 
+mod controls;
 mod floor;
 mod keys;
 mod limit;

@@ -81,6 +81,10 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
             "{late}, but that could be chance, since other requests too succeeded only after many tries. If the store \
              is overloaded, lower workload.rate or raise workload.timeout"
         ),
+        Doubt::NotSingledOut => format!(
+            "{late}, but that could be chance, since too few requests for other keys succeeded. If the store is \
+             overloaded, lower workload.rate or raise workload.timeout. Otherwise raise store.ready.heal"
+        ),
         Doubt::NotProbed => format!(
             "{late}, but the tester's own load or clients may be the cause: not every driver had paused its load and \
              could reach the nodes for a quarter of the limit. Lower workload.rate, or raise store.ready.heal"

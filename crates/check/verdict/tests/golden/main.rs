@@ -49,7 +49,7 @@ scripts! {
     incidents: [harm, uncounted_time],
     availability: [
         readiness, services, probing, stalls, keys, final_reads, windows, old_runs,
-        hung_node, objectives, known_misses,
+        hung_node, controls, objectives, known_misses,
     ],
 }
 
@@ -263,13 +263,4 @@ fn overlay(old: &mut Json, new: Json) {
         }
         (old, new) => *old = new,
     }
-}
-
-#[test]
-fn known_bug_g_60_a_few_failed_probes_prove_nothing_while_most_requests_fail() {
-    let events = "plan store.ready.heal = '4s'; 0..30 load; 2..3 fault pause = ['n3']; 3 healed; 3 ready; 3..9 watched; \
-                  5..9 probing; 2..7.4 unserved write k7 probes=5; 2..7.4 served write k7; \
-                  2..8.1 unserved write k8 probes=9; 2..8.1 served write k8; \
-                  2..8.9 unserved write k9 probes=15; 2..8.9 served write k9";
-    assert_eq!(Run::of(events.split("; ")).result().store_failures, []);
 }

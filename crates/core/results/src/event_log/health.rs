@@ -3,6 +3,7 @@
 //! They are needed only to blame the store, so they are logged only while it is overdue.
 
 use std::collections::BTreeSet;
+use std::ops::Add;
 
 use history::NodeId;
 use serde::{Deserialize, Serialize};
@@ -16,8 +17,46 @@ pub enum HealthEvent {
     /// what was lagging on new ones. The `unreachable` nodes took no connection from it. One piece of a longer interval
     /// begins no later than the last has ended.
     Probing { slot: u32, unreachable: BTreeSet<NodeId> },
+    /// What became of a driver's requests whose keys were not already failing. It is logged while the driver probes or a
+    /// request fails after the load, and for one `store.ready.heal` of its requests before that.
+    Controls(Controls),
     /// A driver or its adapter ran so late that it may have timed replies as slower than they were. Logged only if the plan limits latency.
     DriverLagged,
     /// An agent that relays the nodes' packets may have stood still. Logged only if the plan has objectives or checks.
     RelayLagged,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Controls {
+    /// The writes of the load.
+    pub writes: Tally,
+    pub others: Tally,
+    /// How many requests succeeded although their keys were failing. They are no controls.
+    pub recoveries: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Tally {
+    pub answered: u32,
+    /// Those that were refused, timed out or were abandoned.
+    pub failed: u32,
+}
+
+impl Controls {
+    pub fn all(self) -> Tally {
+        self.writes + self.others
+    }
+}
+
+impl Add for Tally {
+    type Output = Tally;
+
+    fn add(self, other: Tally) -> Tally {
+        Tally {
+            answered: self.answered.saturating_add(other.answered),
+            failed: self.failed.saturating_add(other.failed),
+        }
+    }
 }

@@ -20,7 +20,7 @@ use history::Interval;
 use serde::{Deserialize, Serialize};
 
 pub use self::check::{CheckEnding, CheckEvent, CheckStart};
-pub use self::health::HealthEvent;
+pub use self::health::{Controls, HealthEvent, Tally};
 pub use self::incident::{IncidentEvent, IncidentKind};
 pub use self::memory::MemoryLog;
 pub use self::process::{Conclusion, Hazard, ProcessEvent, Roles};

@@ -7,6 +7,7 @@
 //! Both engines and every phase use this one list. It does no I/O and concludes nothing: a wait that grows long is
 //! [reported](Waits::take_reports) for the event log, from which the verdict judges it.
 
+mod controls;
 mod final_requests;
 mod reports;
 mod retries;
@@ -22,6 +23,7 @@ use plan::Plan;
 use record::Answer;
 use tokio::time::Instant;
 
+use self::controls::ControlCounts;
 pub use self::final_requests::FinalRequest;
 use self::reports::Stretch;
 pub use self::reports::{MIN_STALL, Report, State};
@@ -87,6 +89,7 @@ pub struct Waits {
     /// The oldest first.
     waits: Vec<Wait>,
     reports: Vec<Report>,
+    controls: ControlCounts,
     next_retry: Instant,
     /// How many retries may skip the [`GAP`]. Each success adds two, so that a recovery clears the list quickly.
     burst: usize,
@@ -171,6 +174,7 @@ impl Waits {
             longest_lull: plan.longest_lull(),
             waits: Vec::new(),
             reports: Vec::new(),
+            controls: ControlCounts::since(now),
             next_retry: now,
             burst: 0,
             extra_probes: 0,
@@ -205,6 +209,7 @@ impl Waits {
 
     /// Learns the outcome of a request that was `issued` then. One from before the wait shows nothing.
     pub fn settled(&mut self, subject: Subject, issued: Instant, outcome: Outcome, now: Instant) {
+        self.count_control(subject, issued, outcome, now);
         if subject.kind == Kind::Read && outcome == Outcome::Served {
             self.note_read(subject, issued, now);
         }

@@ -70,6 +70,7 @@ impl Waits {
         if last_send.is_none_or(|sent| now - sent > self.longest_lull) {
             self.note_stall(passed);
         }
+        self.tick_controls(now);
         // The controller may take a while between two rounds of final reads.
         let limit = self.limit;
         let idle = |wait: &Wait| if let Kind::Final(_) = wait.subject.kind { limit } else { limit / 4 };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use adapters::Key;
 use driver::{Begin, Pacing};
 use history::Time;
-use results::event_log::{HealthEvent, RunEvent, ServiceEvent};
+use results::event_log::{HealthEvent, RunEvent, ServiceEvent, Tally};
 use tokio::time::{sleep, timeout};
 
 use crate::in_own_runtime;
@@ -102,4 +102,28 @@ async fn a_pause_frees_the_workers_that_lost_requests_hold_and_offers_no_load() 
     assert_eq!((later.offered, later.missed), (paused.offered, paused.missed));
     rig.ask(Pacing { is_paused: false }).await;
     rig.load_until(|progress| progress.counts.offered > paused.offered).await;
+}
+
+#[tokio::test]
+async fn a_pause_keeps_writing_a_key_that_serves_and_counts_no_retry_among_those_controls() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let rig = Rig::with_limit("2s", listener.local_addr().unwrap(), "keys = 2\ntimeout = '100s'").await;
+    rig.store.state().read_only_key = Some(Key(0));
+    rig.load_until(|_| rig.store.state().refused_writes > 10).await;
+    rig.ask(Pacing { is_paused: true }).await;
+    let counting = async {
+        loop {
+            sleep(Duration::from_millis(200)).await;
+            let events = rig.events().await.into_iter().map(|it| it.event);
+            let paused = events.skip_while(|it| !matches!(it, RunEvent::Health(HealthEvent::Probing { .. })));
+            let writes = paused.fold(Tally::default(), |sum, event| match event {
+                RunEvent::Health(HealthEvent::Controls(controls)) => sum + controls.writes,
+                _ => sum,
+            });
+            if writes.answered > 200 {
+                return writes;
+            }
+        }
+    };
+    assert_eq!(timeout(Duration::from_secs(40), counting).await.unwrap().failed, 0);
 }
