@@ -9,6 +9,7 @@
 //! | Corruption | Any exit | The repair |
 //! | Change of members | Any exit | The change is finished and the store is ready |
 //!
+//! A node that repairs its disk by the plan's `repair` has done so only once it has exited, and the store is ready again.
 //! None permits a hardware exception, and no exit prolongs the exposure that permits it.
 
 use std::collections::BTreeMap;
@@ -44,12 +45,19 @@ struct Exposure {
     has_started: bool,
     /// Whether the node stopped by itself within its grace, and the store has not been ready since.
     is_refused: bool,
+    has_exited: bool,
+    awaits_repair: bool,
 }
 
 impl Exposures {
     /// The nodes whose exposure to such a hazard has no end yet.
     pub fn nodes_with(&self, is_wanted: impl Fn(Hazard) -> bool) -> Nodes {
         self.nodes_where(|each| is_wanted(each.hazard) && (each.until.is_none() || each.is_refused))
+    }
+
+    /// The nodes that have not exited since their disks were damaged, and still may.
+    pub fn with_unnoticed_damage(&self, time: Time) -> Nodes {
+        self.nodes_where(|each| each.is_unnoticed_damage(time) && !each.awaits_repair)
     }
 
     /// The nodes whose disks have failed or been full since their processes started.
@@ -120,6 +128,8 @@ impl Exposures {
                     grace: WIPE_GRACE,
                     has_started: false,
                     is_refused: false,
+                    has_exited: false,
+                    awaits_repair: false,
                 };
                 nodes.iter().for_each(|node| self.by_node.entry(*node).or_default().push(new.clone()));
             }
@@ -135,6 +145,7 @@ impl Exposures {
             ProcessEvent::Exited { node, .. } => {
                 let losses = self.of(|other| other == node).filter(|each| each.hazard.is_data_loss());
                 losses.for_each(|each| each.is_refused |= each.lasts_beyond(from));
+                self.of(|other| other == node).for_each(|each| each.has_exited |= each.from.0 <= until.0);
             }
             ProcessEvent::Starting { nodes } => {
                 self.last_starts.extend(nodes.iter().map(|node| (*node, from)));
@@ -146,6 +157,7 @@ impl Exposures {
                         each.is_refused = false;
                         each.end_by(until + each.grace);
                     }
+                    Hazard::Corruption if each.awaits_repair && each.has_exited => each.end_by(until),
                     Hazard::MembershipChange if !is_changing => each.end_by(until),
                     _ => {}
                 })
@@ -155,9 +167,13 @@ impl Exposures {
                     self.of(|other| other == node).filter(|each| each.hazard == Hazard::MembershipChange);
                 changes.for_each(|each| each.end_by(until));
             }
+            ProcessEvent::AwaitingRepair { nodes } => {
+                self.of(|node| nodes.contains(node))
+                    .for_each(|each| each.awaits_repair |= each.is_unnoticed_damage(from));
+            }
             ProcessEvent::Repaired => {
                 let damage = self.of(|node| !damaged.contains(node)).filter(|each| each.hazard.is_damage());
-                for each in damage {
+                for each in damage.filter(|each| each.has_exited || !each.awaits_repair) {
                     each.is_refused = false;
                     each.end_by(from);
                 }
@@ -187,6 +203,12 @@ impl Exposures {
 impl Exposure {
     fn lasts_beyond(&self, time: Time) -> bool {
         self.until.is_none_or(|until| until.0 > time.0)
+    }
+
+    fn is_unnoticed_damage(&self, time: Time) -> bool {
+        matches!(self.hazard, Hazard::Corruption | Hazard::DataLoss)
+            && !self.has_exited
+            && self.lasts_beyond(time)
     }
 
     fn end_by(&mut self, time: Time) {

@@ -89,6 +89,10 @@ pub enum ProcessEvent {
     },
     /// The store has recovered, so every node that the [budget](Self::Budget) does not have as damaged has a sound disk.
     Repaired,
+    /// The plan's `repair` has yet to run on these damaged nodes, so [`Repaired`](Self::Repaired) leaves out each until it has exited.
+    AwaitingRepair {
+        nodes: Nodes,
+    },
 
     /// The tester is about to kill and restart nodes that have not served since their disks failed.
     Restarting {

@@ -180,8 +180,17 @@ impl Failures {
         self.commit(ProcessEvent::Joined { node: spare }).await;
     }
 
-    /// Every node that the budget does not have as damaged has repaired its disk.
+    /// Every node that the budget does not have as damaged has repaired its disk, unless that takes an exit and
+    /// the plan's `repair`.
     pub async fn note_repairs(&self) {
+        let (store, now) = (&self.plan.store, self.cluster.now().earliest);
+        let mut nodes = self.timeline.lock().exposures().with_unnoticed_damage(now);
+        nodes.retain(|node| {
+            !self.damaged().contains(node) && !store.spec(&store.group_of(*node)).repair.is_empty()
+        });
+        if !nodes.is_empty() {
+            self.append_now(ProcessEvent::AwaitingRepair { nodes });
+        }
         let exposed = self.timeline.lock().exposures().exposed_at(self.cluster.now().earliest);
         if !exposed.is_subset(&self.damaged()) {
             self.commit(ProcessEvent::Repaired).await;

@@ -389,3 +389,30 @@ async fn the_store_is_found_ready_again_after_its_host_paused_it() {
     sleep(Duration::from_secs(2)).await;
     assert_eq!(checks(), before + 1);
 }
+
+/// n1 is ready at once, aborts 3 s later, and aborts again 20 s after that.
+#[tokio::test(start_paused = true)]
+async fn damage_that_is_found_after_readiness_gets_the_plans_repair_and_excuses_one_exit() {
+    for damage in [WIPE, "bit-flip = { nodes = 'n1', bits = 1 }"] {
+        for (repair, is_replaced, repairs) in
+            [("['fsck']", false, 1), ("['fsck']", true, 1), ("[]", false, 0)]
+        {
+            let store = format!("tolerates.repairs = true\nrepair = {repair}");
+            let run = Run::with_store(&store, &script("", &step(0, 20, damage))).await;
+            let first = run.start_nemesis().await;
+            first.until(|progress| progress.done).await;
+            let nemesis = if is_replaced { (drop(first), run.start_nemesis().await).1 } else { first };
+            for (after, crashes) in [(3, 1 - repairs), (20, 2 - repairs)] {
+                sleep(Duration::from_secs(after)).await;
+                run.model.facts().exit(N1, abort());
+                assert_eq!(
+                    nemesis.nemesis.poll_exits().await.count,
+                    crashes,
+                    "{damage} {repair} {is_replaced}"
+                );
+            }
+            let fsck = Action::Command(sandbox::NodeCommand::Repair(vec!["fsck".into()]));
+            assert_eq!(run.model.facts().victims_of(&fsck).len() as u64, repairs);
+        }
+    }
+}
