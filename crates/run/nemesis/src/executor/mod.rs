@@ -92,6 +92,10 @@ impl Executor {
         let (failures, desired) =
             (Arc::new(failures.await?), Arc::new(Desired::read(&plan, store.clone()).await?));
         cluster.set_topology(desired.topology());
+        if !journal.incidents.is_empty() {
+            // A predecessor may have been lost before it found the store ready again.
+            failures.note_revival();
+        }
         let last = journal.batches().next_back().into_iter().flat_map(Batch::episodes);
         let stuck = last.filter(|episode| matches!(episode.ending, Some(Ending::Stuck(_))));
         let unhealed = stuck.flat_map(|episode| episode.faults.clone()).collect();

@@ -416,3 +416,22 @@ async fn damage_that_is_found_after_readiness_gets_the_plans_repair_and_excuses_
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_finds_the_store_ready_after_its_predecessor_resumed_a_node() {
+    use results::event_log::{ProcessEvent, RunEvent};
+
+    let run = Run::new("").await;
+    let first = run.start_nemesis().await;
+    sleep(Duration::from_secs(1)).await;
+    run.model.facts().states.insert(N1, State::Paused);
+    run.model.facts().never_ready = true;
+    run.until_journalled(|journal| !journal.incidents.is_empty()).await;
+    drop(first);
+    run.model.facts().never_ready = false;
+    let known = run.log.events().len();
+    let _second = run.start_nemesis().await;
+    sleep(Duration::from_millis(250)).await;
+    let is_ready = |event: &RunEvent| matches!(event, RunEvent::Process(ProcessEvent::StoreReady { .. }));
+    assert!(run.log.events()[known..].iter().any(|it| is_ready(&it.event)));
+}
