@@ -58,6 +58,8 @@ pub enum Doubt {
     EarlierServersError,
     /// The node has kept stopping since its disk lost data, and the store was never ready again.
     RefusedDisk,
+    /// The node died in an outage while a crash point was armed that would have made its disk lose data.
+    UnseenPowerLoss,
     /// A deviation, as an old run's folder describes it.
     Stored(String),
 }
@@ -206,6 +208,7 @@ impl fmt::Display for Doubt {
             Doubt::Deviation(kind) => return kind.fmt(f),
             Doubt::EarlierServersError => "the process may be a worker of a server that had just stopped at a disk error",
             Doubt::RefusedDisk => "the node may refuse to run on a disk that has lost data, for which store.repair can name a command",
+            Doubt::UnseenPowerLoss => "a crash point may have cut the node's power just before its outage",
             Doubt::Stored(why) => why,
         })
     }

@@ -47,6 +47,8 @@ struct Exposure {
     is_refused: bool,
     has_exited: bool,
     awaits_repair: bool,
+    /// Whether the node died in an outage while a power loss was armed, so that nobody saw whether that came first.
+    may_have_missed: bool,
 }
 
 impl Exposures {
@@ -79,6 +81,11 @@ impl Exposures {
         self.nodes_where(|each| each.is_refused).contains(&node)
     }
 
+    /// Whether the node may have had a power loss that would permit an exit at this `time`.
+    pub(super) fn may_have_lost_power(&self, node: NodeId, time: Time) -> bool {
+        self.nodes_where(|each| each.may_have_missed && each.lasts_beyond(time)).contains(&node)
+    }
+
     /// The hazards that permit this exit of `node`.
     pub(super) fn permitting(
         &self,
@@ -98,7 +105,7 @@ impl Exposures {
             Hazard::DiskError => exit.had_io_error(),
             // A store can learn that its disk is full without any request failing.
             Hazard::DiskFull => !full_disk_unnoticed || each.until.is_some(),
-            Hazard::PowerLoss => each.from.0 <= booted_by,
+            Hazard::PowerLoss => each.from.0 <= booted_by && !each.may_have_missed,
             Hazard::DataLoss | Hazard::Corruption | Hazard::MembershipChange => true,
         };
         let own = self.by_node.get(&node).into_iter().flatten();
@@ -130,6 +137,7 @@ impl Exposures {
                     is_refused: false,
                     has_exited: false,
                     awaits_repair: false,
+                    may_have_missed: false,
                 };
                 nodes.iter().for_each(|node| self.by_node.entry(*node).or_default().push(new.clone()));
             }
@@ -161,6 +169,14 @@ impl Exposures {
                     Hazard::MembershipChange if !is_changing => each.end_by(until),
                     _ => {}
                 })
+            }
+            ProcessEvent::Recreating { nodes, lost_power } => {
+                let disk_faults =
+                    self.of(|node| nodes.contains(node)).filter(|each| each.hazard.is_disk_fault());
+                disk_faults.for_each(|each| each.end_by(until));
+                for each in self.of(|node| nodes.contains(node) && !lost_power.contains(node)) {
+                    each.may_have_missed |= each.hazard == Hazard::PowerLoss && !each.has_started;
+                }
             }
             ProcessEvent::Joined { node } => {
                 let changes =

@@ -325,9 +325,11 @@ impl Timeline {
     fn answer(&self, node: NodeId, exit: &Exit, during: Interval, full_disk_unnoticed: bool) -> Answer {
         let hazards = self.exposures.permitting(node, exit, during, full_disk_unnoticed);
         match exit::answer(&self.plan, exit, &hazards, &self.recent_faults.kinds(during)) {
-            Answer::Crash if self.exposures.is_refused_by(node) && !exit.status.is_hardware_exception() => {
-                Answer::Inconclusive(Doubt::RefusedDisk)
+            answer if exit.status.is_hardware_exception() => answer,
+            Answer::Crash if self.exposures.may_have_lost_power(node, during.from) => {
+                Answer::Inconclusive(Doubt::UnseenPowerLoss)
             }
+            Answer::Crash if self.exposures.is_refused_by(node) => Answer::Inconclusive(Doubt::RefusedDisk),
             answer => answer,
         }
     }

@@ -105,6 +105,11 @@ pub enum ProcessEvent {
         lost_power: bool,
         roles: Roles,
     },
+    /// The tester is about to create these dead nodes again. Those that `lost_power` are known to have done so.
+    Recreating {
+        nodes: Nodes,
+        lost_power: Nodes,
+    },
     /// These nodes were lost within the interval, and will not come back.
     Abandoned {
         nodes: Nodes,

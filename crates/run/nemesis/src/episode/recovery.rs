@@ -306,6 +306,7 @@ impl Executor {
                 self.failures.expose(Hazard::DataLoss, &damaged).await?;
                 self.failures.note_budget(&fault_budget.damaged, &fault_budget.killed);
                 self.note_deaths(&lost_nodes).await?;
+                self.note_recreation(&lost_nodes, faults).await?;
                 // The budget is written first, so that a successor counts these nodes too.
                 fault_budget.write(&self.store).await?;
                 join_all(

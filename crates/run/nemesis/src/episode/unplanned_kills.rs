@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use agent::SurvivingState;
 use history::NodeId;
+use plan::FaultKind;
 use results::event_log::LogError;
+use results::journal::{Injection, Nodes};
 
 use crate::executor::Executor;
 
@@ -24,5 +26,22 @@ impl Executor {
             }
         }
         Ok(())
+    }
+
+    /// A power loss is logged before it happens, and a node that is created again can't say whether it did.
+    pub(crate) async fn note_recreation(
+        &self,
+        lost_nodes: &BTreeMap<NodeId, SurvivingState>,
+        faults: &[Injection],
+    ) -> Result<(), LogError> {
+        let reached = |each: &Injection| match each.fault.kind() {
+            FaultKind::PowerLoss if each.injected.as_ref().is_some_and(|seen| seen.confirmed) => each.nodes(),
+            _ => each.fired.keys().copied().collect(),
+        };
+        let seen: Nodes = faults.iter().filter(|each| each.fault.cuts_power()).flat_map(reached).collect();
+        let has_lost_power =
+            |node: &NodeId| seen.contains(node) || lost_nodes[node] == SurvivingState::DiskAfterPowerLoss;
+        let nodes = || lost_nodes.keys().copied();
+        self.failures.note_recreation(nodes().collect(), nodes().filter(has_lost_power).collect()).await
     }
 }

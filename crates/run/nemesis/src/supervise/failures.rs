@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use clock::Bounds;
+use futures::future::join_all;
 use history::{Interval, NodeId, Time};
 use parking_lot::Mutex;
 use plan::{FaultKind, Plan};
@@ -20,11 +21,14 @@ use tokio::time::{Instant, timeout};
 use verdict::attribution::{Answer, Timeline, may_be_foreign};
 
 use crate::cluster::Cluster;
+use crate::executor::retry_for;
 use crate::observe::leaders::Leaders;
 use crate::requests::FailureSummary;
 
 /// Longer than the replacement of a recorder takes.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
+/// A machine that is silent for longer is in an outage, which voids the episode.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct Failures {
     cluster: Arc<dyn Cluster>,
@@ -223,6 +227,12 @@ impl Failures {
         self.flush().await
     }
 
+    /// The `nodes` must not be created again if this fails.
+    pub async fn note_recreation(&self, nodes: Nodes, lost_power: Nodes) -> Result<(), LogError> {
+        self.append_now(ProcessEvent::Recreating { nodes, lost_power });
+        self.flush().await
+    }
+
     /// These `nodes` were lost no earlier than `since`. The final reads must not leave them out if this fails.
     pub async fn note_abandoned(&self, nodes: Nodes, since: Time) -> Result<(), LogError> {
         let during = Interval { from: since, until: self.cluster.now().latest };
@@ -394,8 +404,14 @@ impl Failures {
         if full.is_empty() {
             return full;
         }
-        let answers = self.cluster.probe(&full, Condition::FullDiskUnnoticed).await.unwrap_or_default();
-        full.into_iter().zip(answers).filter(|(_, answer)| answer.confirmed).map(|(node, _)| node).collect()
+        // One machine's silence must not excuse the nodes of the others.
+        let is_unaware = async |node| {
+            let nodes = Nodes::from([node]);
+            let answer =
+                retry_for(PROBE_TIMEOUT, || self.cluster.probe(&nodes, Condition::FullDiskUnnoticed)).await;
+            answer.is_ok_and(|pieces| pieces.iter().any(|piece| piece.confirmed)).then_some(node)
+        };
+        join_all(full.into_iter().map(is_unaware)).await.into_iter().flatten().collect()
     }
 
     /// Waits for the record only if the event may change what these nodes' exits count as.

@@ -7,6 +7,7 @@ use nemesis::Cluster;
 use plan::{ExpectedExit, FaultKind};
 use sandbox::{Action, ExitStatus, State};
 use tokio::time::{Instant, sleep};
+use verdict::attribution::Answer;
 
 use super::model::RECENT_EXITS;
 use super::{NO_RECOVERY, Run, failures, script, segfault, step};
@@ -434,4 +435,47 @@ async fn a_successor_finds_the_store_ready_after_its_predecessor_resumed_a_node(
     sleep(Duration::from_millis(250)).await;
     let is_ready = |event: &RunEvent| matches!(event, RunEvent::Process(ProcessEvent::StoreReady { .. }));
     assert!(run.log.events()[known..].iter().any(|it| is_ready(&it.event)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_question_does_not_make_a_node_aware_of_its_full_disk() {
+    let run = Run::new(&script("", &step(0, 500, FULL))).await;
+    run.model.facts().diskless.insert(N1);
+    run.model.facts().dropped_full_disk_probes = 1;
+    let nemesis = run.start_nemesis().await;
+    sleep(Duration::from_secs(3)).await;
+    run.model.facts().exit(N1, abort());
+    assert_eq!(nemesis.nemesis.poll_exits().await.count, 1);
+}
+
+/// n1 dies with its agent during the `fault`, and aborts as soon as it has been created again.
+async fn answer_to_an_abort_after_an_outage(fault: &str, is_met: bool) -> Answer {
+    let kill = script("", &step(0, 20, "kill = 'n1'")) + "start = '10m'";
+    let run = Run::with_store("syncs = false", &(script("", &step(0, 60_000, fault)) + &kill)).await;
+    run.model.facts().leaves_its_disk_alone = !is_met;
+    let _nemesis = run.start_nemesis().await;
+    sleep(Duration::from_secs(2)).await;
+    // A dead node takes no order.
+    run.model.facts().refuses_once = Some(Action::HealDiskFault(sandbox::DiskFaultKind::Full));
+    run.model.facts().dead.insert(N1, agent::SurvivingState::Disk);
+    run.model.until(|facts| !facts.recreated.is_empty()).await;
+    run.model.facts().exit(N1, abort());
+    sleep(Duration::from_secs(3)).await;
+    run.timeline().exits()[0].answer.clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_created_again_has_not_noticed_a_full_disk() {
+    assert_eq!(answer_to_an_abort_after_an_outage("disk-full = { nodes = 'n1' }", true).await, Answer::Crash);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_created_again_is_excused_only_by_a_crash_point_that_was_seen_to_fire() {
+    let fault = "crash-point = { nodes = 'n1', at = ['fsync *'], effect = 'power-loss' }";
+    let unseen = answer_to_an_abort_after_an_outage(fault, false).await;
+    assert!(matches!(unseen, Answer::Inconclusive(_)), "{unseen:?}");
+    for fault in [fault, "power-loss = 'n1'"] {
+        let seen = answer_to_an_abort_after_an_outage(fault, true).await;
+        assert!(matches!(seen, Answer::Accounted(_)), "{fault}: {seen:?}");
+    }
 }

@@ -105,6 +105,8 @@ pub struct Facts {
     /// The next such order has no effect, and says so.
     pub refuses_once: Option<Action>,
     pub unreachable: Option<NodeId>,
+    /// How many more questions on whether a full disk was noticed get no answer.
+    pub dropped_full_disk_probes: u32,
     /// How many more status calls for n1 get no answer.
     pub dropped_status_calls: u32,
     /// How many more status calls for n1 are delayed, and then refused.
@@ -313,7 +315,11 @@ impl Cluster for Model {
     }
 
     async fn probe(&self, nodes: &Nodes, condition: Condition) -> Result<Vec<Evidence>> {
-        let facts = self.facts();
+        let mut facts = self.facts();
+        if matches!(condition, Condition::FullDiskUnnoticed) && facts.dropped_full_disk_probes > 0 {
+            facts.dropped_full_disk_probes -= 1;
+            bail!("no answer");
+        }
         let holds = |node: &NodeId| match condition {
             Condition::DiskFaultMet(kind) => facts.disk_faults_met.contains(&(*node, kind)),
             Condition::FullDiskUnnoticed => facts.diskless.contains(node),
