@@ -77,7 +77,7 @@ CASES = named("deployment", [
     # A connection may be all that a real action takes, so the plan of these two can't be refused.
     Case("action-only-connects", PASS, operated(f"flush = {CONNECTS}", "admin-port"), "Only the plan's own probes show"),
     Case("connection-loses-keys", VIOLATION, operated(f"flush = {CONNECTS}", "admin-port admin-drops-keys")),
-    Case("ignores-sigterm", PASS, operated("restart = {}", "ignores-sigterm")),
+    Case("ignores-sigterm", INVALID, operated("restart = {}", "ignores-sigterm")),
     Case("checkpoint-then-kill-control", PASS, toy(faults=CHECKPOINT_THEN_KILL, store="actions.checkpoint = {}", workload=COLD_KEYS)),
     Case("checkpoint-empties-the-log", VIOLATION,
          toy("checkpoint-empties-the-log", faults=CHECKPOINT_THEN_KILL, store="actions.checkpoint = {}", workload=COLD_KEYS)),

@@ -104,6 +104,15 @@ impl Kills {
                 );
                 self.count(plan, kill, ONLY_DATA_LOSS, why);
             }
+            ProcessEvent::StopForced { node, roles } => {
+                let nodes = &(&self.killed | &Nodes::from([*node]));
+                let kill = Kill { nodes, roles: Some(roles), since: during.from, is_such: FaultKind::kills };
+                self.count_unplanned(
+                    plan,
+                    kill,
+                    &format!("{node} was killed since it did not stop at SIGTERM"),
+                );
+            }
             ProcessEvent::DiedInOutage { nodes, lost_power, roles } => {
                 let cuts_power: fn(FaultKind) -> bool = |kind| kind == FaultKind::PowerLoss;
                 let is_such = if *lost_power { cuts_power } else { FaultKind::kills };

@@ -99,6 +99,11 @@ pub enum ProcessEvent {
         nodes: Nodes,
         roles: Roles,
     },
+    /// The tester is about to kill a node that has not stopped in time at the SIGTERM of a restart.
+    StopForced {
+        node: NodeId,
+        roles: Roles,
+    },
     /// These nodes died with their agents or their machines, within the event's interval.
     DiedInOutage {
         nodes: Nodes,

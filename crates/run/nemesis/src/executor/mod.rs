@@ -23,6 +23,7 @@ use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::operations::Stopped;
 use self::relay_lags::RelayLags;
 use self::running::RunningEpisodes;
 pub(crate) use self::running::{RunningEpisode, StepContext};

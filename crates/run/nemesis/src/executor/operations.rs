@@ -31,9 +31,10 @@ const MAX_PROBATION: Duration = Duration::from_secs(10);
 /// Another fault may make a check of readiness hang, and that must not hold up the heal for long.
 const JOIN_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long a store has to stop. The time counts from its server's own SIGTERM.
-fn stop_timeout(status: &Status) -> Duration {
-    STOP_TIMEOUT + status.stop_delay.min(MAX_STOP_DELAY)
+/// How a node answered SIGTERM.
+pub(crate) enum Stopped {
+    After(Duration),
+    KilledAfter(Duration),
 }
 
 /// How long a node that was first `started` then has run without an exit.
@@ -147,7 +148,7 @@ impl Executor {
     }
 
     /// Stops `node` with SIGTERM, and prepares its next start to run the build of this index. The caller holds it down.
-    pub(crate) async fn stop_for_build(&self, node: NodeId, build: usize) -> Result<String> {
+    pub(crate) async fn stop_for_build(&self, node: NodeId, build: usize) -> Result<Stopped> {
         let mut topology = self.desired.topology();
         let old_files = agent::configuration(&self.plan, node, &topology)?.rendered;
         topology.builds.insert(node, build);
@@ -162,17 +163,27 @@ impl Executor {
         Stalls::during(async |stalls| {
             while !evidence_at(&nodes, self.cluster.probe(&nodes, Condition::Dead).await).confirmed {
                 if stalls.running_time(began) > limit {
-                    limit = stop_timeout(&self.cluster.status(node).await?);
+                    limit = self.stop_timeout(&self.cluster.status(node).await?);
                 }
                 if stalls.running_time(began) > limit {
-                    self.act_on(node, Action::Kill).await?;
-                    return Ok(format!("{node} was killed {limit:.0?} after SIGTERM"));
+                    return self.force_stop(node).await.map(|()| Stopped::KilledAfter(limit));
                 }
                 sleep(RETRY_PAUSE / 10).await;
             }
-            Ok(format!("{node} stopped {:.0?} after SIGTERM", began.elapsed()))
+            Ok(Stopped::After(began.elapsed()))
         })
         .await
+    }
+
+    /// How long a store has to stop. The time counts from its server's own SIGTERM.
+    fn stop_timeout(&self, status: &Status) -> Duration {
+        STOP_TIMEOUT.max(self.plan.store.ready.heal) + status.stop_delay.min(MAX_STOP_DELAY)
+    }
+
+    /// The node may stop by itself meanwhile, and then there is nothing to kill.
+    async fn force_stop(&self, node: NodeId) -> Result<()> {
+        self.failures.note_forced_stop(node).await?;
+        self.cluster.act(&Nodes::from([node]), &Action::Kill).await.map(drop)
     }
 
     /// Finishes a stop by SIGTERM whose step a failover or an outage has cut short.
@@ -184,8 +195,8 @@ impl Executor {
                 if !status.is_terminating {
                     return Ok(status);
                 }
-                if stalls.running_time(began) > stop_timeout(&status) {
-                    drop(self.cluster.act(&Nodes::from([node]), &Action::Kill).await?);
+                if stalls.running_time(began) > self.stop_timeout(&status) {
+                    self.force_stop(node).await?;
                     return self.cluster.status(node).await;
                 }
                 sleep(RETRY_PAUSE).await;

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use adapters::async_trait;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use history::{NodeId, Time};
 use plan::{ActionKind, BACKUP, Fault};
 use rand::seq::IteratorRandom;
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::{Drawing, Kind, Mechanism, Outcome, require};
 use crate::cluster::evidence_at;
-use crate::executor::StepContext;
+use crate::executor::{StepContext, Stopped};
 use crate::supervise::holds::Hold;
 
 pub(super) const KIND: Kind = Kind { draw };
@@ -190,6 +190,13 @@ async fn restart(step: &StepContext<'_>, node: NodeId, builds_on: isize) -> Resu
     executor.watchdog.hold(step.index, Hold::Down, &Nodes::from([node])).await;
     let stopped = executor.stop_for_build(node, build).await?;
     let started = executor.watchdog.release(step.index).await.context("another fault holds the node down")?;
+    let stopped = match stopped {
+        Stopped::After(time) => format!("{node} stopped {time:.0?} after SIGTERM"),
+        Stopped::KilledAfter(limit) => bail!(
+            "{node} was killed {limit:.0?} after SIGTERM, so its orderly stop was not tested; start the server with \
+             `exec`, or raise store.ready.heal if it needs longer"
+        ),
+    };
     ensure!(started.confirmed, "{stopped}, and did not start: {}", started.detail);
     step.note(|injection| injection.restarts += 1);
     Ok(format!(

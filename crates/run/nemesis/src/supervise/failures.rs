@@ -219,6 +219,12 @@ impl Failures {
         self.flush().await
     }
 
+    /// Call it before `node` is killed for not stopping at SIGTERM, which it must not be if this fails.
+    pub async fn note_forced_stop(&self, node: NodeId) -> Result<(), LogError> {
+        self.append_now(ProcessEvent::StopForced { node, roles: self.leaders.roles() });
+        self.flush().await
+    }
+
     /// These `nodes` died no earlier than `since`. They must not be recreated if this fails.
     pub async fn note_deaths(&self, nodes: Nodes, lost_power: bool, since: Time) -> Result<(), LogError> {
         let (during, roles) =

@@ -459,3 +459,30 @@ async fn a_disk_error_of_an_earlier_episode_does_not_lift_the_limit_of_a_rolling
         assert_eq!(journal.unserved.is_none(), passes, "{unready_for}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_that_ends_in_a_kill_is_unconfirmed_and_excuses_a_loss_unless_the_plan_kills() {
+    for (other, is_excess) in [("pause = 'n1'", true), ("kill = 'n1'", false)] {
+        let restart = step(0, 20, "action = { name = 'restart', nodes = 'n1' }");
+        let mut run = with_steps(&(restart + &step(100, 200, other))).await;
+        run.plan.store.tolerates.damaged_disks = 0;
+        run.model.facts().lingers = true;
+        let journal = run.run_once().await;
+        run.assert_invalid(&journal, "n1 was killed 10s after SIGTERM");
+        assert_eq!(run.model.facts().states[&NodeId(0)], State::Running);
+        assert_eq!(run.excess_kill().is_some(), is_excess, "{other}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_may_take_as_long_to_stop_as_to_recover() {
+    let mut run = with_action("restart", "n1", "20ms").await;
+    run.plan.store.ready.heal = Duration::from_secs(30);
+    run.model.facts().lingers = true;
+    let nemesis = run.start_nemesis().await;
+    sleep(Duration::from_secs(25)).await;
+    run.model.facts().terminating.clear();
+    run.model.facts().states.insert(NodeId(0), State::Stopped);
+    assert_eq!(run.run_to_end(nemesis).await.invalid_reasons(&run.plan), [""; 0]);
+    assert_eq!(run.model.facts().victims_of(&Action::Kill), []);
+}
