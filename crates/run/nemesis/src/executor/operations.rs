@@ -103,6 +103,12 @@ impl Executor {
         self.note_membership_change(node).await?;
         // A node that may have joined may have acknowledged writes, so a resumed change does not wipe it.
         if self.desired.change() != Some(Change::Joining(node)) {
+            let group = self.plan.store.group_of(node);
+            if group.spares.contains(&node) {
+                // A cluster may refuse a build that is older than all of its members'.
+                let oldest = group.nodes.iter().map(|member| topology.build_of(*member)).min();
+                topology.builds.extend(oldest.map(|build| (node, build)));
+            }
             self.configure(node, &topology).await?;
             self.act_on(node, Action::Wipe).await?;
             self.desire(topology.clone(), Some(Change::Joining(node))).await?;

@@ -486,3 +486,24 @@ async fn a_store_may_take_as_long_to_stop_as_to_recover() {
     assert_eq!(run.run_to_end(nemesis).await.invalid_reasons(&run.plan), [""; 0]);
     assert_eq!(run.model.facts().victims_of(&Action::Kill), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_joins_with_the_oldest_build_that_a_member_runs() {
+    for (upgraded, build) in [("all", "new"), ("n1 n2", "old")] {
+        let steps = step(0, 20, &format!("action = {{ name = 'upgrade', nodes = '{upgraded}' }}"))
+            + &step(100, 120, "action = { name = 'add-member', nodes = 'n1' }");
+        let store = "spares = 1\nbuilds = ['old', 'new']\nenv.BUILD = '{{ node.build }}'
+            actions = { add-member = {}, remove-member = {} }";
+        let run = Run::with_store(store, &script("", &steps)).await;
+        run.model.facts().states.insert(SPARE, State::Stopped);
+        run.model.facts().removed.insert(SPARE);
+        assert_eq!(run.run_once().await.invalid_reasons(&run.plan), [""; 0]);
+        let of_the_spare = |(action, nodes): &(Action, results::journal::Nodes)| match action {
+            Action::Configure(configuration) if nodes.contains(&SPARE) => {
+                Some(configuration.env["BUILD"].clone())
+            }
+            _ => None,
+        };
+        assert_eq!(Vec::from_iter(run.model.facts().actions_done.iter().filter_map(of_the_spare)), [build]);
+    }
+}
