@@ -3,7 +3,7 @@
 //! Commands run on a client's machine and not in a node, so that no fault kills or freezes them, and no probe of a
 //! node mistakes them for the store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,8 +46,6 @@ pub struct Operator {
     topology: Mutex<Topology>,
     /// The nodes for which `leads` last passed.
     group_leaders: Mutex<Vec<NodeId>>,
-    /// The actions whose probes have been seen to fail when the action had not been run.
-    tested_probes: Mutex<BTreeSet<Definition>>,
     offline_trials: Mutex<BTreeMap<Definition, OfflineTrial>>,
 }
 
@@ -60,7 +58,6 @@ impl Operator {
             adapter: crate::open(&plan.store.adapter, target, Some(launcher.clone()))?,
             topology: Mutex::new(Topology::founding(&plan.store)),
             group_leaders: Mutex::default(),
-            tested_probes: Mutex::default(),
             offline_trials: Mutex::default(),
             plan: plan.clone(),
             launcher,
@@ -172,7 +169,6 @@ impl Operator {
 
     /// As [`Adapter::perform_action`].
     pub async fn perform(&self, action: &str, node: NodeId) -> Result<String> {
-        self.ensure_probe_can_fail(action, node).await?;
         let run = self.renderer(node).action(action)?;
         match run.is_empty() {
             true => self.adapter.perform_action(action, node).await,
@@ -226,21 +222,10 @@ impl Operator {
         Ok(())
     }
 
-    /// A probe that passes without its action shows nothing. The probes of membership are tested against each other.
-    async fn ensure_probe_can_fail(&self, action: &str, node: NodeId) -> Result<()> {
+    /// Whether the plan's own probe of the action passes with no output of the action's.
+    pub async fn passes_unprompted(&self, action: &str, node: NodeId) -> Result<bool> {
         let probe = self.renderer(node).action_probe(action, "")?;
-        if probe.is_empty()
-            || ActionKind::of(action).changes_membership()
-            || self.tested_probes.lock().contains(&self.definition(action, node))
-        {
-            return Ok(());
-        }
-        ensure!(
-            run_command(&self.launcher, &probe).await.is_err(),
-            "the probe of {action} passes before the action has been run, so it can't show an effect"
-        );
-        self.tested_probes.lock().insert(self.definition(action, node));
-        Ok(())
+        Ok(run_command(&self.launcher, &probe).await.is_ok())
     }
 
     /// As [`Adapter::probe_action`].

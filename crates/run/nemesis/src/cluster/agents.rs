@@ -255,6 +255,10 @@ impl Cluster for Agents {
         self.world.perform_action(action, node).await
     }
 
+    async fn passes_unprompted(&self, action: &str, node: NodeId) -> Result<bool> {
+        self.world.passes_unprompted(action, node).await
+    }
+
     async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> Result<String> {
         self.world.probe_action(action, node, output).await
     }

@@ -4,7 +4,6 @@
 //! correct store, and is in the coordination store before any node is touched. A successor finishes a restore that it
 //! finds half done, since no store has to survive a mixture of restored and current nodes.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use agent::{RESTORE_ACKS, RESTORE_NOTICE, RESTORES};
@@ -23,8 +22,6 @@ use crate::executor::Executor;
 
 /// The backup that every machine's shared folder holds, if there is one.
 const LAST_BACKUP: Key<Option<Backup>> = Key::new("faults/backup");
-/// The actions whose probes have been seen to fail when the action had not been run.
-const TESTED_PROBES: Key<BTreeSet<String>> = Key::new("faults/tested-probes");
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -46,7 +43,11 @@ impl Executor {
         // Each command's folder replaces the other machines', so two at once could lose one's files.
         let _alone = self.shared_folder.lock().await;
         let deadline = Instant::now() + limit;
-        self.ensure_probe_can_fail(action, node, deadline).await?;
+        let passes = async {
+            let probe = self.renderer(node).action_probe(action, "")?;
+            Ok(self.outcome_inside(node, probe, deadline).await?.confirmed)
+        };
+        self.ensure_probe_can_fail(action, node, passes).await?;
         if action == BACKUP {
             // An attempt that fails may still have overwritten the last backup.
             self.forget_backup().await?;
@@ -75,20 +76,6 @@ impl Executor {
         }
         let printed = self.run_inside(node, probe, deadline).await.context("the action's probe failed")?;
         Ok(format!("the plan's probe passed {printed}").trim_end().to_owned())
-    }
-
-    /// A probe that passes without its action shows nothing.
-    async fn ensure_probe_can_fail(&self, action: &str, node: NodeId, deadline: Instant) -> Result<()> {
-        let probe = self.renderer(node).action_probe(action, "")?;
-        let mut tested = self.store.value(&TESTED_PROBES).await?.unwrap_or_default();
-        if !probe.is_empty() && tested.insert(format!("{}/{action}", self.plan.store.group_of(node).name)) {
-            ensure!(
-                !self.outcome_inside(node, probe, deadline).await?.confirmed,
-                "the probe of {action} passes before the action has been run, so it can't show an effect"
-            );
-            self.store.put(&TESTED_PROBES, &tested).await?;
-        }
-        Ok(())
     }
 
     /// Returns what `command` printed, if it exits with 0.

@@ -3,11 +3,13 @@
 //! A change of members can't be withdrawn: a request that timed out may still be applied. So one that misses its limit
 //! stays in the desired state, and the recovery finishes it once every fault is healed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use coordination::Key;
 use history::NodeId;
-use plan::{ADD_MEMBER, ActionKind, REMOVE_MEMBER, Topology};
+use plan::{ADD_MEMBER, ActionKind, NodeGroup, REMOVE_MEMBER, Topology};
 use results::event_log::Hazard;
 use results::journal::Nodes;
 use sandbox::{Action, Condition, STOP_TIMEOUT, State, Status};
@@ -17,6 +19,9 @@ use crate::cluster::evidence_at;
 use crate::executor::Executor;
 use crate::stalls::Stalls;
 use crate::supervise::desired::Change;
+
+/// The actions whose probes have been seen to fail when the action had not been run.
+const TESTED_PROBES: Key<BTreeSet<String>> = Key::new("faults/tested-probes");
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The timeout of the first attempt. It doubles after each timeout, since the action may just be slow.
@@ -65,6 +70,11 @@ impl Executor {
         let is_state = ActionKind::of(action).changes_membership();
         let last_refusal = parking_lot::Mutex::new(String::new());
         let attempt = async || {
+            // The probes of membership are tested against each other.
+            if !is_state {
+                self.ensure_probe_can_fail(action, node, self.cluster.passes_unprompted(action, node))
+                    .await?;
+            }
             let output = match self.cluster.perform_action(action, node).await {
                 Ok(output) => output,
                 Err(error) if is_state => {
@@ -95,6 +105,30 @@ impl Executor {
                 }
             }
         }
+    }
+
+    /// A probe that `passes` without its action shows nothing. An action's effect may last, so each probe is tested once in a
+    /// run, for all the groups that have the same commands.
+    pub(super) async fn ensure_probe_can_fail(
+        &self,
+        action: &str,
+        node: NodeId,
+        passes: impl Future<Output = Result<bool>>,
+    ) -> Result<()> {
+        let (store, own) = (&self.plan.store, self.plan.store.group_of(node));
+        let commands = |group: &NodeGroup| store.spec(group).actions.remove(action);
+        let Some(ours) = commands(&own).filter(|commands| !commands.probe.is_empty()) else { return Ok(()) };
+        let first =
+            store.groups().into_iter().find(|group| !ours.inside && commands(group).as_ref() == Some(&ours));
+        let mut tested = self.store.value(&TESTED_PROBES).await?.unwrap_or_default();
+        if tested.insert(format!("{}/{action}", first.unwrap_or(own).name)) {
+            ensure!(
+                !passes.await?,
+                "the probe of {action} passes before the action has been run, so it can't show an effect"
+            );
+            self.store.put(&TESTED_PROBES, &tested).await?;
+        }
+        Ok(())
     }
 
     /// Makes `node` a member, with an empty disk, and starts it.

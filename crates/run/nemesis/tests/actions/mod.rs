@@ -507,3 +507,17 @@ async fn a_spare_joins_with_the_oldest_build_that_a_member_runs() {
         assert_eq!(Vec::from_iter(run.model.facts().actions_done.iter().filter_map(of_the_spare)), [build]);
     }
 }
+
+/// The model's probe passes for good once its action has been run.
+#[tokio::test(start_paused = true)]
+async fn a_probe_must_fail_before_the_first_use_of_its_action_and_is_not_tested_again_by_a_successor() {
+    for passes_from_the_start in [false, true] {
+        let flush = script("", &step(0, 1000, "action = { name = 'flush', nodes = 'n1' }"));
+        let run = Run::with_store("actions.flush = { run = ['db'], probe = ['db'] }", &flush).await;
+        run.model.facts().actions.extend(passes_from_the_start.then(|| "flush".to_owned()));
+        let first = run.start_nemesis().await;
+        run.model.until(|facts| !facts.actions.is_empty()).await;
+        drop(first);
+        assert_eq!(run.run_once().await.invalid_reasons(&run.plan).is_empty(), !passes_from_the_start);
+    }
+}

@@ -494,6 +494,10 @@ impl Cluster for Model {
         Ok(String::new())
     }
 
+    async fn passes_unprompted(&self, action: &str, _: NodeId) -> Result<bool> {
+        Ok(self.facts().actions.iter().any(|done| done.starts_with(action)))
+    }
+
     async fn probe_action(&self, action: &str, node: NodeId, _: &str) -> Result<String> {
         let takes = self.facts().action_probe_takes;
         if !takes.is_zero() {
