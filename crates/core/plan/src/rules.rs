@@ -347,14 +347,21 @@ fn script(plan: &Plan, script: &Script, field: &str) -> Checked {
         format!("{field}.group"),
         "name one of store.groups"
     );
-    let binding = example_binding(plan, script, field)?;
+    let mut outcomes =
+        example_bindings(plan, script, field)?.map(|binding| bound_script(plan, script, &binding, field));
+    let first = outcomes.next().expect("a store has a node");
+    // The nemesis gives up a step whose current leader turns out not to fit.
+    first.or_else(|error| outcomes.find(Result::is_ok).unwrap_or(Err(error)))
+}
+
+fn bound_script(plan: &Plan, script: &Script, binding: &BTreeMap<String, NodeId>, field: &str) -> Checked {
     for (name, event) in &script.events {
-        self::event(plan, script, event, &binding, &format!("{field}.events.{name}"))?;
+        self::event(plan, script, event, binding, &format!("{field}.events.{name}"))?;
     }
     let mut damaged = BTreeSet::<NodeId>::new();
     for index in 0..script.steps.len() {
         let field = format!("{field}.steps.{index}");
-        let fault = step(plan, script, index, &binding, &field)?;
+        let fault = step(plan, script, index, binding, &field)?;
         if plan.store.is_damaged_by_fault(&fault) {
             damaged.extend(fault.groups().into_iter().flatten());
         }
@@ -434,8 +441,13 @@ fn cue(script: &Script, cue: &Cue, field: String) -> Checked {
     Ok(())
 }
 
-/// One way to bind the script's roles. Any other differs from it only in the nodes' names.
-fn example_binding(plan: &Plan, script: &Script, field: &str) -> Result<BTreeMap<String, NodeId>, PlanError> {
+/// Ways to bind the script's roles. The fixed ones have a node each, and which makes no difference. A current leader may be
+/// any node, and the next one the same node or another.
+fn example_bindings(
+    plan: &Plan,
+    script: &Script,
+    field: &str,
+) -> Result<impl Iterator<Item = BTreeMap<String, NodeId>>, PlanError> {
     let nodes = plan.store.nodes;
     let field = format!("{field}.roles");
     let count = |role: Role| script.roles.values().filter(|each| **each == role).count();
@@ -450,10 +462,14 @@ fn example_binding(plan: &Plan, script: &Script, field: &str) -> Result<BTreeMap
         let taken = [Names::ALL, Names::REST].contains(&name.as_str()) || Names::node(name, nodes).is_some();
         require!(!taken, format!("{field}.{name}"), "`{name}` already has a meaning; rename this role");
     }
-    let mut binding: BTreeMap<_, _> =
+    let fixed: BTreeMap<_, _> =
         script.fixed_roles().map(|(name, _)| name.clone()).zip(plan.store.node_ids()).collect();
-    script.roles.keys().for_each(|name| _ = binding.entry(name.clone()).or_insert(NodeId(0)));
-    Ok(binding)
+    let firsts = 0..if fixed.len() < script.roles.len() { usize::from(nodes) } else { 1 };
+    Ok(firsts.flat_map(|first| [(first, 0), (first, 1)]).map(move |(first, stride)| {
+        let leaders = (0..).map(|nth| NodeId(((first + nth * stride) % usize::from(nodes)) as u16));
+        let late = script.roles.keys().filter(|name| !fixed.contains_key(*name)).cloned().zip(leaders);
+        late.chain(fixed.clone()).collect()
+    }))
 }
 
 fn step(

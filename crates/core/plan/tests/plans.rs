@@ -485,3 +485,22 @@ fn a_script_that_waits_for_a_file_operation_gets_a_disk_that_sees_it() {
         assert_eq!(plan.persistence(), is_seen_by_disk.then_some(Persistence::Journal), "{pattern}");
     }
 }
+
+#[test]
+fn a_current_leader_may_be_cut_off_from_any_other_role() {
+    let is_accepted = |roles: &str, other: &str| {
+        let text = format!(
+            "store = {{ nodes = 3, port = 1, command = ['db'], adapter.kind = 'refstore' }}
+            [[faults.scripts]]
+            name = 'cut'
+            roles = {{ N = 'current-leader', {roles} }}
+            steps = [{{ at = '0s', until = '1s', fault.partition = [{{ from = 'N', to = '{other}' }}] }}]"
+        );
+        Plan::parse(&text, Path::new("plan.toml"), &Default::default()).is_ok()
+    };
+    assert!(is_accepted("A = 'follower', B = 'leader'", "A"));
+    assert!(is_accepted("A = 'follower', B = 'leader'", "B"));
+    assert!(is_accepted("M = 'current-leader'", "M"));
+    assert!(!is_accepted("A = 'follower'", "N"));
+    assert!(!is_accepted("A = 'follower'", "all"));
+}
