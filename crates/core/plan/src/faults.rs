@@ -188,7 +188,19 @@ impl Faults {
         self.tune.get(&kind).and_then(|tuning| tuning.targets.as_deref()).unwrap_or_default()
     }
 
-    /// Whether the targets of `power-loss` limit how many nodes `script` may have without power at once.
+    /// The named targets. A crash point is a kill, so with none of its own it has those of kills, although it owes none.
+    pub fn limiting_targets(&self, kind: FaultKind) -> &[Target] {
+        let inherits = kind == FaultKind::CrashPoint && self.limits_crash_points_as_kills();
+        self.named_targets(if inherits { FaultKind::Kill } else { kind })
+    }
+
+    /// Whether the plan names targets for kills, and none for crash points.
+    pub fn limits_crash_points_as_kills(&self) -> bool {
+        !self.named_targets(FaultKind::Kill).is_empty()
+            && self.named_targets(FaultKind::CrashPoint).is_empty()
+    }
+
+    /// Whether the targets of `power-loss` limit how many nodes may lose power in one run of `script`.
     ///
     /// They limit what is drawn. The plan's own scripts say for themselves what the store survives, but for optional ones
     /// in a plan that draws no power loss: there the targets can have no other purpose. `shrink` writes such plans.

@@ -40,9 +40,9 @@ fn default_targets(kind: FaultKind) -> &'static [Target] {
 }
 
 impl Plan {
-    /// The targets that the plan names, or else the kind's defaults.
+    /// The targets that the plan limits this kind to, or else the kind's defaults.
     pub fn targets(&self, kind: FaultKind) -> &[Target] {
-        match self.faults.named_targets(kind) {
+        match self.faults.limiting_targets(kind) {
             [] => default_targets(kind),
             named => named,
         }

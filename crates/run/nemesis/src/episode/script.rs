@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::episode::binding::Binding;
 use crate::episode::node_event::{Armed, Found, shard_change};
 use crate::episode::step::RunningStep;
+use crate::episode::tolerance::Losses;
 use crate::executor::{Executor, RunningEpisode, StepContext};
 use crate::journal;
 use crate::schedule::Turn;
@@ -52,6 +53,7 @@ struct ScriptRun<'a> {
     elected: Mutex<BTreeMap<Anchor, (NodeId, Instant)>>,
     /// By name, the events that have occurred at a node.
     found: Mutex<BTreeMap<String, Found>>,
+    losses: Mutex<Losses>,
     reached: watch::Sender<BTreeMap<Anchor, Instant>>,
     /// By step, how far its heal has got, once that has begun.
     heals: watch::Sender<BTreeMap<usize, Heal>>,
@@ -95,6 +97,7 @@ impl Executor {
             roles: Mutex::new(binding.roles),
             elected: Mutex::default(),
             found: Mutex::default(),
+            losses: Mutex::default(),
             reached,
             heals: watch::Sender::default(),
             injections: watch::Sender::default(),
@@ -339,9 +342,12 @@ impl ScriptRun<'_> {
         let Some(mut fault) = self.bind(step) else {
             return self.forgo(index, "the event that was to name the step's nodes did not");
         };
-        executor.limit_power_cut(&self.turn.script, &mut fault).await;
+        let limited = executor.limit_crash_point(&self.turn.script, &mut fault).await;
         self.note(|episode| episode.faults[index].fault = fault.clone());
 
+        if let Err(why) = limited {
+            return self.forgo(index, &why);
+        }
         if fault.lacks_a_link() {
             let why = "the current leader was the node on the other side; name more nodes there, or `rest`";
             self.note_deviation(index, Some(why.to_owned()));
@@ -353,7 +359,8 @@ impl ScriptRun<'_> {
         if self.turn.script.optional && !self.is_clear_for(&fault, step.wait_limit()).await {
             return self.forgo(index, "other faults left no room for the step's");
         }
-        if let Err(why) = executor.admit(&fault) {
+        let added = executor.add_losses(&self.turn.script, &fault, &mut self.losses.lock());
+        if let Err(why) = added.and_then(|()| executor.admit(&fault)) {
             return self.forgo(index, &why);
         }
 

@@ -11,6 +11,13 @@ use results::journal::{Nodes, names};
 use crate::executor::Executor;
 use crate::fault_budget::damaged_by;
 
+/// The nodes that one episode's steps may have left without their unsynced writes, and without what they held in memory.
+#[derive(Default)]
+pub(crate) struct Losses {
+    power: Nodes,
+    memory: Nodes,
+}
+
 impl Executor {
     /// Whether a `fault` of `script` may join those `in_force`. If not, it may once some of them have been healed.
     pub(crate) fn has_room_for(
@@ -38,22 +45,76 @@ impl Executor {
                         .all(|(group, most)| is_within(most, Some(&group), &Fault::cuts_power)))
     }
 
-    /// A drawn crash point that may not cut the power of these nodes only kills them.
-    pub(crate) async fn limit_power_cut(&self, script: &Script, fault: &mut Fault<Nodes>) {
-        let (plan, kind) = (&self.plan, FaultKind::PowerLoss);
-        let Fault::CrashPoint { nodes, effect: effect @ CrashEffect::PowerLoss, .. } = fault else { return };
-        if plan.faults.named_targets(kind).is_empty() || plan.faults.scripts.contains(script) {
-            return;
-        }
-        let allows = |leaders: &Nodes| plan.may_draw(kind, nodes, leaders, &self.leaders.last_known());
-        if allows(nodes) && allows(&Nodes::new()) {
-            return;
+    /// Keeps a drawn `fault` of `script` within the plan's targets, or says why it must not be injected. A crash point that
+    /// may not cut the power of its nodes only kills them.
+    pub(crate) async fn limit_crash_point(
+        &self,
+        script: &Script,
+        fault: &mut Fault<Nodes>,
+    ) -> Result<(), String> {
+        let Fault::CrashPoint { nodes, effect, .. } = fault else { return Ok(()) };
+        if self.plan.faults.scripts.contains(script) {
+            return Ok(());
         }
         // Another step could move the leadership before the trigger fires.
-        let leaders = if script.steps.len() == 1 { self.every_leader().await } else { None };
-        if !leaders.is_some_and(|leaders| allows(&(&leaders & nodes))) {
+        let is_alone = script.steps.len() == 1;
+        let is_limited = !self.plan.faults.named_targets(FaultKind::PowerLoss).is_empty();
+        if *effect == CrashEffect::PowerLoss
+            && is_limited
+            && !self.may_draw(FaultKind::PowerLoss, nodes, is_alone).await
+        {
             *effect = CrashEffect::Kill;
         }
+        let is_limited = *effect == CrashEffect::Kill && self.plan.faults.limits_crash_points_as_kills();
+        if is_limited && !self.may_draw(FaultKind::Kill, nodes, is_alone || !script.optional).await {
+            return Err(format!("tune.kill.targets rules out a kill of {}", names(&*nodes).join(" ")));
+        }
+        Ok(())
+    }
+
+    /// Whether a drawn fault of this kind could fall on these `nodes`: in any roles, or in today's if those are `lasting`.
+    async fn may_draw(&self, kind: FaultKind, nodes: &Nodes, lasting: bool) -> bool {
+        let allows = |leaders: &Nodes| self.plan.may_draw(kind, nodes, leaders, &self.leaders.last_known());
+        allows(nodes) && allows(&Nodes::new())
+            || lasting && self.every_leader().await.is_some_and(|leaders| allows(&(&leaders & nodes)))
+    }
+
+    /// Adds the nodes of `fault` to the `losses` of its episode, or says why it must not be injected. A node that has only
+    /// just restarted has yet to get back what it lost, so faults that follow one another add up.
+    pub(crate) fn add_losses(
+        &self,
+        script: &Script,
+        fault: &Fault<Nodes>,
+        losses: &mut Losses,
+    ) -> Result<(), String> {
+        let (faults, nodes) =
+            (&self.plan.faults, Nodes::from_iter(fault.groups().into_iter().flatten().copied()));
+        let with = |is_such: bool, earlier: &Nodes| if is_such { earlier | &nodes } else { earlier.clone() };
+        let after = Losses {
+            power: with(fault.cuts_power(), &losses.power),
+            memory: with(fault.kind().kills(), &losses.memory),
+        };
+        let is_drawn_kill =
+            fault.kind() == FaultKind::CrashPoint && !fault.cuts_power() && !faults.scripts.contains(script);
+        let limits = [
+            (FaultKind::PowerLoss, &after.power, fault.cuts_power() && faults.limits_power_cuts_of(script)),
+            (FaultKind::Kill, &after.memory, is_drawn_kill && faults.limits_crash_points_as_kills()),
+        ];
+        for (kind, all, _) in limits.into_iter().filter(|(_, all, applies)| *applies && **all != nodes) {
+            let is_over = |(group, most): (NodeGroup, u16)| {
+                all.iter().filter(|node| group.contains(**node)).count() > most.into()
+            };
+            if all.len() > self.plan.max_victims(kind).into()
+                || self.plan.max_victims_by_group(kind).any(is_over)
+            {
+                return Err(format!(
+                    "with the earlier steps it would reach {}, more than tune.{kind}.targets allows",
+                    names(all).join(" ")
+                ));
+            }
+        }
+        *losses = after;
+        Ok(())
     }
 
     /// `None` unless each shard is found to have one.

@@ -94,7 +94,7 @@ pub(crate) fn fault(
 /// Whether the plan aims this kind at a leader or a follower.
 pub(crate) fn needs_named_roles(plan: &Plan, kind: FaultKind) -> bool {
     let by_role = |target: &Target| matches!(target, Target::Leader | Target::Follower);
-    plan.faults.named_targets(kind).iter().any(by_role)
+    plan.faults.limiting_targets(kind).iter().any(by_role)
 }
 
 /// Whether the plan aims this kind at a minority or a majority of one of several groups, or at a region or a zone. Each
@@ -104,7 +104,7 @@ pub(crate) fn needs_a_group(plan: &Plan, kind: FaultKind) -> bool {
     kind == FaultKind::Action && plan.store.groups.len() > 1
         || plan
             .faults
-            .named_targets(kind)
+            .limiting_targets(kind)
             .iter()
             .any(|it| it.is_location() || plan.store.groups.len() > 1 && by_group(it))
 }

@@ -148,7 +148,7 @@ impl<'a> Schedule<'a> {
     /// The next kind to join `placed`, if the draw adds one. Damage is never added to damage,
     /// since together they could be more than the store tolerates. And only the first fault of an episode
     /// can choose any node, so one whose target the plan names waits for the next. So does a second of the
-    /// same kind, since two shapes at once are neither.
+    /// same kind, since two shapes at once are neither, and a second that kills if the plan's targets limit either.
     fn joiner(&mut self, placed: &[Placed]) -> Option<FaultKind> {
         let store = &self.plan.store;
         // An episode's damage counts from its beginning, so it would also rule out a change of members.
@@ -158,9 +158,14 @@ impl<'a> Schedule<'a> {
         });
         let joins = placed.len() < MAX_AT_ONCE && self.rng.random_bool(self.plan.faults.overlap);
         let repeats = |kind| placed.iter().any(|each| each.fault.kind() == kind);
+        let is_limited = |kind| !self.plan.faults.limiting_targets(kind).is_empty();
+        let adds_up = |kind: FaultKind| {
+            let mut others = placed.iter().map(|each| each.fault.kind());
+            others.any(|other| kind.kills() && other.kills() && (is_limited(kind) || is_limited(other)))
+        };
         let fits = |kind: FaultKind| {
             let must_be_first = needs_named_roles(self.plan, kind) || needs_a_group(self.plan, kind);
-            !(damages && store.is_damaged_by(kind) || must_be_first || repeats(kind))
+            !(damages && store.is_damaged_by(kind) || must_be_first || repeats(kind) || adds_up(kind))
         };
         self.kinds.pop_if(|kind| joins && fits(*kind))
     }

@@ -48,7 +48,7 @@ pub(super) struct Search<'a> {
 impl<'a> Search<'a> {
     pub fn new(plan: &'a Plan) -> Search<'a> {
         let is_aimed = |kind: &FaultKind| {
-            !(plan.faults.named_targets(*kind).is_empty() && plan.faults.named_shapes(*kind).is_empty())
+            !(plan.faults.limiting_targets(*kind).is_empty() && plan.faults.named_shapes(*kind).is_empty())
                 || plan.faults.tuned_hold(*kind).or(plan.faults.tuned_size(*kind)).is_some()
                 || *kind == FaultKind::Action && !plan.store.required_actions().is_empty()
         };

@@ -364,3 +364,29 @@ async fn a_drawn_crash_point_cuts_the_power_only_of_a_role_that_may_lose_it() {
         assert!(cut.iter().all(|node| (*node == NodeId(1)) == (target == "leader")), "{target}: {cut:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_drawn_crash_point_kills_only_nodes_that_a_kill_may() {
+    for (seed, scheduler) in (0..6).zip(["search", "rounds"].into_iter().cycle()) {
+        let kinds = format!("kinds = ['kill', 'crash-point']\nscheduler = '{scheduler}'");
+        let mut run = Run::new(&format!("{kinds}\noverlap = 0.7\ntune.kill.targets = ['follower']")).await;
+        (run.plan.seed, run.load.end) = (seed, Time(0) + Duration::from_secs(seed / 2 * 5));
+        let journal = run.run_once().await;
+        run.assert_valid(&journal);
+        let crashed =
+            Vec::from_iter(journal.injections().map(|each| &each.fired).filter(|it| !it.is_empty()));
+        assert!(!crashed.is_empty());
+        assert!(crashed.iter().all(|nodes| nodes.len() == 1 && !nodes.contains_key(&NodeId(1))), "{seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_power_cuts_of_one_episode_add_up_although_each_is_healed_before_the_next() {
+    let cut = |at, node: &str| step(at, at + 100, &format!("power-loss = '{node}'"));
+    let scripts = script("", &(cut(0, "n1") + &cut(200, "n2") + &cut(400, "n3") + &cut(600, "n1")));
+    let run = Run::new(&format!("tune.power-loss.targets = ['minority']\n{scripts}optional = true")).await;
+    let journal = run.run_once().await;
+    run.assert_valid(&journal);
+    let cut = journal.injections().filter(|each| each.is_confirmed()).flat_map(Injection::nodes);
+    assert_eq!(Vec::from_iter(cut), [0, 1, 0].map(NodeId));
+}
