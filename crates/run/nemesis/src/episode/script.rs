@@ -368,8 +368,8 @@ impl ScriptRun<'_> {
         let running = RunningStep::new(context, &fault, self.turn.seed.wrapping_add(index as u64));
         let run = async {
             match step.fixed_length() {
-                Some(length) => running.run(length, std::future::pending()).await,
-                None => running.run(self.upper_bound(), self.wait_for(&step.until)).await,
+                Some(length) => running.run(length, self.is_owed, std::future::pending()).await,
+                None => running.run(self.upper_bound(), false, self.wait_for(&step.until)).await,
             }
             executor.finishing.run_until_cancelled(self.await_overlaps(index)).await;
             let began = Instant::now();

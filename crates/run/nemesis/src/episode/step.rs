@@ -21,6 +21,8 @@ use crate::executor::StepContext;
 use crate::fault_budget::damaged_by;
 use crate::faults::{self, Mechanism, Outcome};
 
+/// An injection may take this long without putting off its heal, which would shift the steps that follow.
+const MAX_LATENESS: Duration = Duration::from_millis(250);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// A step that an event ends is probed one last time, unless its probes take longer than this.
 const QUICK_PROBE: Duration = Duration::from_millis(10);
@@ -39,7 +41,7 @@ impl<'a> RunningStep<'a> {
 
     /// Injects the fault now, and returns when it is to be healed: `length` from now or when `end` comes, whichever is
     /// first. If the faults that have not yet been healed leave no room for it, it waits for them.
-    pub async fn run(&self, length: Duration, end: impl Future<Output = ()>) {
+    pub async fn run(&self, length: Duration, is_owed: bool, end: impl Future<Output = ()>) {
         let (step, until) = (&self.context, Instant::now() + length);
         self.await_room().await;
         if let Some((hold, nodes)) = self.mechanism.hold() {
@@ -57,9 +59,14 @@ impl<'a> RunningStep<'a> {
         let has_nothing_to_do = matches!(injected, Outcome::NothingToDo(_));
         self.note_injected(injected);
 
-        // A fault whose injection was delayed still holds for half its length, so that its confirmation means
-        // something.
-        let until = until.max(Instant::now() + length / 2);
+        // A drawn fault whose injection was delayed still holds for half its length, so that its confirmation means
+        // something. A step of the plan's own is owed its whole time, of which carrying out an action is a part.
+        let least = if is_owed && self.fault.kind() != FaultKind::Action {
+            length.saturating_sub(MAX_LATENESS).max(length / 2)
+        } else {
+            length / 2
+        };
+        let until = until.max(Instant::now() + least);
         let end = step.running.cut_short.run_until_cancelled(end).map(drop);
         match has_nothing_to_do {
             true => drop(tokio::time::timeout_at(until, end).await),

@@ -120,3 +120,12 @@ async fn a_repeating_script_does_not_count_if_each_run_missed_another_step() {
     assert_eq!(Nodes::from_iter(journal.injections().flat_map(|each| each.affected())).len(), 2);
     run.assert_invalid(&journal, "the store never reached slow-disk");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_step_whose_injection_is_late_still_holds_for_its_whole_time() {
+    let run = Run::new(&script("", &step(0, 4000, "pause = 'n1'"))).await;
+    run.model.facts().orders_take = Duration::from_millis(1900);
+    let journal = run.run_once().await;
+    let window = journal.episodes[0].faults[0].window.unwrap();
+    assert!(window.until.since(window.from) >= Duration::from_millis(3750), "{window:?}");
+}
