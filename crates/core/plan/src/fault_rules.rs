@@ -9,6 +9,8 @@ use crate::{ActionKind, CrashEffect, Cut, Fault, FaultKind, HoldScope, Store};
 
 pub(crate) const DELAYS_MS: RangeInclusive<u128> = 1..=2000;
 pub(crate) const MAX_CLOCK_RATE_PERCENT: u8 = 90;
+/// The heal of a fast clock runs it slow by as much as it was fast, up to the first figure, and beyond that by the second.
+pub const SLEW_PERCENTS: (u8, u8) = (50, 10);
 
 impl Store {
     /// The most nodes that faults of `kind` may affect at once. 0 if the store does not tolerate that kind.

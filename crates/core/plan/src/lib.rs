@@ -53,6 +53,7 @@ pub use check::Check;
 pub use cue::{Anchor, Cue, Event, Occurrence, Party};
 pub use disk::Persistence;
 pub use fault::{Connections, CrashEffect, Cut, DiskOperation, EventSide, Fault, HoldScope, Names};
+pub use fault_rules::SLEW_PERCENTS;
 pub use faults::{Faults, Part, Prior, Shape, Strategy, Target, Tuning};
 pub use file::Overrides;
 pub use group::{Group, MAX_BUILD_IMAGES, NodeGroup};

@@ -11,6 +11,7 @@ use super::MIN_PROBES;
 use super::controls::{ControlLog, ProbedWait};
 use super::keys::Probes;
 use super::silence::{Silence, What};
+use super::slews::Slews;
 use super::spans::{Spans, earlier, length};
 use super::windows::{End, Window};
 use crate::{Facts, Service};
@@ -55,6 +56,7 @@ pub(super) struct Limit<'a> {
     /// When the tester sent nothing, for longer than a store that hangs could have made it.
     idle: Spans,
     incidents: Spans,
+    slews: Slews,
     watched: Spans,
     /// Each interval in which a driver probed, with its slot and the nodes that it could not reach.
     probing: Vec<(Interval, u32, &'a Nodes)>,
@@ -87,6 +89,7 @@ impl<'a> Limit<'a> {
             length: plan.store.ready.heal,
             idle,
             incidents: facts.incident_spans(),
+            slews: Slews::of(facts),
             watched: Spans::from_iter(watched),
             probing,
             served,
@@ -117,21 +120,31 @@ impl<'a> Limit<'a> {
         silences.iter().filter(|it| self.is_overdue(it)).filter_map(|it| it.what.node()).collect()
     }
 
+    fn by_slowest_clock(&self, wait: Interval) -> Duration {
+        // Nearly every wait is far too short for a slew to matter, and a night has thousands of both.
+        let is_close = length(wait) > self.length / 16;
+        length(wait).saturating_sub(if is_close { self.slews.lost_within(wait) } else { Duration::ZERO })
+    }
+
     fn is_overdue(&self, silence: &Silence) -> bool {
         let counted = || silence.counted.within(silence.during);
         let idle: Duration = counted().map(|part| self.idle.length_within(part)).sum();
         let in_incidents: Duration = counted().map(|part| self.incidents.length_within(part)).sum();
         // A readiness check needs no driver, so its refusal stands whatever the drivers did.
         let was_refused_late = matches!(silence.what, What::Readiness { .. })
-            && silence.last_failure.is_some_and(|at| at.since(silence.during.from) > self.length);
+            && silence.last_failure.is_some_and(|until| {
+                self.by_slowest_clock(Interval { until, ..silence.during }) > self.length
+            });
         was_refused_late
-            || counted().map(length).sum::<Duration>() > self.length + idle.min(MAX_EXTENSION + in_incidents)
+            || counted().map(|part| self.by_slowest_clock(part)).sum::<Duration>()
+                > self.length + idle.min(MAX_EXTENSION + in_incidents)
     }
 
     /// The first interval that shows the store to have missed a whole limit by its own fault, or else the first thing
     /// that such an interval lacks.
     fn proof(&self, silence: &Silence, window: &Window, overdue: &Nodes) -> Result<Interval, Doubt> {
-        let is_whole = |part: &Interval| length(*part) >= self.length + self.idle.length_within(*part);
+        let is_whole =
+            |part: &Interval| self.by_slowest_clock(*part) >= self.length + self.idle.length_within(*part);
         let watched = silence.counted.within(silence.during).flat_map(|asked| self.watched.within(asked));
         let unwatched =
             if silence.is_served { Doubt::ServedLate(length(silence.during)) } else { Doubt::Unwatched };

@@ -18,6 +18,7 @@ mod objectives;
 mod recovery;
 mod services;
 mod silence;
+mod slews;
 mod spans;
 mod windows;
 mod wording;

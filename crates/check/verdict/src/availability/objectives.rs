@@ -7,12 +7,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use history::{Interval, Time, thousands};
-use plan::Fault;
 use results::event_log::{HealthEvent, LoggedEvent, RunEvent, ServiceEvent};
 use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
 use super::recovery::recoveries;
+use super::slews::Slews;
 use super::spans::{Spans, length};
 use crate::attribution::{Effect, Excuse, Timeline};
 use crate::{Analysis, Availability, Coverage, Facts, Latencies, Reason, coverage};
@@ -43,10 +43,11 @@ pub(crate) fn timed_intervals(facts: &Facts, load: Interval) -> Vec<Interval> {
         return Vec::new();
     }
     let lags = facts.log.iter().filter(|logged| logged.event == RunEvent::Health(HealthEvent::DriverLagged));
+    let slews = Slews::of(facts);
     let prompt = lags
         .map(|logged| logged.during)
         .chain(relay_lags(facts))
-        .chain(slews(facts))
+        .chain(slews.intervals())
         .collect::<Spans>()
         .gaps_after(Duration::ZERO);
     without_crashes(facts, &facts.fault_free(load))
@@ -61,15 +62,6 @@ fn without_crashes(facts: &Facts, intervals: &[Interval]) -> Vec<Interval> {
     let recoveries: Spans = timeline.unaccounted().map(|exit| timeline.recovery_from(exit.during)).collect();
     let running = recoveries.gaps_after(Duration::ZERO);
     intervals.iter().flat_map(|&interval| running.within(interval)).collect()
-}
-
-/// When a clock that had run fast ran slow to pay back its lead, which stretches the store's timers.
-fn slews(facts: &Facts) -> impl Iterator<Item = Interval> {
-    let faults = facts.journal.episodes.iter().flat_map(|episode| &episode.faults);
-    faults.filter(|it| matches!(it.fault, Fault::ClockRate { percent: 1.., .. })).filter_map(|it| {
-        let (begun, healed) = it.begun.zip(it.healed_at)?;
-        Some(Interval { from: healed, until: healed + healed.since(begun) })
-    })
 }
 
 /// When the tester's relays cut nodes off, each with as long again for the store to get over that.

@@ -15,6 +15,7 @@ use results::{StoreFailure, StoreFailureKind};
 use super::MIN_PROBES;
 use super::objectives::{Shortfall, not_attributed, relay_lags};
 use super::services::Services;
+use super::slews::Slews;
 use super::spans::{Spans, earlier, later, length};
 use super::windows::{End, Owes, Window, Windows};
 use crate::attribution::Excuse;
@@ -31,6 +32,7 @@ pub(super) fn recoveries(
     let answers = &analysis.service.waits[analysis.service.waits.len().saturating_sub(windows.waits.len())..];
     let services = &Services::new(facts, windows, answers);
     let relay_lags: Spans = relay_lags(facts).collect();
+    let slews = &Slews::of(facts);
     let healed = &windows.all[..windows.all.partition_point(|window| window.owes != Owes::Keys)];
     let recoveries = healed.chunk_by(|window, _| matches!(window.end, End::Restart { .. }));
     // A restart continues the recovery before it, and a store that had recovered must recover from the restart too.
@@ -38,7 +40,7 @@ pub(super) fn recoveries(
         recoveries.flat_map(|parts| (0..parts.len()).map(|first| &parts[first..])).filter_map(|parts| {
             let healed = parts[0].during.from;
             let fault = facts.journal.faults_before(healed)?;
-            let recovery = Recovery { facts, windows, answers, services, parts, healed, limit };
+            let recovery = Recovery { facts, windows, answers, services, slews, parts, healed, limit };
             let delays = [recovery.first_write(), recovery.readiness()].into_iter().flatten();
             let overdue = delays.filter(|delay| recovery.is_late(delay.until));
             let Delay { until, was_asked } = overdue.max_by_key(|delay| (delay.was_asked, delay.until.0))?;
@@ -74,6 +76,7 @@ struct Recovery<'a> {
     windows: &'a Windows,
     answers: &'a [BTreeMap<Service, Wait>],
     services: &'a Services<'a>,
+    slews: &'a Slews,
     /// The window that the heal opened, and those that follow its restarts after a disk fault.
     parts: &'a [Window],
     healed: Time,
@@ -90,7 +93,8 @@ struct Delay {
 
 impl Recovery<'_> {
     fn is_late(&self, time: Time) -> bool {
-        time.since(self.healed) > self.limit
+        let recovery = Interval { from: self.healed, until: time };
+        length(recovery) > self.limit && length(recovery) > self.limit + self.slews.lost_within(recovery)
     }
 
     fn first_write(&self) -> Option<Delay> {

@@ -10,14 +10,13 @@ use tokio::time::sleep;
 
 use crate::executor::Executor;
 
+const _: () = assert!(matches!(plan::SLEW_PERCENTS, (STEEPEST_SLEW_PERCENT, GENTLE_SLEW_PERCENT)));
+
 impl Executor {
-    /// A gentle slew matters only to `objectives.recovery`. That after a very fast clock is gentle too, and lasts for up to nine
-    /// times as long as its fault, so it is not awaited.
+    /// A gentle slew is not awaited. The verdict allows for it.
     pub(crate) async fn await_true_clocks(&self, faults: &[Injection]) {
-        let objective = self.plan.store.objectives.recovery;
-        let limit = objective.unwrap_or(self.plan.store.ready.heal);
-        let harmless = if objective.is_some() { 0 } else { GENTLE_SLEW_PERCENT };
-        let awaited = i32::from(harmless) + 1..=i32::from(STEEPEST_SLEW_PERCENT);
+        let limit = self.plan.store.objectives.recovery.unwrap_or(self.plan.store.ready.heal);
+        let awaited = i32::from(GENTLE_SLEW_PERCENT) + 1..=i32::from(STEEPEST_SLEW_PERCENT);
         for injection in faults {
             if let Fault::ClockRate { percent, .. } = injection.fault
                 && awaited.contains(&percent)
