@@ -1,20 +1,25 @@
 //! Between the load and the final reads, has each key retried whose last write did not succeed.
 //!
-//! A driver retries its own keys. Those of a driver that was lost are listed by the checkers, from the record.
+//! A driver retries its own keys. Those of a driver that was lost are listed by the checkers, from the record. Those of one
+//! that is cut off from the store go to a driver that is not.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::Result;
 use coordination::RoleKind;
 use coordination::timeouts::LONG_CALL_TIMEOUT;
+use driver::session::Part;
 use futures::future::try_join_all;
 use history::NodeId;
 use live_check::{FailedWrite, LostDriversWrites};
+use tokio::time::{Instant, sleep};
 
 use crate::placement::Slot;
 use crate::run::Run;
 
 const DRIVER: Slot = Slot { kind: RoleKind::Driver, index: 0 };
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 impl Run {
     /// The drivers log each key's wait. Returns the nodes that did not answer the reads which must come first. If there
@@ -24,29 +29,59 @@ impl Run {
         if self.state().retried {
             return Ok(BTreeSet::new());
         }
-        let workload = &self.run_spec.plan.workload;
         if !self.has_stopped_waiting().await? {
-            let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan);
+            let drivers = || Slot::all(RoleKind::Driver, &self.run_spec.plan);
             let replies =
-                try_join_all(drivers.map(|it| self.ask_while_busy(it, &driver::RetryUnserved))).await?;
-            let is_served = replies.iter().all(|&(_, is_served)| is_served);
-            let live = replies.iter().map(|(driver, _)| driver.number).collect();
-            let writes = if is_served { self.lost_drivers_writes(live).await? } else { Vec::new() };
-            if !writes.is_empty() {
-                // A retry may overwrite the only evidence that a replica lost an earlier write.
-                if !workload.model.properties().needs_drain {
-                    let keys = Vec::from_iter(BTreeSet::from_iter(writes.iter().map(|write| write.key)));
-                    let reads = self.read_keys(DRIVER, &keys, BTreeSet::new());
-                    let silent = self.while_reporting_restarts(reads).await?;
-                    if !silent.is_empty() {
-                        return Ok(silent);
-                    }
+                try_join_all(drivers().map(|it| self.ask_while_busy(it, &driver::RetryUnserved))).await?;
+            if replies.iter().all(|&(_, is_served)| is_served) {
+                let untried =
+                    try_join_all(drivers().map(|it| self.ask_while_busy(it, &driver::UntriedWrites))).await?;
+                let lost = self
+                    .lost_drivers_writes(untried.iter().map(|(driver, _)| driver.number).collect())
+                    .await?;
+                let untried = untried.into_iter().flat_map(|(_, parts)| parts);
+                let parts = untried.chain(lost.iter().map(|write| (write.key, write.part)));
+                let silent = Box::pin(self.retry_for_others(parts.collect())).await?;
+                if !silent.is_empty() {
+                    return Ok(silent);
                 }
-                let parts = writes.iter().map(|write| (write.key, write.part)).collect();
-                self.ask_while_busy(DRIVER, &driver::RetryWrites { parts }).await?;
             }
         }
         self.update_state(|state| state.retried = true).await?;
+        Ok(BTreeSet::new())
+    }
+
+    /// Offers the `parts` to each driver in turn until one can reach the store. Returns the nodes that never answered.
+    async fn retry_for_others(&self, mut parts: Vec<(u64, Part)>) -> Result<BTreeSet<NodeId>> {
+        let plan = &self.run_spec.plan;
+        // A retry may overwrite the only evidence that a replica lost an earlier write.
+        if !parts.is_empty() && !plan.workload.model.properties().needs_drain {
+            let keys = Vec::from_iter(BTreeSet::from_iter(parts.iter().map(|&(key, _)| key)));
+            let silent =
+                self.while_reporting_restarts(self.read_keys(DRIVER, &keys, BTreeSet::new())).await?;
+            if !silent.is_empty() {
+                return Ok(silent);
+            }
+        }
+        let (drivers, mut refused_since) = (plan.role_counts().drivers, None);
+        for (turn, slot) in Vec::from_iter(Slot::all(RoleKind::Driver, plan)).into_iter().cycle().enumerate()
+        {
+            if parts.is_empty() {
+                break;
+            }
+            if turn >= drivers as usize {
+                if refused_since.get_or_insert_with(Instant::now).elapsed() > plan.tester.final_reads_timeout
+                {
+                    return Ok(plan.store.node_ids().collect());
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+            let (asked, _) = self.ask_while_busy(slot, &driver::RetryWrites { parts: parts.clone() }).await?;
+            let (answered, untried) = self.ask_while_busy(slot, &driver::UntriedWrites).await?;
+            if asked.number == answered.number {
+                parts = untried;
+            }
+        }
         Ok(BTreeSet::new())
     }
 

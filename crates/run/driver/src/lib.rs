@@ -70,7 +70,7 @@ pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
     Begin, Close, Disturbances, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Publish,
     ReadFinally, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend,
-    Undelivered,
+    Undelivered, UntriedWrites,
 };
 pub use served::Served;
 pub use service::{serve, serve_with};

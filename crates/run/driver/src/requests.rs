@@ -94,6 +94,11 @@ pub struct RetryWrites {
     pub parts: Vec<(u64, Part)>,
 }
 
+/// The reply is the keys and parts that the last [`RetryUnserved`] or [`RetryWrites`] left untried, since no node accepted a
+/// connection from this driver.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UntriedWrites;
+
 /// Reads each of these distinct keys from each of its replicas, or empties them if they are FIFO queues. The reply is
 /// the nodes that were given up on.
 #[derive(Debug, Serialize, Deserialize)]
@@ -176,6 +181,7 @@ rpc::requests! {
     Stop => Progress, within Duration::from_secs(120);
     RetryUnserved => bool, within LONG_CALL_TIMEOUT;
     RetryWrites => bool, within LONG_CALL_TIMEOUT;
+    UntriedWrites => Vec<(u64, Part)>;
     ReadFinally => BTreeSet<NodeId>, within LONG_CALL_TIMEOUT;
     Disturbances => ();
     HangUp => u64, within LONG_CALL_TIMEOUT;

@@ -50,7 +50,7 @@ use crate::workloads::{self, Compactions};
 use crate::{
     Begin, Close, Disturbances, Drain, Drained, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared,
     Progress, Publish, ReadFinally, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Searched,
-    Settings, Shares, Stop, Suspend, Undelivered, stragglers,
+    Settings, Shares, Stop, Suspend, Undelivered, UntriedWrites, stragglers,
 };
 
 /// The timeout for one attempt to prepare the store, and the pause between two attempts.
@@ -108,6 +108,7 @@ async fn serve_as_given(
         .on(Driver::stop)
         .on(Driver::retry_unserved)
         .on(Driver::retry_writes)
+        .on(Driver::untried_writes)
         .on(Driver::read_finally)
         .on(Driver::note_disturbances)
         .on(Driver::hang_up)
@@ -184,6 +185,8 @@ struct Driver {
     has_unserved_write: AtomicBool,
     /// The parts whose writes were waiting when the load ended, until they are retried.
     last_writes: parking_lot::Mutex<Vec<(Key, Part)>>,
+    /// Those that could not be, since this driver was cut off.
+    untried: parking_lot::Mutex<Vec<(u64, Part)>>,
     paced: Notify,
     polled: Notify,
     begun: AtomicBool,
@@ -287,6 +290,7 @@ impl Driver {
             recorded,
             has_unserved_write: AtomicBool::new(false),
             last_writes: Default::default(),
+            untried: Default::default(),
             paced: Notify::new(),
             polled,
             begun,
@@ -499,19 +503,29 @@ impl Driver {
     async fn retry_writes(self: Arc<Self>, RetryWrites { parts }: RetryWrites) -> anyhow::Result<bool> {
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
+        self.untried.lock().clear();
         // Then the request is a lost controller's, and nothing would drain what it enqueued.
         let parts = parts.into_iter().filter(|_| !self.has_hung_up.load(Ordering::Relaxed));
         self.retry(workload.as_mut(), &Vec::from_iter(parts.map(|(key, part)| (Key(key), part)))).await
     }
 
+    async fn untried_writes(self: Arc<Self>, _: UntriedWrites) -> anyhow::Result<Vec<(u64, Part)>> {
+        Ok(self.untried.lock().clone())
+    }
+
     /// Returns whether every last write so far has been served. The waits are in the record by then.
     async fn retry(&self, workload: &mut dyn Workload, parts: &[(Key, Part)]) -> anyhow::Result<bool> {
-        let waits = &self.worker_context.waits;
+        let (waits, mut is_cut_off) = (&self.worker_context.waits, false);
         // One limit is for no more keys than the load samples, since a correct store may be slow.
         for parts in parts.chunks(waits::CAPACITY) {
-            // As during the load, the keys of a driver that may be cut off from the store do not count.
-            if self.has_unserved_write.load(Ordering::Relaxed) || self.wait_log.reach().await.is_cut_off {
+            if self.has_unserved_write.load(Ordering::Relaxed) {
                 break;
+            }
+            // The failures of a driver that may be cut off from the store would show nothing.
+            is_cut_off = is_cut_off || self.wait_log.reach().await.is_cut_off;
+            if is_cut_off {
+                self.untried.lock().extend(parts.iter().map(|&(key, part)| (key.0, part)));
+                continue;
             }
             for &(key, part) in parts {
                 let subject = Subject::of(Kind::LastWrite, key, part);

@@ -76,6 +76,8 @@ pub enum Flaw {
     UnservedKey,
     /// The same, but only the first driver has tried that key, and the roles that are lost are the drivers.
     KeyOfOneDriver,
+    /// The same, but the first driver can't reach the store by then.
+    KeyOfCutOffDriver,
     /// The first drivers leave nearly all of the load unsent.
     UnsentLoad,
     /// A checker confirms a violation, and then the record is lost.

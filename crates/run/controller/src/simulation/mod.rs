@@ -366,6 +366,14 @@ fn a_key_that_was_failing_only_for_a_lost_driver_rules_out_a_pass() {
 }
 
 #[test]
+fn a_key_that_was_failing_only_for_a_driver_that_is_cut_off_rules_out_a_pass() {
+    simulate_all(Scenario::Flawed(Flaw::KeyOfCutOffDriver), few_seeds(), |outcome| {
+        outcome.verdict == Some(Verdict::Invalid)
+            && outcome.reasons.iter().any(|why| why.contains("no write of k7"))
+    });
+}
+
+#[test]
 fn final_reads_that_were_given_up_rule_out_a_pass_although_they_succeed_for_the_next_controller() {
     simulate_all(Scenario::LateAnswer, few_seeds(), |outcome| {
         outcome.verdict == Some(Verdict::Invalid)

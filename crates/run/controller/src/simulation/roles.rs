@@ -405,8 +405,12 @@ impl Driver {
                 Ok(driver.retry(flaw == Some(Flaw::UnservedKey) || is_its_key).await)
             })
             .on(|driver, driver::RetryWrites { parts }| async move {
-                let is_down = driver.process.record.lock().flaw == Some(Flaw::KeyOfOneDriver);
-                Ok(driver.retry(is_down && parts.contains(&(7, 0))).await)
+                let flaw = driver.process.record.lock().flaw;
+                let is_down = matches!(flaw, Some(Flaw::KeyOfOneDriver | Flaw::KeyOfCutOffDriver));
+                Ok(driver.retry(is_down && !driver.is_cut_off() && parts.contains(&(7, 0))).await)
+            })
+            .on(|driver, _: driver::UntriedWrites| async move {
+                Ok(Vec::from_iter(driver.is_cut_off().then_some((7, 0))))
             })
             .on(|driver, _: driver::HasUnanswered| async move {
                 Ok(driver.process.record.lock().refuses_final_reads)
@@ -474,6 +478,10 @@ impl Driver {
             log.append(self.process.interval(), RunEvent::Service(ready));
             state.paced = Some(now);
         }
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.process.record.lock().flaw == Some(Flaw::KeyOfCutOffDriver) && self.process.role.number == 0
     }
 
     /// Returns whether k7 was served, which it is unless it `is_down`.

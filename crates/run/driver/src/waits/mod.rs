@@ -97,6 +97,8 @@ pub struct Waits {
     extra_probes: usize,
     is_probing: bool,
     is_cut_off: bool,
+    /// The writes that were being retried when the driver was cut off.
+    put_off: Vec<(Subject, Retry)>,
     was_oldest_probed: bool,
     last_tick: Instant,
     /// For how long this driver has been frozen, or unable to send, in all.
@@ -180,6 +182,7 @@ impl Waits {
             extra_probes: 0,
             is_probing: false,
             is_cut_off: false,
+            put_off: Vec::new(),
             was_oldest_probed: false,
             last_tick: now,
             stalled: Duration::ZERO,
@@ -286,7 +289,9 @@ impl Waits {
     /// Ends every wait, and returns the parts whose writes were being retried.
     pub fn release_all(&mut self, now: Instant) -> Vec<(Key, Part)> {
         let writes = self.waits.iter().filter(|wait| wait.is_retried() && wait.subject.kind != Kind::Read);
-        let parts = writes.filter_map(|wait| Some((wait.subject.key?, wait.subject.part))).collect();
+        let subjects =
+            writes.map(|wait| wait.subject).chain(self.put_off.drain(..).map(|(subject, _)| subject));
+        let parts = subjects.filter_map(|subject| Some((subject.key?, subject.part))).collect();
         self.release(now, |_| true);
         self.has_released_final_request = false;
         parts
@@ -318,9 +323,17 @@ impl Waits {
     }
 
     /// The keys of a driver that no node accepts a connection from show nothing about their shards, so they don't wait.
+    /// Those whose writes were failing already do again once it is connected.
     pub fn set_cut_off(&mut self, is_cut_off: bool, now: Instant) {
         self.is_cut_off = is_cut_off;
-        self.release(now, |wait| is_cut_off && matches!(wait.subject.kind, Kind::Write | Kind::Read));
+        if !is_cut_off {
+            return std::mem::take(&mut self.put_off)
+                .into_iter()
+                .for_each(|(subject, retry)| self.refused(subject, retry, now));
+        }
+        let writes = self.waits.iter().filter(|wait| wait.is_retried() && wait.subject.kind == Kind::Write);
+        self.put_off.extend(writes.map(|wait| (wait.subject, wait.retry)));
+        self.release(now, |wait| matches!(wait.subject.kind, Kind::Write | Kind::Read));
     }
 
     fn room(&self, subject: Subject) -> usize {

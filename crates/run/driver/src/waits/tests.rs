@@ -372,3 +372,16 @@ fn a_write_that_waits_for_its_read_does_not_prolong_the_pause() {
     }
     assert!(!script.waits.lacks_probes(script.at(5000)));
 }
+
+#[test]
+fn a_write_that_was_failing_is_retried_once_its_driver_is_no_longer_cut_off_or_after_the_load() {
+    for reconnects in [true, false] {
+        let mut script = Script::new();
+        script.waits.refused(write(7, 0), Retry::Directly, script.start);
+        for is_cut_off in [true, true, !reconnects] {
+            script.waits.set_cut_off(is_cut_off, script.start);
+        }
+        assert_eq!(script.oldest(Kind::Write).is_some(), reconnects);
+        assert_eq!(script.waits.release_all(script.start), [(Key(7), 0)]);
+    }
+}

@@ -383,6 +383,7 @@ async fn a_driver_that_reaches_no_node_retries_nothing_after_the_load() {
     let issued = rig.ask(Stop::default()).await.counts.issued;
     assert!(rig.ask(RetryUnserved).await);
     assert_eq!(rig.ask(Poll).await.counts.issued, issued);
+    assert!(rig.ask(driver::UntriedWrites).await.contains(&(0, 0)));
 }
 
 async fn shows_a_corrupt_value(rig: &Rig) -> bool {
