@@ -81,6 +81,8 @@ pub enum OutsideSignal {
     Seen,
     /// None was seen, but only BPF shows them all, and the host does not allow it.
     Unwatched,
+    /// A SIGTERM or a SIGINT after which the store went on listening. It may have ignored that, or been slow to obey.
+    Survived,
 }
 
 impl Exit {

@@ -95,12 +95,18 @@ pub(super) fn doubt(plan: &Plan, exit: &Exit) -> Option<Doubt> {
     match status {
         _ if status.is_hardware_exception() => None,
         _ if status.is_sigkill_or_sigterm() => Some(Doubt::HostSignal),
-        _ if status.is_stop_signal() && *outside_signal == OutsideSignal::Unwatched => {
+        _ if status.is_stop_signal()
+            && matches!(outside_signal, OutsideSignal::Unwatched | OutsideSignal::Survived) =>
+        {
             Some(Doubt::HostSignal)
         }
         ExitStatus::Code(1) if exit.was_terminating => Some(Doubt::UndeclaredStop),
         // From 128 on, a code is a shell's report of a signal.
-        ExitStatus::Code(..128) if *outside_signal == OutsideSignal::Seen => Some(Doubt::HostSignal),
+        ExitStatus::Code(..128)
+            if matches!(outside_signal, OutsideSignal::Seen | OutsideSignal::Survived) =>
+        {
+            Some(Doubt::HostSignal)
+        }
         ExitStatus::Code(..128) if *outside_signal == OutsideSignal::Unwatched && answers_sigterm() => {
             Some(Doubt::UnwatchedSignal)
         }

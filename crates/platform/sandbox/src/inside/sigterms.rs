@@ -4,17 +4,27 @@
 //! tracepoints count the SIGTERMs that the node's processes send, and those that their handlers are given. Any excess is
 //! taken to have come from the host. They miss a signal that is waited for, so no excess does not mean that there was none.
 
+use std::time::{Duration, Instant};
+
 use nix::sys::signal::Signal;
 use results::{ExitStatus, OutsideSignal};
 
 use super::host_signals::HostSignals;
+use super::processes;
 use crate::health::Counters;
+
+const STOP_REQUESTS: [Signal; 2] = [Signal::SIGTERM, Signal::SIGINT];
+/// A store that still listens this long after such a request may not be obeying it.
+const TIME_TO_CLOSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Sigterms {
     from_host: Option<HostSignals>,
     sent: Counters,
     handled: Counters,
+    /// When one of the host's [`STOP_REQUESTS`] was last noticed, unless the store has survived it.
+    last_asked: Option<Instant>,
+    has_survived: bool,
 }
 
 impl Sigterms {
@@ -29,13 +39,27 @@ impl Sigterms {
         let sent = count("signal/signal_generate", is_sigterm);
         let handled =
             if sent.is_empty() { Counters::default() } else { count("signal/signal_deliver", is_handled) };
-        Sigterms { from_host: None, sent, handled }
+        Sigterms { sent, handled, ..Sigterms::default() }
     }
 
     pub fn reset(&mut self) {
         self.from_host.iter().for_each(HostSignals::reset);
         self.sent.reset();
         self.handled.reset();
+        (self.last_asked, self.has_survived) = (None, false);
+    }
+
+    /// Call it at each poll of a store that runs, and serves on `port`.
+    pub fn look(&mut self, port: u16) {
+        for signal in STOP_REQUESTS {
+            if self.has_seen(signal) {
+                self.forget(signal);
+                self.last_asked = Some(Instant::now());
+            }
+        }
+        let is_listening = || processes::listening_on(port).is_ok_and(|server| server.is_some());
+        self.has_survived |=
+            self.last_asked.take_if(|at| at.elapsed() > TIME_TO_CLOSE && is_listening()).is_some();
     }
 
     /// What is known of a signal from outside, for a process that has ended with `status`.
@@ -44,9 +68,12 @@ impl Sigterms {
         let was_ended = [Signal::SIGKILL, Signal::SIGHUP, Signal::SIGQUIT]
             .into_iter()
             .any(|signal| is_death_by(status, signal) && self.has_seen(signal));
-        let was_asked = self.has_seen(Signal::SIGTERM) || self.has_seen(Signal::SIGINT);
+        let was_asked =
+            STOP_REQUESTS.into_iter().any(|signal| self.has_seen(signal)) || self.last_asked.is_some();
         if was_ended || was_asked || self.handled.count() > self.sent.count() {
             OutsideSignal::Seen
+        } else if self.has_survived {
+            OutsideSignal::Survived
         } else if self.from_host.is_some() {
             OutsideSignal::None
         } else {

@@ -212,6 +212,10 @@ impl Store {
 
     pub fn status(&mut self) -> Result<Status> {
         self.exceptions.look_closely();
+        // A store that is frozen has yet to get its signals.
+        if let Some(port) = self.supervised.port.filter(|_| self.state() == State::Running) {
+            self.sigterms.look(port);
+        }
         let living: Duration =
             processes::list_processes()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
         let daemon_cpu = self.daemon.as_deref().map_or(Ok(Duration::ZERO), Daemon::cpu)?;

@@ -36,7 +36,7 @@ thread_local! {
 }
 
 pub struct SupervisedServer {
-    port: Option<u16>,
+    pub port: Option<u16>,
     needs_tracing: bool,
     server: Server,
     search_at: Instant,

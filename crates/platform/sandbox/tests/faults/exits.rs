@@ -631,6 +631,28 @@ fn as_root_a_stopped_store_counts_as_paused_only_if_the_host_stopped_it() {
 }
 
 #[test]
+fn as_root_a_sigint_accounts_for_a_slow_exit_only_if_the_store_stopped_listening() {
+    for (handler, expected) in [("", OutsideSignal::Survived), ("close $held;", OutsideSignal::Seen)] {
+        let command = format!(
+            r"exec perl -MIO::Socket -e '$| = 1; $held = IO::Socket::INET->new(Listen => 1, LocalPort => 7000);
+            $SIG{{INT}} = sub {{ {handler} print qq(asked\n) }}; print qq(up\n); select(undef, undef, undef, 0.01) until -e q(go)'"
+        );
+        let rig = Rig::running(1, serving(&command));
+        assert_has_bpf(&rig);
+        rig.await_lines(N1, 1);
+        signal(rig.store(N1), "INT");
+        rig.await_lines(N1, 2);
+        for pause in [2100, 0] {
+            assert_eq!(exits(&rig), []);
+            std::thread::sleep(std::time::Duration::from_millis(pause));
+        }
+        fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        assert!(eventually(|| exits(&rig) == [ExitStatus::Code(0)]));
+        assert_eq!(rig.sandbox.status(N1).unwrap().recent_exits[0].outside_signal, expected);
+    }
+}
+
+#[test]
 fn as_root_a_sighup_that_the_store_survived_does_not_account_for_its_exit() {
     let rig =
         Rig::running(1, serving("trap echo HUP; echo; until rm go 2>/dev/null; do sleep 0.01; done; exit 0"));
