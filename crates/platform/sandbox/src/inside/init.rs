@@ -454,7 +454,7 @@ impl Init {
                 return Ok(Evidence::confirmed("the command was killed"));
             }
             NodeCommand::Restore(command) => (self.act(Action::Wipe)?, command),
-            NodeCommand::Repair(_) if self.preparation != Preparation::Done => {
+            NodeCommand::Repair(_) if matches!(self.preparation, Preparation::Due | Preparation::Begun) => {
                 return Ok(Evidence::unconfirmed("the disk has yet to be prepared"));
             }
             NodeCommand::Repair(command) => (self.store.probe_dead()?, command),
@@ -563,11 +563,14 @@ fn unless_served_from_outside(observation: Observation) -> Result<Observation> {
 /// The command takes the store's place meanwhile, so faults reach it and its failure is the node's exit. Its
 /// writes are synced before the store starts, and if it is interrupted it starts again on an empty disk. So a
 /// store never starts on a half-initialised disk. A restore works in the same way. So does a repair, but on the disk as it is.
+/// The store starts even if such a repetition fails, and gets a new repair if it still refuses the disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Preparation {
     Due,
     Begun,
     Done,
+    /// The disk has been prepared, and a repair has begun.
+    Repairing,
 }
 
 impl Preparation {
@@ -579,9 +582,14 @@ impl Preparation {
         if *self == Preparation::Begun && !store.is_alive() {
             drop(disk.wipe()?);
         }
-        if *self == Preparation::Due {
-            *self = Preparation::Begun;
+        if !store.is_alive() {
+            store.may_fail_prelude =
+                *self == Preparation::Repairing && store.state() == crate::State::Stopped;
         }
+        *self = match *self {
+            Preparation::Due | Preparation::Begun => Preparation::Begun,
+            Preparation::Done | Preparation::Repairing => Preparation::Repairing,
+        };
         let started = store.start(Stage::Init, traps)?;
         self.advance(store, disk, traps).map(|()| started)
     }

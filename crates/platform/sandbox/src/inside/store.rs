@@ -44,6 +44,8 @@ pub struct Store {
     next_image: Option<usize>,
     /// A restore or a repair, which takes the place of `init` until it has succeeded.
     pub prelude: Option<Vec<String>>,
+    /// Whether the `prelude` is a repair that has been interrupted. Its work may be done, and a repetition may then fail.
+    pub may_fail_prelude: bool,
     /// The last command that was started beside the store.
     pub side_command: Option<SideCommand>,
     freezer: Arc<Freezer>,
@@ -107,6 +109,7 @@ impl Store {
             program: node.program,
             next_image: None,
             prelude: None,
+            may_fail_prelude: false,
             side_command: None,
             freezer,
             daemon,
@@ -392,7 +395,7 @@ impl Store {
         let status = self.dumps().restore(end.pid, end.exit_status());
         let is_planned = status.is_sigkill()
             || (self.stop_request.is_some() && status.is_orderly())
-            || (self.stage == Stage::Init && status == ExitStatus::Code(0));
+            || self.completes_init(&status);
         if is_planned {
             return;
         }
@@ -495,7 +498,7 @@ impl Store {
                 }
                 return Ok(());
             }
-            if self.stage == Stage::Init && status == ExitStatus::Code(0) {
+            if self.completes_init(&status) {
                 return self.stop().map(|()| self.run_state = RunState::Initialised);
             }
             self.end_unplanned(end.pid, status)?;
@@ -633,6 +636,11 @@ impl Store {
             self.end_unplanned(first_process, ExitStatus::OverMemory { limit_bytes })?;
         }
         Ok(())
+    }
+
+    fn completes_init(&self, status: &ExitStatus) -> bool {
+        self.stage == Stage::Init
+            && matches!(status, ExitStatus::Code(code) if *code == 0 || self.may_fail_prelude)
     }
 
     fn end_unplanned(&mut self, first_process: Pid, status: ExitStatus) -> Result<()> {
