@@ -3,6 +3,7 @@
 //! No plan says that a store survives a kill while it founds its cluster, so the node is not simply restarted. No operation
 //! has been issued yet, so the attempt is dropped whole, and is no segment. An exit of the store's own still ends the run.
 
+use std::fmt;
 use std::time::Duration;
 
 use agent::{Place, SurvivingState};
@@ -31,6 +32,15 @@ enum Trouble {
     OwnExit,
 }
 
+#[derive(Debug)]
+pub(crate) struct InterruptedSetup;
+
+impl fmt::Display for InterruptedSetup {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the nemesis was lost during the store's setup")
+    }
+}
+
 impl Run {
     /// Commits the start of the load, or else the phase [`Phase::Replacing`].
     pub(crate) async fn start(&self) -> Result<()> {
@@ -41,6 +51,7 @@ impl Run {
         };
         let incident = match (self.trouble().await, started) {
             (Some(Trouble::Kill(what)), _) | (Some(Trouble::Silence(what)), Err(_)) => what,
+            (None, Err(error)) if error.is::<InterruptedSetup>() => InterruptedSetup.to_string(),
             (_, started) => {
                 started?;
                 let start = self.stamp().await?;

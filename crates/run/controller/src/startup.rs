@@ -13,6 +13,7 @@ use plan::Topology;
 use sandbox::Action;
 use tokio::time::sleep;
 
+use crate::false_starts::InterruptedSetup;
 use crate::placement::Slot;
 use crate::run::Run;
 use crate::world::blocking;
@@ -84,10 +85,10 @@ impl Run {
     }
 
     async fn prepare(&self, within: Duration) -> Result<()> {
-        if let (_, Err(why)) =
-            self.roles.ask(Slot::NEMESIS, &nemesis::FoundCluster, within + ROLE_FAILOVER_TIMEOUT).await?
-        {
-            bail!("{why}");
+        match self.roles.ask(Slot::NEMESIS, &nemesis::FoundCluster, within + ROLE_FAILOVER_TIMEOUT).await?.1 {
+            Ok(nemesis::Founding::Done) => {}
+            Ok(nemesis::Founding::Interrupted) => bail!(InterruptedSetup),
+            Err(why) => bail!("{why}"),
         }
         let driver = Slot { kind: RoleKind::Driver, index: 0 };
         match self.roles.ask(driver, &driver::Prepare { within }, within + ROLE_FAILOVER_TIMEOUT).await?.1 {

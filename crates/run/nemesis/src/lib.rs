@@ -76,7 +76,7 @@ pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{
     AwaitOutage, AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, ExamineCluster, Examined,
-    Finish, FlushEvents, FoundCluster, Hold, PollExits, Progress, Settings,
+    Finish, FlushEvents, FoundCluster, Founding, Hold, PollExits, Progress, Settings,
 };
 pub use schedule::{Learned, Schedule, Scheduler, Situation, Turn, scheduler};
 

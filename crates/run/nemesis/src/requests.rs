@@ -27,6 +27,13 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FoundCluster;
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Founding {
+    Done,
+    /// A predecessor may have run some of a `setup`, which need not be safe to repeat. Only a fresh cluster will do.
+    Interrupted,
+}
+
 /// Starts the schedule, unless it has started. The controller also uses it as its poll, so a successor needs no other
 /// message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,7 +166,7 @@ pub struct Progress {
 }
 
 rpc::requests! {
-    FoundCluster => Result<(), String>, within Duration::from_secs(3600);
+    FoundCluster => Result<Founding, String>, within Duration::from_secs(3600);
     Begin => Progress;
     DriverReport => ();
     AwaitsReport => bool;

@@ -72,6 +72,20 @@ fn as_root_a_cluster_is_set_up_again_if_the_host_kills_a_store_or_an_init_while_
 }
 
 #[test]
+fn a_setup_whose_nemesis_is_lost_is_run_again_only_on_a_fresh_cluster() {
+    let seconds = format!("4.{:08}", std::process::id());
+    let plan =
+        format!("store.readiness = ['true']\nstore.setup = ['sleep', '{seconds}']\nworkload.duration = '2s'");
+    let run = Setup::new(&plan).start();
+    run.wait_for("the setup", || e2e::Process::with_arguments(&["sleep", &seconds]).pop());
+    run.process("nemesis-0").kill();
+    let outcome = run.finish();
+    outcome.assert_pass();
+    let events = &outcome.result.events;
+    assert_eq!(events.iter().filter(|it| it.what.contains("was set up again")).count(), 1, "{events:#?}");
+}
+
+#[test]
 fn as_root_a_disks_daemon_and_an_init_that_the_host_stops_are_resumed() {
     require_root();
     let run = Setup::new("faults.kinds = ['slow-disk']\nworkload.duration = '4s'").under_load();

@@ -18,6 +18,7 @@ use sandbox::{Action, Condition, Evidence, Firing, Rule, State, Status, Traced};
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
+use crate::Founding;
 use crate::cluster::Cluster;
 use crate::cluster::network::Network;
 use crate::cluster::world::World;
@@ -32,6 +33,8 @@ const EPOCH: Key<()> = Key::new("faults/epoch");
 
 /// Set once every group has had its setup, so that a successor does not run it again.
 const FOUNDED: Key<()> = Key::new("faults/founded");
+/// Present once a nemesis has begun to found a cluster that has a `setup`.
+const SETTING_UP: Key<()> = Key::new("faults/setting-up");
 
 type Host = (Agent, Vec<NodeId>);
 
@@ -43,7 +46,7 @@ pub(crate) struct Agents {
     targets: Mutex<Targets>,
     world: Arc<dyn World>,
     /// The outcome of founding the cluster.
-    founded: OnceCell<Result<(), String>>,
+    founded: OnceCell<Result<Founding, String>>,
 }
 
 struct Targets {
@@ -94,7 +97,7 @@ impl Agents {
     }
 
     /// Answers [`FoundCluster`](crate::FoundCluster).
-    pub async fn found(&self) -> Result<(), String> {
+    pub async fn found(&self) -> Result<Founding, String> {
         // The controller reports a node that exits at once, with its log.
         let start = |nodes: Vec<NodeId>| async move {
             let mut stopped = Nodes::new();
@@ -107,11 +110,17 @@ impl Agents {
         };
         let found = async {
             if self.leader_key.value(&FOUNDED).await?.is_none() {
+                let store = &self.plan.store;
+                if self.leader_key.value(&SETTING_UP).await?.is_some() {
+                    return Ok(Founding::Interrupted);
+                } else if store.groups().iter().any(|group| !store.spec(group).setup.is_empty()) {
+                    self.leader_key.put(&SETTING_UP, &()).await?;
+                }
                 Network::of(&self.plan).establish(self).await?;
                 self.world.found(&|nodes| start(nodes).boxed()).await?;
                 self.leader_key.put(&FOUNDED, &()).await?;
             }
-            anyhow::Ok(())
+            anyhow::Ok(Founding::Done)
         };
         self.founded.get_or_init(async || found.await.map_err(|error| format!("{error:#}"))).await.clone()
     }
