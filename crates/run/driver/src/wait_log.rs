@@ -154,11 +154,16 @@ fn log_controls(context: &WorkerContext) {
 
 fn log_reports(context: &WorkerContext) {
     let reports = context.waits.lock().take_reports();
+    // The run's time may be unknown until something has been sent.
+    if reports.is_empty() {
+        return;
+    }
     if reports.iter().any(|report| matches!(report.subject.kind, Kind::LastWrite | Kind::Final(_))) {
         log_controls(context);
     }
+    let place = placing(context.follower.now().middle());
     for Report { subject, since, until, attempts, probes, probes_by_node, sporadic_for, state } in reports {
-        let (subject, place) = (logged(subject), placing(context.follower.now().middle()));
+        let subject = logged(subject);
         let event = match state {
             State::Unserved => {
                 ServiceEvent::Unserved { subject, attempts, probes, probes_by_node, sporadic_for }

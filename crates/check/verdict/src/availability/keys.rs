@@ -16,6 +16,8 @@ use super::windows::{Owes, Window};
 
 /// A driver's clock and the nemesis's may disagree on whether a success came before a window's end by this much.
 const CLOCK_MARGIN: Duration = Duration::from_millis(250);
+/// Two events may place one instant this far apart.
+const PLACING_ERROR: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(super) struct KeyWaits<'a>(BTreeMap<&'a Subject, Waits<'a>>);
@@ -77,7 +79,7 @@ impl<'a> KeyWaits<'a> {
     }
 
     /// The silences within each of the `windows`.
-    pub fn by_window(&self, windows: &[Window]) -> Vec<Vec<Silence>> {
+    pub fn by_window(&self, windows: &[Window], limit: Duration) -> Vec<Vec<Silence>> {
         let mut silences = Vec::from_iter(windows.iter().map(|_| Vec::new()));
         for (&subject, waits) in &self.0 {
             let asked: Spans =
@@ -90,7 +92,9 @@ impl<'a> KeyWaits<'a> {
                     unserved.split_off(..unserved.partition_point(|(wait, _)| wait.until.0 <= until.0));
                 let asked = asked.within(Interval { from, until }).filter(|part| part.from != part.until);
                 let (asked, reports) = (asked.collect(), reports.unwrap_or_default());
-                let outage = Outage { subject, asked, sporadic, reports, success };
+                let is_abandoned = success.is_none() && waits.is_open();
+                let unreported = if is_abandoned { limit / Subject::REPORTS_A_LIMIT } else { Duration::ZERO };
+                let outage = Outage { subject, asked, sporadic, reports, success, unreported };
                 outage.add_to(windows, &mut silences);
                 from = until;
             }
@@ -125,16 +129,17 @@ impl<'a> KeyWaits<'a> {
 
     /// The subjects whose last wait nobody ended, since their drivers were lost.
     pub fn abandoned(&self) -> impl Iterator<Item = &'a Subject> {
-        let is_open = |waits: &Waits| {
-            let ended = waits
-                .served
-                .iter()
-                .map(|wait| wait.until.0)
-                .chain(waits.released.iter().map(|at| at.0))
-                .max();
-            waits.unserved.last().is_some_and(|(wait, _)| ended.is_none_or(|ended| ended < wait.until.0))
-        };
-        self.0.iter().filter(move |(_, waits)| is_open(waits)).map(|(it, _)| *it)
+        self.0.iter().filter(|(_, waits)| waits.is_open()).map(|(it, _)| *it)
+    }
+}
+
+impl Waits<'_> {
+    fn is_open(&self) -> bool {
+        let ended =
+            self.served.iter().map(|wait| wait.until.0).chain(self.released.iter().map(|at| at.0)).max();
+        self.unserved
+            .last()
+            .is_some_and(|(wait, _)| ended.is_none_or(|ended| wait.until.since(Time(ended)) > PLACING_ERROR))
     }
 }
 
@@ -145,6 +150,8 @@ struct Outage<'a> {
     sporadic: &'a Spans,
     reports: &'a [(Interval, Probes<'a>)],
     success: Option<Time>,
+    /// For how long a driver that was lost may have gone on asking after its last report.
+    unreported: Duration,
 }
 
 impl Outage<'_> {
@@ -160,7 +167,12 @@ impl Outage<'_> {
     fn within(&self, window: &Window) -> Option<Silence> {
         let ready = window.ready.filter(|_| window.owes != Owes::Readiness)?;
         let owed = Interval { from: ready, ..window.during };
-        let counted: Spans = self.asked.within(owed).collect();
+        self.asked.touching(owed).first()?;
+        let lost = self
+            .asked
+            .hull()
+            .and_then(|all| overlap(Interval { from: all.until, until: all.until + self.unreported }, owed));
+        let counted: Spans = self.asked.within(owed).chain(lost).collect();
         let during = counted.hull()?;
         let reports = self.reports.iter().filter(|(wait, _)| overlap(*wait, owed).is_some());
         // Each report of a wait repeats the counts of the earlier ones.

@@ -121,7 +121,9 @@ fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[
         not_awaited: Vec::new(),
         found: Availability::default(),
     };
-    for (window, key_silences) in windows.all.iter().zip(keys.by_window(&windows.all)) {
+    for (window, key_silences) in
+        windows.all.iter().zip(keys.by_window(&windows.all, facts.plan.store.ready.heal))
+    {
         judge.window(window, key_silences);
     }
     judge.finish(&keys)

@@ -92,6 +92,8 @@ pub struct Subject {
 impl Subject {
     /// Fewer requests than this may all have been lost.
     pub const MIN_PROBES: u32 = 6;
+    /// How often a driver logs a wait in the time of one `store.ready.heal`.
+    pub const REPORTS_A_LIMIT: u32 = 8;
     /// The kind of every write of the load, and of the retries that follow it.
     pub const WRITE: &str = "write";
     /// The kind of every read and dequeue of the load.

@@ -78,7 +78,10 @@ impl Waits {
         for (index, wait) in self.waits.iter_mut().enumerate() {
             let until = wait.wanted_until(now);
             let is_wanted = index < MAX_REPORTED_EARLY || until - wait.since >= limit / 2;
-            if is_wanted && until - wait.reported.unwrap_or(wait.since).max(wait.stretch.since) >= limit / 8 {
+            if is_wanted
+                && until - wait.reported.unwrap_or(wait.since).max(wait.stretch.since)
+                    >= limit / results::event_log::Subject::REPORTS_A_LIMIT
+            {
                 self.reports.push(wait.report(State::Unserved, until));
             }
         }
