@@ -138,6 +138,13 @@ mod tests {
             .collect()
     }
 
+    /// Part 1 of a lock is its grant. The record has an answer to each acquire, `busy`, and so no failed write.
+    #[test]
+    fn known_bug_j_108_a_free_lock_that_a_lost_driver_was_refused_is_listed() {
+        let listed = FailedWrites::new(WORKERS).of_lost_drivers(&[1].into(), 0..0, &[(7, 1)].into());
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| (it.key, it.part))), [(7, 1)]);
+    }
+
     #[test]
     fn a_lost_drivers_failed_write_is_listed_until_a_later_write_of_its_key_succeeds() {
         let write = |key, worker, start, outcome| timed(key, worker, start, Call::Delete, outcome);

@@ -664,3 +664,10 @@ fn as_root_a_sighup_that_the_store_survived_does_not_account_for_its_exit() {
     assert!(eventually(|| exits(&rig) == [ExitStatus::Code(0)]));
     assert!(!had_outside_sigterm(&rig));
 }
+
+#[test]
+fn known_bug_w_29_a_pause_is_unconfirmed_if_the_stores_udp_port_is_served_from_outside() {
+    let rig = Rig::running(1, serving(IDLE));
+    let _server = within(&rig.network_of(N1), || std::net::UdpSocket::bind("0.0.0.0:7000").unwrap());
+    assert!(!rig.sandbox.act(&[N1], &Action::Pause).unwrap()[0].confirmed);
+}

@@ -897,3 +897,11 @@ async fn a_key_that_is_still_failing_when_the_load_ends_does_not_pass() {
     let journal = run.run_to_end(nemesis).await;
     assert!(!failures(&journal).is_empty() || journal.unserved.is_some());
 }
+
+/// The drivers know of two shards, and report writes only of the first.
+#[tokio::test(start_paused = true)]
+async fn known_bug_w_17_a_shard_that_takes_no_write_after_a_fault_rules_out_a_pass() {
+    let mut run = Run::new(&script("", &step(0, 50, "kill = 'all'"))).await;
+    (run.report.shards, run.report.shard_writes) = (2, vec![(0, super::END)]);
+    assert!(run.run_once().await.unserved.is_some());
+}
