@@ -1,11 +1,7 @@
 # B-412 After an upgrade, `add-member` starts the spare with the oldest build
 
-Status: open.
+Status: fixed.
 
-An independent test of the operator's tools found it. After all members are upgraded, `add-member` starts the spare with the oldest build. Real etcd rightly refuses it, and the run is `invalid`. No action can upgrade a spare.
+An independent test of the operator's tools found it. No action upgrades a spare, so it kept the first build. Real etcd rightly refused it, and the run was `invalid`.
 
-What it takes: plain use (`builds` with `spares`).
-
-Where the cause is: crates/core/plan/src/render.rs:88; crates/run/nemesis/src/executor/operations.rs:102-107. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/operators/known_bug_b_412_spare_joins_with_the_old_build.py) is expected to fail.
+A spare joins with the oldest build that a member of its group runs. The test is `a_spare_joins_with_the_oldest_build_that_a_member_runs` in `nemesis`.

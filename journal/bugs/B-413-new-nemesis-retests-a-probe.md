@@ -1,11 +1,7 @@
 # B-413 A new nemesis tests an action's probe again, which makes the run `invalid`
 
-Status: open.
+Status: fixed.
 
-An independent test of the operator's tools found it. A new nemesis forgets that an action's probe failed beforehand, and tests that again after the action has run. A probe of a lasting effect then passes, so the action is unconfirmed and the run is `invalid`. Actions `inside` a node keep this fact.
+An independent test of the operator's tools found it. That a probe had failed before its action was kept in the nemesis's memory, unless the action runs `inside` a node. A successor tested the probe of a lasting effect again, and it passed.
 
-What it takes: an ordinary fault of the tester.
-
-Where the cause is: crates/run/adapters/src/operator.rs:50,234. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/operators/known_bug_b_413_new_nemesis_retests_a_probe.py) is expected to fail.
+Both sorts of action use the one record in the coordination store. The test is `a_probe_must_fail_before_the_first_use_of_its_action_and_is_not_tested_again_by_a_successor` in `nemesis`. Each attempt costs one read of that store.

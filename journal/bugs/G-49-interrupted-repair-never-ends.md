@@ -1,11 +1,9 @@
 # G-49 A `repair` that a planned kill interrupts is run again, and may then fail for ever
 
-Status: open.
+Status: fixed.
 
-An independent test of the operator's tools found it. A planned kill interrupts `repair`, which is then run again until it succeeds. One that begins with `rm -r`, like the guide's, now always fails, so the node never starts and the run is `invalid`. No document says that it must be repeatable.
+An independent test of the operator's tools found it. An interrupted `repair` was run again until it succeeded. One that begins with `rm -r`, like the guide's, fails once its work is done, so the node never started and the run was `invalid`.
 
-What it takes: plain use (a kill within a repair, which here takes 2 s).
+The repetition's exit code is ignored, and the store starts. If it still refuses its disk, that exit earns a new repair. Not to repeat the command at all would start the store on a half-removed folder.
 
-Where the cause is: crates/platform/sandbox/src/inside/init.rs, `Preparation::start` and `advance`. Line numbers are those of the build that was tested.
-
-No fix has been tried. [Its test](../../tests/known-bugs/upkeep/known_bug_g_49_interrupted_repair_never_ends.py) is expected to fail.
+The test is `a_repair_that_was_interrupted_may_fail_when_it_is_repeated` in `sandbox`.
