@@ -671,3 +671,23 @@ fn known_bug_w_29_a_pause_is_unconfirmed_if_the_stores_udp_port_is_served_from_o
     let _server = within(&rig.network_of(N1), || std::net::UdpSocket::bind("0.0.0.0:7000").unwrap());
     assert!(!rig.sandbox.act(&[N1], &Action::Pause).unwrap()[0].confirmed);
 }
+
+#[test]
+fn a_repair_that_was_interrupted_may_fail_when_it_is_repeated() {
+    let rig = Rig::running(1, script("touch index; echo up; sleep 1000"));
+    let repair = |command: &str| {
+        let command = ["sh", "-ec", command].map(String::from).to_vec();
+        rig.act(&[N1], Action::Kill);
+        rig.act(&[N1], Action::Command(sandbox::NodeCommand::Repair(command)));
+        drop(rig.sandbox.act(&[N1], &Action::Start).unwrap());
+    };
+    rig.await_lines(N1, 1);
+    repair("rm index 2>/dev/null; echo removed; sleep 1000");
+    rig.await_lines(N1, 2);
+    rig.act(&[N1], Action::Kill);
+    rig.act(&[N1], Action::Start);
+    assert_eq!(rig.await_lines(N1, 3), ["up", "removed", "up"]);
+
+    repair("exit 3");
+    assert!(eventually(|| exits(&rig) == [ExitStatus::Code(3)]));
+}
