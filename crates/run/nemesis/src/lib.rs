@@ -31,6 +31,7 @@ mod episode {
     mod checks;
     mod final_reads;
     mod harm;
+    mod held_checks;
     mod incidents;
     pub mod load_end;
     pub mod node_event;

@@ -184,6 +184,12 @@ impl Windows {
         }
     }
 
+    /// When the open window began, unless the store has been ready in it.
+    pub fn unready_since(&self) -> Option<Time> {
+        let state = self.state.lock();
+        (state.is_open && state.ready.is_none()).then_some(state.opened)
+    }
+
     pub fn ready_at(&self) -> Option<Time> {
         self.state.lock().ready
     }

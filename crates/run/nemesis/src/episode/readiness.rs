@@ -124,11 +124,14 @@ impl Executor {
                 }
             }
         };
-        tokio::select! {
-            biased;
-            ready = under_load => ready,
-            ready = alone => ready,
-        }
+        let ready = async {
+            tokio::select! {
+                biased;
+                ready = under_load => ready,
+                ready = alone => ready,
+            }
+        };
+        self.noting_held_checks(Box::pin(ready)).await
     }
 
     /// If a `recovery` that began at `since` has failed, asks once more and logs the outcome. Returns whether the store

@@ -184,7 +184,10 @@ impl Executor {
     }
 
     pub async fn await_ready_within(&self, limit: Duration) -> Evidence {
-        self.check_ready_for(limit).await.unwrap_or_else(|error| Executor::unready(limit, &error))
+        let ready = async {
+            self.check_ready_for(limit).await.unwrap_or_else(|error| Executor::unready(limit, &error))
+        };
+        Box::pin(self.noting_held_checks(ready)).await
     }
 
     /// Repeats the adapter's check until it says yes, or returns its last error after that `time`.

@@ -92,6 +92,8 @@ pub struct Facts {
     pub ping_takes: Duration,
     /// How long a check of readiness takes to say yes.
     pub ready_takes: Duration,
+    /// Until then, the store makes each check wait.
+    pub holds_checks_until: Option<Instant>,
     pub action_probe_takes: Duration,
     /// A node goes on running after SIGTERM, and does not serve.
     pub lingers: bool,
@@ -470,6 +472,7 @@ impl Cluster for Model {
                 "no leader"
             );
             facts.ready_takes
+                + facts.holds_checks_until.map_or(Duration::ZERO, |until| until - Instant::now())
         };
         if !takes.is_zero() {
             tokio::time::sleep(takes).await;
