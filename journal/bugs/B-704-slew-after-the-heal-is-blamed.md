@@ -13,3 +13,5 @@ So the verdict works out each node's slews from the journal, and times `ready.he
 The test is `availability/slews.txt` in `verdict/tests/golden`.
 
 Both allowances are for the whole store, and can't be narrower. A node with a true clock may be waiting for the slow node's election timeout or heartbeat, and a black box does not say which.
+
+Each new test was seen to fail with the fix taken out.

@@ -9,3 +9,5 @@ To count every late yes would blame a store whose check is slow by itself, or ha
 It logs a refusal for the time that the second took beyond twice the third's and 250 ms (`nemesis/src/episode/held_checks.rs`).
 
 The test is `a_check_that_the_store_holds_beyond_the_objective_is_a_refusal_and_a_slow_check_is_none`. The cost is two more checks in a recovery that is late.
+
+Each new test was seen to fail with the fix taken out. The script that showed the bug on the real programs no longer does.

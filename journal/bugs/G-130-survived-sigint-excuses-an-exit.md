@@ -9,3 +9,5 @@ A first version allowed any exit within 10 s. That left this very case, and woul
 
 The tests are `as_root_a_sigint_accounts_for_a_slow_exit_only_if_the_store_stopped_listening` in `sandbox`, and the first case of `attribution/exits.txt`.
 Cost: an exit's `outside_signal` has a new value. If the host stops a store that keeps its port open for over 2 s, the run is `invalid`.
+
+Each new test was seen to fail with the fix taken out. The script that showed the bug on the real programs no longer does.

@@ -8,3 +8,5 @@ If the plan has a `repair` for a node that has not exited since its damage, the 
 To keep the node in the fault budget instead would have refused later damage to other nodes, which such a plan allows.
 
 The test is `damage_that_is_found_after_readiness_gets_the_plans_repair_and_excuses_one_exit` in `nemesis`. The cost is one new event, and that one abort of such a node is excused however late it comes.
+
+Each new test was seen to fail with the fix taken out.

@@ -8,3 +8,5 @@ A crash point with no targets of its own takes those of `kill`. The search aims 
 To leave `kill` out of `"all"` does not leave crash points out: they are a kind of their own, as power losses are.
 
 The test is `a_drawn_crash_point_kills_only_nodes_that_a_kill_may` in `nemesis`. Such plans get fewer crash points.
+
+Each new test was seen to fail with the fix taken out.

@@ -7,3 +7,5 @@ An independent test of the faults found it by reading. [N-29](N-29-crash-points-
 The targets of `power-loss` limit all the nodes that one drawn episode cuts. A step beyond that is given up. A round, which may be a kind's only turn, does not put two kinds that kill into one episode of such a plan.
 
 The test is `the_power_cuts_of_one_episode_add_up_although_each_is_healed_before_the_next` in `nemesis`. Such plans get fewer power cuts, and a shrunk plan that relied on more no longer shows its failure.
+
+Each new test was seen to fail with the fix taken out.

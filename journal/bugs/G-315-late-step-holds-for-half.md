@@ -7,3 +7,5 @@ This is one clause of W-12, from a review of the documents. A step's time ran fr
 A step of the plan's own required scripts holds for its whole length after its injection, less 250 ms. That margin keeps an ordinary injection from shifting the steps that follow. A drawn fault's length is only a draw, and half of it still does.
 
 The test is `a_step_whose_injection_is_late_still_holds_for_its_whole_time` in `nemesis`.
+
+Each new test was seen to fail with the fix taken out.

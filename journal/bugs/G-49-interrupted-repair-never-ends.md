@@ -7,3 +7,5 @@ An independent test of the operator's tools found it. An interrupted `repair` wa
 The repetition's exit code is ignored, and the store starts. If it still refuses its disk, that exit earns a new repair. Not to repeat the command at all would start the store on a half-removed folder.
 
 The test is `a_repair_that_was_interrupted_may_fail_when_it_is_repeated` in `sandbox`.
+
+Each new test was seen to fail with the fix taken out. The script that showed the bug on the real programs no longer does.

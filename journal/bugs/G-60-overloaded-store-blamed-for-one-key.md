@@ -24,5 +24,8 @@ Two wrong guesses showed in the first 52 end-to-end tests.
 - That only keys were blamed by chance. The store that serves in bursts was blamed since no read had met a burst, although writes had. Writes and reads as a whole need controls too.
 
 The tests are `availability/controls.txt` in `verdict/tests/golden`, and `a_pause_keeps_writing_a_key_that_serves_and_counts_no_retry_among_those_controls` in `driver`. The script's first case is the test of the open bug, with the controls that its store would give.
+The end-to-end test then failed none of 69 runs, again unoptimised and twelve at a time, on four cores that were shared with another test.
 
 Cost: a new event, of which a driver logs up to 20 a second while the store is overdue. A dead key is `invalid` if fewer than about 30 other requests are answered in its limit. A store that answers nothing at all for a limit is blamed, whatever it does later.
+
+Each new test was seen to fail with the fix taken out.

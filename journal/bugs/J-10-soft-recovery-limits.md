@@ -14,3 +14,5 @@ This is also W-16. A review of the documents listed four ways.
 The test is "It may have missed its limit since that driver's last report" in `availability/keys.txt`. Writing it showed that a wait's last report and its release were placed on the timeline separately, so a released wait could look abandoned. They are placed together.
 
 Cost: a correct store is `invalid` if a key has failed for over seven eighths of its limit when its driver is lost.
+
+Each new test was seen to fail with the fix taken out.

@@ -9,3 +9,5 @@ A review of the design found three cases in what [D-451](D-451-unnoticed-full-di
 - A store that polls its free space has seen the full disk, and may rightly stop for it. Whether that is why it aborted can't be known.
 
 The tests are `a_node_that_is_created_again_has_not_noticed_a_full_disk` and `a_lost_question_does_not_make_a_node_aware_of_its_full_disk` in `nemesis`. The cost is one new event.
+
+Each new test was seen to fail with the fix taken out.

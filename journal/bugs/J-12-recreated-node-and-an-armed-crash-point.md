@@ -8,3 +8,5 @@ A review of the design found it, in what [D-710](D-710-wipe-excuses-a-crash-unde
 A first version used `DiedInOutage`, which leaves out exactly these nodes, since their damage is counted already.
 
 The test is `a_node_that_is_created_again_is_excused_only_by_a_crash_point_that_was_seen_to_fire` in `nemesis`. A correct store that stops after an unseen firing is `invalid`.
+
+Each new test was seen to fail with the fix taken out.

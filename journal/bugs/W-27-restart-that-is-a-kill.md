@@ -10,3 +10,5 @@ A store has `ready.heal` to stop, or 10 s if that is longer. The kill is logged 
 The tests are `a_restart_that_ends_in_a_kill_is_unconfirmed_and_excuses_a_loss_unless_the_plan_kills` and `a_store_may_take_as_long_to_stop_as_to_recover` in `nemesis`. The audit's `ignores-sigterm` expects `invalid`.
 
 Cost: one new event, and such a store's run takes four such waits to end `invalid`. A server whose wrapper has exited still gets init's own SIGTERM after 10 s ([D-580](D-580-slow-stop-behind-a-wrapper.md)).
+
+Each new test was seen to fail with the fix taken out.

@@ -8,3 +8,5 @@ A nemesis commits that it has begun to found a cluster that has a `setup`. If it
 To ignore the second failure instead could have left a store half configured, and then blamed it.
 
 The test is `a_setup_whose_nemesis_is_lost_is_run_again_only_on_a_fresh_cluster` in `e2e`. The cost is one more start of the store.
+
+Each new test was seen to fail with the fix taken out.
