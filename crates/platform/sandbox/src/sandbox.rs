@@ -45,6 +45,7 @@ pub struct Sandbox {
     helpers: Mutex<BTreeMap<NodeId, Helpers>>,
     network: Mutex<Network>,
     shared_folder: Mutex<SharedFolder>,
+    keeps_shared_folder: bool,
     interrupter: Interrupter,
 }
 
@@ -64,8 +65,15 @@ impl Sandbox {
             killed: Mutex::default(),
             helpers: Mutex::default(),
             network: Mutex::new(network),
+            keeps_shared_folder: false,
             interrupter: Interrupter::default(),
         })
+    }
+
+    /// Leaves the shared folder when the sandbox is dropped, for the next one in the same folder.
+    pub fn keeping_shared_folder(mut self) -> Sandbox {
+        self.keeps_shared_folder = true;
+        self
     }
 
     /// Calls `work` for one caller at a time.
@@ -281,7 +289,8 @@ impl Drop for Sandbox {
         let nodes = self.nodes.get_mut().into_iter().flat_map(|nodes| nodes.values());
         nodes.filter_map(|node| node.lock().ok()).for_each(|node| node.request_exit());
         lock(&self.nodes).clear();
-        if let Err(error) = crate::remove_tree(lock(&self.shared_folder).path())
+        if !self.keeps_shared_folder
+            && let Err(error) = crate::remove_tree(lock(&self.shared_folder).path())
             && error.kind() != std::io::ErrorKind::NotFound
         {
             tracing::warn!("cannot remove the shared folder: {error:#}");

@@ -11,4 +11,5 @@ mod nodes;
 mod outages;
 mod rack;
 mod run;
+mod shared_folder;
 mod sickness;

@@ -45,7 +45,18 @@ impl Run {
     }
 
     /// The same, with more of the plan's variables set.
-    pub async fn of_plan(mut rack: Rack, subject: Subject, duration: &str, more: &[&str]) -> Run {
+    pub async fn of_plan(rack: Rack, subject: Subject, duration: &str, more: &[&str]) -> Run {
+        Run::of_file(rack, PLAN, subject, duration, more).await
+    }
+
+    /// The same, with more `tables` at the plan's end.
+    pub async fn of_longer_plan(rack: Rack, tables: &str, duration: &str, more: &[&str]) -> Run {
+        let file = rack.path("plan.toml");
+        fs::write(&file, fs::read_to_string(PLAN).unwrap() + tables).unwrap();
+        Run::of_file(rack, file.to_str().unwrap(), Subject::Correct, duration, more).await
+    }
+
+    async fn of_file(mut rack: Rack, plan: &str, subject: Subject, duration: &str, more: &[&str]) -> Run {
         let variables: &[&str] = match subject {
             Subject::Correct => &[],
             // Only n1 forgets, so a restart or another leader would bring the write back. A second write
@@ -57,7 +68,7 @@ impl Run {
                 "--var=cas=0",
             ],
         };
-        rack.run_command(&[&["run", PLAN, "--out=run", "--duration", duration], variables, more].concat());
+        rack.run_command(&[&["run", plan, "--out=run", "--duration", duration], variables, more].concat());
         eventually("the run has a claim", async || !Claim::all(&rack.store).await.unwrap().is_empty()).await;
         let Claim { team, run: id, .. } = Claim::all(&rack.store).await.unwrap().remove(0);
         let store = rack.store.of_run(&team, &id);

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::Context;
-use coordination::{RunId, Team};
+use coordination::{Revision, RunId, Team};
 use rustix::process::{getegid, geteuid};
 use walkdir::WalkDir;
 
@@ -19,6 +19,7 @@ use crate::{FileInfo, RelativePath};
 
 pub const CACHE: &str = "cache";
 pub const RUNS: &str = "runs";
+pub const SANDBOX: &str = "site";
 /// Enough for the largest image that a run may unpack.
 const MAX_RESERVED_INODES: u64 = 1_000_000;
 
@@ -69,6 +70,15 @@ impl Folders {
         match self {
             Self::Fleet(data) => data.join("disks"),
             Self::Local(_) | Self::Guest { .. } => self.scratch(),
+        }
+    }
+
+    /// The folder of the sandbox for the segment with this `epoch`. On a fleet it holds only [`sandbox::SHARED`], which must
+    /// outlive the agent as the nodes' disks do.
+    pub(crate) fn sandbox(&self, team: &Team, run: &RunId, epoch: Revision) -> PathBuf {
+        match self {
+            Self::Fleet(_) => self.disks().join(format!("{team}/{run}/{SANDBOX}-{}", epoch.number())),
+            Self::Local(_) | Self::Guest { .. } => self.scratch().join(SANDBOX),
         }
     }
 

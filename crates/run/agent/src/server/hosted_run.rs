@@ -111,7 +111,7 @@ impl HostedRun {
         let spec = SandboxSpec {
             run: run.to_string(),
             nodes,
-            folder: config.folders.scratch().join("site"),
+            folder: config.folders.sandbox(team, run, epoch),
             logs: folder.join("logs"),
             host: config.confinement(),
             // No two grants or segments share a revision, so a node that was left running on a lost machine can't reach the
@@ -134,7 +134,7 @@ impl HostedRun {
             if is_on_fleet {
                 origin::mark(&run_folder, (!has_begun).then_some(&private.name))?;
             }
-            Sandbox::create(spec)
+            Sandbox::create(spec).map(|it| if is_on_fleet { it.keeping_shared_folder() } else { it })
         });
         let sandbox = sandbox.await?;
         Ok(Self {

@@ -13,7 +13,7 @@ use tracing::warn;
 use walkdir::WalkDir;
 
 use super::archive_guard::ArchiveGuard;
-use super::folder::{self, CACHE, Folders, RUNS};
+use super::folder::{self, CACHE, Folders, RUNS, SANDBOX};
 use crate::archive::{ATTEMPT_PREFIX, MANIFEST};
 
 const MARK: &str = ".faultline-agent";
@@ -95,14 +95,15 @@ pub fn is_shipped(path: &Path) -> bool {
     Hash::from_hex(name(path)).is_ok() || name(path).starts_with(".partial")
 }
 
-/// `TEAM/RUN/NODE/disk` or `TEAM/RUN/NODE/boot`
+/// `TEAM/RUN/NODE/disk`, `TEAM/RUN/NODE/boot` or `TEAM/RUN/site-EPOCH/shared`
 pub fn is_part_of_a_disk(path: &Path) -> bool {
     let number = path.parent().and_then(|node| name(node).strip_prefix('n'));
     number.is_some_and(|number| number.parse::<u16>().is_ok()) && ["disk", "boot"].contains(&name(path))
+        || name(path) == "shared" && path.parent().is_some_and(|above| name(above).starts_with(SANDBOX))
 }
 
 pub fn is_scratch(path: &Path) -> bool {
-    name(path) == "site" || ["files-", "image-"].iter().any(|prefix| name(path).starts_with(prefix))
+    name(path) == SANDBOX || ["files-", "image-"].iter().any(|prefix| name(path).starts_with(prefix))
 }
 
 fn name(path: &Path) -> &str {

@@ -344,6 +344,9 @@ impl Executor {
         let _claim = self.watchdog.claim(&nodes).await;
         let recreate = async {
             self.forget_backup().await?;
+            if surviving_state == SurvivingState::Nothing {
+                self.restore_shared_folder().await?;
+            }
             self.network.restore_links(&*self.cluster).await?;
             self.cluster.recreate(node, surviving_state != SurvivingState::Nothing).await?;
             self.failures.note_start(&nodes).await;

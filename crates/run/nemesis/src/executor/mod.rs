@@ -5,6 +5,7 @@ pub(crate) mod node_commands;
 mod operations;
 mod relay_lags;
 mod running;
+mod shared_folder;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

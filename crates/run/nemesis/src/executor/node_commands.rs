@@ -52,6 +52,7 @@ impl Executor {
             // An attempt that fails may still have overwritten the last backup.
             self.forget_backup().await?;
         }
+        self.begin_shared_change(node).await?;
         let (began, seen) = loop {
             let began = self.cluster.now().earliest;
             match self.attempt(action, node, deadline).await {
@@ -60,7 +61,7 @@ impl Executor {
                 Err(error) => bail!("{action} of {node} did not succeed in {limit:?}: {error:#}"),
             }
         };
-        self.cluster.spread_shared_folder(node).await.context("can't copy /shared to the other machines")?;
+        self.spread_shared_change(node).await?;
         if action == BACKUP {
             self.store.put(&LAST_BACKUP, &Some(Backup { node, began })).await?;
         }
@@ -119,7 +120,7 @@ impl Executor {
         Ok(self.store.value(&LAST_BACKUP).await?.flatten())
     }
 
-    /// Makes the next restore take a backup of its own. A machine whose agent has restarted has lost its copy.
+    /// Makes the next restore take a backup of its own.
     pub(crate) async fn forget_backup(&self) -> Result<()> {
         if self.plan.store.has_restore() {
             self.store.put(&LAST_BACKUP, &None).await?;

@@ -39,7 +39,8 @@ impl HostedRun {
         }
         ensure!(!self.is_evicted(), "the run has been stopped on this machine");
         self.end_sandbox(|kind| !kind.outlives_a_segment()).await?;
-        let (site, guard) = (self.config.folders.scratch().join("site"), self.config.archive_guard());
+        let Claim { team, run, .. } = &self.claim.value;
+        let (site, guard) = (self.config.folders.sandbox(team, run, self.epoch), self.config.archive_guard());
         blocking(move || guard.remove(&site)).await?;
 
         let mut next = HostedRun::set_up(self.config.clone(), store, claim, nodes).await?;
