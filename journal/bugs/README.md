@@ -491,6 +491,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 
 | Bug | Status | What happened |
 | --- | --- | --- |
+| [B-1](B-1-drain-gives-up-at-unknown-dequeues.md) | Fixed | A drain gave up if each attempt had an unknown dequeue |
 | [B-102](B-102-emptied-queue-never-read-again.md) | Fixed | A FIFO queue that the load had emptied was never read after the last heal |
 | [B-104](B-104-unreadable-ack.md) | Fixed | An unreadable answer to an `ack` was only counted |
 | [B-105](B-105-any-fault-explains-a-hang.md) | Fixed | Any long episode explained a hung client |
@@ -518,10 +519,10 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-304](B-304-stale-read-called-lost.md) | Open | A stale read of a set or a counter can be called a lost write |
 | [B-305](B-305-witness-lacks-the-write.md) | Open | Witnesses of `set`, `eventual` and `ttl` lack the writes of the values that they saw |
 | [B-306](B-306-refused-final-reads.md) | Fixed | A correct store that refused some requests could not pass `eventual` |
-| [B-307](B-307-own-retries-pile-up-unknown-writes.md) | Open | Retries add unknown writes to an own model's key, until a correct store is `unknown` |
+| [B-307](B-307-own-retries-pile-up-unknown-writes.md) | Fixed | Retries added unknown writes to an own model's key, until a correct store was `unknown` |
 | [B-308 = B-801 = E-8](B-308-lua-call-outlasts-its-limits.md) | Fixed | A model's Lua could loop in C, past every limit |
 | [B-310](B-310-unknown-write-excuses-every-expiry.md) | Fixed | Under `ttl`, one unknown write excused every later early expiry of its key |
-| [B-311](B-311-bank-undecided-under-skew.md) | Open | With 50 ms of clock skew, a correct bank is `unknown` |
+| [B-311](B-311-bank-undecided-under-skew.md) | Fixed | With 50 ms of clock skew, a correct bank was `unknown` |
 | [B-312](B-312-stale-count-called-wrong-sum.md) | Fixed | A counter's stale read was called `wrong-sum`, and the wrong read was blamed |
 | [B-313](B-313-refusals-extend-converges-within.md) | Fixed | Refused reads extended `converges_within` |
 | [B-401](B-401-latency-limit-ignores-stalls.md) | Fixed | A limit on latency ignored the requests that a stall held up |
@@ -531,8 +532,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-408](B-408-frozen-nemesis-with-a-recovery-limit.md) | Fixed | A frozen nemesis made a quick recovery invalid |
 | [B-409](B-409-saved-disks-silently-partial.md) | Fixed | Saved disks silently lacked what was beyond 256 MiB |
 | [B-411](B-411-a-group-is-never-upgraded.md) | Fixed | One group's upgrade counted for all |
-| [B-412](B-412-spare-joins-with-the-old-build.md) | Open | After an upgrade, `add-member` starts the spare with the oldest build |
-| [B-413](B-413-new-nemesis-retests-a-probe.md) | Open | A new nemesis tests an action's probe again, which makes the run `invalid` |
+| [B-412](B-412-spare-joins-with-the-old-build.md) | Fixed | After an upgrade, `add-member` starts the spare with the oldest build |
+| [B-413](B-413-new-nemesis-retests-a-probe.md) | Fixed | A new nemesis tests an action's probe again, which makes the run `invalid` |
 | [B-414](B-414-frozen-relay-blames-the-store.md) | Fixed | A frozen agent got a store in regions blamed |
 | [B-415](B-415-stopped-adapter-blames-the-store.md) | Fixed | Stopped adapters got a quick store blamed for its latency |
 | [B-417](B-417-stall-forgets-a-failed-check.md) | Fixed | A failed check was forgotten if the nemesis stalled |
@@ -545,8 +546,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-507](B-507-shared-connection-drops-damage.md) | Fixed | An unreadable frame on a shared connection was dropped |
 | [B-508](B-508-dead-pooled-clients.md) | Fixed | The libraries' dead connections were charged to the store's recovery |
 | [B-509](B-509-redis-replicas-never-read.md) | Fixed | `eventual` never read a Redis replica |
-| [B-510](B-510-nats-node-counts.md) | Open | The NATS adapters are never ready on one server, or on seven |
-| [B-511](B-511-rabbitmq-behind-a-proxy.md) | Open | The RabbitMQ adapter is never ready behind proxies |
+| [B-510](B-510-nats-node-counts.md) | Fixed | The NATS adapters were never ready on one server, or on seven |
+| [B-511](B-511-rabbitmq-behind-a-proxy.md) | Fixed | The RabbitMQ adapter was never ready behind proxies |
 | [B-513](B-513-unknown-errors-as-a-list.md) | Fixed | A list of `unknown_errors` left requests unanswered |
 | [B-601](B-601-hunt-deletes-its-only-copy.md) | Fixed | A fleet's hunt deleted the only copy of a violation that it could not archive |
 | [B-602](B-602-dead-run-loses-its-earlier-segments.md) | Fixed | A run that died on a fresh cluster lost the violations of its earlier segments |
@@ -561,7 +562,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-701](B-701-damage-misses-the-named-file.md) | Fixed | A bit flip whose `files` matched nothing damaged another file |
 | [B-702](B-702-event-nodes-exceed-tolerance.md) | Fixed | A step on an event's nodes failed more disks than the store tolerates |
 | [B-703](B-703-crash-point-cuts-the-leaders-power.md) | Fixed | Drawn crash points cut the power of a leader that the plan spared |
-| [B-704](B-704-slew-after-the-heal-is-blamed.md) | Fixed in part | A clock that was still slow after its heal got a store blamed |
+| [B-704](B-704-slew-after-the-heal-is-blamed.md) | Fixed | A clock that was still slow after its heal got a store blamed |
 | [B-705](B-705-clock-fault-during-a-stalled-sync.md) | Fixed | A clock fault during a stalled sync was never confirmed |
 | [B-706](B-706-pause-of-dead-nodes-counts.md) | Fixed | A pause counted on nodes that were dead throughout |
 | [B-707](B-707-crash-point-after-24-names.md) | Fixed | A trigger never saw a directory's 25th name |
@@ -595,6 +596,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [E-5](E-5-mongodb-example-reads-secondaries.md) | Fixed | The MongoDB example read at secondaries |
 | [E-6](E-6-cancelled-error-is-never-answered.md) | Fixed | The Python library never answered a request that raised `CancelledError` |
 | [E-7](E-7-valkey-example-with-a-new-redis-py.md) | Fixed | The Valkey example followed no redirection with a current redis-py |
+| [E-10](E-10-mongodb-example-lacks-an-error.md) | Fixed | The MongoDB example named an error that PyMongo 4 lacks |
 | [G-1](G-1-read-committed-replica-loses-everything.md) | Fixed | At `read-committed`, a node that had lost every write passed |
 | [G-2](G-2-watch-misses-timed-out-updates.md) | Fixed | A watch need not deliver an update that had timed out |
 | [G-3](G-3-timed-out-commit-excuses-later-losses.md) | Fixed | A commit that timed out excused the loss of every later commit |
@@ -616,14 +618,14 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-24](G-24-settings-that-the-adapter-lacks.md) | Fixed | A plan could ask for settings that its adapter lacks |
 | [G-25](B-103-late-failed-is-dropped.md) | Fixed | A late `failed` was recorded as unknown, and so were many late replies |
 | [G-26](G-26-edn-export-drops-an-early-drain.md) | Fixed | The EDN export dropped a drain during the load, and with it a confirmed loss |
-| [G-27](G-27-prepare-gets-the-timeout-of-one-operation.md) | Open | The Python library's `prepare` has one operation's time for all nodes, so 15 slow ones are never ready |
-| [G-28](G-28-documented-prepare-fails-for-group-models.md) | Open | The documented `prepare` of the Python library fails under a group model |
+| [G-27](G-27-prepare-gets-the-timeout-of-one-operation.md) | Fixed | The libraries' `prepare` had one operation's time for all nodes, so 15 slow ones were never ready |
+| [G-28](G-28-documented-prepare-fails-for-group-models.md) | Fixed | The documented `prepare` of the Python library failed under a group model |
 | [G-29](G-29-summaries-of-a-batch-hide-a-short-rate.md) | Fixed | A batch's summaries did not say that its runs passed at a fraction of the planned rate |
 | [G-30](G-30-report-calls-every-store-failure-a-crash.md) | Fixed | The report's banner called a missed latency limit a crash |
 | [G-31](G-31-redirected-webhook-is-lost-silently.md) | Fixed | A webhook that answered 301 lost its notice, with no warning |
 | [G-32](G-32-redis-drops-stray-bytes.md) | Fixed | The Redis adapter ignored garbage that followed a reply |
 | [G-33](G-33-conform-misses-early-ok-and-failed-timeouts.md) | Fixed | Under a group model, `conform` accepted an `ok` that did not wait, and a timeout that was called `failed` |
-| [G-40](G-40-agent-restart-empties-shared.md) | Open | A restart of an agent empties `/shared`, which breaks incremental backups |
+| [G-40](G-40-agent-restart-empties-shared.md) | Fixed | A restart of an agent emptied `/shared`, which broke incremental backups |
 | [G-41](G-41-upgrade-keeps-old-files.md) | Fixed | An upgrade kept the old build's rendered files |
 | [G-42](G-42-upgrade-keeps-old-var.md) | Fixed | An upgrade kept the old image's `/var` |
 | [G-43](G-43-saved-disks-lose-empty-directories.md) | Fixed | Saved disks lost empty directories outside `/data` |
@@ -632,10 +634,10 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-46](G-46-pruning-trusts-a-buckets-manifest.md) | Fixed | Machines pruned the last copy of files that the bucket had lost |
 | [G-47](G-47-one-bad-file-stops-all-repair.md) | Fixed | One damaged log left a whole archived run with a single copy |
 | [G-48](G-48-confirm-without-the-causing-step.md) | Fixed | `--confirm` confirmed a fix with runs that never had the failure's cause |
-| [G-49](G-49-interrupted-repair-never-ends.md) | Open | A `repair` that a planned kill interrupts is run again, and may then fail for ever |
+| [G-49](G-49-interrupted-repair-never-ends.md) | Fixed | A `repair` that a planned kill interrupts is run again, and may then fail for ever |
 | [G-50](G-50-saved-disks-lose-rewritten-files.md) | Fixed | Saved disks lost the state that a store kept in a rendered file |
 | [G-51](G-51-no-repair-after-a-restore.md) | Fixed | An archived run was never repaired once etcd had lost its entry |
-| [G-60](G-60-overloaded-store-blamed-for-one-key.md) | Open | A store that fails most requests at random can get a store failure for one key |
+| [G-60](G-60-overloaded-store-blamed-for-one-key.md) | Fixed | A store that fails most requests at random can get a store failure for one key |
 | [G-61](G-61-lagging-replica-is-invalid.md) | Fixed | The fix of G-1 made a lagging replica `invalid` |
 | [G-62](G-62-watch-still-drops-timed-out-updates.md) | Fixed | With `compact = false`, a watch could drop an update that timed out |
 | [G-63](G-63-verifier-rejects-a-shortfall.md) | Fixed | The verifier rejected a pass whose replaced cluster had a shortfall |
@@ -666,17 +668,34 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-120](G-120-late-unknown-write-in-settled-reads.md) | Fixed | An unknown write that landed during the settled reads got a correct store a violation |
 | [G-121](G-121-only-long-topics-meet-faults.md) | Fixed | A log that lost its last commits at a restart often passed |
 | [G-122](G-122-stall-at-a-rejoin-meets-both-objectives.md) | Fixed | A stall that began as a node rejoined met both objectives |
+| [G-123](G-123-waiting-readiness-escapes-the-objective.md) | Fixed | A `readiness` command that waits escaped `objectives.recovery` |
 | [G-124](G-124-unknown-blind-write-excuses-losses.md) | Fixed | At `read-committed`, one unknown blind write excused every later loss of its key |
 | [G-125](G-125-damaged-spill-file-is-a-violation.md) | Fixed | A flipped bit in a checker's temporary file was a violation |
 | [G-126](G-126-keys-retire-within-the-bound.md) | Fixed | Under `eventual`, keys that retired within `max_loss` let a total loss pass |
 | [G-127](G-127-refusing-follower-hides-a-stall.md) | Fixed | Followers that refuse hid a stall of their leader |
+| [G-130](G-130-survived-sigint-excuses-an-exit.md) | Fixed | A SIGINT that the store survived excused a later exit |
+| [G-140](G-140-fifo-redelivery-after-a-failed-ack.md) | Fixed | A FIFO queue was blamed for delivering a message again whose `ack` had failed |
+| [G-141](G-141-prepare-is-told-too-few-keys.md) | Fixed | `prepare` was told of 100 keys, and the load used thousands |
+| [G-142](G-142-zookeeper-drops-garbage.md) | Fixed | The ZooKeeper adapter ignored garbage that followed a reply |
 | [G-143](G-143-set-passes-with-no-value-read.md) | Fixed | A Jepsen set passed with no value read, or with an empty final read |
 | [G-144](G-144-consistency-flag-dropped.md) | Fixed | `check --consistency strict-serializable` passed a model that allows stale reads |
+| [G-145](G-145-nats-empty-reply-is-unknown.md) | Fixed | `nats-kv` took an empty reply for a status |
+| [G-146](G-146-kafka-drops-garbage.md) | Fixed | The Kafka adapter ignored bytes on an idle connection, and a success with no offset |
+| [G-147](G-147-rabbitmq-drops-protocol-errors.md) | Fixed | The RabbitMQ adapter ignored frames that parse and break the protocol |
+| [G-151](G-151-hello-does-not-come-first.md) | Fixed | Some copies of an adapter program got calls and no `hello` |
+| [G-160](G-160-retention-trims-old-runs-that-died.md) | Fixed | Retention trimmed a run that had died under an earlier version |
+| [G-161](G-161-retention-trims-an-undecided-run.md) | Fixed | Retention deleted the record of an `unknown` run |
+| [G-162](G-162-prune-trusts-the-archives-file-names.md) | Fixed | Machines pruned the last good copy of a run whose archived files were damaged |
+| [G-163](G-163-move-to-a-bucket-strands-the-archive.md) | Fixed | Once the agents had a bucket, the runs in their directories could not be fetched or deleted |
 | [G-164](G-164-saved-disks-bring-back-deleted-files.md) | Fixed | Saved disks brought back the image's files that the store had removed |
+| [G-165](G-165-saved-disks-carry-the-testers-damage.md) | Fixed | A store was blamed for finding the damage on its saved disks |
 | [G-168](G-168-edited-start-from-is-ignored.md) | Fixed | A changed `start_from` in a saved plan was ignored |
 | [G-169](G-169-save-disks-kills-the-store.md) | Fixed | `save_disks` killed a store that its plan may not kill |
 | [G-170](G-170-attached-hunt-confirms-another-program.md) | Fixed | A saved plan with no links ran an installed program of the same name |
 | [G-171](G-171-image-files-lose-modes-and-times.md) | Fixed | An image's files lost their modes and times on the node's disk |
+| [G-172](G-172-shrunk-restore-is-never-confirmed.md) | Fixed | The fix of a broken backup could never be confirmed |
+| [G-173](G-173-one-bit-of-a-manifest-loses-the-run.md) | Fixed | One damaged bit in the manifest of a run's last copy made the whole run unreachable |
+| [G-174](G-174-buckets-runs-are-never-recorded-again.md) | Fixed | After etcd had lost its data, a run in a bucket was never listed again |
 | [G-180](G-180-slow-cold-keys-hide-a-loss.md) | Fixed | Cold keys that lived too long hid a total loss under `max_loss` |
 | [G-181](G-181-old-settled-witnesses-rejected.md) | Fixed | The verifier rejected stored witnesses of settled reads |
 | [G-182](G-182-verifier-rejects-a-bank-witness.md) | Fixed | The verifier rejected a true witness of a bank as too hard or not minimal |
@@ -685,43 +704,71 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-185](G-185-one-slow-read-covers-every-add.md) | Fixed | One read that spanned every add passed an empty set |
 | [G-186](G-186-choose-drops-nil-in-a-conditional.md) | Fixed | `choose` still dropped a `nil` behind `and` and `or`, or under another name |
 | [G-187](G-187-unknown-commit-seen-by-another-key.md) | Fixed | An unknown blind write excused later losses although its transaction had been read |
+| [G-310](G-310-late-damage-gets-no-repair.md) | Fixed | Damage that a store found after it was ready never got its `repair` |
+| [G-311](G-311-no-check-after-a-predecessors-revival.md) | Fixed | A new nemesis did not check readiness after its predecessor had resumed a node |
+| [G-312](G-312-crash-points-ignore-the-targets-of-kills.md) | Fixed | Drawn crash points killed nodes that `tune.kill` spared |
+| [G-313](G-313-successive-power-cuts.md) | Fixed | Power cuts that followed one another were not limited |
+| [G-314](G-314-current-leader-taken-for-n1.md) | Fixed | Validation took a current leader for n1 |
+| [G-315](G-315-late-step-holds-for-half.md) | Fixed | A late step held for half of its time |
 | [G-325](G-325-agent-dies-during-an-upgrade.md) | Fixed | A node kept its old files if its agent died during an upgrade |
 | [G-335](G-335-second-hunt-replaces-a-builds-failures.md) | Fixed | A later hunt with the same `--build` replaced that build's failures |
 | [G-336](G-336-against-another-plans-hunt.md) | Fixed | `--against` took the folder of another plan's hunt |
+| [G-337](G-337-gate-is-its-own-baseline.md) | Fixed | A gate with `--build main --against main` failed once, and passed when it was run again |
+| [G-351](G-351-rabbitmq-queues-have-three-replicas.md) | Fixed | The RabbitMQ adapter left a queue's replicas to the broker's default |
 | [G-365](G-365-fleet-hunt-from-saved-disks.md) | Fixed | A fleet's hunt blamed a correct store that started from saved disks |
 | [G-366](G-366-saved-keys-allow-a-rollback.md) | Fixed | `keys.json` allowed a value that had been read and overwritten |
+| [G-367](G-367-old-key-changes-unseen.md) | Open | An old key of a saved disk could change unseen, and a lost one was called corrupt |
 | [J-1 = W-1](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
 | [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Cannot be fixed | A hunt can pass although a machine that is out of reach holds a failure |
-| [J-4 = W-7](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
+| [J-4 = W-7](A-5-helper-segfault-passes.md) | Open | A segmentation fault in a process that does not listen passed |
+| [J-5 = W-8](J-5-helper-abort-passes.md) | Fixed | A helper process could abort, and the run passed |
 | [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
 | [J-7](J-7-built-in-adapters-read-nothing-after-the-timeout.md) | Fixed | A built-in adapter read nothing after its timeout |
 | [J-8](J-8-adapter-calls-damage-unknown.md) | Fixed | Nothing stopped an adapter from calling a damaged reply `unknown` |
+| [J-10 = W-16](J-10-soft-recovery-limits.md) | Fixed | Recovery limits are soft |
+| [J-11](J-11-full-disk-excuse-outlives-its-node.md) | Fixed | A full disk excused the exits of a node that had not noticed it |
+| [J-12](J-12-recreated-node-and-an-armed-crash-point.md) | Fixed | A node that was created again was excused by a crash point that had not fired |
 | [J-13](J-13-assertions-share-a-signature.md) | Fixed | A known assertion excused another that differed only in numbers or operators |
 | [J-14 = W-11](J-14-known-anomaly-hides-another.md) | Open | A known anomaly excuses another in the same reply, and a second bug with the same anomaly |
+| [J-15](J-15-kill-pre-empts-a-crash.md) | Cannot be fixed | A kill can come just before a crash, or just as it begins |
 | [J-17](J-17-driver-lost-with-what-it-saw.md) | Cannot be fixed | A driver's abort, or the reply that it had just received, is lost with the driver |
 | [J-18](J-18-fact-lost-with-its-agent-and-etcd.md) | Cannot be fixed | A fact that a restore of etcd dropped is not missed if its agent is lost too |
 | [J-19 = W-15](J-19-sleeping-adapter-passes.md) | Open | A run passes with a quarter of its load if its adapter sleeps |
 | [J-21 = W-20](J-21-clock-faults-shorten-retention.md) | Fixed | Under clock jumps, a log could lose any message that was older than 45% of `retention` |
+| [J-22 = W-10](J-22-liveness-of-group-models.md) | Cannot be fixed | Group models miss some failures |
 | [J-23](J-23-sessions-are-replaced-during-an-outage.md) | Fixed | Few `weak-reads` sessions lasted through an outage |
+| [J-24](J-24-trusted-action.md) | Cannot be fixed | An operator action that does nothing useful is confirmed |
+| [J-25](J-25-deposed-current-leader.md) | Cannot be fixed | A step for `current-leader` may be late, or fall on a deposed leader |
 | [J-26](J-26-failed-fetch-leaves-a-pass.md) | Fixed | A fetch that found a damaged file failed, but left a pass in its folder |
 | [J-30 = W-38](J-30-finished-copy-loses-its-manifest.md) | Fixed | A finished copy that lost its manifest before a keeper listed it was removed |
 | [J-31](J-31-fetch-misses-a-finished-attempt.md) | Fixed | A fetch lacked the result of another finished attempt, and said nothing |
+| [J-32 = W-37](J-32-archive-behind-an-unseen-mount.md) | Fixed | An agent could delete its archive through a late mount, or through a name that the mount table does not show |
 | [J-35](J-35-files-behind-a-damaged-manifest.md) | Fixed | No command could fetch the files of an attempt in a bucket whose manifest was damaged |
+| [J-36](J-36-run-outlasts-a-certificate.md) | Fixed | A run could outlast its agents' certificate, or etcd's |
 | [J-37](J-37-violation-withdrawn-for-any-clock.md) | Open | A confirmed violation is withdrawn if a clock broke its limit and the record is lost |
+| [J-38](J-38-operators-files-in-a-taken-folder.md) | Fixed | An agent deleted an operator's files that were put in its folders after it had taken them |
+| [J-44](J-44-inits-descriptors.md) | Disproved | A store might reach the host through a descriptor that init keeps |
 | [J-45 = W-47](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
 | [J-47](J-47-consistent-forgeries.md) | Cannot be fixed | A folder that is forged consistently is believed |
 | [J-49 = W-59](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [J-51](J-51-death-in-an-outage-that-outlasts-the-run.md) | Fixed | A violation stood although a node may have died in an outage that outlasted the run |
 | [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Open | A kept violation loses its excuse if etcd and the record are both lost |
+| [J-53 = W-63](J-53-ignored-signal-cuts-a-transfer-short.md) | Open | A lone ignored signal cut a traced store's transfer short, with no deviation recorded |
 | [J-54](J-54-deviation-excuses-no-loss.md) | Fixed | A violation stood although the sandbox had departed from Linux |
+| [J-55](J-55-inherited-socket-timeout.md) | Fixed | A socket's timeout was forgotten when the process that set it closed the socket |
+| [J-56](J-56-deadline-in-an-unread-ring.md) | Open | A wrong answer after an early deadline in a ring that init can't read is blamed |
 | [J-57 = W-60](J-57-watermark-above-40-percent.md) | Cannot be fixed | A store that stops writing with over 40% of its disk free is blamed |
+| [J-59 = W-45](J-59-memory-lost-with-the-agent.md) | Open | Memory that a kill would keep can be lost with the agent, while the node counts as only killed |
 | [J-63 = W-62](J-63-late-adapter-blames-the-store.md) | Fixed | An adapter that answered every call after its timeout got the store blamed |
+| [J-65](J-65-uptime-survives-a-power-loss.md) | Open | A power loss does not reset the uptime |
 | [J-66](J-66-clock-strays-between-exchanges.md) | Cannot be fixed | A driver's clock that strays and returns between two exchanges can give a false violation |
 | [J-69 = W-73](J-69-every-run-of-a-hunt-owes-a-sample.md) | Fixed | Each of a hunt's runs owed a sample of latencies and a checked restore |
 | [J-70](J-70-last-segment-owes-the-whole-sample.md) | Fixed | The last segment alone owed the sample of latencies |
 | [J-71](J-71-restores-excuse-a-short-segment.md) | Disproved | A short segment that its restores excuse made the run invalid |
 | [J-94](J-94-loss-called-a-stale-read.md) | Cannot be fixed | A loss whose order the history does not show is called a stale read |
+| [J-100](J-100-var-on-an-older-saved-plan.md) | Cannot be fixed | `--var` on a plan from before C-5 changes only its templates |
+| [J-108](J-108-lost-drivers-free-lock.md) | Open | A free lock that a lost driver was refused is not retried |
 | [J-110](J-110-test-passes-without-its-rule.md) | Fixed | No whole run tested that a fault must overlap a request |
 | [V-1 = B-101](V-1-fresh-cluster-erases-a-loss.md) | Fixed | A fresh cluster erased a lost transaction |
 | [V-3](V-3-supervised-server-killed-for-its-leak.md) | Fixed | A supervised server that the host killed for its leak passed |
@@ -740,17 +787,31 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [V-16](V-16-further-anomaly-withdrawn.md) | Fixed | A key's second anomaly gave no reason once its first was withdrawn |
 | [V-17](V-17-lead-lacks-its-message.md) | Fixed | A crash's lead never matched its replay |
 | [W-3](W-3-unknown-dequeues-excuse-losses.md) | Fixed in part | An unknown dequeue excused the loss of any later message of a shared FIFO queue |
+| [W-6](W-6-cut-off-driver-drops-its-keys.md) | Fixed | A driver that was cut off from the store dropped its failing keys |
+| [W-9](W-9-unread-damage-excuses-a-crash.md) | Open | A damaged disk excuses an abort that it did not cause |
 | [W-12](W-12-planned-faults-owed-only-in-part.md) | Fixed | A run passed with only a part of the faults that its plan named |
 | [W-13](W-13-faults-under-a-wide-skew-count.md) | Fixed | Faults counted although the skew was above its limit during each |
 | [W-14](W-14-verifier-ignores-coverage.md) | Open | The verifier confirms a forged pass of a run that was invalid for its coverage |
+| [W-17](W-17-unwritten-shard.md) | Open | A shard that gets no write after a fault is not tested |
 | [W-18](W-18-bank-file-with-a-lost-transfer.md) | Fixed | A Jepsen bank file with a lost transfer passed |
 | [W-23](W-23-slow-refusals-meet-the-percentile.md) | Fixed | A store that refused its slow requests met its limit on latency |
+| [W-24](W-24-disks-lose-too-little.md) | Open | The disks lost less than real ones |
+| [W-25](W-25-host-sync-saves-ext4.md) | Fixed | On ext4, a power loss counted although a sync on the host had saved the node's writes |
+| [W-26](W-26-first-start-is-saved.md) | Fixed | A store that never synced its first start passed by default |
+| [W-27](W-27-restart-that-is-a-kill.md) | Fixed | A `restart` that ended in a kill was confirmed, and its losses were blamed |
+| [W-28](W-28-sampled-network-probes.md) | Disproved | A sampled probe, or none between faults, might miss a rule that was undone |
+| [W-29](W-29-served-from-outside-over-udp.md) | Open | A store that is served from outside its node over UDP passes the pause probe |
 | [W-30](W-30-one-revision-for-two-keys.md) | Disproved | Two keys that get one store revision, or one id, pass |
 | [W-31](W-31-restore-hides-other-losses.md) | Fixed | A restore hid what other faults had lost since its backup |
 | [W-34](W-34-gate-passes-on-few-episodes.md) | Fixed | A hunt as a gate passed on a small part of its usual episodes |
 | [W-36](W-36-segment-on-one-machine.md) | Fixed | An ended segment was lost with the one machine that had it |
+| [W-43](W-43-audit-reads-the-page-cache.md) | Fixed | A recorder checked its files through the page cache |
 | [W-44](W-44-hunt-deletes-failed-runs.md) | Fixed | A hunt deleted the record and the logs of all but three runs with each failure |
+| [W-46](W-46-local-store-reaches-vsock.md) | Fixed | Before Linux 7.0, a store in a local run could open a vsock socket |
 | [W-56](W-56-starved-host.md) | Open | A store that its host starved of CPU time was blamed |
 | [W-67](W-67-wall-clock-store-under-clock-jumps.md) | Disproved | A store that goes by its wall clock gets a violation under clock jumps |
+| [W-68](W-68-rewritten-call-crashes-go.md) | Fixed | At speed, a rewritten call could crash a Go store |
+| [W-71](W-71-final-reads-swamp-a-slow-node.md) | Fixed | The final reads swamped a slow node |
+| [W-76](W-76-setup-runs-twice.md) | Fixed | `setup` ran twice if the nemesis was replaced during it |
 | [W-92](W-92-load-after-a-harm-is-charged.md) | Fixed | Load that the drivers missed after a harm was charged to the time before it |
-| B-1, E-9, E-10, J-5 = W-8, J-9 = W-21, J-10 = W-16, J-11, J-12, J-15, J-16 = W-22, J-20, J-22 = W-10, J-24, J-25, J-27 = W-35, J-28, J-29 = W-41, J-32 = W-37, J-33 = W-40, J-34 = W-42, J-36, J-38, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-44, J-46, J-48 = W-66, J-50, J-53 = W-63, J-55, J-56, J-58, J-59 = W-45, J-60, J-61, J-62 = W-57, J-64 = W-65, J-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-95, J-96 = W-94, J-97, J-98, J-99, J-100, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-108, J-109, J-111 = W-61, J-112, J-113, J-114, W-6, W-9, W-17, W-24, W-25, W-26, W-27, W-28, W-29, W-39, W-43, W-46, W-48, W-49, W-52, W-54, W-55, W-58, W-68, W-71, W-72, W-76, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| E-9, J-9 = W-21, J-16 = W-22, J-20, J-27 = W-35, J-28, J-29 = W-41, J-33 = W-40, J-34 = W-42, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-48 = W-66, J-50, J-58, J-60, J-61, J-62 = W-57, J-64 = W-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-95, J-96 = W-94, J-97, J-98, J-99, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-109, J-111 = W-61, J-112, J-113, J-114, W-39, W-48, W-49, W-52, W-54, W-55, W-58, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

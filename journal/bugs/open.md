@@ -8,41 +8,20 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-5 = W-8 | A helper that aborts, or that handles SIGSEGV and then aborts as a JVM does, is no crash, even with root. An engine behind a proxy may abort or exit with an error at every restart and pass. |
 | J-9 = W-21 | Damage to a reply's length looks like a stall, and passes. So does a damaged HTTP/2 frame from etcd while no call is open, and in Go a header line that has lost its colon and the rest. |
-| J-10 = W-16 | Recovery limits are soft: a recovery may take two limits, up to 30 s of the tester's silence do not count, and a store that was already down gets a fresh limit after an outage. A lost driver takes up to an eighth of a limit of a key's wait with it. |
-| J-11 | A store that polls its free space counts as having noticed every `disk-full`, so an unrelated abort during it, or in the 10 s after the heal, is excused. A node that was created again, or does not answer the probe, keeps the excuse too. |
-| J-12 | With `syncs = false`, a node that is created again while a power-cutting crash point is armed has its exits excused as if that had fired. |
-| J-15 | An abort between init's look for `CoreDumping` and its kill is lost. A crash point at a named log line or a file operation can also pre-empt a crash that is under way. |
 | J-16 = W-22 | A node's crash is lost if its machine's disk is lost before the next poll: 250 ms, or a whole failover of the nemesis. An agent that pushed each exit would narrow that. |
 | J-20 | A FIFO queue's loss that needs a depth of over 4,096 messages can be excused by unknown dequeues. A dequeue of the last retries adds one more excuse. |
-| J-22 = W-10 | Group models miss some failures: a lease that never expires, a store at `stale` that refuses every swap from a value, a consumer group that is given no assignment until the next fault, and up to 5% of updates that no watch delivered and a later one overwrote. |
-| J-24 | An operator action that connects and does nothing is confirmed. So is an `add-member` whose spare never serves, if another fault lasts until its removal. |
-| J-25 | A step for `current-leader` can come 2 s late after a pause, a cut or a crash point, and miss the moment of a bug. It falls on a deposed leader that the adapter names for over 2 s, and still counts. |
 | J-27 = W-35 | Folders of earlier builds can show a pass that they should not: one that was archived unfinished and trimmed, a check's folder after a refused check, and a record whose manifest names no run. |
 | J-28 | A pass of a Jepsen set, counter or bank file rests on the decoder, since the verifier sees only the reads that it chose. A bug there would pass unchecked. |
-| W-6 | A driver that is cut off from the store as the load ends drops the keys that were failing for it, so their missed recovery is never judged. |
-| W-9 | Any panic or abort is excused until 10 s after the heal of a disk error or a noticed full disk, and on a damaged disk until its repair. Without `tolerates.repairs` the damage lasts for the run. |
-| W-17 | After a fault keys are sampled. A shard that gets no write in the window is not tested, and a replica that is wrong about an old key passes unless it is asked while it leads. |
-| W-24 | The disks lose less than real ones. A store that trusts cached pages after a failed sync and a restart passes unless `syncs = false`. Nothing is reordered across a truncation. `sync`, `syncfs` and mapped pages get no errors. With only `power-loss` and no named model, nothing is torn. |
-| W-25 | On `ext4`, a `sync` elsewhere on the host saves the node's unsynced writes, and the power loss still counts unless there were five in 2 s. |
-| W-26 | By default the disk saves everything at first readiness, so a store that never syncs its new folder passes. `cheats.md` calls that the plan's own setting, but it is the default. |
-| W-27 | A store that ignores SIGTERM passes a `restart`, which is then really a kill, so its orderly stop was never tested. |
-| W-28 | Above 32 nodes a partition is confirmed from a sample of pairs. Standing links are not probed between faults. The audit never undid a single node's rules. |
-| W-29 | A store that is served from outside its node, over UDP or through a relay, passes the pause probe. |
 
 ## Lost data
 
 | Id | What may happen |
 | --- | --- |
 | J-29 = W-41 | A record with no manifest is not checked at all, although its frames are on disk. After a killed command or the loss of both controllers, a violation that no live checker had confirmed is never found. |
-| J-32 = W-37 | An agent can delete its archive if that is mounted into a folder during its removal, or has a second name that the mount table does not show, such as another name of one NFS server. |
 | J-33 = W-40 | If all agents share one archive directory a run has one copy, so one damaged file is lost for good. An agent of an earlier build still deletes from such a directory. |
 | J-34 = W-42 | When no keeper answers, logs and recorders' files are fetched with no hash, and so is every file if the leader could not write `hashes.json`. Damage is then called whole. |
-| J-36 | A run of over 12 hours can outlast its agents' certificate, and etcd's is never checked. Such a run ends `incomplete` and is not archived. |
-| J-38 | An operator's files that are put in `cache`, `disks` or `.scratch` after the agent has taken its data folder are deleted. |
 | W-39 | A write that a restore of the fleet's etcd dropped goes unnoticed if its agent is lost too, as in J-18. The other half, the failures of the last 10 s, was fixed with B-807. |
-| W-43 | A recorder checks its files through the page cache, so a copy that is bad on the medium counts as one of the two. |
 
 ## Security
 
@@ -53,9 +32,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-41 | The rate of a team's calls is not limited. An agent's sweeping, pruning and trimming read a team's manifests of up to 80 MiB, charged to no quota. |
 | J-42 = W-50 | A team can make its role begin a TLS handshake with any port of any machine of the fleet. |
 | J-43 | Deleting a run's files takes time in proportion to their number, while the machine is listed as healthy. A store with millions of files can hold up the next team's run. |
-| J-44 | Init keeps descriptors of the parent cgroup and of the folder of the run's directory disks, as roots of detached mounts. No way for a store to reach them is known. |
 | J-46 | `result.json` and the nodes' logs keep a store's or an adapter's terminal escapes, which reach a terminal through other programs. |
-| W-46 | Before Linux 7.0, a store in a local run can open a vsock socket through `io_uring` or `socketcall`. `SECURITY.md` itself calls reaching the host's network a vulnerability. |
 | W-48 | A run's network is plain VXLAN. Anyone who reaches the UDP port can inject frames with no certificate, and so forge replies or cross a partition. |
 | W-49 | Only two flags of etcd keep teams out of it. The documents name no check that the operator set them. |
 | W-52 | All agents share one identity, so root on one machine acts as any agent. A stolen certificate can't be revoked, and lasts a year. |
@@ -68,26 +45,18 @@ These come from reading the code and the documents, or were seen once. Each is s
 | --- | --- |
 | J-48 = W-66 | `zookeeper-repair.toml` should pass, and has twice given a violation. A node with a corrupted snapshot loaded an empty one and served nulls. That points at ZooKeeper, but is not traced. |
 | J-50 | With BPF, a signal from the host is still missed if there is no version 2 cgroup and the sender runs as `nobody`, or if the node has over 16,384 tasks. |
-| J-53 = W-63 | In a traced store (a JVM, PostgreSQL or any shell wrapper), a lone ignored signal cuts short `sendfile`, `splice` or a transfer with a timeout, or gives `EINTR` as a thread changes its mask. No deviation is recorded, so a resulting failure is blamed. |
-| J-55 | A socket's timeout is forgotten when the process that set it closes the socket. A child that inherited it times out early on a slow clock, with no deviation. |
-| J-56 | Under a clock fault an absolute deadline in `io_uring` is wrong by the whole offset. If init can't read the ring, a wrong answer can be blamed. `docs/results/limits.md` says that a hang can too, and `journal/deviations.md` that it is excused. |
 | J-58 | A store that outgrows ext4 is blamed if the refusal goes unseen: through a mapping or `io_submit` beside a polled ring, a direct write before Linux 6.4, or space that is freed within 100 ms before Linux 5.19 or off x86-64. |
-| J-59 = W-45 | System V memory or a writable mapping that is first made after the last poll is lost with the agent, while the node counts as only killed. So is a segment of up to 64 bytes. |
 | J-60 | A full queue gets `store-failure` in the drain if it long hides a message that a lost driver had not acknowledged, or whose enqueue was unknown. A message that is hidden for longer than the drain waits is called lost. |
 | J-61 | A RabbitMQ policy with a low delivery limit overrides the adapter's, so the tester's own timeouts use a message up and it is called lost. |
 | J-62 = W-57 | A server behind a wrapper that neither passes SIGTERM on nor ends is killed after 10 s of a `restart`, like one that needs over 10 s. What it had yet to save is a violation, even in a plan with no kills. |
 | J-64 = W-65 | On a kernel that can't destroy closed sockets, a server without `SO_REUSEADDR` fails to start after a power loss. Only `faultline doctor` warns. |
-| J-65 | A power loss does not reset `/proc/uptime`, and a container that mounts its own `/proc` sees the host's boot id. A store that detects a reboot in either way trusts its unsynced files. |
 | W-58 | A dead driver does not close its connections. A queue that holds their deliveries past the drain's wait is said to have lost them. |
-| W-68 | At `store.speed` above 1, a rewritten call can crash a Go store. That gives a false lead. |
 
 ## A crash, a hang or no verdict
 
 | Id | What may happen |
 | --- | --- |
-| B-1 | `examples/nats-power-loss.toml` should be a violation, and was `invalid` in 1 run of 9: a dequeue had an unknown outcome in each of 10 attempts. Its seed did not repeat it. |
 | E-9 | No wrong verdict. With the documented rights a run can't be deleted from the bucket, and each keeper that dies during an upload leaves parts that are paid for |
-| E-10 | No wrong verdict. Each refused read is `unknown` instead of `failed`, with an `AttributeError` as its reason |
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
 | J-68 = W-69 | `examples/nightly.toml` overloads five one-core tester machines, and is `invalid`. `multiplex = true` in its adapter held the rate, and the example still lacks it. |
 | J-72 = W-74 | `faultline export` exits with 2 for a run whose segments have different restores. Its message wrongly names clock faults. |
@@ -111,9 +80,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-90 | A template that fits the command's stack and not a role's ends that role. A very deep tree with a file at each level can outlast a request to its node. |
 | J-91 | On old kernels a correct store can be `invalid`: before 6.15 if a supervised server can't be traced or ends within 200 ms of an `exec`, and on 5.12 and 5.13 without root if it is not dumpable. |
 | J-92 | Under `clock-rate` three RabbitMQ nodes take 78 s to start, not 40 to 50, and may miss `ready.start`. On a fleet that does not confine vsock, a store that needs `io_uring` can't start. |
-| W-71 | Final reads are not paced. They kept timing out at a slow node for 30 s, and a correct run was `invalid`. |
 | W-72 | With 24 runs, all reported that etcd did not answer for 39 s, although it went on committing. The cause is unknown. Thirty runs, and six hours, have never been tried. |
-| W-76 | `setup` runs twice if the nemesis is replaced during it. The manual's own `CREATE DATABASE test` would then fail, which ends the run. |
 | W-77 | The run ends without a pass if only the store's network is down past `ready.heal`, after 10 segments or 3 false starts, or if a node restarts in each of three passes of final reads. |
 | W-81 | A lost transaction at a level that ignores real time, a weak-reads replica that never converges, and a damaged value that only a failed call read give `invalid` with no witness. |
 | W-82 | A correct store gets no pass if its adapter crashes once, its watches lag by over 5%, or, before Linux 6.15, its supervised server exits. Without BPF, so does a host's kill of an adapter's child. |
@@ -132,7 +99,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-97 | `faultline-verify` does not check that a witness is minimal if a clock broke the drift limit, although a minimal witness is promised. |
 | J-98 | After a crash point fires, a supervised server runs on for 2 to 62 ms, by its number of threads, so the kill is later than reported. `log: *` may fire after its `nth` event. |
 | J-99 | `--fail-fast` does not stop for a log's loss that looks like retention under clock jumps. |
-| J-100 | A plan that an earlier version saved accepts `--var` for a variable that was used both in a field and in a template, and applies it only to the template. |
 | J-101 | The index counts the folder of a refused run, or of a fetch of a wrong id, as not passed. An interrupted withdrawal stays listed as `unarchived`, and a killed export leaves a `.draft-*` file. |
 | J-102 = W-90 | The README's known issues name two remainders and `open.md`, and the index of bugs marks all others as fixed, although most rows of this page come from those entries. |
 | J-103 | A run of 121 nodes on four cores had no verdict when it was stopped after 130 s. Another, and one of 10,000 workers, ended `incomplete` with no operations, for a cause that is only presumed. |
@@ -140,7 +106,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-105 | Two fixes rest on inferred causes: a correct lock store's "no read succeeded" (`group-end-lock`, seed 3), and a read-only shard that had no `store-failure` in 4 runs of 9 on a busy machine. That code has since been replaced. |
 | J-106 | No whole night of lists, queues or a group model has been run. An at-least-once night's final check, the final reads of a night's groups and a drain of over an hour were never timed. |
 | J-107 | No kernel before 6.15 has been tried, only imitations. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
-| J-108 | No test covers the whole path from the record to the retry of a lost driver's keys. A free lock that such a driver was refused with `busy` is not retried, and each 32 keys get a limit of their own. |
 | J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
 | J-111 = W-61 | Blame for a key rests on thresholds (6 probes, 14 times the others', twice as long) that were changed several times after stores that serve in bursts were blamed. Other patterns of bursts may defeat them. |
 | J-112 | Writes that time out at one node can use up all but one of a driver's idle readers there. Losing the last one once let ZooKeeper's stale reads pass, and only the pools are tested. |
