@@ -138,7 +138,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         };
         return checked.inspect_err(withdraw);
     }
-    let (path, mut file) = input::open(&path).inspect_err(withdraw)?;
+    let (path, mut file, checksum) = input::open(&path).inspect_err(withdraw)?;
     let prepared = out.as_deref().map(|dir| ResultDir::prepare(dir, &file)).transpose()?;
     let (mut result_dir, evidence) = prepared.unzip();
 
@@ -148,6 +148,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         .pool_for(bytes)?
         .install(|| analysis::batch::check_file(bar.watch(&file), &options, effort.limits(), evidence, &bar));
     drop(bar);
+    checksum.require_match(&file)?;
     let (checked, about) = checked.map_err(|error| match error {
         FileError::Malformed { line, message } => {
             usage(format!("{}, line {line}: {message}", path.display()))
