@@ -637,7 +637,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-49](G-49-interrupted-repair-never-ends.md) | Fixed | A `repair` that a planned kill interrupts is run again, and may then fail for ever |
 | [G-50](G-50-saved-disks-lose-rewritten-files.md) | Fixed | Saved disks lost the state that a store kept in a rendered file |
 | [G-51](G-51-no-repair-after-a-restore.md) | Fixed | An archived run was never repaired once etcd had lost its entry |
-| [G-60](G-60-overloaded-store-blamed-for-one-key.md) | Fixed | A store that fails most requests at random can get a store failure for one key |
+| [G-60 = J-111 = W-61](G-60-overloaded-store-blamed-for-one-key.md) | Fixed | A store that fails most requests at random can get a store failure for one key |
 | [G-61](G-61-lagging-replica-is-invalid.md) | Fixed | The fix of G-1 made a lagging replica `invalid` |
 | [G-62](G-62-watch-still-drops-timed-out-updates.md) | Fixed | With `compact = false`, a watch could drop an update that timed out |
 | [G-63](G-63-verifier-rejects-a-shortfall.md) | Fixed | The verifier rejected a pass whose replaced cluster had a shortfall |
@@ -704,6 +704,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-185](G-185-one-slow-read-covers-every-add.md) | Fixed | One read that spanned every add passed an empty set |
 | [G-186](G-186-choose-drops-nil-in-a-conditional.md) | Fixed | `choose` still dropped a `nil` behind `and` and `or`, or under another name |
 | [G-187](G-187-unknown-commit-seen-by-another-key.md) | Fixed | An unknown blind write excused later losses although its transaction had been read |
+| [G-189](G-189-damaged-copy-of-piped-input.md) | Fixed | A flipped bit in the temporary copy of a piped history was a violation |
 | [G-310](G-310-late-damage-gets-no-repair.md) | Fixed | Damage that a store found after it was ready never got its `repair` |
 | [G-311](G-311-no-check-after-a-predecessors-revival.md) | Fixed | A new nemesis did not check readiness after its predecessor had resumed a node |
 | [G-312](G-312-crash-points-ignore-the-targets-of-kills.md) | Fixed | Drawn crash points killed nodes that `tune.kill` spared |
@@ -733,7 +734,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-14 = W-11](J-14-known-anomaly-hides-another.md) | Open | A known anomaly excuses another in the same reply, and a second bug with the same anomaly |
 | [J-15](J-15-kill-pre-empts-a-crash.md) | Cannot be fixed | A kill can come just before a crash, or just as it begins |
 | [J-17](J-17-driver-lost-with-what-it-saw.md) | Cannot be fixed | A driver's abort, or the reply that it had just received, is lost with the driver |
-| [J-18](J-18-fact-lost-with-its-agent-and-etcd.md) | Cannot be fixed | A fact that a restore of etcd dropped is not missed if its agent is lost too |
+| [J-18 = W-39](J-18-fact-lost-with-its-agent-and-etcd.md) | Cannot be fixed | A fact that a restore of etcd dropped is not missed if its agent is lost too |
 | [J-19 = W-15](J-19-sleeping-adapter-passes.md) | Open | A run passes with a quarter of its load if its adapter sleeps |
 | [J-21 = W-20](J-21-clock-faults-shorten-retention.md) | Fixed | Under clock jumps, a log could lose any message that was older than 45% of `retention` |
 | [J-22 = W-10](J-22-liveness-of-group-models.md) | Cannot be fixed | Group models miss some failures |
@@ -798,11 +799,12 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-24](W-24-disks-lose-too-little.md) | Open | The disks lost less than real ones |
 | [W-25](W-25-host-sync-saves-ext4.md) | Fixed | On ext4, a power loss counted although a sync on the host had saved the node's writes |
 | [W-26](W-26-first-start-is-saved.md) | Fixed | A store that never synced its first start passed by default |
-| [W-27](W-27-restart-that-is-a-kill.md) | Fixed | A `restart` that ended in a kill was confirmed, and its losses were blamed |
+| [W-27 = J-62 = W-57](W-27-restart-that-is-a-kill.md) | Fixed | A `restart` that ended in a kill was confirmed, and its losses were blamed |
 | [W-28](W-28-sampled-network-probes.md) | Disproved | A sampled probe, or none between faults, might miss a rule that was undone |
 | [W-29](W-29-served-from-outside-over-udp.md) | Open | A store that is served from outside its node over UDP passes the pause probe |
 | [W-30](W-30-one-revision-for-two-keys.md) | Disproved | Two keys that get one store revision, or one id, pass |
 | [W-31](W-31-restore-hides-other-losses.md) | Fixed | A restore hid what other faults had lost since its backup |
+| [W-31](W-31-convergence-only-at-the-end.md) | Open | `eventual` checks convergence only after the last heal |
 | [W-34](W-34-gate-passes-on-few-episodes.md) | Fixed | A hunt as a gate passed on a small part of its usual episodes |
 | [W-36](W-36-segment-on-one-machine.md) | Fixed | An ended segment was lost with the one machine that had it |
 | [W-43](W-43-audit-reads-the-page-cache.md) | Fixed | A recorder checked its files through the page cache |
@@ -814,4 +816,4 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-71](W-71-final-reads-swamp-a-slow-node.md) | Fixed | The final reads swamped a slow node |
 | [W-76](W-76-setup-runs-twice.md) | Fixed | `setup` ran twice if the nemesis was replaced during it |
 | [W-92](W-92-load-after-a-harm-is-charged.md) | Fixed | Load that the drivers missed after a harm was charged to the time before it |
-| E-9, J-9 = W-21, J-16 = W-22, J-20, J-27 = W-35, J-28, J-29 = W-41, J-33 = W-40, J-34 = W-42, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-48 = W-66, J-50, J-58, J-60, J-61, J-62 = W-57, J-64 = W-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-95, J-96 = W-94, J-97, J-98, J-99, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-109, J-111 = W-61, J-112, J-113, J-114, W-39, W-48, W-49, W-52, W-54, W-55, W-58, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| E-9, J-9 = W-21, J-16 = W-22, J-20, J-27 = W-35, J-28, J-29 = W-41, J-33 = W-40, J-34 = W-42, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-48 = W-66, J-50, J-58, J-60, J-61, J-64 = W-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-95, J-96 = W-94, J-97, J-98, J-99, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-109, J-112, J-113, J-114, W-48, W-49, W-52, W-54, W-55, W-58, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -21,7 +21,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-29 = W-41 | A record with no manifest is not checked at all, although its frames are on disk. After a killed command or the loss of both controllers, a violation that no live checker had confirmed is never found. |
 | J-33 = W-40 | If all agents share one archive directory a run has one copy, so one damaged file is lost for good. An agent of an earlier build still deletes from such a directory. |
 | J-34 = W-42 | When no keeper answers, logs and recorders' files are fetched with no hash, and so is every file if the leader could not write `hashes.json`. Damage is then called whole. |
-| W-39 | A write that a restore of the fleet's etcd dropped goes unnoticed if its agent is lost too, as in J-18. The other half, the failures of the last 10 s, was fixed with B-807. |
 
 ## Security
 
@@ -48,7 +47,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-58 | A store that outgrows ext4 is blamed if the refusal goes unseen: through a mapping or `io_submit` beside a polled ring, a direct write before Linux 6.4, or space that is freed within 100 ms before Linux 5.19 or off x86-64. |
 | J-60 | A full queue gets `store-failure` in the drain if it long hides a message that a lost driver had not acknowledged, or whose enqueue was unknown. A message that is hidden for longer than the drain waits is called lost. |
 | J-61 | A RabbitMQ policy with a low delivery limit overrides the adapter's, so the tester's own timeouts use a message up and it is called lost. |
-| J-62 = W-57 | A server behind a wrapper that neither passes SIGTERM on nor ends is killed after 10 s of a `restart`, like one that needs over 10 s. What it had yet to save is a violation, even in a plan with no kills. |
 | J-64 = W-65 | On a kernel that can't destroy closed sockets, a server without `SO_REUSEADDR` fails to start after a power loss. Only `faultline doctor` warns. |
 | W-58 | A dead driver does not close its connections. A queue that holds their deliveries past the drain's wait is said to have lost them. |
 
@@ -107,7 +105,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-106 | No whole night of lists, queues or a group model has been run. An at-least-once night's final check, the final reads of a night's groups and a drain of over an hour were never timed. |
 | J-107 | No kernel before 6.15 has been tried, only imitations. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
 | J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
-| J-111 = W-61 | Blame for a key rests on thresholds (6 probes, 14 times the others', twice as long) that were changed several times after stores that serve in bursts were blamed. Other patterns of bursts may defeat them. |
 | J-112 | Writes that time out at one node can use up all but one of a driver's idle readers there. Losing the last one once let ZooKeeper's stale reads pass, and only the pools are tested. |
 | J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
 | J-114 | Transaction witnesses that were not minimal showed only at 100,000 random cases, and then by a second path in 34 of 221,000. Larger runs of the other differential tests may find more. |
@@ -120,22 +117,17 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 Independent testers had no time for these.
 
-- A log that lost its last 0.3 s of commits at a restart passed in 2 runs of 4.
-- `writes.lost` was 0 for lost writes of locks and transactions.
-- `nats-log` across regions that are 75 to 190 ms apart was `invalid` in 4 runs of 4.
-- `prepare` is told `keys = 100`, but 92% of one register run's writes went to other keys.
-- The export of a cancelled run with no final reads passes `check`. By reading, an export also keeps `drained_at` when a message may be hidden.
-- By reading, Go's `prepare` has one deadline of 1 s for all nodes, RabbitMQ's queues may have fewer replicas than `tolerates` assumes, and `conform` does not check that a named leader leads.
-- With `repairs = true`, damage that a store finds just after it is ready never gets its `repair`, and the store is blamed.
-- By reading, a fleet's `/shared` loses its directories' modes, a later hunt with the same `--build` replaces that build's failures, and `--against` accepts another plan's hunt.
-- By reading, `tune.kill` does not limit a drawn crash point's kills, power cuts that follow one another are not limited, and validation takes a current leader for n1.
-- By reading, a node keeps its old files if its agent dies during an upgrade.
+- `writes.lost` was 0 for lost writes of locks and transactions. `writes.unobserved` is 0 for `eventual` and for a log's commits, and once differed between a run and `check`.
+- The export of a cancelled run with no final reads passes `check`, and so did one of a run that was `invalid` for unreadable replies. By reading, an export also keeps `drained_at` when a message may be hidden.
+- By reading, `conform` does not check that a named leader leads, and Go calls some malformed HTTP `unknown`.
 - `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
 - On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
-- With 1% of answers late, an at-least-once drain was `invalid` in 1 run of 2. With 3% it had not ended after 280 s.
-- By reading, a long partition explains a hung client at any node, and a supervised restart that the sandbox can't see does not begin a settling time again.
-- By reading, a SIGINT that the store survives excuses a later exit, one node that refuses requests hides a stall of all the others, and a new nemesis does not check readiness after its predecessor resumed a node.
-- Each exception in `verdict/tests/golden/complications.rs` skips all three of its properties, where one would do.
-- Saved disks lack the store's changes to a rendered file outside `/data`, and a changed one under `/data` overrides the later plan's.
-- One `hunt --confirm` had not ended after 200 s. By reading, one `invalid` run disables its early end.
-- By reading, an agent does not keep a hunt's cut-off run whose verdict is `unknown`, and a run's saved list of missed recoveries only grows.
+- With 3% of answers late, an at-least-once drain had not ended after 280 s.
+- By reading, a supervised restart that the sandbox can't see does not begin a settling time again.
+- One `hunt --confirm` had not ended after 200 s. By reading, one `invalid` run disables its early end. `shrink` ended with no fresh run in 4 short tries, and `--confirm` refuses such a plan.
+- By reading, a run's saved list of missed recoveries only grows.
+- Redis with `ttl` and short pauses gave a violation once, which was not traced. One Kafka broker with the default replication of its internal topics is never ready.
+- By reading, offsets that lag more than polls could give a false `lost-commit`, and a watch's failed read before its marker is not repeated.
+- A restart of `fleet up` forgot its hunts once.
+- With few keys, a cold `eventual` key may reach its 20,000 calls within `max_loss`. A total loss then passed in 1 run of 3.
+- One short key can make a correct Jepsen file of many sets `invalid`, if most of its adds follow its last read.

@@ -199,6 +199,9 @@ async def answer(request: Json) -> Json:
         return {"outcome": "failed", "error": "busy"}
     if "refuses-some-settled-reads" in MODES and request["f"] == "eventual-settled-read" and random.random() < 0.4:
         return {"outcome": "failed", "error": "busy"}
+    if "n3-empty-until-restart" in MODES and not wal.is_restart and request["f"] == "eventual-read":
+        if request["at"] == 3:
+            return {"outcome": "ok", "reply": {"value": None}}
     if "holds-writes" in MODES and request["f"] == "eventual-write" and len(held_writes) < 4:
         held_writes[request["key"]] = request
         return {"outcome": "unknown", "error": "queued"}

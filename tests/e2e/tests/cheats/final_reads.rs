@@ -68,3 +68,9 @@ fn as_root_a_message_that_met_no_jump_is_owed_for_the_whole_retention() {
     run("keeps-2-s wall-clock", "2s", "+1s").assert_pass();
     run("keeps-2-s", "4s", "+3s").assert_verdict(Violation);
 }
+
+#[test]
+fn as_root_known_bug_w_31_a_replica_must_converge_between_faults_too() {
+    let model = "model = { name = 'eventual', converges_within = '500ms', writes_per_key = 8 }";
+    run("n3-empty-until-restart", "eventual", model, KILLS).assert_verdict(Violation);
+}
