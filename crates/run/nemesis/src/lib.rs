@@ -17,6 +17,7 @@ mod journal;
 mod nemesis;
 mod peer_names;
 mod requests;
+mod retries;
 mod schedule;
 mod schedule_state;
 mod stalls;

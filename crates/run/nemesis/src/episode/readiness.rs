@@ -10,7 +10,8 @@ use results::journal::Nodes;
 use sandbox::Evidence;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::executor::{Executor, retry_for};
+use crate::executor::Executor;
+use crate::retries::retry_for;
 use crate::wait_pace::{self, Health, Pace, later};
 
 /// The timeout for the one attempt after the limit, on which a verdict against the store rests.

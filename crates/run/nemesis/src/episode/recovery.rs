@@ -18,9 +18,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::{evidence_at, evidence_of, together};
 use crate::deadlines::outage_timeout;
-use crate::executor::{Executor, RunningEpisode, StepContext, retry_for};
+use crate::executor::{Executor, RunningEpisode, StepContext};
 use crate::fault_budget::FaultBudget;
 use crate::faults;
+use crate::retries::retry_for;
 
 /// How long to heal the machines that answer at the start of an outage. The same calls also wait for those that don't.
 const PARTIAL_HEAL_TIMEOUT: Duration = Duration::from_secs(5);

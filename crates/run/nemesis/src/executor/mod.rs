@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Retries, Shard};
+use adapters::Shard;
 use anyhow::Result;
 use futures::future::join_all;
 use history::{Interval, NodeId, Time};
@@ -33,6 +33,7 @@ use crate::cluster::network::Network;
 use crate::journal::Incidents;
 use crate::observe::leaders::Leaders;
 use crate::observe::traffic::Traffic;
+use crate::retries::retry_for;
 use crate::supervise::desired::{Change, Desired};
 use crate::supervise::failed_checks::FailedChecks;
 use crate::supervise::failures::Failures;
@@ -41,8 +42,6 @@ use crate::supervise::open_checks::OpenChecks;
 use crate::supervise::watchdog::Watchdog;
 use crate::suspension::Suspension;
 use crate::windows::Windows;
-
-const RETRIES: Retries = Retries { pause: Duration::from_millis(10), first_wait: Duration::from_secs(1) };
 
 pub(crate) struct Executor {
     pub invalid_reason: SetOnce<String>,
@@ -224,12 +223,4 @@ impl Executor {
             self.leaders.last_known().into_iter().map(|shard| Shard { leader: None, ..shard }).collect()
         })
     }
-}
-
-/// Tries until it succeeds or `limit` has passed, and then returns the last error.
-pub(crate) async fn retry_for<T, F: Future<Output = Result<T>>>(
-    limit: Duration,
-    attempt: impl Fn() -> F,
-) -> Result<T> {
-    RETRIES.run(limit, attempt).await
 }

@@ -21,9 +21,9 @@ use tokio::time::{Instant, timeout};
 use verdict::attribution::{Answer, Timeline, may_be_foreign};
 
 use crate::cluster::Cluster;
-use crate::executor::retry_for;
 use crate::observe::leaders::Leaders;
 use crate::requests::FailureSummary;
+use crate::retries::retry_for;
 
 /// Longer than the replacement of a recorder takes.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
