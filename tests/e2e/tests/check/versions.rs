@@ -155,3 +155,11 @@ fn runs_of_different_versions_can_be_compared() {
     );
     assert_eq!(faultline("compare", &passed, &[text(&passed.join("logs"))]).status.code(), Some(2));
 }
+
+#[test]
+fn known_bug_j_27_an_early_record_of_another_run_is_a_gap() {
+    let scratch = Scratch::in_memory();
+    let (own, other) = (copy_of("2", &scratch), copy_of("1", &scratch));
+    shell(&format!("rm -r {own:?}/record && mv {other:?}/record {own:?}"));
+    assert_eq!(check(&own, &[]).1["verdict"], "incomplete");
+}

@@ -189,3 +189,24 @@ fn assert_went_on(result: &RunResult, ending: &str) {
     assert!(windows.iter().all(|window| window.until.0 < lost || window.from.0 > back), "{windows:?}");
     assert!(windows.iter().any(|window| window.from.0 > back), "{windows:?}");
 }
+
+#[tokio::test]
+async fn as_root_known_bug_j_16_a_crash_during_a_failover_of_the_nemesis_outlives_its_machine() {
+    let variables = ["--var=damaged_disks=1", "--var=faults=partition"];
+    let mut run = Run::of_plan(Rack::up(1).await, Subject::Correct, "25s", &variables).await;
+    let (machine, nemesis) = (run.node_machine().await, run.key_role(RoleKind::Nemesis).await.machine);
+    run.lose(&nemesis, Freeze).await;
+    let init = e2e::Process::with_arguments(&["node", &format!("--run={}", run.id), "--name=n1"]);
+    let is_store =
+        |it: &e2e::Process| fs::read_to_string(it.path("cmdline")).is_ok_and(|it| it.contains("--peers="));
+    let children = init.iter().flat_map(e2e::Process::children);
+    let store =
+        children.flat_map(|child| child.children().into_iter().chain([child])).find(is_store).unwrap();
+    store.signal(nix::sys::signal::Signal::SIGABRT);
+    sleep(Duration::from_secs(1)).await;
+    run.lose(&machine, Wipe).await;
+    run.rack.machine(&machine).recover(Wipe);
+    let result = run.result().await;
+    let reasons = result.run_verdict.reasons();
+    assert!(reasons.iter().any(|reason| reason.why.contains("SIGABRT")), "{reasons:#?}");
+}

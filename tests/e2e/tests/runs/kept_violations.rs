@@ -125,3 +125,16 @@ fn a_missed_recovery_is_the_stores_failure_although_the_run_dies_before_its_reco
         checked.reasons()
     );
 }
+
+/// Without the saved copy, the folder is that of a run whose checker had fallen behind.
+#[test]
+fn known_bug_j_29_a_check_finds_a_violation_in_a_record_with_no_manifest() {
+    let mut run = until_a_violation(Setup::new(PLAN));
+    sleep(Duration::from_secs(3));
+    let (run_dir, processes) = (RunDir::at(run.folder()), run.processes());
+    run.command.kill();
+    run.end();
+    processes.iter().for_each(|process| process.await_end());
+    run_dir.remove_confirmed();
+    assert!(check(run_dir.folder()).keys().violated > 0);
+}

@@ -125,3 +125,10 @@ async fn a_damaged_hash_does_not_condemn_an_archived_file() {
     let (missing, folder) = simulation.fetch_whole().await;
     assert!(missing.is_empty() && read(&folder, "result.json") == "m3", "{missing:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_bug_j_34_a_damaged_log_is_named() {
+    let simulation = Simulation::without_entry_or_keepers().await;
+    simulation.write_on(3, "logs/m3.log", "M3");
+    assert!(simulation.fetch_whole().await.0.concat().contains("logs/m3.log"));
+}
