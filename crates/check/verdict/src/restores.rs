@@ -33,7 +33,8 @@ pub(crate) fn invalid_reasons(facts: &Facts, counts: &Counts) -> Vec<Reason> {
         let hides = |restore: &Restore, window: Interval| {
             // The reads before a restore show the loss of any write that is older than `lag` by then.
             let is_tested = (window.from.0..=window.until.0).contains(&restore.backup.0)
-                && (window.until + lag).0 <= restore.from.0;
+                && (window.until + lag).0 <= restore.from.0
+                && facts.journal.restores.fully_read.contains(&restore.from);
             restore.hides(window, lag) && !(is_tested && only_disturbs_backups(&facts.plan, kind))
         };
         *is_hidden.entry(kind).or_insert(true) &=

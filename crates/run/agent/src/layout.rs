@@ -20,6 +20,8 @@ pub const RESTORES: Key<results::journal::RestoreLog> = Key::new("faults/restore
 pub const RESTORE_NOTICE: Key<results::journal::RestoreNotice> = Key::new("faults/restore-notice");
 /// The number of the last notice that each driver has acknowledged, by role name.
 pub const RESTORE_ACKS: coordination::Dir<usize> = coordination::Dir::new("faults/restore-acks");
+/// By driver, the last notice for which it read all its old keys.
+pub const RESTORE_READS: coordination::Dir<usize> = coordination::Dir::new("faults/restore-reads");
 /// The number of the run's segment, from its second on. Once this is written, an agent that is asked to admit the run gives
 /// it a new sandbox.
 pub const SEGMENT: Key<usize> = Key::new("segment");

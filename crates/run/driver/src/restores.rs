@@ -38,7 +38,14 @@ struct State {
     calls: watch::Sender<()>,
     /// The keys that have come into use since the last notice, oldest first.
     used: VecDeque<Key>,
-    unread: Vec<(Key, watch::Receiver<()>)>,
+    unread: Vec<Unread>,
+}
+
+/// A key to read before the restore that has been announced.
+pub struct Unread {
+    pub key: Key,
+    /// How many keys that restore still waits for.
+    left: watch::Sender<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -63,9 +70,17 @@ impl Restores {
         push_within(&mut self.0.lock().used, key, MAX_KEYS_TO_READ);
     }
 
-    /// A key to read before the restore that has been announced, which waits while the receiver is held.
-    pub fn next_to_read(&self) -> Option<(Key, watch::Receiver<()>)> {
+    pub fn next_to_read(&self) -> Option<Unread> {
         self.0.lock().unread.pop()
+    }
+
+    /// A key that was not read is tried again, while its restore waits.
+    pub fn note_read(&self, unread: Unread, was_read: bool) {
+        if was_read {
+            unread.left.send_modify(|left| *left -= 1);
+        } else if !unread.left.is_closed() {
+            self.0.lock().unread.push(unread);
+        }
     }
 
     pub async fn follow(&self, plan: &Plan, context: &RoleContext) -> ! {
@@ -77,7 +92,11 @@ impl Restores {
         loop {
             match changes.next().await.map(|entry| entry.map(|entry| entry.value)) {
                 Ok(Some(notice)) => {
-                    self.hear(notice).await;
+                    let (has_read_all, reads) =
+                        (self.hear(notice).await, agent::RESTORE_READS.key(&context.name));
+                    while has_read_all && context.store.put(&reads, &notice.number).await.is_err() {
+                        sleep(RETRY_PAUSE).await;
+                    }
                     while !notice.is_over && context.store.put(&ack, &notice.number).await.is_err() {
                         sleep(RETRY_PAUSE).await;
                     }
@@ -88,20 +107,25 @@ impl Restores {
         }
     }
 
-    /// Returns once every call has ended that was begun in ignorance of this restore, and their keys have been read.
-    async fn hear(&self, RestoreNotice { number, is_over }: RestoreNotice) {
+    /// Returns once every call has ended that was begun in ignorance of this restore, with whether all their keys have been
+    /// read since.
+    async fn hear(&self, RestoreNotice { number, is_over, is_urgent }: RestoreNotice) -> bool {
         let earlier = {
             let mut state = self.0.lock();
             let is_new = state.heard.announced != number;
             state.heard = Heard { announced: number, finished: is_over.then(Instant::now) };
             is_new.then(|| (std::mem::take(&mut state.calls), std::mem::take(&mut state.used)))
         };
-        let Some((calls, keys)) = earlier else { return };
+        let Some((calls, keys)) = earlier else { return false };
         calls.closed().await;
-        let reads = watch::Sender::new(());
-        self.0.lock().unread = keys.into_iter().map(|key| (key, reads.subscribe())).collect();
-        timeout(MAX_READING_TIME, reads.closed()).await.ok();
+        if is_urgent || is_over {
+            return false;
+        }
+        let (is_whole, (left, mut progress)) = (keys.len() < MAX_KEYS_TO_READ, watch::channel(keys.len()));
+        self.0.lock().unread = keys.into_iter().map(|key| Unread { key, left: left.clone() }).collect();
+        let is_done = timeout(MAX_READING_TIME, progress.wait_for(|left| *left == 0)).await.is_ok();
         self.0.lock().unread.clear();
+        is_whole && is_done
     }
 }
 
@@ -113,11 +137,33 @@ mod tests {
     async fn a_notice_is_acknowledged_once_the_calls_before_it_have_ended() {
         let (restores, long) = (Restores::default(), Duration::from_secs(3600));
         let earlier = restores.hold_back();
-        let mut hearing = std::pin::pin!(restores.hear(RestoreNotice { number: 1, is_over: false }));
+        let mut hearing =
+            std::pin::pin!(restores.hear(RestoreNotice { number: 1, is_over: false, is_urgent: false }));
         assert!(timeout(long, &mut hearing).await.is_err());
         assert_eq!(restores.heard().announced, 1);
         let _later = restores.hold_back();
         drop(earlier);
         assert!(timeout(long, hearing).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_keys_count_as_read_only_if_all_were_and_an_urgent_restore_waits_for_none() {
+        for (is_urgent, outcomes, expected) in [
+            (false, &[false, true, true][..], (true, Duration::ZERO)),
+            (false, &[true, false], (false, MAX_READING_TIME)),
+            (true, &[], (false, Duration::ZERO)),
+        ] {
+            let (restores, began) = (Restores::default(), Instant::now());
+            [1, 2].into_iter().for_each(|key| restores.note_new_key(Key(key)));
+            let reads = async {
+                tokio::task::yield_now().await;
+                outcomes
+                    .iter()
+                    .for_each(|&was_read| restores.note_read(restores.next_to_read().unwrap(), was_read));
+            };
+            let (has_read_all, ()) =
+                tokio::join!(restores.hear(RestoreNotice { number: 1, is_over: false, is_urgent }), reads);
+            assert_eq!((has_read_all, began.elapsed()), expected);
+        }
     }
 }

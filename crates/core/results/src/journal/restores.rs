@@ -1,7 +1,7 @@
 //! The restores of a run. Each is written before it begins and again when it ends, since an episode's own entry may lack
 //! the steps of a nemesis that was lost.
 
-use history::Restore;
+use history::{Restore, Time};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -10,6 +10,9 @@ pub struct RestoreLog {
     pub finished: Vec<Restore>,
     /// One that has begun, and whose `until` means nothing yet.
     pub unfinished: Option<Restore>,
+    /// The `from` of each restore before which the drivers had read every old key.
+    #[serde(default)]
+    pub fully_read: Vec<Time>,
 }
 
 /// The nemesis's request that the drivers stop writing to the keys in use, since a restore is about to replace them.
@@ -19,6 +22,8 @@ pub struct RestoreNotice {
     pub number: usize,
     /// Whether the restore has finished, or was called off.
     pub is_over: bool,
+    /// Whether the restore can't wait for reads of those keys, since it must meet another step of its script.
+    pub is_urgent: bool,
 }
 
 impl RestoreLog {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use agent::{RESTORE_ACKS, RESTORE_NOTICE, RESTORES};
+use agent::{RESTORE_ACKS, RESTORE_NOTICE, RESTORE_READS, RESTORES};
 use anyhow::{Context, Result, bail, ensure};
 use coordination::timeouts::LOAD_SILENCE_TIMEOUT;
 use coordination::{Key, Role, RoleKind};
@@ -129,27 +129,30 @@ impl Executor {
     }
 
     /// Kills and wipes every node, so that its next start restores the `backup`. The caller holds the nodes down.
-    pub(crate) async fn restore(&self, backup: Backup) -> Result<()> {
-        self.announce_restore().await?;
+    pub(crate) async fn restore(&self, backup: Backup, is_urgent: bool) -> Result<()> {
+        let is_fully_read = self.announce_restore(is_urgent).await?;
         self.outlast_skew().await;
         let (mut log, from) =
             (self.store.value(&RESTORES).await?.unwrap_or_default(), self.cluster.now().earliest);
         log.unfinished.get_or_insert(Restore { backup: backup.began, from, until: from });
+        log.fully_read.extend(is_fully_read.then_some(from));
         self.store.put(&RESTORES, &log).await?;
         self.finish_restore().await
     }
 
     /// Returns once each driver has stopped writing to the keys in use, or has been evicted. A write that reached the
-    /// restored store could hide a key that the backup lacks.
-    async fn announce_restore(&self) -> Result<()> {
+    /// restored store could hide a key that the backup lacks. Returns whether they have all read their old keys.
+    async fn announce_restore(&self, is_urgent: bool) -> Result<bool> {
         let number = self.store.value(&RESTORE_NOTICE).await?.unwrap_or_default().number + 1;
-        self.store.put(&RESTORE_NOTICE, &RestoreNotice { number, is_over: false }).await?;
+        self.store.put(&RESTORE_NOTICE, &RestoreNotice { number, is_over: false, is_urgent }).await?;
         let (began, limit) = (Instant::now(), LOAD_SILENCE_TIMEOUT + self.plan.workload.timeout);
         loop {
             let acks = self.store.list(&RESTORE_ACKS).await?;
             let mut drivers = self.store.list(&Role::of_kind(RoleKind::Driver)).await?.into_keys();
             let Some(late) = drivers.find(|name| acks.get(name).is_none_or(|ack| ack.value != number)) else {
-                return Ok(());
+                let readers =
+                    self.store.list(&RESTORE_READS).await?.into_values().filter(|it| it.value == number);
+                return Ok(readers.count() >= self.plan.role_counts().drivers as usize);
             };
             ensure!(began.elapsed() < limit, "{late} did not acknowledge the restore in {limit:?}");
             sleep(POLL_INTERVAL).await;

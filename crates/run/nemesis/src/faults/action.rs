@@ -215,7 +215,8 @@ async fn restore(step: &StepContext<'_>) -> Result<String> {
     }
     let backup = executor.last_backup().await?.context("the backup was lost")?;
     executor.watchdog.hold(step.index, Hold::Down, &executor.all()).await;
-    executor.restore(backup).await?;
+    let unhealed = step.running.episode.borrow().faults.iter().filter(|each| each.healed.is_none()).count();
+    executor.restore(backup, unhealed > 1).await?;
     let started =
         executor.watchdog.release(step.index).await.context("another fault holds the nodes down")?;
     ensure!(started.confirmed, "the nodes were wiped, and did not start: {}", started.detail);

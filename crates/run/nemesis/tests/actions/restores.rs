@@ -60,3 +60,18 @@ async fn a_successor_ends_the_notice_of_a_restore_that_never_began() {
     assert!(run.store.value(&RESTORE_NOTICE).await.unwrap().unwrap().is_over);
     assert!(!has_restored(&run));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_waits_for_no_reads_while_another_step_is_in_force() {
+    for has_other_step in [false, true] {
+        let mut run = with_a_driver().await;
+        let cut = plan::Step::new(
+            Duration::ZERO,
+            Duration::from_secs(3),
+            plan::Fault::ClientCut("n1".parse().unwrap()),
+        );
+        run.plan.faults.scripts[0].steps.extend(has_other_step.then_some(cut));
+        let _nemesis = run.start_nemesis().await;
+        assert_eq!(run.store.wait_for(&RESTORE_NOTICE).await.unwrap().is_urgent, has_other_step);
+    }
+}

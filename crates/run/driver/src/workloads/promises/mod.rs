@@ -125,14 +125,16 @@ impl<M: Draw> Promises<M> {
 
     /// Reads the keys that a restore is about to replace, at each node that serves them.
     async fn read_before_restore(&self, session: &mut Session<M>) -> Result<()> {
-        while let Some((key, _no_restore)) = self.restores.next_to_read() {
-            if !session.every_node_serves() {
-                session.call(To::Any, key, self.model.read()).await?;
-                continue;
+        while let Some(unread) = self.restores.next_to_read() {
+            let nodes = match session.every_node_serves() {
+                true => Vec::from_iter(session.nodes_of(unread.key).into_iter().map(Some)),
+                false => vec![None],
+            };
+            let mut was_read = true;
+            for to in nodes.into_iter().map(|node| node.map_or(To::Any, To::Node)) {
+                was_read &= session.call(to, unread.key, self.model.read()).await?.ok().is_some();
             }
-            for node in session.nodes_of(key) {
-                session.call(To::Node(node), key, self.model.read()).await?;
-            }
+            self.restores.note_read(unread, was_read);
         }
         Ok(())
     }
