@@ -2,13 +2,13 @@
 //!
 //! Otherwise the client may be stuck at a damaged reply, which the record then lacks. A node that clients can't reach sends
 //! no reply, so that explains any hang. One that they can reach may have replied, so the hangs themselves must look like the
-//! fault's: it holds more than one call, and at a node that is not its victim it does so from its beginning.
+//! fault's: it holds more than one call, and it does so from its beginning unless the node may meet it only later.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::{Interval, NodeId};
-use plan::FaultKind;
+use plan::{Fault, FaultKind};
 use results::event_log::ReplyEvent;
 use results::journal::{Episode, Incident, Injection};
 
@@ -17,6 +17,8 @@ use crate::Facts;
 
 /// How long after it began an unplanned outage of a node may be journalled.
 const INCIDENT_LAG: Duration = Duration::from_secs(15);
+/// No call is taken to need more messages or syncs in a row.
+const MAX_HOPS: u32 = 20;
 
 struct Hang<'a> {
     driver: &'a str,
@@ -97,9 +99,20 @@ impl Hang<'_> {
         match kind {
             // The node runs, and reaches its peers and its disk.
             ClockJump | ClockStrobe | ClockRate => false,
+            _ if longest_hold(facts, injection) < self.wait.until.since(self.wait.from) / 2 => false,
             _ if is_victim && (kind.stops_node() || kind == ClientCut) => true,
             _ if held.clone().count() < 2 => false,
-            _ => is_victim || self.node.is_none_or(is_on_a_cut) && held.any(|it| it.wait.from.0 <= onset.0),
+            Partition | LinkHold | Action | CrashPoint | SlowDisk | DiskFull if is_victim => true,
+            _ => (is_victim || self.node.is_none_or(is_on_a_cut)) && held.any(|it| it.wait.from.0 <= onset.0),
         }
+    }
+}
+
+/// For how long a fault that only slows each step of a call may hold it. A sync may wait behind one for every other worker.
+fn longest_hold(facts: &Facts, injection: &Injection) -> Duration {
+    match injection.fault {
+        Fault::Delay { by, .. } => by.saturating_mul(MAX_HOPS),
+        Fault::SlowDisk { by, .. } => by.saturating_mul(facts.plan.workload.workers.max(MAX_HOPS)),
+        _ => Duration::MAX,
     }
 }
