@@ -59,6 +59,7 @@ struct Stall {
     during: Range<Instant>,
     calls: u32,
     was_answered: bool,
+    follows_failure: bool,
     /// The lane's calls a second before it.
     rate: f64,
 }
@@ -107,11 +108,12 @@ impl Delays {
                 stalls.extend(lane.follow(waited, fate));
             }
             for stall in stalls.into_iter().chain(lane.stall.take_if(|_| is_over)) {
-                let Stall { during: Range { start, end }, calls, was_answered, rate } = stall;
+                let Stall { during: Range { start, end }, calls, was_answered, follows_failure, rate } =
+                    stall;
                 let overdue = (end - start).saturating_sub(self.limit.unwrap_or_default());
                 let unsent = ((rate * overdue.as_secs_f64()).round() as u32).saturating_sub(calls);
                 if calls >= MIN_WAITING && unsent >= MIN_UNSENT {
-                    let event = ServiceEvent::Stalled { of_reads, unsent, was_answered };
+                    let event = ServiceEvent::Stalled { of_reads, unsent, was_answered, follows_failure };
                     log.append(Interval { from: place(start), until: place(end) }, RunEvent::Service(event));
                 }
             }
@@ -146,9 +148,15 @@ impl Lane {
         let is_quick = matches!(fate, Fate::Prompt | Fate::FailedAtOnce);
         let mut ended = self.stall.take_if(|stall| is_quick || stall.during.end < waited.start);
         ended.iter_mut().for_each(|stall| stall.during.end = stall.during.end.min(waited.start));
-        if !is_quick && flowed_until.is_some() {
+        if !is_quick && self.stall.is_none() {
             let rate = f64::from(calls) / length.max(RATE_WINDOW.start).as_secs_f64();
-            self.stall = Some(Stall { during: waited.clone(), calls: 0, was_answered: false, rate });
+            self.stall = Some(Stall {
+                during: waited.clone(),
+                calls: 0,
+                was_answered: false,
+                follows_failure: flowed_until.is_none(),
+                rate,
+            });
         }
         if let Some(stall) = &mut self.stall {
             stall.during.end = stall.during.end.max(waited.end);
@@ -205,8 +213,26 @@ mod tests {
             2790 => done(2800),
             _ => done(sent + 1),
         };
-        let stalled = ServiceEvent::Stalled { of_reads: false, unsent: 65, was_answered: true };
+        let stalled =
+            ServiceEvent::Stalled { of_reads: false, unsent: 65, was_answered: true, follows_failure: false };
         assert_eq!(events(probed).await, [(2000, 2790, stalled)]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_is_logged_although_refusals_came_before_it() {
+        let restarted = |sent| match sent {
+            1500..2000 => Some((sent + 1, Answer::Failed)),
+            2000..2800 => done(2800).filter(|_| sent % 200 == 0),
+            _ => done(sent + 1),
+        };
+        let logged = events(restarted).await;
+        assert!(
+            matches!(
+                &logged[..],
+                [(2000, 2800, ServiceEvent::Stalled { unsent: 66, follows_failure: true, .. })]
+            ),
+            "{logged:?}"
+        );
     }
 
     #[tokio::test(start_paused = true)]

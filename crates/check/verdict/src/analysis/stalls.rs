@@ -168,9 +168,9 @@ fn of_events(
                 let within = sent.iter().filter(|(at, _)| interval_at(*at).is_some());
                 sum.over += within.map(|(_, count)| u64::from(*count)).sum::<u64>();
             }
-            // A stall that began in a fault is left to the limits on recovery, for as long as those allow.
-            ServiceEvent::Stalled { unsent, was_answered, .. } => {
-                let own = interval_at(during.from).unwrap_or_default();
+            // A stall that began in a fault or after a failure is left to the limits on recovery, for as long as those allow.
+            ServiceEvent::Stalled { unsent, was_answered, follows_failure, .. } => {
+                let own = interval_at(during.from).filter(|_| !follows_failure).unwrap_or_default();
                 let is_overdue =
                     |tick| around(intervals, tick).is_some() && around(after_recoveries, tick).is_none();
                 let ticks =

@@ -19,6 +19,8 @@ use crate::{Analysis, Availability, Coverage, Facts, Latencies, Reason, coverage
 
 /// A percentile is judged on so many operations that this many may exceed it.
 const MIN_TAIL: f64 = 10.0;
+/// The operations that no lag touched stand for the others only if they are this share of all. Fewer may miss every stall.
+const MIN_TIMED_SHARE: f64 = 0.25;
 
 /// What was missed, or else why the limit is not known to be met. `None` if it is.
 pub(super) type Shortfall = Option<Result<StoreFailure, Reason>>;
@@ -147,12 +149,17 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
         facts.earlier.iter().for_each(|segment| sum += segment.report.latencies);
         own.total() >= needed || shows_it_met(sum, sum.total() >= needed)
     };
-    if shows_it_met(all, completes_a_sample(all) || !owes_sample) || shows_it_met(timed, has_timed_sample) {
+    if shows_it_met(all, completes_a_sample(all) || !owes_sample)
+        || shows_it_met(
+            timed,
+            has_timed_sample && timed.total() as f64 >= MIN_TIMED_SHARE * all.total() as f64,
+        )
+    {
         return None;
     }
 
     // Too few timed operations still show a miss, if it would be one even had all the others been quick.
-    let sample = if has_timed_sample { timed } else { all };
+    let sample = if has_timed_sample && !shows_it_met(timed, true) { timed } else { all };
     let excess = timed.over as f64 / sample.total().max(needed) as f64 - allowed;
     let objective = format!("store.objectives asks for {percentile}% within {limit:?}");
     let of_all = format!("of {} operations with no fault in force", thousands(sample.total()));

@@ -57,13 +57,16 @@ pub enum ServiceEvent {
     /// The wait for `subject` ended with nothing owed, since the request needs the state of a client that is gone.
     Released { subject: Subject },
     /// Throughout the interval, one node kept a driver's reads or writes of one shard waiting beyond the plan's limit on
-    /// latency, and answered none in time. It had done so until then.
+    /// latency, and answered none in time.
     Stalled {
         of_reads: bool,
         /// How many more requests the driver would have sent there, at its earlier rate, until one limit before the end.
         unsent: u32,
         /// Whether any of the calls got an answer before its timeout.
         was_answered: bool,
+        /// Whether the call before them had not succeeded in time, as after a restart.
+        #[serde(default)]
+        follows_failure: bool,
     },
     /// The store refused so many reads or writes that were sent at about each time, after more than the limit on latency.
     /// The operations that the checkers read have no end unless they succeeded.
