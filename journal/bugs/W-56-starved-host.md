@@ -2,7 +2,7 @@
 
 Status: open.
 
-A review of the design found it. Starvation is fixed. The report's other parts are open, and no fix has been tried for them: Faultline does not see a network failure of under 3 s, a host's disk that is full for under 100 ms,
+A review of the design found it. Starvation is measured. The report's other parts are open, and no fix has been tried for them: Faultline does not see a network failure of under 3 s, a host's disk that is full for under 100 ms,
 silent corruption, or brief I/O errors on a file system other than ext4. `as_root_known_bug_w_56_a_hosts_disk_that_is_full_for_a_moment_is_noticed` shows the second.
 
 Each agent times a thread that sleeps for 100 ms (`sandbox/src/health/cpu.rs`). If 20 sleeps in a row end over 5 ms late on average, the host is short of CPU time. That withdraws missed limits and failed checks, and no crash or violation.
@@ -25,4 +25,7 @@ The line comes from a sleeping thread on one core of Linux 7.3, beside busy loop
 
 Neither was built. The tests are `a_busy_machine_and_one_freeze_are_no_shortage_and_a_shortage_ends`, and the last case of the golden `attribution/silence.txt`.
 
-Cost: a store that hangs while it spins in about 20 threads a core, or beyond a quota that it shares with its agent, is `invalid` and no store failure.
+Whole runs on one core reported the shortage beside 3 to 25 busy loops, each in a session of its own. None reproduced the blame without the fix: they passed, and in the one that was examined the tester had stalled too, and repeated the episode.
+A shortage below the line is not seen, so a limit with little slack can still be missed.
+
+Cost: a store that hangs while it spins in about 20 threads a core, or beyond a quota that it shares with its agent, may be `invalid` and no store failure.

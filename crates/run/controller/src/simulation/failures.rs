@@ -52,6 +52,8 @@ pub enum Scenario {
     LateInjection,
     /// etcd has lost a commit of one agent's, which that agent notices only when it next writes.
     UnnoticedRestore,
+    /// Both clocks are killed at once.
+    LostClocks,
     /// The run is cancelled after its final reads, as it begins checking.
     LateCancel,
     /// A key refuses its final reads until they have been given up and the leading controller has been killed.
@@ -182,6 +184,12 @@ impl Injector {
             Scenario::UnnoticedRestore => {
                 let machine = network.state().rng.random_range(0..MACHINES);
                 self.fleet.hosts()[machine].has_lost_commit = true;
+            }
+            Scenario::LostClocks => {
+                self.await_leaders_machine().await;
+                for clock in self.live_roles(Some(RoleKind::Clock)) {
+                    self.fleet.end_process(&clock, "it was killed");
+                }
             }
             Scenario::LateCancel => {
                 while self.fleet.oracle.phase() < Phase::Checking {

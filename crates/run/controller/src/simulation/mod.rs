@@ -398,6 +398,11 @@ fn no_verdict_comes_before_every_agent_has_looked_for_a_restore_of_etcd() {
 }
 
 #[test]
+fn known_bug_j_76_a_run_survives_the_loss_of_both_clocks() {
+    simulate_all(Scenario::LostClocks, 0..1, passed);
+}
+
+#[test]
 fn a_run_that_is_cancelled_while_it_is_checked_is_no_pass() {
     simulate_all(Scenario::LateCancel, few_seeds(), |outcome| {
         outcome.verdict == Some(Verdict::Invalid)
