@@ -60,6 +60,8 @@ pub enum Doubt {
     RefusedDisk,
     /// The node died in an outage while a crash point was armed that would have made its disk lose data.
     UnseenPowerLoss,
+    /// The node had long run on a corrupted disk that the plan's `repair` has yet to see.
+    OldDamage,
     /// A deviation, as an old run's folder describes it.
     Stored(String),
 }
@@ -215,6 +217,7 @@ impl fmt::Display for Doubt {
             Doubt::EarlierServersError => "the process may be a worker of a server that had just stopped at a disk error",
             Doubt::RefusedDisk => "the node may refuse to run on a disk that has lost data, for which store.repair can name a command",
             Doubt::UnseenPowerLoss => "a crash point may have cut the node's power just before its outage",
+            Doubt::OldDamage => "the node may only now have found the damage of an earlier fault, for which store.repair had not run",
             Doubt::Stored(why) => why,
         })
     }

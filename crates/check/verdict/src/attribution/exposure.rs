@@ -9,7 +9,7 @@
 //! | Corruption | Any exit | The repair |
 //! | Change of members | Any exit | The change is finished and the store is ready |
 //!
-//! A node that repairs its disk by the plan's `repair` has done so only once it has exited, and the store is ready again.
+//! Damage that awaits the plan's `repair` outlasts a recovery, but accounts only for an exit that nothing else does.
 //! None permits a hardware exception, and no exit prolongs the exposure that permits it.
 
 use std::collections::BTreeMap;
@@ -23,7 +23,7 @@ use results::journal::Nodes;
 /// How long a process may take to stop because of its disk.
 pub(super) const DISK_ERROR_GRACE: Duration = Duration::from_secs(10);
 /// A node that has had this long in a ready store has accepted its empty disk.
-const WIPE_GRACE: Duration = Duration::from_secs(10);
+pub(super) const WIPE_GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub struct Exposures {
@@ -46,7 +46,8 @@ struct Exposure {
     /// Whether the node stopped by itself within its grace, and the store has not been ready since.
     is_refused: bool,
     has_exited: bool,
-    awaits_repair: bool,
+    /// Since when the damage would count as repaired, if the plan had no `repair`.
+    awaits_repair: Option<Time>,
     /// Whether the node died in an outage while a power loss was armed, so that nobody saw whether that came first.
     may_have_missed: bool,
 }
@@ -54,12 +55,14 @@ struct Exposure {
 impl Exposures {
     /// The nodes whose exposure to such a hazard has no end yet.
     pub fn nodes_with(&self, is_wanted: impl Fn(Hazard) -> bool) -> Nodes {
-        self.nodes_where(|each| is_wanted(each.hazard) && (each.until.is_none() || each.is_refused))
+        self.nodes_where(|each| {
+            is_wanted(each.hazard) && !each.is_latent() && (each.until.is_none() || each.is_refused)
+        })
     }
 
     /// The nodes that have not exited since their disks were damaged, and still may.
     pub fn with_unnoticed_damage(&self, time: Time) -> Nodes {
-        self.nodes_where(|each| each.is_unnoticed_damage(time) && !each.awaits_repair)
+        self.nodes_where(|each| each.is_unnoticed_damage(time) && each.awaits_repair.is_none())
     }
 
     /// The nodes whose disks have failed or been full since their processes started.
@@ -86,6 +89,18 @@ impl Exposures {
         self.nodes_where(|each| each.may_have_missed && each.lasts_beyond(time)).contains(&node)
     }
 
+    /// For how long the node has run in a recovered store with its latest damage that still awaits the plan's `repair`.
+    pub(super) fn latent_for(&self, node: NodeId, time: Time) -> Option<Duration> {
+        let latent =
+            self.by_node.get(&node)?.iter().filter(|each| each.is_latent() && each.lasts_beyond(time));
+        latent.filter_map(|each| Some(time.since(each.awaits_repair?))).min()
+    }
+
+    /// An exit has been put down to that damage, so the node is due its repair.
+    pub(super) fn note_found_damage(&mut self, node: NodeId) {
+        self.of(|other| *other == node).for_each(|each| each.has_exited |= each.is_latent());
+    }
+
     /// The hazards that permit this exit of `node`.
     pub(super) fn permitting(
         &self,
@@ -109,7 +124,9 @@ impl Exposures {
             Hazard::DataLoss | Hazard::Corruption | Hazard::MembershipChange => true,
         };
         let own = self.by_node.get(&node).into_iter().flatten();
-        let in_force = own.filter(|each| each.from.0 <= during.until.0 && each.lasts_beyond(during.from));
+        let in_force = own.filter(|each| {
+            each.from.0 <= during.until.0 && each.lasts_beyond(during.from) && !each.is_latent()
+        });
         // A sync that failed is reported once to each open file, at its next sync, however long after the heal.
         let started = self.last_starts.get(&node).filter(|at| at.0 <= during.from.0);
         let grace = started.map_or(DISK_ERROR_GRACE, |at| DISK_ERROR_GRACE.min(during.until.since(*at)));
@@ -136,7 +153,7 @@ impl Exposures {
                     has_started: false,
                     is_refused: false,
                     has_exited: false,
-                    awaits_repair: false,
+                    awaits_repair: None,
                     may_have_missed: false,
                 };
                 nodes.iter().for_each(|node| self.by_node.entry(*node).or_default().push(new.clone()));
@@ -152,8 +169,9 @@ impl Exposures {
             }
             ProcessEvent::Exited { node, .. } => {
                 let losses = self.of(|other| other == node).filter(|each| each.hazard.is_data_loss());
-                losses.for_each(|each| each.is_refused |= each.lasts_beyond(from));
-                self.of(|other| other == node).for_each(|each| each.has_exited |= each.from.0 <= until.0);
+                losses.for_each(|each| each.is_refused |= each.lasts_beyond(from) && !each.is_latent());
+                self.of(|other| other == node)
+                    .for_each(|each| each.has_exited |= each.from.0 <= until.0 && !each.is_latent());
             }
             ProcessEvent::Starting { nodes } => {
                 self.last_starts.extend(nodes.iter().map(|node| (*node, from)));
@@ -165,7 +183,9 @@ impl Exposures {
                         each.is_refused = false;
                         each.end_by(until + each.grace);
                     }
-                    Hazard::Corruption if each.awaits_repair && each.has_exited => each.end_by(until),
+                    Hazard::Corruption if each.awaits_repair.is_some() && each.has_exited => {
+                        each.end_by(until)
+                    }
                     Hazard::MembershipChange if !is_changing => each.end_by(until),
                     _ => {}
                 })
@@ -184,12 +204,13 @@ impl Exposures {
                 changes.for_each(|each| each.end_by(until));
             }
             ProcessEvent::AwaitingRepair { nodes } => {
-                self.of(|node| nodes.contains(node))
-                    .for_each(|each| each.awaits_repair |= each.is_unnoticed_damage(from));
+                let unnoticed =
+                    self.of(|node| nodes.contains(node)).filter(|each| each.is_unnoticed_damage(from));
+                unnoticed.for_each(|each| _ = each.awaits_repair.get_or_insert(until));
             }
             ProcessEvent::Repaired => {
                 let damage = self.of(|node| !damaged.contains(node)).filter(|each| each.hazard.is_damage());
-                for each in damage.filter(|each| each.has_exited || !each.awaits_repair) {
+                for each in damage.filter(|each| each.has_exited || each.awaits_repair.is_none()) {
                     each.is_refused = false;
                     each.end_by(from);
                 }
@@ -219,6 +240,11 @@ impl Exposures {
 impl Exposure {
     fn lasts_beyond(&self, time: Time) -> bool {
         self.until.is_none_or(|until| until.0 > time.0)
+    }
+
+    /// Whether the store may as well have mended this damage by itself as have yet to find it.
+    fn is_latent(&self) -> bool {
+        self.awaits_repair.is_some() && !self.has_exited
     }
 
     fn is_unnoticed_damage(&self, time: Time) -> bool {

@@ -29,6 +29,8 @@ pub struct Kills {
     counted_as_damage: Nodes,
     /// Nodes that may have been stopped from outside since the store was last ready, each from then until its restart.
     unrecovered: BTreeMap<NodeId, Interval>,
+    /// Nodes that have found damage which the budget took for repaired, each with when, until the store is ready again.
+    repairing: BTreeMap<NodeId, Time>,
     excess: Vec<Excuse>,
 }
 
@@ -70,13 +72,15 @@ impl Kills {
     pub(super) fn observe(&mut self, plan: &Plan, during: Interval, event: &ProcessEvent) {
         match event {
             ProcessEvent::Budget { damaged, killed } => {
-                (self.damaged, self.killed) = (damaged.clone(), killed.clone())
+                (self.damaged, self.killed) = (damaged.clone(), killed.clone());
+                self.count_late_repairs(plan, during.from);
             }
             ProcessEvent::Starting { nodes } => {
                 let started = self.unrecovered.iter_mut().filter(|(node, _)| nodes.contains(node));
                 started.for_each(|(_, down)| down.until = during.until);
             }
             ProcessEvent::StoreReady { .. } => {
+                self.repairing.retain(|_, found| found.0 > during.from.0);
                 self.unrecovered.retain(|_, down| down.until.0 > during.from.0)
             }
             ProcessEvent::EpisodeBegins { roles } => {
@@ -146,6 +150,23 @@ impl Kills {
                 );
             }
             _ => {}
+        }
+    }
+
+    pub(super) fn note_late_repair(&mut self, plan: &Plan, node: NodeId, exit: Interval) {
+        self.repairing.insert(node, exit.until);
+        self.count_late_repairs(plan, exit.from);
+    }
+
+    /// The plan's `repair` may discard all that a node holds.
+    fn count_late_repairs(&mut self, plan: &Plan, since: Time) {
+        let nodes: Nodes = self.damaged.iter().chain(self.repairing.keys()).copied().collect();
+        if !self.repairing.is_empty() && !plan.store.tolerates_damage(&nodes) {
+            let why = format!(
+                "{} were damaged or under repair at once, more than store.tolerates allows",
+                names(&nodes).join(" ")
+            );
+            self.add_excess(since, EVERY_EFFECT, why);
         }
     }
 

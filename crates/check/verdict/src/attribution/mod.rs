@@ -330,6 +330,11 @@ impl Timeline {
                 Answer::Inconclusive(Doubt::UnseenPowerLoss)
             }
             Answer::Crash if self.exposures.is_refused_by(node) => Answer::Inconclusive(Doubt::RefusedDisk),
+            Answer::Crash => match self.exposures.latent_for(node, during.from) {
+                Some(time) if time <= exposure::WIPE_GRACE => Answer::Accounted(Account::DamagedDisk),
+                Some(_) => Answer::Inconclusive(Doubt::OldDamage),
+                None => Answer::Crash,
+            },
             answer => answer,
         }
     }
@@ -338,6 +343,14 @@ impl Timeline {
         if judged.answer.is_foreign() {
             self.host_kills.extend(judged.exit.was_caused_by_host().then_some((judged.node, judged.during)));
             self.kills.note_outside_stop(&self.plan, &judged, roles);
+        }
+        if matches!(
+            judged.answer,
+            Answer::Accounted(Account::DamagedDisk) | Answer::Inconclusive(Doubt::OldDamage)
+        ) && self.exposures.latent_for(judged.node, judged.during.from).is_some()
+        {
+            self.exposures.note_found_damage(judged.node);
+            self.kills.note_late_repair(&self.plan, judged.node, judged.during);
         }
         if judged.answer == Answer::Inconclusive(Doubt::RefusedDisk) {
             self.refusals.push(self.exits.len());

@@ -89,7 +89,7 @@ pub enum ProcessEvent {
     },
     /// The store has recovered, so every node that the [budget](Self::Budget) does not have as damaged has a sound disk.
     Repaired,
-    /// The plan's `repair` has yet to run on these damaged nodes, so [`Repaired`](Self::Repaired) leaves out each until it has exited.
+    /// The plan's `repair` has yet to run on these damaged nodes, so [`Repaired`](Self::Repaired) leaves out each until it has found the damage.
     AwaitingRepair {
         nodes: Nodes,
     },

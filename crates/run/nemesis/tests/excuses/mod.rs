@@ -489,3 +489,36 @@ async fn known_bug_w_9_damage_that_a_node_never_read_excuses_no_exit() {
     run.model.facts().exit(N1, abort());
     assert_eq!(nemesis.nemesis.poll_exits().await.count, 1);
 }
+
+/// n1, n2 and n3 each have a bit flipped in turn, and run on. The store tolerates two damaged disks.
+async fn after_three_unnoticed_flips() -> (Run, super::RunningNemesis) {
+    let flip = |node| script("", &step(0, 20, &format!("bit-flip = {{ nodes = '{node}', bits = 1 }}")));
+    let store = "tolerates.repairs = true\nrepair = ['fsck']\nexpected_exits = [{ code = 7 }]";
+    let run = Run::with_store(store, &["n1", "n2", "n3"].map(flip).concat()).await;
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.done).await;
+    (run, nemesis)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abort_long_after_damage_that_awaits_its_repair_is_inconclusive() {
+    let (run, nemesis) = after_three_unnoticed_flips().await;
+    sleep(Duration::from_secs(12)).await;
+    run.model.facts().exit(N1, abort());
+    assert_eq!(nemesis.nemesis.poll_exits().await.count, 1);
+    assert!(matches!(run.timeline().exits()[0].answer, Answer::Inconclusive(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_repairs_follow_only_unexplained_exits_and_too_many_at_once_excuse_a_loss() {
+    for (status, nodes, repairs, is_excess) in
+        [(ExitStatus::Code(7), 3, 0, false), (abort(), 2, 2, false), (abort(), 3, 3, true)]
+    {
+        let (run, nemesis) = after_three_unnoticed_flips().await;
+        (0..nodes).for_each(|node| run.model.facts().exit(NodeId(node), status.clone()));
+        assert_eq!(nemesis.nemesis.poll_exits().await.count, 0);
+        let fsck = Action::Command(sandbox::NodeCommand::Repair(vec!["fsck".into()]));
+        assert_eq!(run.model.facts().victims_of(&fsck).len(), repairs, "{status}");
+        assert_eq!(run.excess_kill().is_some(), is_excess, "{status} {nodes}");
+    }
+}
