@@ -26,6 +26,8 @@ pub enum DeviationKind {
     SecondSigterm,
     /// An upgrade replaced files of the old image that may be part of the store's data.
     MixedFiles,
+    /// A fault interrupted the plan's `repair`, and the store was started although the repetition had failed.
+    UnfinishedRepair,
 }
 
 impl DeviationKind {
@@ -53,6 +55,7 @@ impl fmt::Display for DeviationKind {
             Self::SecondSigterm => {
                 "the server may have had a second SIGTERM, since its wrapper caught the first and did not wait for it"
             }
+            Self::UnfinishedRepair => "a fault interrupted store.repair, which failed when it was run again; make it safe to repeat",
             Self::MixedFiles => {
                 "an upgrade replaced files of the old image that may be part of the store's data; add the store's \
                  data directory to store.volumes"

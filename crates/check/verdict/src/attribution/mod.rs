@@ -425,7 +425,7 @@ impl Timeline {
 /// so as problems of its host. An early timer has its true length, as on any node whose clock is right.
 fn may_mislead(kind: DeviationKind) -> bool {
     use DeviationKind::*;
-    matches!(kind, InterruptedWait | InterruptedCall | UnreadRing)
+    matches!(kind, InterruptedWait | InterruptedCall | UnreadRing | UnfinishedRepair)
 }
 
 /// The log orders only the events of one source. A nemesis acts only after its predecessor has been fenced, so sources

@@ -602,6 +602,11 @@ impl Preparation {
             if let Err(error) = store.start(Stage::Store, traps) {
                 store.fail(format!("{error:#}"));
             }
+            if store.has_failed_prelude {
+                let (kind, scope) =
+                    (results::DeviationKind::UnfinishedRepair, super::deviations::Scope::Node);
+                super::deviations::record(kind, scope, std::time::Instant::now());
+            }
         }
         Ok(())
     }

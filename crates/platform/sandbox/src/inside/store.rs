@@ -46,6 +46,7 @@ pub struct Store {
     pub prelude: Option<Vec<String>>,
     /// Whether the `prelude` is a repair that has been interrupted. Its work may be done, and a repetition may then fail.
     pub may_fail_prelude: bool,
+    pub has_failed_prelude: bool,
     /// The last command that was started beside the store.
     pub side_command: Option<SideCommand>,
     freezer: Arc<Freezer>,
@@ -110,6 +111,7 @@ impl Store {
             next_image: None,
             prelude: None,
             may_fail_prelude: false,
+            has_failed_prelude: false,
             side_command: None,
             freezer,
             daemon,
@@ -499,6 +501,7 @@ impl Store {
                 return Ok(());
             }
             if self.completes_init(&status) {
+                self.has_failed_prelude = status != ExitStatus::Code(0);
                 return self.stop().map(|()| self.run_state = RunState::Initialised);
             }
             self.end_unplanned(end.pid, status)?;

@@ -687,6 +687,8 @@ fn a_repair_that_was_interrupted_may_fail_when_it_is_repeated() {
     rig.act(&[N1], Action::Kill);
     rig.act(&[N1], Action::Start);
     assert_eq!(rig.await_lines(N1, 3), ["up", "removed", "up"]);
+    let doubts = rig.sandbox.status(N1).unwrap().deviations;
+    assert_eq!(Vec::from_iter(doubts.iter().map(|it| it.kind)), [results::DeviationKind::UnfinishedRepair]);
 
     repair("exit 3");
     assert!(eventually(|| exits(&rig) == [ExitStatus::Code(3)]));
