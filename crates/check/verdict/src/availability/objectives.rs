@@ -12,7 +12,7 @@ use results::journal::Nodes;
 use results::{StoreFailure, StoreFailureKind};
 
 use super::recovery::recoveries;
-use super::slews::Slews;
+use super::slews::slews_first_parts;
 use super::spans::{Spans, length};
 use crate::attribution::{Effect, Excuse, Timeline};
 use crate::{Analysis, Availability, Coverage, Facts, Latencies, Reason, coverage};
@@ -45,11 +45,10 @@ pub(crate) fn timed_intervals(facts: &Facts, load: Interval) -> Vec<Interval> {
         return Vec::new();
     }
     let lags = facts.log.iter().filter(|logged| logged.event == RunEvent::Health(HealthEvent::DriverLagged));
-    let slews = Slews::of(facts);
     let prompt = lags
         .map(|logged| logged.during)
         .chain(relay_lags(facts))
-        .chain(slews.intervals())
+        .chain(slews_first_parts(facts))
         .collect::<Spans>()
         .gaps_after(Duration::ZERO);
     without_crashes(facts, &facts.fault_free(load))

@@ -15,6 +15,15 @@ use crate::Facts;
 const STEEPEST: u32 = SLEW_PERCENTS.0 as u32;
 const GENTLE: u32 = SLEW_PERCENTS.1 as u32;
 
+/// The beginning of each slew, for as long as its fault lasted. That is all of a steep one.
+pub(super) fn slews_first_parts(facts: &Facts) -> impl Iterator<Item = Interval> {
+    let faults = facts.journal.episodes.iter().flat_map(|episode| &episode.faults);
+    faults.filter(|it| matches!(it.fault, Fault::ClockRate { percent: 1.., .. })).filter_map(|it| {
+        let (begun, healed) = it.begun.zip(it.healed_at)?;
+        Some(Interval { from: healed, until: healed + healed.since(begun) })
+    })
+}
+
 /// Each slew, with its node and its percentage.
 pub(super) struct Slews(Vec<(Interval, NodeId, u32)>);
 
@@ -44,10 +53,6 @@ impl Slews {
             }
         }
         Slews(slews)
-    }
-
-    pub fn intervals(&self) -> impl Iterator<Item = Interval> {
-        self.0.iter().map(|(during, ..)| *during)
     }
 
     /// The most time that one node's clock lost to gentle slews within `interval`.

@@ -201,6 +201,25 @@ fn an_action_accounts_only_for_a_later_compaction_of_the_revisions_before_it() {
     assert!(is_unrequested("restart", "25 compacted 110"));
 }
 
+/// 2% of the requests take so many seconds against a limit of 50 ms, all in the 18 s for which n3's clock is 10% slow.
+fn verdict_on_latency_in_a_long_slew(latency: f64) -> verdict::Verdict {
+    let shared = "plan store.objectives.latency = '50ms'; 0..30 load; 3 healed; 3 ready; \
+                  1..3 fault clock-rate = { nodes = ['n3'], percent = 90 }, healed_at = '@3'";
+    let starts = (0..30).map(|nth| 6.0 + 0.4 * f64::from(nth));
+    let waits = Vec::from_iter(starts.map(|from| format!("{from:.3}..{:.3} wait", from + latency)));
+    Run::of(shared.split("; ").chain(waits.iter().map(String::as_str))).result().run_verdict.verdict()
+}
+
+#[test]
+fn a_gentle_slew_does_not_hide_requests_that_take_three_times_the_limit() {
+    assert_eq!(verdict_on_latency_in_a_long_slew(0.15), verdict::Verdict::StoreFailure);
+}
+
+#[test]
+fn known_bug_b_704_a_request_that_is_in_time_by_a_slewing_clock_is_not_blamed() {
+    assert_ne!(verdict_on_latency_in_a_long_slew(0.055), verdict::Verdict::StoreFailure);
+}
+
 fn check(name: &str) {
     let path = Path::new(FOLDER).join(name);
     let text = fs::read_to_string(&path).unwrap();
