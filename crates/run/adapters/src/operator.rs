@@ -118,6 +118,11 @@ impl Operator {
     /// Succeeds if the adapter finds the store settled, and every member passes its group's `readiness`.
     pub async fn ready(&self) -> Result<()> {
         self.adapter.prepare().await?;
+        self.pass_readiness().await
+    }
+
+    /// Succeeds if every member passes its group's `readiness`.
+    pub async fn pass_readiness(&self) -> Result<()> {
         try_join_all(self.topology().members.into_iter().map(|node| self.check_readiness(node)))
             .await
             .map(drop)

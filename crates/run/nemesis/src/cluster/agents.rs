@@ -264,6 +264,10 @@ impl Cluster for Agents {
         self.world.perform_action(action, node).await
     }
 
+    async fn pass_readiness(&self) -> Result<()> {
+        self.world.pass_readiness().await
+    }
+
     async fn passes_unprompted(&self, action: &str, node: NodeId) -> Result<bool> {
         self.world.passes_unprompted(action, node).await
     }

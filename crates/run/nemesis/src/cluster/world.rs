@@ -39,6 +39,9 @@ pub trait World: Send + Sync {
     async fn run_check(&self, name: &str, _id: u64) -> Result<(u8, String)> {
         anyhow::bail!("nothing here can run {name}")
     }
+    async fn pass_readiness(&self) -> Result<()> {
+        Ok(())
+    }
     async fn passes_unprompted(&self, _action: &str, _node: NodeId) -> Result<bool> {
         Ok(false)
     }
@@ -100,6 +103,10 @@ impl World for RealWorld {
 
     async fn perform_action(&self, action: &str, node: NodeId) -> Result<String> {
         self.operator.perform(action, node).await
+    }
+
+    async fn pass_readiness(&self) -> Result<()> {
+        self.operator.pass_readiness().await
     }
 
     async fn passes_unprompted(&self, action: &str, node: NodeId) -> Result<bool> {

@@ -94,6 +94,8 @@ pub struct Facts {
     pub ready_takes: Duration,
     /// Until then, the store makes each check wait.
     pub holds_checks_until: Option<Instant>,
+    /// Whether it is only the adapter that waits until then.
+    pub adapter_backs_off: bool,
     pub action_probe_takes: Duration,
     /// A node goes on running after SIGTERM, and does not serve.
     pub lingers: bool,
@@ -495,6 +497,10 @@ impl Cluster for Model {
         }
         ensure!(!facts.loses_answers, "timed out");
         Ok(String::new())
+    }
+
+    async fn pass_readiness(&self) -> Result<()> {
+        if self.facts().adapter_backs_off { Ok(()) } else { self.ready().await }
     }
 
     async fn passes_unprompted(&self, action: &str, _: NodeId) -> Result<bool> {

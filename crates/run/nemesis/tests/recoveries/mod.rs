@@ -906,13 +906,14 @@ async fn known_bug_w_17_a_shard_that_takes_no_write_after_a_fault_rules_out_a_pa
     assert!(run.run_once().await.unserved.is_some());
 }
 
-/// Either way the first yes comes 4 s after the heal, and the objective is 2 s.
+/// In each case the first yes comes 4 s after the heal, and the objective is 2 s.
 #[tokio::test(start_paused = true)]
 async fn a_check_that_the_store_holds_beyond_the_objective_is_a_refusal_and_a_slow_check_is_none() {
     use results::event_log::{RunEvent, ServiceEvent};
 
-    for is_held in [true, false] {
+    for (is_held, by_the_adapter) in [(true, false), (true, true), (false, false)] {
         let mut run = with_steps(&step(0, 1000, "kill = 'n1'")).await;
+        run.model.facts().adapter_backs_off = by_the_adapter;
         run.plan.store.ready.heal = Duration::from_secs(30);
         run.plan.store.objectives.recovery = Some(Duration::from_secs(2));
         let nemesis = run.start_nemesis().await;
@@ -929,6 +930,6 @@ async fn a_check_that_the_store_holds_beyond_the_objective_is_a_refusal_and_a_sl
             matches!(logged.event, RunEvent::Service(ServiceEvent::Readiness { is_ready: false, .. }))
         });
         let lasted = Vec::from_iter(refusals.map(|it| it.during.until.since(it.during.from).as_secs()));
-        assert_eq!(lasted, Vec::from_iter(is_held.then_some(3)));
+        assert_eq!(lasted, Vec::from_iter((is_held && !by_the_adapter).then_some(3)));
     }
 }
