@@ -52,7 +52,7 @@ pub enum Scenario {
     LateInjection,
     /// etcd has lost a commit of one agent's, which that agent notices only when it next writes.
     UnnoticedRestore,
-    /// Both clocks are killed at once.
+    /// Both clocks' machines are lost at once.
     LostClocks,
     /// The run is cancelled after its final reads, as it begins checking.
     LateCancel,
@@ -188,7 +188,8 @@ impl Injector {
             Scenario::LostClocks => {
                 self.await_leaders_machine().await;
                 for clock in self.live_roles(Some(RoleKind::Clock)) {
-                    self.fleet.end_process(&clock, "it was killed");
+                    let machine = network.state().processes[&clock].machine;
+                    self.fleet.power_off(machine, SurvivingState::Nothing);
                 }
             }
             Scenario::LateCancel => {
