@@ -429,7 +429,7 @@ impl ScriptRun<'_> {
     }
 
     fn note_deviation(&self, index: usize, deviation: Option<String>) {
-        if self.is_owed && deviation.is_some() {
+        if deviation.is_some() && self.executor.plan.faults.scripts.contains(&self.turn.script) {
             self.note(|episode| episode.faults[index].deviation = deviation);
         }
     }

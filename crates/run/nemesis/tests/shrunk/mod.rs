@@ -33,6 +33,21 @@ async fn a_step_that_too_few_nodes_met_confirms_no_fix() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn steps_in_the_wrong_order_confirm_no_fix() {
+    let steps = "{ name = 'crash', at = '0s', within = '100ms', until = 'crash.start + 1s', \
+                   fault.crash-point = { nodes = 'n2', at = ['*'] } },
+                 { at = 'crash.start + 100ms', until = 'crash.start + 200ms', fault.kill = 'n3' }";
+    let run = Run::new(&(script("", steps) + "optional = true")).await;
+    run.model.facts().leaves_its_disk_alone = true;
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.armed.is_empty()).await;
+    sleep(Duration::from_millis(500)).await;
+    run.model.facts().leaves_its_disk_alone = false;
+    run.model.facts().use_disks();
+    assert_passes_and_misses(&run, &run.run_to_end(nemesis).await.journal, "only after its `within`");
+}
+
+#[tokio::test(start_paused = true)]
 async fn restores_that_repeat_have_values_to_keep_and_leave_a_third_of_the_load_unexcused() {
     let action = |name, nodes| {
         script("", &step(0, 200, &format!("action = {{ name = '{name}', nodes = '{nodes}' }}"))) + AS_SHRUNK
@@ -49,4 +64,11 @@ async fn restores_that_repeat_have_values_to_keep_and_leave_a_third_of_the_load_
         let excused = history::Restore::time_excused(restores, lag, Time(0));
         assert!(excused < Duration::from_secs(10) * 2 / 3, "{excused:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn steps_that_overlap_as_written_can_confirm_a_fix() {
+    let steps = step(0, 400, "pause = 'n1'") + &step(100, 600, "kill = 'n2'");
+    let run = Run::new(&(script("", &steps) + AS_SHRUNK)).await;
+    assert_eq!(run.run_once().await.missed_by_any_script(&run.plan), None);
 }
