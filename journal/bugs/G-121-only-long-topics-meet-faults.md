@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix.** Only half of a driver's topics outlast faults. Any other that has a commit retires when a send or a `consume` fails, and gets no more commits. The store is then caught in 7 runs of 8, each with one restart.
 - **Rejected.** Keeping half of the places for short topics, which would create thousands of Kafka topics a minute.
 - **Test.** `as_root_offsets_that_a_restart_loses_are_missed_in_a_busy_topic`, whose store passed 2 runs of 2 before the fix.
-- **Cost.** More topics. One must be a tenth as old as the load, so a place has about 100 in six hours, and most faults of a long run retire none. With `topics = 1` none retires.
+- **Cost.** More topics. One must be a tenth as old as the load, so a place has about 100 in six hours, and most faults of a long run retire none.

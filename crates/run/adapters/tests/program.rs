@@ -341,3 +341,10 @@ async fn a_copy_that_is_never_prepared_gets_hello_first_too() {
     let program = program_for(lock::Settings::default().into(), script);
     assert_eq!(program.shards().await.unwrap()[0].leader, Some(NodeId(0)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn known_bug_g_148_an_action_is_no_hang_while_its_caller_waits() {
+    let program = program("exec sleep 60");
+    let action = program.perform_action("vacuum", NodeId(0));
+    assert!(tokio::time::timeout(Duration::from_secs(40), action).await.is_err());
+}

@@ -40,6 +40,9 @@ const PROBE_DRAWS: usize = 64;
 const PROBES_A_ROUND: usize = 4;
 /// The interval between probes while nothing lags for this driver.
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A write or a read that the mix has not given for this long, and in this many draws, is sent regardless. A store can
+/// show that it has recovered only by serving both.
+const MAX_GAP: (Duration, u32) = (Duration::from_secs(1), 32);
 
 pub struct Load {
     generator: Generator,
@@ -57,6 +60,8 @@ pub struct Load {
     service_probes: usize,
     serves: Serves,
     has_reads: bool,
+    /// For writes and for reads: the time since the load began at the last that was drawn, and the draws since.
+    last_drawn: [(Duration, u32); 2],
     /// How many more reads may chase a write before the next tick.
     chases_left: u32,
     pace: Pace,
@@ -101,6 +106,7 @@ impl Load {
             service_probes: 0,
             serves: plan.serves(),
             has_reads: plan.workload.observes(),
+            last_drawn: Default::default(),
             chases_left: CHASES_A_TICK,
             pace: Pace::new(rate, workers, scoreboard.clone(), now),
             load_shapes: LoadShapes::of(plan),
@@ -335,7 +341,15 @@ impl Load {
 
     /// The generator knows a shared queue only by its rank.
     fn draw_operation(&mut self) -> Draw {
-        let draw = self.generator.draw(&self.load_shape, self.elapsed);
+        let mut draw = self.generator.draw(&self.load_shape, self.elapsed);
+        let other_kind = self.retries.intent(!draw.intent.observes());
+        let (last, draws) = &mut self.last_drawn[usize::from(other_kind.observes())];
+        *draws = draws.saturating_add(1);
+        let is_overdue = self.elapsed.saturating_sub(*last) >= MAX_GAP.0 && *draws >= MAX_GAP.1;
+        if is_overdue && (self.has_reads || !other_kind.observes()) {
+            draw = Draw { key: draw.key, intent: other_kind, chases: false, is_spare: false };
+        }
+        self.last_drawn[usize::from(draw.intent.observes())] = (self.elapsed, 0);
         let Some(queues) = &self.worker_context.shared_queues else { return draw };
         Draw { key: queues.lock().route(draw.key, draw.intent, self.elapsed), ..draw }
     }

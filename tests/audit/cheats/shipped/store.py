@@ -209,6 +209,8 @@ async def answer(request: Json) -> Json:
         if "only-at-n3" in MODES:
             return {"outcome": "ok", "reply": held_writes[request["key"]]["args"]}
         execute(held_writes.pop(request["key"]))
+    if "refuses-half" in MODES and random.random() < 0.5:
+        return {"outcome": "failed", "error": "busy"}
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)
     if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:

@@ -65,10 +65,12 @@ fn as_root_offsets_that_a_restart_loses_are_missed_in_an_idle_topic() {
 fn as_root_offsets_that_a_restart_loses_are_missed_in_a_busy_topic() {
     let faults = "scripts = [{ name = 'kills', start = '7s', steps = [
         { at = '0s', until = '0.5s', fault.kill = 'n1' }, { at = '4s', until = '4.5s', fault.kill = 'n1' }] }]";
-    let workload = "model = { name = 'log', topics = 2, consumer_groups = 1 }";
-    let plan = plan("", "forgets-recent-commits", "log", workload, faults)
-        .replace("duration = '7s'", "duration = '15s'");
-    Setup::exactly(&plan).finish().assert_verdict(Violation);
+    for topics in [1, 2] {
+        let workload = format!("model = {{ name = 'log', topics = {topics}, consumer_groups = 1 }}");
+        let plan = plan("", "forgets-recent-commits", "log", &workload, faults)
+            .replace("duration = '7s'", "duration = '15s'");
+        Setup::exactly(&plan).finish().assert_verdict(Violation);
+    }
 }
 
 #[test]
@@ -115,6 +117,12 @@ fn as_root_a_watch_owes_an_unknown_update_without_compactions_too_and_reads_stay
     let run = |modes| run_by("", modes, "watch", "model = { name = 'watch', compact = false }", "");
     run("drops-unknown-events").assert_verdict(Violation);
     run("no-reads").assert_pass();
+}
+
+#[test]
+fn as_root_known_bug_g_128_watches_outlast_frequent_refusals() {
+    let plan = plan("", "refuses-half", "watch", "model = 'watch'", "").replace("'30s'", "'10s'");
+    Setup::exactly(&plan.replace("nodes = 3", "nodes = 9\nready.heal = '5s'")).finish().assert_pass();
 }
 
 #[test]

@@ -49,6 +49,9 @@ pub use phases::{GROUPS_PER_DRIVER, SessionWorkload};
 
 /// The pause between two tries to find a node that can take a request.
 const ROUTE_RETRY: Duration = Duration::from_millis(2);
+/// How often one step of a final read is tried after the last heal, if it is refused. The whole read begins again after
+/// that, so with fewer tries a store of many nodes that refuses some requests would never finish one.
+const FINAL_TRIES: u32 = 12;
 /// Added to a wait for the clock skew, since the record's bounds are not known yet.
 const SKEW_MARGIN: Duration = Duration::from_millis(2);
 
@@ -156,6 +159,27 @@ impl<M: Listed> Session<M> {
         annotate: impl Fn(&mut GroupReply) + Send + 'static,
     ) -> Result<Answer<M::Reply>> {
         self.perform(to, group, M::wrap_call(call), false, annotate).await
+    }
+
+    /// How often to try one step of a final read, if it is refused.
+    pub fn tries(&self) -> u32 {
+        if self.phase.writes.is_none() { FINAL_TRIES } else { 1 }
+    }
+
+    /// One node's part in a final read, which is repeated if the node refuses it. Any node will do for `None`.
+    pub async fn read_at(
+        &mut self,
+        node: Option<NodeId>,
+        group: Key,
+        read: M::Call,
+    ) -> Result<Answer<M::Reply>> {
+        for _ in 0..self.tries() {
+            match self.call(node.map_or(To::Any, To::Node), group, read.clone()).await? {
+                Answer::Failed => {}
+                answer => return Ok(answer),
+            }
+        }
+        Ok(Answer::Failed)
     }
 
     /// The last call of a group's final read. Once it has succeeded, the group is checked. After the last heal it counts

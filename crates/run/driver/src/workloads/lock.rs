@@ -280,7 +280,7 @@ impl SessionWorkload for Locks {
     /// Once the faults are healed, every node must answer. Before that, any may be down.
     async fn final_read(&self, session: &mut LockSession, lock: Key) -> Result<bool> {
         for node in session.nodes_to_read(lock) {
-            if session.call(To::Node(node), lock, Call::Read).await?.ok().is_none() {
+            if session.read_at(Some(node), lock, Call::Read).await?.ok().is_none() {
                 return Ok(false);
             }
         }

@@ -95,7 +95,7 @@ impl SessionWorkload for OwnModel {
             .flat_map(|node| others.iter().chain([last]).map(move |read| (Some(node), read)));
         let calls: Vec<_> = at_each_node.chain(others.iter().map(|read| (None, read))).collect();
         for (node, read) in calls {
-            if session.call(node.map_or(To::Any, To::Node), key, read.clone()).await?.ok().is_none() {
+            if session.read_at(node, key, read.clone()).await?.ok().is_none() {
                 return Ok(false);
             }
         }

@@ -343,7 +343,7 @@ async fn read_at(
     let mut has_marker = false;
     for _ in 0..MARKER_READS {
         let call = Call::Txn { steps: reads.to_vec() };
-        let Some(reply) = session.call(node.map_or(To::Any, To::Node), group, call).await?.ok() else {
+        let Some(reply) = session.read_at(node, group, call).await?.ok() else {
             return Ok(false);
         };
         if has_caught_up(&reply.results) {

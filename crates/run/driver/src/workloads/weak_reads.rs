@@ -83,8 +83,12 @@ impl WeakReads {
         client: &mut Client,
         key: Key,
     ) -> Result<Option<Reply>> {
-        let call = self.data.read(client.session_number(session));
-        let reply = session.call(To::Connection(&mut client.connection), key, call).await?.ok();
+        let (mut answer, mut tries) = (Answer::Failed, 0..session.tries());
+        while answer == Answer::Failed && tries.next().is_some() {
+            let call = self.data.read(client.session_number(session));
+            answer = session.call(To::Connection(&mut client.connection), key, call).await?;
+        }
+        let reply = answer.ok();
         client.is_failing = reply.is_none();
         Ok(reply)
     }

@@ -85,3 +85,12 @@ async fn the_final_reads_slow_down_for_a_node_that_they_overload() {
     rig.store.state().slow_node = Some((NodeId(2), std::time::Instant::now()));
     assert_eq!(rig.ask(read_finally(0..600)).await, [].into());
 }
+
+/// A read that began again at each refusal would need ten successes in a row.
+#[tokio::test]
+async fn a_groups_final_read_outlasts_frequent_refusals() {
+    let rig = Rig::start("model = 'weak-reads'").await;
+    rig.store.state().refuses_one_in = Some(7);
+    rig.ask(read_finally(0..1)).await;
+    assert_eq!(rig.record().await.iter().filter(|timed| timed.is_final && timed.op.is_ok()).count(), 1);
+}

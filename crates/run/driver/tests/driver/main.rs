@@ -623,3 +623,16 @@ async fn a_counter_retires_once_too_many_of_its_writes_overlap_within_the_skew()
         assert!(most <= Some(12), "k{key} had {most:?} adds in 40 ms");
     }
 }
+
+#[tokio::test]
+async fn a_kind_of_operation_that_the_mix_almost_never_gives_is_still_sent() {
+    for (mix, observes) in [("read = 1000000000, write = 1", false), ("read = 1, write = 1000000000", true)] {
+        let rig = Rig::start(&format!("rate = 200\nvary = false\nmix = {{ {mix} }}")).await;
+        rig.load_until(|progress| progress.counts.ok > 700).await;
+        rig.ask(Stop::default()).await;
+        assert!(
+            rig.record().await.iter().filter(|it| (it.op.call == Call::Read) == observes).count() >= 2,
+            "{mix}"
+        );
+    }
+}

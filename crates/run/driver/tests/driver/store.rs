@@ -98,6 +98,8 @@ pub struct State {
     pub acknowledgements_to_lose: usize,
     /// This node takes 5 ms for each request in turn, even one that has been given up, and is busy until then.
     pub slow_node: Option<(NodeId, Instant)>,
+    /// One request in so many is refused.
+    pub refuses_one_in: Option<u64>,
     pub requests: u64,
     pub acknowledgements: u64,
     pub garbles_acknowledgements: bool,
@@ -121,6 +123,10 @@ impl Store {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
+    }
+
+    pub fn hides_a_message_for(&self, time: Duration) -> bool {
+        self.state().values.values().flatten().any(|entry| entry.hidden_until > Instant::now() + time)
     }
 
     pub fn release_replies(&self) {
@@ -272,6 +278,9 @@ impl Client for Connection {
                 || state.cut_at.is_some_and(|cut| self.opened_at < cut && cut <= state.requests);
             if self.may_be_dead {
                 return Err(Failure::certain("not serving"));
+            }
+            if state.refuses_one_in.is_some_and(|period| state.requests.is_multiple_of(period)) {
+                return Err(Failure::certain("busy"));
             }
             if state.drops_one_in.is_some_and(|period| state.requests.is_multiple_of(period)) {
                 return Err(Failure::unknown("dropped"));

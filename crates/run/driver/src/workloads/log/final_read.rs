@@ -129,8 +129,7 @@ impl FinalRead {
         nodes.extend(nodes.is_empty().then_some(None));
         let reads = self.groups_to_read().flat_map(|group| nodes.iter().map(move |&node| (group, node)));
         for (group, node) in Vec::from_iter(reads) {
-            let to = node.map_or(To::Any, To::Node);
-            let answer = session.call(to, self.topic, Call::Committed { group, is_final: true }).await?;
+            let answer = session.read_at(node, self.topic, Call::Committed { group, is_final: true }).await?;
             let Answer::Ok(Reply::Committed { offsets }) = answer else { return Ok(false) };
             // A log that lost its tail can end before the committed offset, and then the group has nothing to deliver.
             self.note_positions(session, group, &offsets.into_iter().collect());

@@ -101,7 +101,7 @@ impl Logs {
         Logs {
             settings,
             topics,
-            lasting: Arc::new(Semaphore::new(usize::from(settings.topics).div_ceil(2))),
+            lasting: Arc::new(Semaphore::new(usize::from(settings.topics) / 2)),
             unfinished: Mutex::default(),
             replication: OnceLock::new(),
             replica_wait: driver.plan.tester.final_reads_timeout / 2,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use adapters::{Key, async_trait};
 use anyhow::Result;
-use history::Listed;
+use history::{Listed, NodeId};
 use parking_lot::Mutex;
 use rand::Rng;
 use tokio::time::Instant;
@@ -183,6 +183,19 @@ impl<M: Draw> Promises<M> {
         }
     }
 
+    /// As [`Session::read_at`]. Each try is chosen anew, since a refusal may come from a restart.
+    async fn read_at(&self, session: &mut Session<M>, node: NodeId, key: Key) -> Result<Option<M::Reply>> {
+        for _ in 0..session.tries() {
+            let read = self.next_final_call(session, key).await?;
+            let answer = session.call(To::Node(node), key, read).await?;
+            let (is_refused, reply) = (matches!(answer, Answer::Failed), self.reply_in(answer));
+            if !is_refused {
+                return Ok(reply);
+            }
+        }
+        Ok(None)
+    }
+
     fn reply_in(&self, answer: Answer<M::Reply>) -> Option<M::Reply> {
         let reply = answer.ok();
         if reply.is_none() {
@@ -241,8 +254,7 @@ impl<M: Draw> SessionWorkload for Promises<M> {
     async fn final_read(&self, session: &mut Session<M>, key: Key) -> Result<bool> {
         let mut replies = Vec::new();
         for node in session.nodes_to_read(key) {
-            let read = self.next_final_call(session, key).await?;
-            let Some(reply) = self.reply_in(session.call(To::Node(node), key, read).await?) else {
+            let Some(reply) = self.read_at(session, node, key).await? else {
                 return Ok(false);
             };
             replies.extend(self.model.settling().map(|_| reply));
