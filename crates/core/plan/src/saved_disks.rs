@@ -134,8 +134,9 @@ impl Store {
         let name = folder.file_name().unwrap_or_default();
         let namesake = self.ship.iter().position(|shipped| shipped.file_name() == Some(name));
         let named = locate(folder).filter(|path| path.is_dir());
-        // A saved plan has only the folder's name here, and its path under `ship`.
-        if named.is_none() && namesake.is_some() && folder == name {
+        // A saved plan has only the folder's name here, and its path under `ship`. Its run may have a folder of that name.
+        let has_keys = named.as_ref().is_some_and(|named| named.join(SavedKeys::FILE).exists());
+        if !has_keys && namesake.is_some() && folder == name {
             return Ok(());
         }
         require!(

@@ -57,6 +57,16 @@ fn a_saved_plan_starts_from_the_disks_that_it_is_changed_to_name() {
 }
 
 #[test]
+fn a_saved_plan_does_not_take_its_runs_own_folder_for_the_disks_of_that_name() {
+    let [checkout, run] = [(); 2].map(|()| tempdir().unwrap());
+    save_disks(&checkout.path().join("old/disks"), 7);
+    fs::create_dir(run.path().join("disks")).unwrap();
+    let plan = load(checkout.path(), &format!("{STORE}\nstart_from = 'old/disks'")).unwrap();
+    plan.store.link_shipped(run.path()).unwrap();
+    assert_eq!(load(run.path(), &saved(plan)).unwrap().store.first_key, Some(7));
+}
+
+#[test]
 fn no_shipped_folder_stands_in_for_saved_disks_of_the_same_name() {
     let checkout = tempdir().unwrap();
     ["a/final", "b/final"].iter().for_each(|disks| save_disks(&checkout.path().join(disks), 1));
