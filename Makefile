@@ -93,12 +93,12 @@ audit-programs:
 	cargo build --workspace --locked
 	go -C bench/checker/porcupine build -o $(CURDIR)/target/debug/porcupine .
 
-# Needs cargo-fuzz and a nightly compiler.
+# Needs cargo-fuzz.
 FUZZ_SECONDS = 300
 fuzz: fuzz-jsonl fuzz-edn fuzz-frames fuzz-relay fuzz-wire fuzz-request fuzz-attribution
 fuzz-%:
 	mkdir -p fuzz/corpus/$*
-	cargo +nightly fuzz run --sanitizer none $* fuzz/corpus/$* fuzz/seeds/$* -- -max_total_time=$(FUZZ_SECONDS) -timeout=10
+	cargo fuzz run --sanitizer none $* fuzz/corpus/$* fuzz/seeds/$* -- -max_total_time=$(FUZZ_SECONDS) -timeout=10
 
 # Needs cargo-mutants. A mutant that hangs is caught. One that survives must be explained in survivors.txt.
 mutants: SHELL = bash
