@@ -221,6 +221,7 @@ impl Driver {
             replies,
             late_replies: Default::default(),
             reservation: (!plan.workload.model.properties().redelivers).then_some(plan.workload.redelivery),
+            taken: Default::default(),
             overtime: Overtime::new(plan, settings.workers()?.count()),
             follower: Follower::of_run(
                 &context.store,

@@ -4,6 +4,7 @@
 //! immediately before and after the request, and an at-least-once delivery is acknowledged only once it is on disk. A FIFO
 //! queue's is acknowledged first, since only that takes the message for good.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -43,6 +44,7 @@ use crate::starts::Started;
 use crate::unacknowledged::Unacknowledged;
 use crate::wait_time::WaitTime;
 use crate::waits::Waits;
+use crate::written::push_within;
 
 /// A probe is delayed for at most the timeout divided by this, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
@@ -73,6 +75,8 @@ pub struct WorkerContext {
     pub timeout: Duration,
     /// For a queue that may deliver each message only once: for how long a delivery can be acknowledged.
     pub reservation: Option<Duration>,
+    /// The last messages of such queues whose acknowledgements succeeded, and when.
+    pub taken: Mutex<VecDeque<(i64, Instant)>>,
     pub commit_interval: Duration,
     pub records_ahead: bool,
     pub activity: Activity,
@@ -151,8 +155,12 @@ impl Assignment {
         if let (Some(reservation), Ok(client), Ok(Response::Delivered(message))) =
             (context.reservation, &mut client, &response)
         {
-            let taken =
-                Box::pin(context.take_delivery(client.as_mut(), job.key, message, record_send + reservation));
+            let taken = Box::pin(context.take_delivery(
+                client.as_mut(),
+                job.key,
+                message,
+                record_send..record_send + reservation,
+            ));
             response = taken.await.map(|()| Response::Value(Some(message.clone())));
         }
         let received = context.clock.now();
@@ -265,10 +273,17 @@ impl WorkerContext {
         client: &mut dyn Client,
         key: Key,
         message: &[u8],
-        expires: Instant,
+        Range { start: asked, end: expires }: Range<Instant>,
     ) -> Result<(), Failure> {
+        const MAX_TAKEN: usize = 1 << 16;
+        let value = self.payloads.read(message);
         let why = match timeout(self.timeout, client.acknowledge()).await {
-            Ok(Ok(())) if Instant::now() < expires => return Ok(()),
+            Ok(Ok(())) if Instant::now() < expires => {
+                if let Value::Int(value) = value {
+                    push_within(&mut self.taken.lock(), (value, Instant::now()), MAX_TAKEN);
+                }
+                return Ok(());
+            }
             Ok(Ok(())) => "it took longer than workload.redelivery".into(),
             Ok(Err(error)) if matches!(error.downcast_ref(), Some(Failure::Unreadable(_))) => {
                 return Err(Failure::unreadable(error.context("acknowledging")));
@@ -277,7 +292,11 @@ impl WorkerContext {
             Err(_elapsed) => "timed out".into(),
         };
         // A damaged message is a violation, whether or not it was taken.
-        let Value::Int(value) = self.payloads.read(message) else { return Ok(()) };
+        let Value::Int(value) = value else { return Ok(()) };
+        // So is one that had been taken for good before it was asked for.
+        if self.taken.lock().iter().any(|&(taken, at)| taken == value && at < asked) {
+            return Ok(());
+        }
         self.replies
             .note_values(Arrival::BeforeFailure, [UnrecordedValue { group: key.0, value, key: None }]);
         Err(Failure::unknown(format!("acknowledging: {why}")))

@@ -233,6 +233,19 @@ async fn a_fifo_queue_may_deliver_a_message_again_whose_acknowledgement_failed()
     assert_eq!(record.iter().filter(|timed| !timed.op.is_ok()).count(), 3);
 }
 
+#[tokio::test]
+async fn a_refused_acknowledgement_does_not_hide_a_second_delivery() {
+    let rig =
+        Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1\naudit_queues = 0\nredelivery = '1h'").await;
+    rig.store.state().has_receipts = true;
+    rig.store.state().steps_of_a_duplicate = 2;
+    rig.load_until(|_| rig.store.state().acknowledgements > 5).await;
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    let record = rig.record().await;
+    let delivered = Vec::from_iter(record.iter().flat_map(|timed| checker::seen(&timed.op)));
+    assert_eq!(delivered[0], delivered[1]);
+}
+
 /// Each attempt makes more requests than that, and two sweeps make fewer.
 #[tokio::test]
 async fn a_drain_ends_although_every_attempt_has_an_unknown_dequeue() {

@@ -96,6 +96,8 @@ pub struct State {
     pub has_receipts: bool,
     /// So many acknowledgements fail, and have no effect.
     pub acknowledgements_to_lose: usize,
+    /// At 2 an acknowledgement succeeds and keeps its message. At 1 it removes it, and fails.
+    pub steps_of_a_duplicate: u8,
     /// This node takes 5 ms for each request in turn, even one that has been given up, and is busy until then.
     pub slow_node: Option<(NodeId, Instant)>,
     /// One request in so many is refused.
@@ -397,7 +399,14 @@ impl Client for Connection {
             state.values.values_mut().flatten().for_each(|entry| entry.hidden_until = Instant::now());
             anyhow::bail!("the node was killed");
         }
+        let step = state.steps_of_a_duplicate;
+        state.steps_of_a_duplicate = step.saturating_sub(1);
+        if step == 2 {
+            state.values.values_mut().flatten().for_each(|entry| entry.hidden_until = Instant::now());
+            return Ok(());
+        }
         state.values.entry(key).or_default().retain(|entry| entry.value != message);
+        anyhow::ensure!(step != 1, "unknown receipt");
         Ok(())
     }
 }
