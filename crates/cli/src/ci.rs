@@ -97,6 +97,7 @@ async fn send(url: &Url, body: &serde_json::Value) -> Result<()> {
         StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
             redirect::Policy::default().redirect(attempt)
         }
+        StatusCode::SEE_OTHER => attempt.stop(),
         status => attempt.error(format!("it answered {status}, which drops the body; give its new address")),
     });
     let client = Client::builder().redirect(redirects).timeout(ATTEMPT_LIMIT).build()?;
@@ -138,7 +139,7 @@ mod tests {
                 stream.read_to_end(&mut Vec::new()).await.ok();
             }
         });
-        for (status, is_delivered) in [(307, true), (301, false)] {
+        for (status, is_delivered) in [(307, true), (303, true), (301, false)] {
             let url = format!("http://{address}/{status}").parse().unwrap();
             assert_eq!(send(&url, &"verdict".into()).await.is_ok(), is_delivered, "{status}");
         }

@@ -105,16 +105,18 @@ impl From<&str> for Value {
     }
 }
 
-/// For people, so a long text is cut short.
+/// For people, so a long text is cut short. `{:#}` has all of it.
 impl fmt::Display for Value {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const MAX_SHOWN_CHARACTERS: usize = 1000;
         match self {
             Value::Int(number) => write!(f, "{number}"),
-            Value::Text(text) => match text.char_indices().nth(MAX_SHOWN_CHARACTERS) {
-                Some((cut, _)) => write!(f, "{:?}… ({} bytes)", &text[..cut], text.len()),
-                None => write!(f, "{text:?}"),
-            },
+            Value::Text(text) => {
+                match text.char_indices().nth(MAX_SHOWN_CHARACTERS).filter(|_| !f.alternate()) {
+                    Some((cut, _)) => write!(f, "{:?}… ({} bytes)", &text[..cut], text.len()),
+                    None => write!(f, "{text:?}"),
+                }
+            }
         }
     }
 }

@@ -386,6 +386,7 @@ fn a_log_has_other_lines_than_its_operations() {
         };
         expect(&log("3"), &[], "pass");
         expect(&log("5"), &[], "corrupt-value");
+        expect(&(log("3") + "1 :invoke :read nil\n1 :ok :read 5\n"), &[], "corrupt-value");
         expect(&log(""), &[], "line 8: this is not an operation");
     }
 }
@@ -395,6 +396,7 @@ fn an_id_may_be_any_number_or_a_map() {
     for (one, same, other) in [
         ("17000000000000000001N", "17000000000000000001", "17000000000000000002"),
         ("0.5", "0.50", "0.25"),
+        ("1700000000.123456769", "1700000000.123456769", "1700000000.123456789"),
         ("{:node 1, :count 2}", "{:count 2, :node 1}", "{:node 2, :count 1}"),
     ] {
         let ids = |second| in_turn(&[&format!("generate; nil; {one}"), &format!("generate; nil; {second}")]);
@@ -407,6 +409,7 @@ fn an_id_may_be_any_number_or_a_map() {
 fn a_banks_read_may_be_a_vector_and_a_nil_balance_is_the_stores_error() {
     for (before, after, expected) in [
         ("[20 20]", "[16 24]", "pass"),
+        ("[20]", "[20]", "beyond"),
         ("[20 20 20]", "[16 20 20]", "wrong-total"),
         ("{0 20, 1 20}", "{0 16, 1 nil}", "wrong-total"),
         ("{0 4, 1 20}", "{0 nil, 1 24}", "unknown"),
@@ -444,6 +447,13 @@ fn a_skipped_message_is_neither_expired_nor_lost_if_it_is_polled_later() {
         "poll; [[:poll]]; [[:poll {3 [[0 20] [2 22]]}]]",
     ];
     assert_eq!(finding(&polled(&later)), "skipped-message");
+}
+
+#[test]
+fn long_messages_that_begin_alike_are_told_apart() {
+    let [one, other] = ["1", "2"].map(|end| format!("{:?}", "a".repeat(2000) + end));
+    let ops = [format!("enqueue; {one}"), format!("enqueue; {other}"), format!("dequeue; nil; {other}")];
+    expect(&in_turn(&ops.each_ref().map(String::as_str)), &["--model", "unordered-queue"], "pass");
 }
 
 #[test]

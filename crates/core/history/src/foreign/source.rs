@@ -100,7 +100,8 @@ impl<R: Read> Table<R> {
             let row = from_process(text);
             let is_message = has_level(&text[..text.len() - row.map_or(0, str::len)]);
             let is_log = *self.is_log.get_or_insert(is_message);
-            let row = row.filter(|row| !is_log || is_message && is_of_a_client(row));
+            let row =
+                row.filter(|row| !is_log || is_of_a_client(row) && (is_message || row.len() == text.len()));
             // A cut within a number or a keyword leaves another one, so only what follows a value shows that it is whole.
             let is_closed = text.ends_with(|last: char| last.is_whitespace() || "\"])}".contains(last));
             if let Some(entry) = row.map(|row| self.entry(row)).transpose()?.flatten()

@@ -287,6 +287,8 @@ fn number(word: &str) -> Edn {
         _ if digits.bytes().all(|byte| byte.is_ascii_digit()) => {
             Edn::Number(word.trim_start_matches('+').into())
         }
+        // An `f64` keeps only 15 digits apart.
+        _ if digits.len() > 16 && word.parse::<f64>().is_ok() => Edn::Number(word.into()),
         _ => word.parse::<f64>().map_or(Edn::Other, |float| Edn::Number(format!("{float:?}"))),
     }
 }

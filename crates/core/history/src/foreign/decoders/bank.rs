@@ -26,6 +26,8 @@ struct Accounts {
     named: RefCell<BTreeMap<String, Account>>,
     /// Whether any balance was `nil`. Its read lacks that account, which shows only if that had any money.
     has_nil: Cell<bool>,
+    /// The greatest account that has been named by number, and the length of the longest vector of balances.
+    extent: Cell<(Account, Option<Account>)>,
 }
 
 impl<'a> Banks<'a> {
@@ -40,9 +42,20 @@ impl Accounts {
         let mut named = self.named.borrow_mut();
         let next = -1 - named.len() as Account;
         match (account.int().or_else(|| account.name()?.parse().ok()), account.name()) {
-            (Some(number @ 0..), _) => Ok(number),
+            (Some(number @ 0..), _) => self.extend(number, None).map(|()| number),
             (None, Some(name)) => Ok(*named.entry(name.to_owned()).or_insert(next)),
             _ => Err("this is not an account; use a number from 0, a string or a keyword".into()),
+        }
+    }
+
+    fn extend(&self, account: Account, length: Option<Account>) -> Result<(), String> {
+        let (account, length) = (account.max(self.extent.get().0), length.max(self.extent.get().1));
+        self.extent.set((account, length));
+        match length.is_some_and(|length| length <= account) {
+            true => Err(format!(
+                "account {account} is beyond the vectors of balances, which begin at account 0; write each read as a map"
+            )),
+            false => Ok(()),
         }
     }
 
@@ -52,7 +65,10 @@ impl Accounts {
                 let numbered = value.fields().map(|(account, balance)| Ok((self.account(account)?, balance)));
                 numbered.collect::<Result<_, String>>()?
             }
-            Edn::List(balances) => (0..).zip(balances).collect(),
+            Edn::List(balances) => {
+                self.extend(0, Some(balances.len() as Account))?;
+                (0..).zip(balances).collect()
+            }
             _ => {
                 return Err("a bank's read needs a map from accounts to balances, or a vector of them".into());
             }

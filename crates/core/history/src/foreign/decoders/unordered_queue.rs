@@ -79,7 +79,8 @@ impl Decoder for UnorderedQueues {
                 );
             }
             for (message, steps) in queue.messages {
-                let key = if present.contains(&message) { name.clone() } else { format!("{name}/{message}") };
+                let key =
+                    if present.contains(&message) { name.clone() } else { format!("{name}/{message:#}") };
                 steps.into_iter().for_each(|(origin, call, outcome)| output.add(origin, &key, call, outcome));
             }
         }
