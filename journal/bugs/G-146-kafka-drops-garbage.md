@@ -7,3 +7,5 @@ Status: fixed.
 - **Fix.** Both are reported as lost replies.
 - **Test.** `bytes_on_an_idle_connection_are_reported`, which was written with the fix. Only the finder's script, with a real broker, covers the offset.
 - **Cost.** None. Bytes on a connection that is never used again are still not read.
+
+The finder's script could not set its case up after the fix, so the case of a success at offset -1 is untested.

@@ -10,3 +10,5 @@ So the crash is lost only if no message leaves the machine from then on. The res
 **The reply.** A reply exists only in the driver's memory until the next commit. If the driver is killed before that, a right reply and a wrong one leave the same record, and the same state in the store.
 `unknown` is the only outcome that is true of both. Nearly every driver that is killed under load has such operations, so to rule out a pass for them would make no run survive the loss of a driver.
 To commit sooner would shorten that time, and never close it.
+
+That argument is about a machine that is lost for good. An independent review showed that the abort is also lost if only the agent restarts, which can be fixed: [G-214](G-214-drivers-abort-lost-with-its-agent.md) is open.

@@ -8,3 +8,5 @@ A driver crashes, its agent commits that, etcd is restored from a backup of just
 Otherwise etcd and every machine that is left are exactly as if that machine had been lost a moment before the crash, and etcd had only restarted. A run must survive that, so no rule on what is left can refuse one and pass the other.
 
 The backup must be under 0.6 s old, since each role renews its lease that often.
+
+An independent review agreed for a copy of etcd's disk. After a restore from a snapshot, a Raft term or index that has gone back might show it. That is untried, and is among [the leads](open.md).

@@ -131,3 +131,8 @@ Independent testers had no time for these.
 - A restart of `fleet up` forgot its hunts once.
 - With few keys, a cold `eventual` key may reach its 20,000 calls within `max_loss`. A total loss then passed in 1 run of 3.
 - One short key can make a correct Jepsen file of many sets `invalid`, if most of its adds follow its last read.
+- A step for `current-leader` may fall on a deposed leader although the store has terms that could show that ([J-25](J-25-deposed-current-leader.md)). A restore of etcd from a snapshot might be noticed by its term or index ([J-18](J-18-fact-lost-with-its-agent-and-etcd.md)).
+- Declaring a helper process's SIGABRT in `expected_exits` also excuses the server's. A node that exits during a `disk-error` step does not get its pending `repair`.
+- Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
+- Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
+- On overloaded cores, `staleness_far_shorter_than_the_skew_is_caught` once missed its planted bug.
