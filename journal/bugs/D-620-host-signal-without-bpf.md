@@ -1,6 +1,6 @@
 # D-620 Without root or BPF, a store that a signal from its host has stopped can be blamed
 
-Status: fixed.
+Status: open.
 
 This is what [D-435's fix](D-435-sigterm-that-no-counter-sees.md) leaves, and its author found it. That fix needs root, Linux 5.7, and a host that allows BPF, which a container may not.
 
@@ -18,3 +18,8 @@ The tests are `as_root_without_bpf_an_exit_does_not_rule_out_a_sigterm_from_the_
 
 Cost: without BPF, a store that exits with 0 by itself is `invalid`, and no longer a store failure. Left: a store that answers an unseen SIGTERM with an error's status, which its plan does not declare, is still blamed.
 Calling every exit code inconclusive would have made each panic `invalid` for a user without root.
+
+**A second fix (J-49, W-59)** covers a store that has a handler. Where there are no tracepoints, init traces each process as it sets a handler for SIGTERM or SIGINT, and reads the sender at the delivery. A sender on the host has no id in the node.
+The test is `without_tracepoints_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_no_other`, which failed before it. Its cost is that without root nearly every store is traced, and stops for init at each signal. That was not measured.
+
+**Left open:** a signal that `sigwait` or a `signalfd` takes, as `as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host` shows. What is left to try is an experiment: send the store SIGTERM at the end of such a run, and doubt the crash only if it answers with the same status.

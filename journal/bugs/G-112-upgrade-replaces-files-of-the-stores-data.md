@@ -16,6 +16,8 @@ G-42's fix decided whose a file is one file at a time. The rule is in `sandbox/s
 
 Saved disks had the same mistake. They left out a data directory's unchanged files, and the later run took those, and any that the store had removed, from its own image. Such a directory is saved whole, and replaces the image's.
 
-The tests are in `sandbox/tests/faults/upgrades.rs`. `an_upgrade_keeps_all_of_a_data_directory_that_the_image_seeded` and `an_upgrade_that_replaces_what_may_be_data_is_a_deviation` failed before the fix. The finder's script passes.
+That fix caused [G-204](G-204-upgrade-keeps-the-old-build.md), since a seeded `id` can't be told from a script either. So a directory outside any volume is kept only if both images seed it alike. The finder's case is then `invalid` and says to declare the volume, with which it passes.
 
-Cost: settings in the same directory as the store's data stay the old image's, as they would in a volume. Seeded data in the same directory as the store's program is still replaced: no volume could separate the two either.
+The tests are in `sandbox/tests/faults/upgrades.rs`. `an_upgrade_that_replaces_what_may_be_data_is_a_deviation` failed before the fix.
+
+Cost: seeded data in the same directory as the store's program is still replaced with no doubt: no volume could separate the two either.

@@ -33,7 +33,7 @@ pub enum DeviationKind {
 impl DeviationKind {
     /// Whether a correct store may also lose data or answer wrongly, even after a restart.
     pub fn may_lose_data(self) -> bool {
-        matches!(self, Self::InterruptedSync | Self::RingDeadline)
+        matches!(self, Self::InterruptedSync | Self::RingDeadline | Self::MixedFiles)
     }
 }
 

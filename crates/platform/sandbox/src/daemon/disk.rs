@@ -182,8 +182,12 @@ impl Disk {
             return false;
         }
         self.fs.fail_sync_of_all().into_iter().for_each(|ino| self.handles.note_failure(ino, None));
-        self.injected_error(&operation);
         true
+    }
+
+    pub fn note_io_error(&mut self) {
+        self.faults.last_io_error = Some(Instant::now());
+        self.injected_error(&Operation::sync_all());
     }
 
     pub fn holds_slowed_sync(&self) -> bool {

@@ -105,6 +105,7 @@ fn obey(
         Command::EvictFailedSyncs => disk.fs.evict_failed_syncs()?,
         Command::SyncAll => disk.sync_all()?,
         Command::FailsSyncfs => return init.send(&disk.fails_syncfs()),
+        Command::NoteIoError => disk.note_io_error(),
         Command::MeetSlowDisk => return init.send(&disk.faults.slow_down(&Operation::sync_all())),
         Command::HoldsSlowedSync => return init.send(&disk.holds_slowed_sync()),
         Command::IsSlow => return init.send(&disk.faults.extra_latency.is_some()),

@@ -38,6 +38,8 @@ pub enum Command {
     SyncAll,
     /// Fails the store's `syncfs` if a fault says so. Answered with whether it did.
     FailsSyncfs,
+    /// The store is about to be told of a failed `syncfs`.
+    NoteIoError,
     /// Answered with how long a slow disk delays the store's `sync` or `syncfs`, if the disk is slow.
     MeetSlowDisk,
     /// Answered with a `bool`.

@@ -63,6 +63,10 @@ fn mount_shared_folder() -> Result<()> {
 }
 
 impl SideCommand {
+    pub fn is_running(&self) -> bool {
+        self.status.is_none()
+    }
+
     /// `confine` is called in the new process, while that still has its privileges.
     pub fn begin(program: &Program, confine: impl FnOnce() -> Result<()>) -> Result<SideCommand> {
         let ((stdout, to_stdout), (stderr, to_stderr)) = (io::pipe()?, io::pipe()?);

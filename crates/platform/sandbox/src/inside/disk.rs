@@ -52,6 +52,8 @@ pub struct NodeDisk {
     /// False if an earlier incarnation of the node left the disk.
     is_new: bool,
     in_memory: Vec<&'static Path>,
+    /// Those of every build.
+    volumes: Vec<PathBuf>,
 }
 
 enum Medium {
@@ -121,6 +123,13 @@ impl NodeDisk {
             installed,
             rendered,
             is_new,
+            volumes: node
+                .program
+                .image
+                .iter()
+                .chain(&node.program.build_images)
+                .flat_map(|it| it.volumes.clone())
+                .collect(),
             in_memory: boot::memory_directories(&node.program),
         })
     }
@@ -297,7 +306,12 @@ impl NodeDisk {
     /// Archives all that a later node needs to go on from this disk, or fails. The store must be dead.
     pub fn save_whole(&self, limit: u64, to: impl Write) -> Result<()> {
         let root = Beneath::open("/")?;
-        saved_disk::pack(&root, &saved_disk::Contents::of(&root, &self.installed.files)?, limit, to)
+        saved_disk::pack(
+            &root,
+            &saved_disk::Contents::of(&root, &self.installed.files, &self.volumes)?,
+            limit,
+            to,
+        )
     }
 
     /// A directory has no problems of its own, apart from those of the host's file system.
@@ -451,14 +465,6 @@ impl Drop for HostDirectory {
             log::note(format_args!("cannot remove {}: {error:#}", self.name));
         }
     }
-}
-
-/// Does what `syncfs` would, and returns that call's outcome.
-pub fn syncfs(daemon: &Daemon) -> Result<nix::Result<i64>> {
-    if daemon.ask(Command::FailsSyncfs)? {
-        return Ok(Err(Errno::EIO));
-    }
-    sync_all(daemon).map(|()| Ok(0))
 }
 
 /// Does what `sync` would, for a FUSE disk.

@@ -7,7 +7,7 @@
 //!
 //! A count does not say which process it was. The crashes of the first process and of the server are reported with their
 //! exits, so what is left over is a helper's. A correct helper may abort when it loses another process, so only a hardware
-//! exception counts if it comes with a kill or with one of those exits.
+//! exception counts if it comes with a kill or with one of those exits. The same holds while an operator's command runs.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -63,6 +63,8 @@ pub struct Exceptions {
     due: Option<Instant>,
     /// From the beginning of a kill until the store has been reaped.
     is_killed: bool,
+    /// Whether an operator's command runs in the node.
+    has_command: bool,
     /// When the server's or the first process's end was last reported.
     reported_at: Option<Instant>,
 }
@@ -160,6 +162,7 @@ impl Exceptions {
             unreported: [None; _],
             due: None,
             is_killed: false,
+            has_command: false,
             reported_at: None,
         }
     }
@@ -244,6 +247,14 @@ impl Exceptions {
         self.is_killed = true;
     }
 
+    /// Call it before an operator's command begins, and after it has ended.
+    pub fn set_has_command(&mut self, has_command: bool) {
+        if has_command != self.has_command {
+            self.look_closely();
+            self.has_command = has_command;
+        }
+    }
+
     pub fn end_kill(&mut self) {
         (self.is_killed, self.reported_at) = (false, None);
     }
@@ -299,7 +310,9 @@ impl Exceptions {
     }
 
     fn note(&mut self, index: usize) {
-        if status_of(index).is_hardware_exception() || !(self.is_killed || self.reported_at.is_some()) {
+        if status_of(index).is_hardware_exception()
+            || !(self.is_killed || self.has_command || self.reported_at.is_some())
+        {
             self.due = self.due().or(Some(Instant::now() + SETTLING_TIME));
             self.unreported[index].get_or_insert_with(Instant::now);
         }

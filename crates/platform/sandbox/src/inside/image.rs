@@ -58,9 +58,19 @@ pub fn switch_to(index: usize, volumes: &[PathBuf]) -> Result<Switch> {
     let is_in_volume =
         |path: &Path| path.starts_with(DATA) || volumes.iter().any(|volume| path.starts_with(volume));
     let (root, next) = (Beneath::open("/")?, Beneath::open(of_build(index))?);
+    let old = Beneath::open(PRISTINE)?;
+    // A file that differs between the images may as well be part of the build, and no pass may rest on the old one.
+    let mut disputed = Vec::new();
+    for directory in Ownership::of(&root, &old, is_in_volume, is_for_state)?.data_directories {
+        let seeds = [old.tree(&directory)?, next.tree(&directory)?].concat();
+        if seeds.iter().any(|path| !is_in_volume(path) && !is_same(&old, &next, path)) {
+            disputed.push(directory);
+        }
+    }
+    let may_hold_data = |path: &Path| is_for_state(path) && disputed.iter().all(|it| it != path);
     let Ownership { of_image, data_directories, unclear } =
-        Ownership::of(&root, &Beneath::open(PRISTINE)?, is_in_volume, is_for_state)?;
-    let unclear = unclear.into_iter().find(|path| !is_same(&root, &next, path));
+        Ownership::of(&root, &old, is_in_volume, may_hold_data)?;
+    let unclear = unclear.into_iter().find(|path| !is_same(&root, &next, path)).or(disputed.pop());
     let mut changed = Vec::new();
     for path in of_image.into_iter().rev() {
         let is_needed =

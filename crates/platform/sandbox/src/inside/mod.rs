@@ -47,6 +47,7 @@ mod sigterms;
 mod space;
 mod store;
 mod supervised;
+mod syncfs;
 mod throttle;
 mod tracee;
 mod tracer;

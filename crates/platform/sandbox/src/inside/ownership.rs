@@ -3,7 +3,8 @@
 //! A change belongs to whoever made it, so what the store has written is its own and the rest is the image's. But the files
 //! of a data directory depend on each other, and an image may come with one that is initialised. So a directory in which the
 //! store has written is the store's as a whole, as the volume that a deployment would mount there is. One that holds a
-//! program is an installation instead: to keep that would run the old build under the new one's name.
+//! program is an installation instead: to keep that would run the old build under the new one's name. No list knows every
+//! program, so such a directory outlasts its image only if the next has the same files there, or it is in a volume.
 
 use std::collections::BTreeSet;
 use std::io::{self, Read};

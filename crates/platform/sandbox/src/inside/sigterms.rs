@@ -2,11 +2,15 @@
 //!
 //! Linux does not tell a parent who sent a signal. [`HostSignals`] sees each as it is sent. Where BPF is not allowed, two
 //! tracepoints count the SIGTERMs that the node's processes send, and those that their handlers are given. Any excess is
-//! taken to have come from the host. They miss a signal that is waited for, so no excess does not mean that there was none.
+//! taken to have come from the host. Without tracepoints, init traces each process that handles a request to stop, and reads
+//! the sender at the delivery. Both miss a signal that is waited for, so neither can show that there was none.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use nix::sys::ptrace;
 use nix::sys::signal::Signal;
+use nix::unistd::Pid;
 use results::{ExitStatus, OutsideSignal};
 
 use super::host_signals::HostSignals;
@@ -16,6 +20,31 @@ use crate::health::Counters;
 const STOP_REQUESTS: [Signal; 2] = [Signal::SIGTERM, Signal::SIGINT];
 /// A store that still listens this long after such a request may not be obeying it.
 const TIME_TO_CLOSE: Duration = Duration::from_secs(2);
+
+thread_local! {
+    /// Whether a traced thread has been given one of the host's [`STOP_REQUESTS`] since the last look.
+    static WAS_DELIVERED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn is_stop_request(signal: i32) -> bool {
+    STOP_REQUESTS.iter().any(|&request| request as i32 == signal)
+}
+
+/// Call it as a traced thread is given a signal. A sender outside the thread's PID namespace has no id there.
+pub fn note_delivery(thread: Pid, signal: i32) {
+    // SAFETY: the `siginfo` of a signal that `kill` has sent has its sender's id.
+    let is_from_outside =
+        |info: libc::siginfo_t| info.si_code == libc::SI_USER && unsafe { info.si_pid() } == 0;
+    let has_one_id = |status: String| {
+        processes::status_field(&status, "NSpid").is_some_and(|ids| ids.split_whitespace().count() == 1)
+    };
+    if is_stop_request(signal)
+        && ptrace::getsiginfo(thread).is_ok_and(is_from_outside)
+        && processes::read(thread, "status").is_some_and(has_one_id)
+    {
+        WAS_DELIVERED.set(true);
+    }
+}
 
 #[derive(Default)]
 pub struct Sigterms {
@@ -44,6 +73,7 @@ impl Sigterms {
 
     pub fn reset(&mut self) {
         self.from_host.iter().for_each(HostSignals::reset);
+        WAS_DELIVERED.set(false);
         self.sent.reset();
         self.handled.reset();
         (self.last_asked, self.has_survived) = (None, false);
@@ -52,7 +82,7 @@ impl Sigterms {
     /// Call it at each poll of a store that runs, and serves on `port`.
     pub fn look(&mut self, port: u16) {
         for signal in STOP_REQUESTS {
-            if self.has_seen(signal) {
+            if WAS_DELIVERED.take() || self.has_seen(signal) {
                 self.forget(signal);
                 self.last_asked = Some(Instant::now());
             }
@@ -68,8 +98,9 @@ impl Sigterms {
         let was_ended = [Signal::SIGKILL, Signal::SIGHUP, Signal::SIGQUIT]
             .into_iter()
             .any(|signal| is_death_by(status, signal) && self.has_seen(signal));
-        let was_asked =
-            STOP_REQUESTS.into_iter().any(|signal| self.has_seen(signal)) || self.last_asked.is_some();
+        let was_asked = STOP_REQUESTS.into_iter().any(|signal| self.has_seen(signal))
+            || WAS_DELIVERED.get()
+            || self.last_asked.is_some();
         if was_ended || was_asked || self.handled.count() > self.sent.count() {
             OutsideSignal::Seen
         } else if self.has_survived {

@@ -19,7 +19,6 @@ use nix::time::{ClockId, clock_gettime};
 use nix::unistd::syncfs;
 
 use super::clock::NodeClock;
-use super::disk;
 use super::exceptions::NewProcesses;
 use super::fuse::Daemon;
 use super::processes::{self, Event};
@@ -27,6 +26,7 @@ use super::root::DISK;
 use super::seccomp::{Handover, Listener, Next, Test, compile};
 use super::signals::{self, Signals};
 use super::space::{self, SpaceWatch};
+use super::syncfs::{Descriptor, Target, Untold};
 use super::tracer::Tracer;
 
 use crate::daemon::protocol::Command;
@@ -46,8 +46,9 @@ pub struct Traps {
     daemon: Option<Rc<Daemon>>,
     space: Option<Rc<SpaceWatch>>,
     listener: Option<Listener>,
-    /// The calls of `sync` and `syncfs` that a slow disk delays: when each is due, its id and its number.
-    slowed_syncs: Vec<(Instant, u64, i32)>,
+    /// The calls of `sync` and `syncfs` that a slow disk delays: when each is due, its id and its descriptor.
+    slowed_syncs: Vec<(Instant, u64, Option<Descriptor>)>,
+    untold: Untold,
     /// Set when the store has synced the whole of its ext4 disk.
     pub has_flushed: bool,
 }
@@ -69,6 +70,7 @@ impl Traps {
             space,
             listener: None,
             slowed_syncs: Vec::new(),
+            untold: Untold::default(),
             has_flushed: false,
         }
     }
@@ -102,6 +104,7 @@ impl Traps {
     /// Receives a new store's seccomp listener, and serves it until `loaded` is readable.
     pub fn serve_until(&mut self, handover: Handover, loaded: BorrowedFd) -> Result<()> {
         (self.listener, self.signals) = (handover.receive()?, Signals::default());
+        self.signals.traces_stop_handlers = self.new_processes.is_some();
         self.slowed_syncs.clear();
         while let Some(listener) = &self.listener {
             let mut ready = [loaded, listener.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
@@ -156,8 +159,8 @@ impl Traps {
     pub fn finish_slowed_syncs(&mut self, is_due: impl Fn(Instant) -> bool) -> Result<()> {
         let due = Vec::from_iter(self.slowed_syncs.extract_if(.., |(due, ..)| is_due(*due)));
         if let (Some(daemon), Some(listener)) = (&self.daemon, &self.listener) {
-            for (_, id, number) in due {
-                listener.answer(id, sync(daemon, number)?);
+            for (_, id, descriptor) in due {
+                listener.answer(id, self.untold.sync(daemon, descriptor)?);
             }
         }
         Ok(())
@@ -185,8 +188,16 @@ impl Traps {
             None => call,
         };
         self.clock.iter_mut().zip(&call).for_each(|(clock, call)| clock.note(call));
-        if call.as_ref().is_some_and(|call| SYNCS.contains(&call.data.nr.into())) {
+        let mut descriptor = None;
+        if let Some(call) = call.as_ref().filter(|call| SYNCS.contains(&call.data.nr.into())) {
             self.signals.note_sync();
+            match Target::of(call) {
+                Target::Disk(named) => descriptor = named,
+                Target::Elsewhere(outcome) => {
+                    listener.answer(id, outcome);
+                    return Ok(());
+                }
+            }
         }
         let call = match &self.space {
             Some(space) => call.and_then(|call| space.serve(call)),
@@ -196,8 +207,8 @@ impl Traps {
             (None, ..) => {}
             (Some(call), Some(daemon), _) if SYNCS.contains(&call.data.nr.into()) => {
                 match daemon.ask::<Option<Duration>>(Command::MeetSlowDisk)? {
-                    Some(delay) => self.slowed_syncs.push((Instant::now() + delay, call.id, call.data.nr)),
-                    None => listener.answer(call.id, sync(daemon, call.data.nr)?),
+                    Some(delay) => self.slowed_syncs.push((Instant::now() + delay, call.id, descriptor)),
+                    None => listener.answer(call.id, self.untold.sync(daemon, descriptor)?),
                 }
             }
             (Some(call), None, _) if SYNCS.contains(&call.data.nr.into()) => {
@@ -211,14 +222,5 @@ impl Traps {
             (Some(call), _, None) => call.answer(Err(Errno::ENOSYS)),
         }
         Ok(())
-    }
-}
-
-/// Carries out the one of [`SYNCS`] with this `number` on a FUSE disk, and returns its outcome.
-fn sync(daemon: &Daemon, number: i32) -> Result<nix::Result<i64>> {
-    if i64::from(number) == libc::SYS_syncfs {
-        disk::syncfs(daemon)
-    } else {
-        disk::sync_all(daemon).map(|()| Ok(0))
     }
 }

@@ -412,3 +412,26 @@ fn as_root_known_bug_j_65_a_power_loss_resets_the_uptime() {
     shell.restart_after(POWER_LOSS);
     assert!(uptime(shell.run("cat /proc/uptime")) < before);
 }
+
+#[test]
+fn as_root_syncfs_of_another_file_system_saves_nothing() {
+    for disk in both_disks() {
+        assert_power_loss_leaves(
+            disk,
+            |shell| drop(shell.run("echo old > log; sync; echo new >> log; sync -f /")),
+            "cat log",
+            "0 old",
+            "0 old new",
+        );
+    }
+}
+
+#[test]
+fn as_root_a_failed_syncfs_is_reported_once_to_each_descriptor_that_was_open() {
+    let shell = Shell::on(fuse(Persistence::Journal));
+    shell.fail(DiskOperation::Sync, Some(1));
+    let writers = r#"perl -e 'sub opened { open my $file, ">>", shift; $file } @early = (opened("a"), opened("b"));
+        sub try_sync { print syscall(306, fileno $_) ? "failed " : "ok " for @_ }
+        try_sync $early[0]; try_sync opened("b"); try_sync $early[1], @early'"#;
+    assert_eq!(shell.run(&writers.replace('\n', "")), "0 failed ok failed ok ok");
+}

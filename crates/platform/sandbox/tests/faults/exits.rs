@@ -375,6 +375,29 @@ fn as_root_without_bpf_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_n
     assert_only_the_hosts_sigterms_count(rig);
 }
 
+/// The handler has `SA_RESTART`, so init has no other reason to trace the store.
+#[test]
+fn without_tracepoints_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_no_other() {
+    let source = r#"#include <signal.h>
+        #include <unistd.h>
+        static void stop(int signal) { _exit(3); }
+        int main(void) { signal(SIGTERM, stop);
+            if (write(1, "\n", 1) != 1) return 100;
+            while (unlink("go")) usleep(10000);
+            return kill(getpid(), SIGTERM); }"#;
+    let (rig, _programs) = serving_on_an_old_kernel(source, "exec server", "-DNO_BPF -DNO_PERF");
+    assert_only_the_hosts_sigterms_count(rig);
+}
+
+/// Linux shows a sender outside a nested namespace as it does one on the host.
+#[test]
+fn as_root_without_tracepoints_a_sigterm_into_a_nested_namespace_excuses_nothing() {
+    let command = r#"unshare --user --pid --fork bash -c 'trap exit TERM; > up; while :; do sleep 0.01; done' &
+        until [ -e up ]; do sleep 0.01; done; kill $(< /proc/$!/task/$!/children); wait; exit 2"#;
+    let (rig, _programs) = on_an_old_kernel(command, "-DNO_BPF -DNO_PERF");
+    assert!(!had_outside_sigterm(&rig));
+}
+
 fn assert_only_the_hosts_sigterms_count(rig: Rig) {
     for (round, sender) in ["store", "host", "tester", "host", "store"].into_iter().enumerate() {
         rig.await_lines(N1, round + 1);

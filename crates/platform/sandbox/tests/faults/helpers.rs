@@ -2,7 +2,8 @@
 
 use results::StoreProcess;
 use sandbox::{
-    Action, DiskFault, DiskOperation, ExitStatus, NodeSpec, Persistence, Reaction, State, Trigger, When,
+    Action, DiskFault, DiskOperation, ExitStatus, NodeCommand, NodeSpec, Persistence, Reaction, State,
+    Trigger, When,
 };
 
 use crate::controls::{compile, shipping};
@@ -113,4 +114,22 @@ fn as_root_a_helpers_abort_tells_of_its_disk_error_and_so_does_the_next_exit() {
 fn known_bug_a_5_the_crash_of_a_raw_clone_is_reported_without_tracepoints() {
     let command = format!("exec perl -e 'syscall 57 or kill SEGV, syscall 39; wait; exec q({OVER})'");
     assert_eq!(exits_when_over(&on_an_old_kernel(&command, "-DNO_PERF").0), ["SIGSEGV"]);
+}
+
+#[test]
+fn the_abort_of_an_operators_command_is_not_the_stores() {
+    let rig =
+        Rig::running(1, serving(&format!("until [ -e go ]; do sleep 0.01; done; {}; {OVER}", crash("BUS"))));
+    rig.act(&[N1], Action::Command(NodeCommand::Begin(program(&format!("{}; true", crash("ABRT"))).command)));
+    assert!(eventually(|| rig.attempt(Action::Command(NodeCommand::Poll)).confirmed));
+    std::fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert_eq!(exits_when_over(&rig), ["SIGBUS"]);
+}
+
+#[test]
+fn known_bug_j_5_a_helpers_abort_is_reported_while_an_operators_command_runs() {
+    let rig =
+        Rig::running(1, serving(&format!("until [ -e go ]; do sleep 0.01; done; {}; {OVER}", crash("ABRT"))));
+    rig.act(&[N1], Action::Command(NodeCommand::Begin(program("> go; sleep 1000").command)));
+    assert_eq!(exits_when_over(&rig), ["SIGABRT"]);
 }

@@ -64,10 +64,10 @@ fn upgraded(old: &str, write: &str, new: &str) -> (String, bool) {
 }
 
 #[test]
-fn an_upgrade_keeps_all_of_a_data_directory_that_the_image_seeded() {
-    let seeded = |id| format!("mkdir -p db/base; echo {id} | tee db/id db/base/{id} release");
-    let found = upgraded(&seeded("old"), "echo x > db/table; echo y > other", &seeded("new"));
-    assert_eq!(found, ("db/base/old=old db/id=old db/table=x other=y release=new".into(), false));
+fn an_upgrade_keeps_a_data_directory_that_both_images_seed_alike() {
+    let seeded = |id| format!("mkdir db; echo seed | tee db/id db/gone; echo {id} > release");
+    let found = upgraded(&seeded("old"), "rm db/gone; echo x > db/table; echo y > other", &seeded("new"));
+    assert_eq!(found, ("db/id=seed db/table=x other=y release=new".into(), false));
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn an_upgrade_replaces_an_installation_that_the_store_has_written_in() {
 #[test]
 fn an_upgrade_that_replaces_what_may_be_data_is_a_deviation() {
     let seeded = |id| format!("mkdir -p db/wal; echo {id} > db/id");
-    for (file, new) in [("wal/1", "new"), ("server.pid", "new"), ("wal/1", "old")] {
+    for (file, new) in [("table", "new"), ("wal/1", "new"), ("server.pid", "new"), ("wal/1", "old")] {
         let found = upgraded(&seeded("old"), &format!("echo x > db/{file}"), &seeded(new));
         assert_eq!(found, (format!("db/id={new} db/{file}=x"), new != "old"));
     }
@@ -147,7 +147,12 @@ fn a_saved_data_directory_is_not_mixed_with_that_of_a_later_image() {
         image(&format!("mkdir db ../../data; echo {id} | tee {{db,../../data}}/{{id,{id},gone}} release"))
     };
     let (old, new) = (seeded("old"), seeded("new"));
-    let first = node(Some(&old.0), &format!("rm db/gone /data/gone; echo; {WAIT}"), &[("/data/a/conf", "1")]);
+    let mut first =
+        node(Some(&old.0), &format!("rm db/gone /data/gone; echo; {WAIT}"), &[("/data/a/conf", "1")]);
+    let undeclared = |image| restored(first.clone(), node(Some(image), &showing("db/*"), &[]));
+    assert_eq!(undeclared(&old.0).unwrap(), "db/id=old db/old=old");
+    assert!(undeclared(&new.0).unwrap_err().contains("store.volumes"));
+    first.program.image.as_mut().unwrap().volumes.push("/var/lib/db".into());
     let later = node(Some(&new.0), &showing("** /data/**"), &[("/data/a/conf", "2")]);
     let expected = "db/id=old db/old=old release=new /data/a/conf=2 /data/id=old /data/old=old";
     assert_eq!(restored(first, later).unwrap(), expected);

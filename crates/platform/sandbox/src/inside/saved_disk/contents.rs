@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use crate::inside::image::PRISTINE;
 use crate::inside::ownership::{Ownership, is_directory, is_for_state};
-use crate::inside::root::{WRITABLE, writable};
+use crate::inside::root::writable;
 use crate::{Beneath, DATA};
 
 #[derive(Default)]
@@ -20,10 +20,17 @@ pub struct Contents {
     pub removed: Vec<PathBuf>,
     /// The directories that take the place of the later image's.
     pub data_directories: BTreeSet<PathBuf>,
+    /// The [`checksum`] in the image of each outermost one that is in no volume. It may hold part of the build, so a later
+    /// image must have the same.
+    pub seeds: BTreeMap<PathBuf, u32>,
 }
 
 impl Contents {
-    pub fn of(root: &Beneath, rendered: &BTreeMap<PathBuf, String>) -> io::Result<Contents> {
+    pub fn of(
+        root: &Beneath,
+        rendered: &BTreeMap<PathBuf, String>,
+        volumes: &[PathBuf],
+    ) -> io::Result<Contents> {
         let mut contents = Contents { rendered: rendered.clone(), ..Contents::default() };
         contents.rendered.retain(|path, text| {
             let read = |file: File| io::read_to_string(file.take(text.len() as u64 + 1));
@@ -35,7 +42,7 @@ impl Contents {
         }
         contents.paths.retain(|path| !rendered.contains_key(path) || contents.rendered.contains_key(path));
         if let Ok(image) = Beneath::open(PRISTINE) {
-            let volumes = || writable().skip(WRITABLE.len()).chain([Path::new(DATA)]);
+            let volumes = || volumes.iter().map(PathBuf::as_path).chain([Path::new(DATA)]);
             let is_in_volume = |path: &Path| volumes().any(|it| path.starts_with(it));
             let may_hold_data = |path: &Path| is_for_state(path) || is_in_volume(path);
             let ownership = Ownership::of(root, &image, |path| rendered.contains_key(path), may_hold_data)?;
@@ -50,8 +57,28 @@ impl Contents {
             for directory in writable() {
                 contents.removed.extend(image.tree(directory)?.into_iter().filter(is_removed));
             }
+            for directory in ownership.data_directories.iter().filter(|it| !is_in_volume(it)) {
+                if !contents.seeds.keys().any(|above| directory.starts_with(above)) {
+                    contents.seeds.insert(directory.clone(), checksum(&image, directory)?);
+                }
+            }
             contents.data_directories = ownership.data_directories;
         }
         Ok(contents)
     }
+}
+
+/// Covers the names, contents and links under `directory`.
+pub fn checksum(root: &Beneath, directory: &Path) -> io::Result<u32> {
+    let (mut sum, mut chunk) = (crc32fast::Hasher::new(), vec![0; 1 << 16]);
+    for path in BTreeSet::from_iter(root.tree(directory)?) {
+        for name in [&path, &root.read_link(&path).unwrap_or_default()] {
+            sum.update(name.as_os_str().as_encoded_bytes());
+        }
+        let Ok(mut file) = root.read(&path) else { continue };
+        while let length @ 1.. = file.read(&mut chunk)? {
+            sum.update(&chunk[..length]);
+        }
+    }
+    Ok(sum.finalize())
 }

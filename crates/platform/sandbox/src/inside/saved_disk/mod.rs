@@ -36,6 +36,8 @@ const WHOLE: (&str, &str) = ("comment", "whole");
 const REMOVED: (&str, &str) = ("comment", "removed");
 /// In a pax comment, this comes before the text that a file was rendered with, as a JSON string.
 const RENDERED: &str = "rendered ";
+/// In a pax comment, this comes before one of [`Contents::seeds`].
+const SEED: &str = "seed ";
 /// The unit in which a sparse file's zeros become holes again.
 const HOLE_BYTES: u64 = 64 << 10;
 
@@ -67,7 +69,13 @@ pub fn pack(root: &Beneath, contents: &Contents, limit: u64, to: impl Write) -> 
         let sparse = (metadata.blocks() * 512 < size).then_some(SPARSE);
         let whole = contents.data_directories.contains(path).then_some(WHOLE);
         let rendered = contents.rendered.get(path).map(as_comment);
-        let comments = [sparse, whole, rendered.as_deref().map(|text| ("comment", text))];
+        let seed = contents.seeds.get(path).map(|sum| format!("{SEED}{sum}"));
+        let comments = [
+            sparse,
+            whole,
+            seed.as_deref().map(|text| ("comment", text)),
+            rendered.as_deref().map(|text| ("comment", text)),
+        ];
         let records = [("mtime", modified.as_str())].into_iter().chain(comments.into_iter().flatten());
         archive.append_pax_extensions(records.map(|(key, value)| (key, value.as_bytes())))?;
 
@@ -147,6 +155,14 @@ fn unpack(
         if attributes.is_removed && rendered.iter().any(|file| file.starts_with(&path) && *file != path) {
             empty_except(&path, rendered)?;
             continue;
+        }
+        if let Some(seed) = attributes.seed {
+            let directory = Path::new("/").join(&name);
+            ensure!(
+                contents::checksum(&Beneath::open(root)?, &directory)? == seed,
+                "this image has other files in {directory:?}, which may be the store's data or part of its build; \
+                 add the store's data directory to store.volumes, and save the disks again"
+            );
         }
         let texts = attributes.rendered.as_ref().filter(|_| rendered.contains(&path));
         let texts = texts.map(|base| fs::read_to_string(&path).map(|later| (base, later))).transpose()?;
@@ -232,6 +248,7 @@ pub(super) struct Attributes {
     is_whole: bool,
     is_removed: bool,
     rendered: Option<String>,
+    seed: Option<u32>,
 }
 
 impl Attributes {
@@ -240,19 +257,21 @@ impl Attributes {
         let (mode, seconds) = (entry.header().mode()? & 0o7777, entry.header().mtime().unwrap_or(0));
         let mut modified = (seconds != 0).then(|| within_second(seconds.cast_signed(), previous));
         let (mut is_sparse, mut is_whole, mut is_removed, mut rendered) = (false, false, false, None);
+        let mut seed = None;
         for record in entry.pax_extensions()?.into_iter().flatten().flatten() {
             match (record.key().unwrap_or_default(), record.value().unwrap_or_default()) {
                 ("mtime", text) => modified = Some(parse_time(text).context("an entry's time is malformed")?),
                 SPARSE => is_sparse = true,
                 WHOLE => is_whole = true,
                 REMOVED => is_removed = true,
+                ("comment", text) if text.starts_with(SEED) => seed = Some(text[SEED.len()..].parse()?),
                 ("comment", text) if text.starts_with(RENDERED) => {
                     rendered = Some(serde_json::from_str(&text[RENDERED.len()..])?);
                 }
                 _ => {}
             }
         }
-        Ok(Attributes { mode, modified, is_sparse, is_whole, is_removed, rendered })
+        Ok(Attributes { mode, modified, is_sparse, is_whole, is_removed, rendered, seed })
     }
 
     pub fn apply_to(&self, path: &Path) -> Result<()> {

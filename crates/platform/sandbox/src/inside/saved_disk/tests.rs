@@ -24,6 +24,7 @@ fn packed(script: &str, limit: u64) -> (TempDir, Result<Vec<u8>>) {
     let paths = [vec![data.to_owned()], root.tree(data).unwrap()].concat();
     let rendered = ["/data/log", "/data/gone"].map(|path| (path.into(), "text\n".into())).into();
     let contents = Contents {
+        seeds: [(data.to_owned(), 0)].into(),
         paths,
         rendered,
         removed: vec!["/data/seed".into()],
