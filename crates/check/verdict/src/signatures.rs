@@ -100,16 +100,19 @@ impl RunResult {
 
     /// The signature of one of the run's store failures.
     pub fn signature_of(&self, failure: &StoreFailure) -> String {
-        let signature = without_message(failure);
-        match log_excerpt::fatal_message(&failure.log) {
-            _ if failure.kind != StoreFailureKind::Crash => signature,
-            Some(message) => {
-                format!("{signature}/{:08x}", crc32fast::hash(constant_words(&message).as_bytes()))
-            }
-            None if log_excerpt::is_partial(&failure.log) => signature + UNREAD,
-            None => signature,
-        }
+        of_failure(failure)
     }
+}
+
+fn of_failure(failure: &StoreFailure) -> String {
+    let mut signature = without_message(failure);
+    if failure.kind != StoreFailureKind::Crash {
+        return signature;
+    }
+    if let Some(message) = log_excerpt::fatal_message(&failure.log) {
+        signature += &format!("/{:08x}", crc32fast::hash(constant_words(&message).as_bytes()));
+    }
+    if log_excerpt::is_partial(&failure.log) { signature + UNREAD } else { signature }
 }
 
 pub(crate) fn of_anomaly(model: Model, kind: Anomaly) -> String {
@@ -208,6 +211,17 @@ mod tests {
         }
         let formatted = |page| words(&[&format!("n1: panic: assertion failed: page {page} is free")]);
         assert_eq!(formatted(7), formatted(9));
+    }
+
+    #[test]
+    fn a_message_beside_a_gap_in_the_log_does_not_make_a_crash_known() {
+        let during = history::Interval { from: history::Time(0), until: history::Time(0) };
+        let mut crash =
+            StoreFailure::new(StoreFailureKind::Crash, [history::NodeId(0)], during, String::new());
+        crash.log.push("n1: panic: survived".into());
+        let whole = of_failure(&crash);
+        crash.log.insert(0, format!("n1: {}", log_excerpt::LINES_MISSING));
+        assert_eq!(of_failure(&crash), whole + UNREAD);
     }
 
     #[test]

@@ -716,3 +716,22 @@ fn a_repair_that_was_interrupted_may_fail_when_it_is_repeated() {
     repair("exit 3");
     assert!(eventually(|| exits(&rig) == [ExitStatus::Code(3)]));
 }
+
+#[test]
+fn as_root_known_bug_j_50_without_a_cgroup_an_exit_tells_of_a_sigterm_from_nobody() {
+    let folder = open_folder();
+    let [draft, init] = ["draft", "init"].map(|name| folder.path().join(name));
+    let hide = r#"mount -t tmpfs none /sys/fs/cgroup && exec "$0" "$@""#;
+    fs::write(&draft, format!("#!/bin/sh\nexec unshare --mount sh -c '{hide}' {:?} \"$@\"\n", fixture()))
+        .unwrap();
+    install(&draft, &init);
+    let spec = SandboxSpec { host: Host { init, ..host() }, ..sandbox_spec(folder.path(), 1, None) };
+    let rig = Rig::of(spec, folder);
+    rig.sandbox
+        .add_node(serving(r"exec perl -e '$| = 1; $SIG{TERM} = sub { exit 3 }; print qq(\n); sleep'"))
+        .unwrap();
+    rig.act(&[N1], Action::Start);
+    rig.await_lines(N1, 1);
+    shell(&format!("setpriv --reuid=65534 sh -c 'kill -TERM {}'", rig.store(N1)));
+    assert!(had_outside_sigterm(&rig));
+}
