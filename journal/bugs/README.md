@@ -562,7 +562,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-701](B-701-damage-misses-the-named-file.md) | Fixed | A bit flip whose `files` matched nothing damaged another file |
 | [B-702](B-702-event-nodes-exceed-tolerance.md) | Fixed | A step on an event's nodes failed more disks than the store tolerates |
 | [B-703](B-703-crash-point-cuts-the-leaders-power.md) | Fixed | Drawn crash points cut the power of a leader that the plan spared |
-| [B-704](B-704-slew-after-the-heal-is-blamed.md) | Fixed | A clock that was still slow after its heal got a store blamed |
+| [B-704](B-704-slew-after-the-heal-is-blamed.md) | Open | A clock that was still slow after its heal got a store blamed |
 | [B-705](B-705-clock-fault-during-a-stalled-sync.md) | Fixed | A clock fault during a stalled sync was never confirmed |
 | [B-706](B-706-pause-of-dead-nodes-counts.md) | Fixed | A pause counted on nodes that were dead throughout |
 | [B-707](B-707-crash-point-after-24-names.md) | Fixed | A trigger never saw a directory's 25th name |
@@ -673,6 +673,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-125](G-125-damaged-spill-file-is-a-violation.md) | Fixed | A flipped bit in a checker's temporary file was a violation |
 | [G-126](G-126-keys-retire-within-the-bound.md) | Fixed | Under `eventual`, keys that retired within `max_loss` let a total loss pass |
 | [G-127](G-127-refusing-follower-hides-a-stall.md) | Fixed | Followers that refuse hid a stall of their leader |
+| [G-128](G-128-refusal-restarts-a-final-read.md) | Open | One refusal began a group's final read again |
+| [G-129](G-129-check-never-runs-first.md) | Open | With no faults, a store that breaks its check command is only `invalid` |
 | [G-130](G-130-survived-sigint-excuses-an-exit.md) | Fixed | A SIGINT that the store survived excused a later exit |
 | [G-140](G-140-fifo-redelivery-after-a-failed-ack.md) | Fixed | A FIFO queue was blamed for delivering a message again whose `ack` had failed |
 | [G-141](G-141-prepare-is-told-too-few-keys.md) | Fixed | `prepare` was told of 100 keys, and the load used thousands |
@@ -682,6 +684,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-145](G-145-nats-empty-reply-is-unknown.md) | Fixed | `nats-kv` took an empty reply for a status |
 | [G-146](G-146-kafka-drops-garbage.md) | Fixed | The Kafka adapter ignored bytes on an idle connection, and a success with no offset |
 | [G-147](G-147-rabbitmq-drops-protocol-errors.md) | Fixed | The RabbitMQ adapter ignored frames that parse and break the protocol |
+| [G-148](G-148-long-action-is-killed.md) | Open | An adapter's action of 13 s is taken for a hang |
+| [G-149](G-149-deep-reply-ends-the-controllers.md) | Open | An own model's reply that is nested 126 deep ends both controllers |
+| [G-150](G-150-nats-log-across-regions.md) | Open | A healthy NATS across regions is `invalid` under `nats-log` |
 | [G-151](G-151-hello-does-not-come-first.md) | Fixed | Some copies of an adapter program got calls and no `hello` |
 | [G-160](G-160-retention-trims-old-runs-that-died.md) | Fixed | Retention trimmed a run that had died under an earlier version |
 | [G-161](G-161-retention-trims-an-undecided-run.md) | Fixed | Retention deleted the record of an `unknown` run |
@@ -696,6 +701,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-172](G-172-shrunk-restore-is-never-confirmed.md) | Fixed | The fix of a broken backup could never be confirmed |
 | [G-173](G-173-one-bit-of-a-manifest-loses-the-run.md) | Fixed | One damaged bit in the manifest of a run's last copy made the whole run unreachable |
 | [G-174](G-174-buckets-runs-are-never-recorded-again.md) | Fixed | After etcd had lost its data, a run in a bucket was never listed again |
+| [G-175](G-175-confirm-counts-damage-to-another-file.md) | Fixed | `--confirm` counted runs whose steps were not those of the plan |
 | [G-180](G-180-slow-cold-keys-hide-a-loss.md) | Fixed | Cold keys that lived too long hid a total loss under `max_loss` |
 | [G-181](G-181-old-settled-witnesses-rejected.md) | Fixed | The verifier rejected stored witnesses of settled reads |
 | [G-182](G-182-verifier-rejects-a-bank-witness.md) | Fixed | The verifier rejected a true witness of a bank as too hard or not minimal |
@@ -705,6 +711,34 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-186](G-186-choose-drops-nil-in-a-conditional.md) | Fixed | `choose` still dropped a `nil` behind `and` and `or`, or under another name |
 | [G-187](G-187-unknown-commit-seen-by-another-key.md) | Fixed | An unknown blind write excused later losses although its transaction had been read |
 | [G-189](G-189-damaged-copy-of-piped-input.md) | Fixed | A flipped bit in the temporary copy of a piped history was a violation |
+| [G-190](G-190-stall-after-a-refusal.md) | Fixed | A node's stall was not counted if a refusal came before it |
+| [G-191](G-191-short-delay-explains-two-hangs.md) | Fixed | A delay of 20 ms explained two hung clients |
+| [G-192](G-192-early-timer-withdraws-every-loss.md) | Fixed | An early timer withdrew every later violation |
+| [G-193](G-193-one-topic-never-retires.md) | Fixed | With `topics = 1`, a log that lost its last commits still passed |
+| [G-194](G-194-restore-comes-after-its-fault.md) | Fixed | The reads before a restore put it off until the fault that it was to meet had been healed |
+| [G-195](G-195-unread-losses-of-a-counted-fault.md) | Fixed | A fault over a backup counted although the reads before the restore had not reached its losses |
+| [G-196](G-196-unanswered-calls-hide-late-replies.md) | Open | Unanswered calls keep a built-in adapter from reading a late wrong reply |
+| [G-200](G-200-harmless-damage-excuses-any-later-abort.md) | Fixed | A bit flip that the store had mended excused any later abort |
+| [G-201](G-201-gentle-slew-hides-slow-requests.md) | Fixed | A gentle slew hid slow requests |
+| [G-202](G-202-syncfs-of-another-file-system.md) | Fixed | A `syncfs` of another file system saved the node's disk |
+| [G-203](G-203-failed-syncfs-is-told-to-one-descriptor.md) | Fixed | A failed `syncfs` was reported to one descriptor, and dropped the data of all |
+| [G-204](G-204-upgrade-keeps-the-old-build.md) | Fixed | An upgrade kept the old build if it was a script beside the store's state |
+| [G-205](G-205-half-repaired-disk-is-blamed.md) | Fixed | A store was blamed for a disk that its `repair` had left half done |
+| [G-206](G-206-abort-of-the-plans-probe-is-a-crash.md) | Fixed | The abort of an operator's command was blamed on the store |
+| [G-207](G-207-adapters-backoff-is-a-slow-recovery.md) | Fixed | An adapter's own backoff was taken for a slow recovery |
+| [G-208](G-208-pending-repairs-wipe-every-node.md) | Fixed | Repairs that were pending on every node wiped them all |
+| [G-210](G-210-refused-ack-hides-a-duplicate.md) | Open | A FIFO queue's second delivery passes if its `ack` is refused |
+| [G-211](G-211-prepare-outlasts-the-start.md) | Open | A client that creates each key slowly is never ready |
+| [G-212](G-212-saved-plan-takes-its-runs-own-folder.md) | Fixed | A saved plan took its run's own `disks` folder for its saved disks |
+| [G-213](G-213-saved-flip-excuses-the-next-run.md) | Open | A saved disk's bit flip excuses any exit of that node in the later run |
+| [G-214](G-214-drivers-abort-lost-with-its-agent.md) | Open | A driver's abort is lost if its agent restarts during a cut |
+| [G-220](G-220-long-messages-share-a-key.md) | Fixed | Long messages that began alike got a correct unordered queue a violation |
+| [G-221](G-221-webhook-303-is-repeated.md) | Fixed | A webhook that accepted a notice with 303 got it three times |
+| [G-222](G-222-waiting-prepare-hides-a-slow-recovery.md) | Open | A store that holds an adapter's `prepare` meets any recovery objective |
+| [G-223](G-223-long-decimal-ids-are-duplicates.md) | Fixed | Two long decimal ids were rounded to one, and called duplicates |
+| [G-224](G-224-log-skips-plain-rows.md) | Fixed | A log's operations that had no prefix were skipped |
+| [G-225](G-225-vectors-of-accounts-from-1.md) | Fixed | A correct bank whose vectors began at account 1 was blamed |
+| [G-300](G-300-small-timed-sample-passes.md) | Fixed | A few seconds with no lag stood for the latency of a whole load |
 | [G-310](G-310-late-damage-gets-no-repair.md) | Fixed | Damage that a store found after it was ready never got its `repair` |
 | [G-311](G-311-no-check-after-a-predecessors-revival.md) | Fixed | A new nemesis did not check readiness after its predecessor had resumed a node |
 | [G-312](G-312-crash-points-ignore-the-targets-of-kills.md) | Fixed | Drawn crash points killed nodes that `tune.kill` spared |
@@ -712,6 +746,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-314](G-314-current-leader-taken-for-n1.md) | Fixed | Validation took a current leader for n1 |
 | [G-315](G-315-late-step-holds-for-half.md) | Fixed | A late step held for half of its time |
 | [G-325](G-325-agent-dies-during-an-upgrade.md) | Fixed | A node kept its old files if its agent died during an upgrade |
+| [G-326](G-326-full-log-misnames-a-crash.md) | Fixed | A full log could misname a crash |
 | [G-335](G-335-second-hunt-replaces-a-builds-failures.md) | Fixed | A later hunt with the same `--build` replaced that build's failures |
 | [G-336](G-336-against-another-plans-hunt.md) | Fixed | `--against` took the folder of another plan's hunt |
 | [G-337](G-337-gate-is-its-own-baseline.md) | Fixed | A gate with `--build main --against main` failed once, and passed when it was run again |
@@ -723,28 +758,35 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
 | [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Cannot be fixed | A hunt can pass although a machine that is out of reach holds a failure |
 | [J-4 = W-7](A-5-helper-segfault-passes.md) | Open | A segmentation fault in a process that does not listen passed |
-| [J-5 = W-8](J-5-helper-abort-passes.md) | Fixed | A helper process could abort, and the run passed |
+| [J-5 = W-8](J-5-helper-abort-passes.md) | Open | A helper process could abort, and the run passed |
 | [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
 | [J-7](J-7-built-in-adapters-read-nothing-after-the-timeout.md) | Fixed | A built-in adapter read nothing after its timeout |
 | [J-8](J-8-adapter-calls-damage-unknown.md) | Fixed | Nothing stopped an adapter from calling a damaged reply `unknown` |
+| [J-9 = W-21](J-9-damaged-length-looks-like-a-stall.md) | Open | Damage to a reply's length looks like a stall |
 | [J-10 = W-16](J-10-soft-recovery-limits.md) | Fixed | Recovery limits are soft |
 | [J-11](J-11-full-disk-excuse-outlives-its-node.md) | Fixed | A full disk excused the exits of a node that had not noticed it |
 | [J-12](J-12-recreated-node-and-an-armed-crash-point.md) | Fixed | A node that was created again was excused by a crash point that had not fired |
 | [J-13](J-13-assertions-share-a-signature.md) | Fixed | A known assertion excused another that differed only in numbers or operators |
 | [J-14 = W-11](J-14-known-anomaly-hides-another.md) | Open | A known anomaly excuses another in the same reply, and a second bug with the same anomaly |
 | [J-15](J-15-kill-pre-empts-a-crash.md) | Cannot be fixed | A kill can come just before a crash, or just as it begins |
+| [J-16 = W-22](J-16-crash-lost-with-its-disk.md) | Open | A node's crash is lost if its machine's disk is lost before the next poll |
 | [J-17](J-17-driver-lost-with-what-it-saw.md) | Cannot be fixed | A driver's abort, or the reply that it had just received, is lost with the driver |
 | [J-18 = W-39](J-18-fact-lost-with-its-agent-and-etcd.md) | Cannot be fixed | A fact that a restore of etcd dropped is not missed if its agent is lost too |
 | [J-19 = W-15](J-19-sleeping-adapter-passes.md) | Open | A run passes with a quarter of its load if its adapter sleeps |
+| [J-20](J-20-unknown-dequeue-in-flight-excuses-a-loss.md) | Cannot be fixed | An unknown dequeue can still excuse a FIFO queue's loss |
 | [J-21 = W-20](J-21-clock-faults-shorten-retention.md) | Fixed | Under clock jumps, a log could lose any message that was older than 45% of `retention` |
 | [J-22 = W-10](J-22-liveness-of-group-models.md) | Cannot be fixed | Group models miss some failures |
 | [J-23](J-23-sessions-are-replaced-during-an-outage.md) | Fixed | Few `weak-reads` sessions lasted through an outage |
 | [J-24](J-24-trusted-action.md) | Cannot be fixed | An operator action that does nothing useful is confirmed |
 | [J-25](J-25-deposed-current-leader.md) | Cannot be fixed | A step for `current-leader` may be late, or fall on a deposed leader |
 | [J-26](J-26-failed-fetch-leaves-a-pass.md) | Fixed | A fetch that found a damaged file failed, but left a pass in its folder |
+| [J-27 = W-35](J-27-early-folders-show-a-pass.md) | Open | A folder of an early build can show a pass that it should not |
+| [J-29 = W-41](J-29-record-without-a-manifest.md) | Open | A record with no manifest is not checked at all |
 | [J-30 = W-38](J-30-finished-copy-loses-its-manifest.md) | Fixed | A finished copy that lost its manifest before a keeper listed it was removed |
 | [J-31](J-31-fetch-misses-a-finished-attempt.md) | Fixed | A fetch lacked the result of another finished attempt, and said nothing |
 | [J-32 = W-37](J-32-archive-behind-an-unseen-mount.md) | Fixed | An agent could delete its archive through a late mount, or through a name that the mount table does not show |
+| [J-33 = W-40](J-33-one-copy-in-a-shared-directory.md) | Open | If all agents share one archive directory, one damaged file is lost for good |
+| [J-34 = W-42](J-34-unhashed-files-are-called-whole.md) | Open | A fetch that reaches no keeper calls damaged logs whole |
 | [J-35](J-35-files-behind-a-damaged-manifest.md) | Fixed | No command could fetch the files of an attempt in a bucket whose manifest was damaged |
 | [J-36](J-36-run-outlasts-a-certificate.md) | Fixed | A run could outlast its agents' certificate, or etcd's |
 | [J-37](J-37-violation-withdrawn-for-any-clock.md) | Open | A confirmed violation is withdrawn if a clock broke its limit and the record is lost |
@@ -752,7 +794,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-44](J-44-inits-descriptors.md) | Disproved | A store might reach the host through a descriptor that init keeps |
 | [J-45 = W-47](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
 | [J-47](J-47-consistent-forgeries.md) | Cannot be fixed | A folder that is forged consistently is believed |
-| [J-49 = W-59](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [J-48 = W-66](J-48-zookeeper-repair-is-a-violation.md) | Disproved | `zookeeper-repair.toml` gave a violation where a pass was expected |
+| [J-49 = W-59](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [J-50](J-50-host-signal-missed-with-bpf.md) | Open | With BPF, a signal from the host can still be missed |
 | [J-51](J-51-death-in-an-outage-that-outlasts-the-run.md) | Fixed | A violation stood although a node may have died in an outage that outlasted the run |
 | [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Open | A kept violation loses its excuse if etcd and the record are both lost |
 | [J-53 = W-63](J-53-ignored-signal-cuts-a-transfer-short.md) | Open | A lone ignored signal cut a traced store's transfer short, with no deviation recorded |
@@ -761,16 +805,23 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-56](J-56-deadline-in-an-unread-ring.md) | Open | A wrong answer after an early deadline in a ring that init can't read is blamed |
 | [J-57 = W-60](J-57-watermark-above-40-percent.md) | Cannot be fixed | A store that stops writing with over 40% of its disk free is blamed |
 | [J-59 = W-45](J-59-memory-lost-with-the-agent.md) | Open | Memory that a kill would keep can be lost with the agent, while the node counts as only killed |
+| [J-60](J-60-message-hidden-beyond-the-drain.md) | Cannot be fixed | A queue that hides a message for longer than the drain waits is blamed |
+| [J-61](J-61-rabbitmq-policy-limits-deliveries.md) | Disproved | A RabbitMQ policy with a low delivery limit makes messages count as lost |
 | [J-63 = W-62](J-63-late-adapter-blames-the-store.md) | Fixed | An adapter that answered every call after its timeout got the store blamed |
 | [J-65](J-65-uptime-survives-a-power-loss.md) | Open | A power loss does not reset the uptime |
 | [J-66](J-66-clock-strays-between-exchanges.md) | Cannot be fixed | A driver's clock that strays and returns between two exchanges can give a false violation |
 | [J-69 = W-73](J-69-every-run-of-a-hunt-owes-a-sample.md) | Fixed | Each of a hunt's runs owed a sample of latencies and a checked restore |
 | [J-70](J-70-last-segment-owes-the-whole-sample.md) | Fixed | The last segment alone owed the sample of latencies |
 | [J-71](J-71-restores-excuse-a-short-segment.md) | Disproved | A short segment that its restores excuse made the run invalid |
+| [J-76](J-76-run-is-not-set-up-again.md) | Open | A run that loses both clocks, or never gets a controller, is not set up again |
+| [J-80](J-80-rare-writes-make-a-run-invalid.md) | Fixed | A plan whose mix seldom gave a write was `invalid` on a healthy store |
+| [J-83 = W-78](J-83-failure-after-an-excess-kill.md) | Open | A real failure is only invalid after an unplanned kill, and so is a store that kills itself |
 | [J-94](J-94-loss-called-a-stale-read.md) | Cannot be fixed | A loss whose order the history does not show is called a stale read |
 | [J-100](J-100-var-on-an-older-saved-plan.md) | Cannot be fixed | `--var` on a plan from before C-5 changes only its templates |
+| [J-104](J-104-valkey-replicas-showed-no-lost-write.md) | Disproved | `valkey-replicas` showed no lost write |
 | [J-108](J-108-lost-drivers-free-lock.md) | Open | A free lock that a lost driver was refused is not retried |
 | [J-110](J-110-test-passes-without-its-rule.md) | Fixed | No whole run tested that a fault must overlap a request |
+| [J-112](J-112-writes-use-up-idle-readers.md) | Disproved | Writes that time out can use up all but one of a driver's idle readers |
 | [V-1 = B-101](V-1-fresh-cluster-erases-a-loss.md) | Fixed | A fresh cluster erased a lost transaction |
 | [V-3](V-3-supervised-server-killed-for-its-leak.md) | Fixed | A supervised server that the host killed for its leak passed |
 | [V-4](V-4-one-wipe-excuses-every-abort.md) | Fixed | One wipe excused every later abort of its node |
@@ -787,7 +838,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [V-15](V-15-known-violation-vouches-for-others.md) | Fixed | A known violation let the host's losses stand as a new failure |
 | [V-16](V-16-further-anomaly-withdrawn.md) | Fixed | A key's second anomaly gave no reason once its first was withdrawn |
 | [V-17](V-17-lead-lacks-its-message.md) | Fixed | A crash's lead never matched its replay |
-| [W-3](W-3-unknown-dequeues-excuse-losses.md) | Fixed in part | An unknown dequeue excused the loss of any later message of a shared FIFO queue |
+| [W-3](W-3-unknown-dequeues-excuse-losses.md) | Fixed | An unknown dequeue excused the loss of any later message of a shared FIFO queue |
 | [W-6](W-6-cut-off-driver-drops-its-keys.md) | Fixed | A driver that was cut off from the store dropped its failing keys |
 | [W-9](W-9-unread-damage-excuses-a-crash.md) | Open | A damaged disk excuses an abort that it did not cause |
 | [W-12](W-12-planned-faults-owed-only-in-part.md) | Fixed | A run passed with only a part of the faults that its plan named |
@@ -811,9 +862,10 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-44](W-44-hunt-deletes-failed-runs.md) | Fixed | A hunt deleted the record and the logs of all but three runs with each failure |
 | [W-46](W-46-local-store-reaches-vsock.md) | Fixed | Before Linux 7.0, a store in a local run could open a vsock socket |
 | [W-56](W-56-starved-host.md) | Open | A store that its host starved of CPU time was blamed |
+| [W-58](W-58-dead-driver-holds-deliveries.md) | Open | A queue that holds a dead driver's deliveries is said to have lost them |
 | [W-67](W-67-wall-clock-store-under-clock-jumps.md) | Disproved | A store that goes by its wall clock gets a violation under clock jumps |
 | [W-68](W-68-rewritten-call-crashes-go.md) | Fixed | At speed, a rewritten call could crash a Go store |
 | [W-71](W-71-final-reads-swamp-a-slow-node.md) | Fixed | The final reads swamped a slow node |
 | [W-76](W-76-setup-runs-twice.md) | Fixed | `setup` ran twice if the nemesis was replaced during it |
 | [W-92](W-92-load-after-a-harm-is-charged.md) | Fixed | Load that the drivers missed after a harm was charged to the time before it |
-| E-9, J-9 = W-21, J-16 = W-22, J-20, J-27 = W-35, J-28, J-29 = W-41, J-33 = W-40, J-34 = W-42, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-48 = W-66, J-50, J-58, J-60, J-61, J-64 = W-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-76, J-77, J-78 = W-86, J-79, J-80, J-81, J-82, J-83 = W-78, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-95, J-96 = W-94, J-97, J-98, J-99, J-101, J-102 = W-90, J-103, J-104, J-105, J-106, J-107, J-109, J-112, J-113, J-114, W-48, W-49, W-52, W-54, W-55, W-58, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| E-9, J-28, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-64 = W-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-77, J-78 = W-86, J-79, J-81, J-82, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-95, J-96 = W-94, J-97, J-98, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-48, W-49, W-52, W-54, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -8,19 +8,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-9 = W-21 | Damage to a reply's length looks like a stall, and passes. So does a damaged HTTP/2 frame from etcd while no call is open, and in Go a header line that has lost its colon and the rest. |
-| J-16 = W-22 | A node's crash is lost if its machine's disk is lost before the next poll: 250 ms, or a whole failover of the nemesis. An agent that pushed each exit would narrow that. |
-| J-20 | A FIFO queue's loss that needs a depth of over 4,096 messages can be excused by unknown dequeues. A dequeue of the last retries adds one more excuse. |
-| J-27 = W-35 | Folders of earlier builds can show a pass that they should not: one that was archived unfinished and trimmed, a check's folder after a refused check, and a record whose manifest names no run. |
 | J-28 | A pass of a Jepsen set, counter or bank file rests on the decoder, since the verifier sees only the reads that it chose. A bug there would pass unchecked. |
-
-## Lost data
-
-| Id | What may happen |
-| --- | --- |
-| J-29 = W-41 | A record with no manifest is not checked at all, although its frames are on disk. After a killed command or the loss of both controllers, a violation that no live checker had confirmed is never found. |
-| J-33 = W-40 | If all agents share one archive directory a run has one copy, so one damaged file is lost for good. An agent of an earlier build still deletes from such a directory. |
-| J-34 = W-42 | When no keeper answers, logs and recorders' files are fetched with no hash, and so is every file if the leader could not write `hashes.json`. Damage is then called whole. |
 
 ## Security
 
@@ -42,13 +30,8 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-48 = W-66 | `zookeeper-repair.toml` should pass, and has twice given a violation. A node with a corrupted snapshot loaded an empty one and served nulls. That points at ZooKeeper, but is not traced. |
-| J-50 | With BPF, a signal from the host is still missed if there is no version 2 cgroup and the sender runs as `nobody`, or if the node has over 16,384 tasks. |
 | J-58 | A store that outgrows ext4 is blamed if the refusal goes unseen: through a mapping or `io_submit` beside a polled ring, a direct write before Linux 6.4, or space that is freed within 100 ms before Linux 5.19 or off x86-64. |
-| J-60 | A full queue gets `store-failure` in the drain if it long hides a message that a lost driver had not acknowledged, or whose enqueue was unknown. A message that is hidden for longer than the drain waits is called lost. |
-| J-61 | A RabbitMQ policy with a low delivery limit overrides the adapter's, so the tester's own timeouts use a message up and it is called lost. |
 | J-64 = W-65 | On a kernel that can't destroy closed sockets, a server without `SO_REUSEADDR` fails to start after a power loss. Only `faultline doctor` warns. |
-| W-58 | A dead driver does not close its connections. A queue that holds their deliveries past the drain's wait is said to have lost them. |
 
 ## A crash, a hang or no verdict
 
@@ -61,14 +44,11 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
 | J-74 | Before a kill, init reads the server's `/proc`. If the server ends just then with a mapped file to write back, init could deadlock with the FUSE disk, and the node is lost. |
 | J-75 = W-75 | One loss in the tester can cost the pass: the nemesis's machine during a check command, the nemesis during a check with `reads`, a node's machine after its last final read, or the controller during a restart that is owed in the final reads. |
-| J-76 | A run ends with no pass if both controllers take over 15 s to start, if a launch's replies are lost and neither started, or if both clocks are lost. It is not set up again. One whose etcd is lost while it is saved is `incomplete`. |
 | J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
 | J-78 = W-86 | On a shared host about 1 fault in 100 is unconfirmed. If it was to overlap an upgrade, no retry is possible and the run is `invalid`. |
 | J-79 | A correct store is `invalid` if it exits as expected in all three passes of the final reads, needs over `ready.heal` after an outage, shows a read-only shard only episodes after its disk error, or keeps a lost driver's transaction open for over the limit. |
-| J-80 | A plan whose mix seldom sends a write, a read or a request to some node can be `invalid` on a healthy store. |
 | J-81 | A correct lock store with writes of up to 1.2 s and a limit of 4 s was `invalid` in 1 run of 8. |
 | J-82 | Correct replies can count as unreadable: a Go client's bare `io.EOF`, a Python client that reads in another thread, a lost connection that libpq words differently, a Kafka `fetch.max.bytes` under 256 KiB, an etcd response over 64 MiB, or any reply still over 6 MiB in the record. |
-| J-83 = W-78 | A real violation or crash is only `invalid` after any kill that the plan does not cover, however much later. A store that sends itself SIGKILL, or without BPF exits with 0, is `invalid` too. |
 | J-84 = W-79 | A deviation holds until the store stops, so later real crashes and hangs are `invalid`. That probably covers PostgreSQL under `clock-rate`. Before Linux 6.15 a child that ended well passes its deviation on. |
 | J-85 = W-80 | A dead key or store is `invalid`, and no `store-failure`, if the window had an outage of over 30% of the limit, if the limit ended in a failover, or on a small ext4 disk that is a tenth full. |
 | J-86 = W-87 | A key can be `unknown` although it is illegal: after one clock contradiction if it is over `key_memory` or stale by under 0.2 s, or if its witness needs over 100,000 operations. A tangled history at snapshot isolation can time out, legal or not. |
@@ -100,12 +80,10 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-101 | The index counts the folder of a refused run, or of a fetch of a wrong id, as not passed. An interrupted withdrawal stays listed as `unarchived`, and a killed export leaves a `.draft-*` file. |
 | J-102 = W-90 | The README's known issues name two remainders and `open.md`, and the index of bugs marks all others as fixed, although most rows of this page come from those entries. |
 | J-103 | A run of 121 nodes on four cores had no verdict when it was stopped after 130 s. Another, and one of 10,000 workers, ended `incomplete` with no operations, for a cause that is only presumed. |
-| J-104 | `valkey-replicas` should show a lost write, and did not in the last run of `scripts/stores`. |
 | J-105 | Two fixes rest on inferred causes: a correct lock store's "no read succeeded" (`group-end-lock`, seed 3), and a read-only shard that had no `store-failure` in 4 runs of 9 on a busy machine. That code has since been replaced. |
 | J-106 | No whole night of lists, queues or a group model has been run. An at-least-once night's final check, the final reads of a night's groups and a drain of over an hour were never timed. |
 | J-107 | No kernel before 6.15 has been tried, only imitations. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
 | J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
-| J-112 | Writes that time out at one node can use up all but one of a driver's idle readers there. Losing the last one once let ZooKeeper's stale reads pass, and only the pools are tested. |
 | J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
 | J-114 | Transaction witnesses that were not minimal showed only at 100,000 random cases, and then by a second path in 34 of 221,000. Larger runs of the other differential tests may find more. |
 | W-89 | An `own` model's witness may not be minimal (14 of 38 for a list), which breaks the brief. P4 still says that every model's witnesses are checked for that. |
@@ -136,3 +114,5 @@ Independent testers had no time for these.
 - Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
 - Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
 - On overloaded cores, `staleness_far_shorter_than_the_skew_is_caught` once missed its planted bug.
+- Under load, an earlier form of the test of a stall in `objectives.latency` passed wrongly in 4 runs of 13. `1dd79613` made its case easier, and the cause is not known.
+- `retries_add_no_unknown_writes_to_a_key_during_an_outage` counts unknown writes and accepts any verdict. The test of stale reads in `stale_reads.rs` allows `invalid` and does not require it.
