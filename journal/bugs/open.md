@@ -114,5 +114,5 @@ Independent testers had no time for these.
 - Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
 - Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
 - On overloaded cores, `staleness_far_shorter_than_the_skew_is_caught` once missed its planted bug.
-- Under load, an earlier form of the test of a stall in `objectives.latency` passed wrongly in 4 runs of 13. `1dd79613` made its case easier, and the cause is not known.
+- Under load, an earlier form of the test of a stall in `objectives.latency` passed wrongly in 4 runs of 13. `1dd79613` made its case easier. Time in which a driver lags is left out of the objective, so the old case still passes wrongly, and has no test.
 - `retries_add_no_unknown_writes_to_a_key_during_an_outage` counts unknown writes and accepts any verdict. The test of stale reads in `stale_reads.rs` allows `invalid` and does not require it.
