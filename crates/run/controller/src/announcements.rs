@@ -68,7 +68,7 @@ impl Run {
                 }
             };
             let next_save = Instant::now() + MIN_SAVE_INTERVAL;
-            match self.request_copies(seen.store_failures > handled.store_failures).await {
+            match self.request_copies(seen, handled).await {
                 Ok(request) => {
                     let is_saved =
                         matches!(timeout(SAVE_TIMEOUT, self.await_copies(request)).await, Ok(Ok(())));
@@ -101,13 +101,18 @@ impl Run {
         }
     }
 
-    /// The store is blamed for a failure only if its machines were found healthy afterwards.
-    async fn request_copies(&self, has_new_store_failure: bool) -> Result<Revision> {
+    /// The store is blamed for a failure only if its machines were found healthy afterwards. A problem or the loss of a node
+    /// is dated from the last look before it, so without a look now it would excuse a violation that came first.
+    async fn request_copies(&self, seen: FailureCounts, handled: FailureCounts) -> Result<Revision> {
+        let has_new_store_failure = seen.store_failures > handled.store_failures;
         if has_new_store_failure {
             let skew = self.run_spec.plan.tester.skew_limit.saturating_mul(SKEW_BOUNDS_BEFORE_CHECK);
             let flush = self.roles.poll(RoleKind::Nemesis, &nemesis::FlushEvents, SAVE_TIMEOUT);
             _ = tokio::join!(flush, sleep(skew.min(MAX_WAIT_BEFORE_CHECK)));
-            self.commit_health_of_nodes().await?;
+        }
+        if has_new_store_failure || seen.violated_keys > handled.violated_keys {
+            let sighting = self.roles.poll(RoleKind::Nemesis, &nemesis::SightNodes, SAVE_TIMEOUT);
+            tokio::join!(sighting, self.commit_health_of_nodes()).1?;
             let missed = Vec::from_iter(self.reports().missed.iter().take(MISSES_KEPT).cloned());
             if missed.len() > self.state().missed.len() {
                 self.update_state(|state| state.missed = missed).await?;

@@ -14,7 +14,7 @@ use coordination::{Coordinator, Dir, Key, MachineName, Revision, RoleContext};
 use live_check::Confirmed;
 use results::event_log::{EventLog, LoggedEvent, RunEvent};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use verdict::{ConfirmedSoFar, RunDir};
 
@@ -33,6 +33,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const PAUSE_PER_READ: u32 = 10;
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 const EVENTS_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a violation waits for the leader's request before it is saved without one.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A copy on this machine's disk.
 pub(crate) struct SavedCopy<'a> {
@@ -115,7 +117,7 @@ pub(crate) async fn remember_violations(
         tokio::select! {
             biased;
             () = due.notified() => {}
-            Ok(()) = first_violation(store) => {}
+            Ok(()) = overdue_violation(store) => {}
         }
         loop {
             let began = Instant::now();
@@ -163,9 +165,11 @@ impl SavedCopy<'_> {
     }
 }
 
-async fn first_violation(store: &Coordinator) -> Result<()> {
+/// The leader asks for the copy once a later incident can no longer excuse the violation. It may have been lost.
+async fn overdue_violation(store: &Coordinator) -> Result<()> {
     let mut changes = store.watch_dir(&Confirmed::ALL);
     while changes.next().await?.is_empty() {}
+    sleep(REQUEST_TIMEOUT).await;
     Ok(())
 }
 
@@ -216,7 +220,6 @@ mod tests {
     use analysis::streaming::Share;
     use history::{Anomaly, Interval, NodeId, Time};
     use results::event_log::{MemoryLog, ProcessEvent};
-    use tokio::time::sleep;
     use verdict::Violation;
 
     use super::*;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use coordination::{Coordinator, Dir, Error, Key};
-use history::NodeId;
+use history::{NodeId, Time};
 use results::journal::{Episode, Incident, Journal};
 use results::{Evidence, Harm};
 use tokio::sync::Mutex;
@@ -24,6 +24,8 @@ const GIVEN_UP: Key<String> = Key::new("faults/given-up");
 pub const HARM: Key<Harm> = Key::new("faults/harm");
 /// What the probes found after the last heal of the nodes that survived that incident.
 pub const SURVIVORS_HEALED: Key<Evidence> = Key::new("faults/survivors-healed");
+/// A time at which every node existed. A successor dates no loss before it.
+pub(crate) const NODES_SEEN: Key<Time> = Key::new("faults/nodes-seen");
 /// Episodes in one directory. A night has thousands, which are more than one reply may hold.
 pub(crate) const PAGE: usize = 64;
 /// A page takes a few milliseconds at this level.

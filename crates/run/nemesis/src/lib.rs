@@ -78,7 +78,7 @@ pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{
     AwaitOutage, AwaitsReport, Begin, CollectExits, CollectedExits, DriverReport, ExamineCluster, Examined,
-    Finish, FlushEvents, FoundCluster, Founding, Hold, PollExits, Progress, Settings,
+    Finish, FlushEvents, FoundCluster, Founding, Hold, PollExits, Progress, Settings, SightNodes,
 };
 pub use schedule::{Learned, Schedule, Scheduler, Situation, Turn, scheduler};
 
@@ -127,6 +127,7 @@ pub async fn serve_in<W: World + 'static>(
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
         .on(|nemesis, Hold { is_held }| async move { Ok(nemesis.hold(is_held)) })
         .on(|nemesis, AwaitOutage { since, lost }| async move { Ok(nemesis.await_outage(since, lost).await) })
+        .on(|nemesis, _: SightNodes| async move { nemesis.sight_nodes().await })
         .on(|nemesis, _: PollExits| async move { Ok(nemesis.poll_exits().await) })
         .on(|nemesis, CollectExits { within }| async move { Ok(nemesis.collect_exits(within).await) })
         .on(|nemesis, ExamineCluster { since }| async move { nemesis.examine_cluster(since).await })

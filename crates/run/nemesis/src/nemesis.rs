@@ -100,6 +100,12 @@ impl Nemesis {
         self.executor.suspension.set(is_held)
     }
 
+    /// Answers [`SightNodes`](crate::SightNodes).
+    pub async fn sight_nodes(&self) -> Result<()> {
+        let seen = self.executor.machine_monitor.sight_all().await;
+        Ok(self.executor.store.put(&journal::NODES_SEEN, &seen).await?)
+    }
+
     /// Answers [`PollExits`](crate::PollExits).
     pub async fn poll_exits(&self) -> FailureSummary {
         // Until it has taken over, a successor does not know which exits are expected.

@@ -147,6 +147,10 @@ pub struct PollExits;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FlushEvents;
 
+/// Answered once the nemesis has asked after every node, so that the later loss of one is not dated before this request.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SightNodes;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// A description of each fault in force, as in "pause of n2".
@@ -177,4 +181,5 @@ rpc::requests! {
     AwaitOutage => bool;
     PollExits => FailureSummary;
     FlushEvents => ();
+    SightNodes => ();
 }

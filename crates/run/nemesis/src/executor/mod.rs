@@ -106,7 +106,8 @@ impl Executor {
             Some(Ending::Recovered(at)) => Some(at),
             _ => None,
         });
-        let last_seen = last_seen.unwrap_or(Time(i64::MIN));
+        let sightings = last_seen.into_iter().chain(store.value(&crate::journal::NODES_SEEN).await?);
+        let last_seen = sightings.max_by_key(|time| time.0).unwrap_or(Time(i64::MIN));
         Ok(Executor {
             harm: SetOnce::new_with(store.value(&crate::HARM).await?),
             watchdog: Watchdog::new(

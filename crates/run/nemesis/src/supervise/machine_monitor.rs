@@ -17,7 +17,7 @@ use history::{NodeId, Time};
 use parking_lot::Mutex;
 use results::journal::Nodes;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
 use crate::journal::Incidents;
@@ -182,17 +182,31 @@ impl MachineMonitor {
         lost_nodes
     }
 
+    /// Asks after every node without waiting for the next poll, and returns the last time at which all existed.
+    pub async fn sight_all(&self) -> Time {
+        // The polls deal with a node that is missing. To see it here, just recreated, would hide when it was lost.
+        let present = &self.nodes - &self.missing();
+        join_all(present.iter().map(|node| timeout(SILENCE_TIMEOUT, self.sight(*node)))).await;
+        self.last_seen(&self.nodes).unwrap_or(Time(i64::MIN))
+    }
+
+    async fn sight(&self, node: NodeId) -> anyhow::Result<SurvivingState> {
+        let asked_at = self.cluster.now().earliest;
+        let surviving_state = self.cluster.surviving_state(node).await?;
+        if surviving_state == SurvivingState::Node {
+            self.last_seen.lock().entry(node).and_modify(|seen| seen.0 = seen.0.max(asked_at.0));
+        }
+        Ok(surviving_state)
+    }
+
     async fn watch(&self, node: NodeId) {
         let mut silent_since = None;
         loop {
             sleep(POLL_INTERVAL).await;
-            let (asked, asked_at) = (Instant::now(), self.cluster.now().earliest);
-            let change = match self.cluster.surviving_state(node).await {
+            let asked = Instant::now();
+            let change = match self.sight(node).await {
                 Ok(surviving_state) => {
                     silent_since = None;
-                    if surviving_state == SurvivingState::Node {
-                        self.last_seen.lock().insert(node, asked_at);
-                    }
                     self.see(node, surviving_state)
                 }
                 // One failed call may be a stall of this process, so an outage takes two.

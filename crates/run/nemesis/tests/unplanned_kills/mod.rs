@@ -79,6 +79,27 @@ async fn an_outage_that_kills_a_node_in_a_role_that_the_plan_never_kills_is_jour
     }
 }
 
+/// A violation that was shown before the sighting would otherwise be withdrawn.
+#[tokio::test(start_paused = true)]
+async fn no_nemesis_dates_the_loss_of_a_node_before_a_sighting() {
+    for (since_poll, is_replaced) in [(130, false), (370, false), (130, true)] {
+        let (run, first) = after_an_episode(&kills("'follower'"), 0).await;
+        sleep(Duration::from_millis(since_poll)).await;
+        let asked = run.model.now().earliest;
+        first.nemesis.sight_nodes().await.unwrap();
+        run.model.facts().dead.insert(LEADER, SurvivingState::Disk);
+        let _second = match is_replaced {
+            true => {
+                drop(first);
+                run.start_nemesis().await
+            }
+            false => first,
+        };
+        run.model.until(|facts| !facts.recreated.is_empty()).await;
+        assert!(run.excess_kill().unwrap().0 >= asked.0, "{since_poll} {is_replaced}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_successor_does_not_take_a_node_that_died_before_it_began_for_a_follower() {
     for (targets, is_excess) in [("'follower'", true), ("'follower', 'leader'", false)] {
