@@ -332,8 +332,15 @@ class Adapter:
             return await getattr(self, f)(timeout=timeout, **fields)
         if f in ("action", "probe"):
             # These get no connection, since the node may be down, as one is that has yet to be added.
-            return await self.runtime.result(getattr(self.client_class, f)(timeout=timeout, **fields))
+            return await self.answer_of(f, getattr(self.client_class, f)(timeout=timeout, **fields))
         raise Failed(f"{f} is not supported")
+
+    async def answer_of(self, method: str, returned: Any) -> Any:
+        """Many client libraries report an outcome as True or False, which must not be taken for an answer's fields."""
+        answer = await self.runtime.result(returned)
+        if answer is False:
+            raise Unknown(f"{method} returned False")
+        return None if answer is True else answer
 
     async def hello(self, protocol, timeout):
         return {"models": list(getattr(self.client_class, "models", []))}
@@ -369,7 +376,7 @@ class Adapter:
             try:
                 client = await self.connect(node, timeout)
                 try:
-                    await self.runtime.result(action(client))
+                    await action(client)
                 finally:
                     self.discard(client)
             except BaseException as error:
@@ -379,9 +386,9 @@ class Adapter:
         if hasattr(self.client_class, "prepare"):
             if not takes(self.client_class.prepare, "settings"):
                 workload.pop("settings", None)
-            if (error := await visit(nodes[0], lambda client: client.prepare(**workload))) is not None:
+            if (error := await visit(nodes[0], lambda it: self.runtime.result(it.prepare(**workload)))) is not None:
                 raise error
-        visits = [self.runtime.spawn(visit(node, lambda client: client.ready())) for node in nodes]
+        visits = [self.runtime.spawn(visit(node, lambda it: self.answer_of("ready", it.ready()))) for node in nodes]
         await self.runtime.wait(visits)
         for each in visits:
             if (error := each.result()) is not None:
@@ -411,7 +418,7 @@ class Adapter:
         except KeyError:
             raise Failed("the consumer has been closed") from None
         try:
-            await self.runtime.result(client.ack(key=key, receipt=own_receipt))
+            await self.answer_of("ack", client.ack(key=key, receipt=own_receipt))
         except BaseException:
             self.discard(client)
             raise
@@ -431,7 +438,7 @@ class Adapter:
         except IndexError:
             client, was_idle = await self.connect(node, timeout), False
         try:
-            answer = await self.runtime.result(getattr(client, method)(**fields))
+            answer = await self.answer_of(method, getattr(client, method)(**fields))
             receipt = answer.get("receipt") if method == "dequeue" else None
             answer = detach(answer if receipt is None else {**answer, "receipt": None})
         except BaseException:

@@ -95,6 +95,17 @@ class Test(unittest.TestCase):
         outcomes = [self.ask("read", node="a:1", key=key)["outcome"] for key in ("refused", "slow")]
         self.assertEqual((outcomes, len(self.clients)), (["failed", "unknown"], 2))
 
+    def test_a_returned_false_is_a_no_and_a_returned_true_is_a_yes(self):
+        client = self.adapter.client_class
+        for returned, outcome in (False, "unknown"), (True, "ok"), (None, "ok"):
+            client.ready = client.write = client.probe = lambda *_, answer=returned, **__: answer
+            answers = [
+                self.ask("prepare", nodes=["a:1"]),
+                self.ask("write", node="a:1", key="k", value="v"),
+                self.ask("probe", name="flush", node="a:1", nodes=["a:1"], output=None),
+            ]
+            self.assertEqual([answer["outcome"] for answer in answers], [outcome] * 3)
+
     def test_every_request_is_answered_whatever_its_client_raises(self):
         class Unprintable(Exception):
             def __str__(self):
