@@ -149,7 +149,8 @@ impl Operations for Settings {
         let token = earlier.first().and_then(token_of);
         let held = token.map(|token| {
             let (write, release) = (Call::Write { token }, Call::Release { token });
-            vec![write, Call::Read, Call::Renew { token }, release, write, Call::Acquire, Call::Read]
+            let (acquire, renew) = (Call::Acquire, Call::Renew { token });
+            vec![acquire, write, Call::Read, renew, release, write, acquire, Call::Read]
         });
         [Call::Acquire].into_iter().chain(held.unwrap_or_default()).nth(earlier.len())
     }

@@ -264,12 +264,16 @@ impl Operations for Settings {
             Writes::Append | Writes::Both => Step::Append { key: key.into(), value: value.into() },
         };
         let read = |key: i64| Step::Read { key: key.into() };
+        let has_conditions = self.writes == Writes::Conditional;
         let steps = match earlier.len() {
             0 => vec![read(0), write(0, None, 1), write(2, None, 2), read(0)],
             1 => vec![write(0, Some(1), 3), read(2)],
             2 => vec![write(1, None, 4), write(2, None, 5)],
             3 if self.ranges => vec![Step::Range { from: 0, to: 2 }, read(2)],
             3 => vec![read(0), read(1), read(2)],
+            // The key no longer holds what this expects.
+            4 if has_conditions => vec![write(0, Some(1), 6)],
+            5 if has_conditions => vec![read(0)],
             _ => return None,
         };
         Some(Call::Txn { steps })

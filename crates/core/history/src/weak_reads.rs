@@ -143,9 +143,14 @@ impl Operations for Settings {
         Some(self.level.to_string())
     }
 
-    /// Reads and writes in turn. Each call is a session of its own, since a lost reply ends one.
+    /// Reads and writes in turn, and ends with a swap that is due to be refused. Each call is a session of its own, since a
+    /// lost reply ends one.
     fn example(&self, earlier: &[Op]) -> Option<Call> {
-        let session = u32::try_from(earlier.len()).ok().filter(|&calls| calls < EXAMPLE_CALLS)?;
+        let session = u32::try_from(earlier.len()).ok().filter(|&calls| calls <= EXAMPLE_CALLS)?;
+        if session == EXAMPLE_CALLS {
+            let value = Value::Int(session.into());
+            return (self.data == Data::Register).then_some(Call::Cas { session, expect: None, value });
+        }
         Some(match earlier.last().and_then(Op::reply_of::<Settings>) {
             Some(seen @ (Reply::Value(_) | Reply::List(_))) => {
                 seen.clone().next_write(session, Value::Int(session.into()))

@@ -326,6 +326,96 @@ fn a_client_that_has_only_the_keys_that_prepare_named() {
 }
 
 #[test]
+fn a_cas_that_never_swaps_an_absent_key() {
+    let swap = r#"self.call("CASNIL", key, value)"#;
+    assert_breaks(swap, r#"0, self.call("GET", key)"#, &["cas swaps only when it finds what it expects"]);
+}
+
+#[test]
+fn a_prepare_that_clears_the_store() {
+    let prepare = "    def prepare(self, **workload):\n        self.call('DEL', 'k0')\n\n    def read(";
+    assert_breaks("    def read(", prepare, &["prepare resets nothing"]);
+}
+
+#[test]
+fn a_dequeue_that_acknowledges() {
+    for (early_ack, status) in [("pass", 0), ("self.ack(key, message[0])", 1)] {
+        let methods = format!(
+            r#"    def enqueue(self, key, value):
+        self.call("ENQUEUE", key, value)
+
+    def dequeue(self, key):
+        if not (message := self.call("RESERVE", key)):
+            return {{"value": None}}
+        {early_ack}
+        return {{"value": message[1], "receipt": message[0]}}
+
+    def ack(self, key, receipt):
+        self.call("ACK", key, str(receipt))"#
+        );
+        let result = findings_under("'at-least-once-queue'", &methods, status);
+        assert_eq!(result.contains("never came again"), status == 1, "{result}");
+    }
+}
+
+#[test]
+fn a_time_to_live_in_the_wrong_unit() {
+    let client = hex_client("ttl", "value", "raise")
+        .replace("GET", "GETEX")
+        .replace("self.write(key, ", "self.call('PSETEX', key, str(1000 * settings['ttl_ms']), ");
+    let result = findings_under("{ name = 'ttl', ttl = '500ms' }", &client, 1);
+    assert!(result.contains("late-expiry"), "{result}");
+}
+
+#[test]
+fn a_cas_of_a_group_model_that_ignores_its_condition() {
+    let weak_reads = r#"    models = ["weak-reads"]
+
+    def weak_reads_read(self, key, args, settings):
+        return self.read(key)
+
+    def weak_reads_cas(self, key, args, settings):
+        self.write(key, args["value"])
+        return "written""#;
+    let transaction = r#"    models = ["transaction"]
+
+    def transaction_txn(self, key, args, settings):
+        words = []
+        for kind, step in (next(iter(step.items())) for step in args["steps"]):
+            word = {"read": "GET", "append": "APPEND", "cas": "SET"}[kind]
+            words += [word, str(step["key"]), *([step["value"]] if kind != "read" else [])]
+        results = zip(args["steps"], self.call("TXN", key, *words)[1])
+        return {"results": [{"list": rows[0][1] if rows else []} if "read" in step else "written" for step, rows in results]}"#;
+    for (model, methods) in
+        [("'weak-reads'", weak_reads), ("{ name = 'transaction', ranges = false }", transaction)]
+    {
+        let result = findings_under(model, methods, 1);
+        assert!(result.contains("lost-update"), "{result}");
+    }
+}
+
+#[test]
+fn an_acquire_that_ignores_the_holder() {
+    let methods = r#"    models = ["lock"]
+    tokens = {}
+
+    def lock_acquire(self, key, args, settings):
+        self.call("LOCK", key, "RELEASE", str(self.tokens.get(key, 0)))
+        self.tokens[key] = self.call("LOCK", key, "ACQUIRE", "60000")
+        return {"granted": {"token": self.tokens[key]}}
+
+    def lock_read(self, key, args, settings):
+        return {"resource": self.call("LOCK", key, "READ")}
+
+    def use(verb):
+        return lambda self, key, args, _: "done" if self.call("LOCK", key, verb, str(args["token"])) else "not-held"
+
+    lock_renew, lock_release, lock_write = use("RENEW"), use("RELEASE"), use("WRITE")"#;
+    let result = findings_under("{ name = 'lock', ttl = '60s' }", methods, 1);
+    assert!(result.contains("early-expiry"), "{result}");
+}
+
+#[test]
 fn a_stack_for_a_queue() {
     let methods = r#"    held = __import__("collections").defaultdict(list)
 

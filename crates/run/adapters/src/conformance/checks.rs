@@ -15,6 +15,7 @@ use crate::conformance::damage;
 use crate::conformance::example::within;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
+use crate::conformance::setup::await_ready;
 use crate::conformance::values::{AWKWARD, Values};
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, BLANK, KEY, POLL, WatchedKey};
 use crate::{Adapter, Client, Failure, Key, Request, Response, hang_detection_time};
@@ -23,6 +24,7 @@ use crate::{Adapter, Client, Failure, Key, Request, Response, hang_detection_tim
 const RETRY_WINDOW: Duration = Duration::from_secs(1);
 /// A dequeue may take this many replies, as when its client opens a channel first.
 const MAX_REPLIES: usize = 8;
+pub(super) const PREPARE_RULE: &str = "prepare resets nothing";
 
 /// One rule, and whether the adapter kept it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -47,6 +49,9 @@ pub struct Checker<'a> {
     workload: &'a Workload,
     /// How long an answer is awaited once its reply has been lost.
     answer_wait: Duration,
+    /// How long `prepare` may take to be `ok`.
+    ready_limit: Duration,
+    direct: Arc<dyn Adapter>,
     watched_key: WatchedKey,
     relay: Relay,
     relayed: Arc<dyn Adapter>,
@@ -72,6 +77,7 @@ struct LostReplyOutcome {
 impl<'a> Checker<'a> {
     pub fn new(
         plan: &'a Plan,
+        direct: Arc<dyn Adapter>,
         watched_key: WatchedKey,
         relay: Relay,
         relayed: Arc<dyn Adapter>,
@@ -80,7 +86,8 @@ impl<'a> Checker<'a> {
         // A program may retry for as long as a run lets it live. A built-in client is dropped at the timeout.
         let answer_wait = hang_detection_time(plan).max(workload.timeout * 3);
         let missing_answers = MissingAnswers::of(&*relayed);
-        Checker { workload, answer_wait, watched_key, relay, relayed, missing_answers }
+        let ready_limit = plan.store.ready.start;
+        Checker { workload, answer_wait, ready_limit, direct, watched_key, relay, relayed, missing_answers }
     }
 
     pub async fn checks(mut self) -> Vec<Check> {
@@ -89,6 +96,9 @@ impl<'a> Checker<'a> {
             check_of("a value comes back as it was written", self.round_trips().await),
             check_of("ok waits for the store's reply", self.early_ok().await),
         ];
+        checks.push(check_of(PREPARE_RULE, self.reset_by_prepare().await));
+        // This needs a key that has never been written.
+        let first_swaps = self.swaps_of_an_absent_key().await;
         if self.workload.keys > 1 {
             checks.push(check_of("a write changes only its own key", self.other_key().await));
         }
@@ -122,7 +132,11 @@ impl<'a> Checker<'a> {
             checks.extend([check_of(honest, dishonesty), check_of(once, repetition)]);
         }
         if self.workload.mix().cas > 0 {
-            checks.push(check_of("cas swaps only when it finds what it expects", self.swaps().await));
+            let mistake = if matches!(first_swaps, Ok(None)) { self.swaps().await } else { first_swaps };
+            checks.push(check_of("cas swaps only when it finds what it expects", mistake));
+        }
+        if self.workload.model == Model::AtLeastOnceQueue {
+            checks.push(check_of("a dequeue does not acknowledge", self.early_ack().await));
         }
         if self.workload.mix().delete > 0 {
             checks.push(check_of("a deleted key is absent", self.deletion().await));
@@ -161,6 +175,40 @@ impl<'a> Checker<'a> {
             }
         }
         Ok(None)
+    }
+
+    async fn reset_by_prepare(&mut self) -> Result<Option<String>> {
+        self.watched_key.ask(self.watched_key.putting(&self.value("0a"))).await?;
+        await_ready(self.direct.as_ref(), self.ready_limit).await?;
+        let is_lost = self.await_effect(ANSWER_TIMEOUT).await?.is_empty();
+        Ok(is_lost.then(|| was_reset("A value that had been written was gone.")))
+    }
+
+    /// A driver acknowledges a delivery only once it is recorded, so one that is not acknowledged must come again.
+    async fn early_ack(&mut self) -> Result<Option<String>> {
+        let mut client = self.relayed_client().await?;
+        // The second copy's consumer could be given the message, so it has none meanwhile.
+        self.watched_key.reconnect(self.direct.as_ref()).await?;
+        let taken = async {
+            let (value, deadline) = (self.value("0b"), Instant::now() + ANSWER_TIMEOUT);
+            within(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(&value))).await?;
+            loop {
+                match within(ANSWER_TIMEOUT, client.perform(Request::Dequeue { key: KEY })).await {
+                    Ok(Response::Value(Some(_)) | Response::Delivered(_)) => return anyhow::Ok(()),
+                    _ => ensure!(Instant::now() < deadline, "a message was not delivered"),
+                }
+                sleep(POLL).await;
+            }
+        };
+        taken.await?;
+        drop(client);
+        self.relayed.close_consumers().await;
+        let is_lost = self.await_effect(self.workload.redelivery + ANSWER_TIMEOUT).await?.is_empty();
+        Ok(is_lost.then(|| {
+            "A delivery that got no `ack` never came again. Turn off the client library's automatic \
+             acknowledgement and give a `receipt`, or the store will seem to lose messages."
+                .into()
+        }))
     }
 
     async fn other_key(&mut self) -> Result<Option<String>> {
@@ -370,6 +418,32 @@ impl<'a> Checker<'a> {
         Ok(LostReplyOutcome { operation, answer, landed_again })
     }
 
+    /// Every key of a run begins absent.
+    async fn swaps_of_an_absent_key(&mut self) -> Result<Option<String>> {
+        let (key, [other, value]) = (Key(KEY.0 + 1), ["4f", "5f"].map(|pattern| self.value(pattern)));
+        if self.workload.mix().cas == 0
+            || self.workload.keys == 1
+            || self.watched_key.ask(Request::Read { key }).await? != Response::Value(None)
+        {
+            return Ok(None);
+        }
+        for expect in [Some(&other), None] {
+            let swap = Request::Cas { key, expect: expect.map(Bytes::as_ref), value: &value };
+            let answer = self.watched_key.ask(swap).await?;
+            let right = match expect {
+                Some(_) => matches!(answer, Response::Refused | Response::Found(None)),
+                None => answer == Response::Swapped,
+            };
+            if !right {
+                let expect = expect.map_or("null".into(), quote);
+                return Ok(Some(format!(
+                    "The key was absent. A cas that expected {expect} answered {answer:?}."
+                )));
+            }
+        }
+        Ok(None)
+    }
+
     async fn swaps(&mut self) -> Result<Option<String>> {
         let [first, other, second] = ["1", "2", "3"].map(|digit| self.value(&format!("{digit}f")));
         self.watched_key.ask(self.watched_key.putting(&first)).await?;
@@ -464,6 +538,12 @@ pub fn made_up(operation: &str) -> String {
     format!(
         "A {operation} never reached the store, yet the adapter answered ok. Don't ignore the client library's errors, \
          or the store will be blamed for losing writes."
+    )
+}
+
+pub(super) fn was_reset(evidence: &str) -> String {
+    format!(
+        "`prepare` was called again. {evidence} It is repeated after faults, so it must only create what is missing."
     )
 }
 

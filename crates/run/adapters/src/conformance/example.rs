@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use analysis::KeyVerdict;
 use anyhow::{Context, Result, ensure};
+use history::transaction::{self, Writes};
 use history::{
     Call, GroupCall, GroupModel, GroupReply, KeyHistory, Model, NodeId, Op, OpId, Outcome, Reply, Skew, Time,
     Value, eventual, log, scan, ttl, watch,
@@ -42,11 +43,13 @@ pub struct Example {
     pub answer_wait: Duration,
     pub missing_answers: MissingAnswers,
     pub groups_used: u64,
+    /// How long `prepare` may take to be `ok`.
+    pub ready_limit: Duration,
 }
 
 /// Which reply to which call of the example is lost, and how.
 #[derive(Clone, Copy)]
-struct LostReply {
+pub(super) struct LostReply {
     call: usize,
     /// `None` if the request is lost.
     reply: Option<usize>,
@@ -54,8 +57,8 @@ struct LostReply {
 }
 
 /// One run of the example.
-struct Play {
-    ops: Vec<Op>,
+pub(super) struct Play {
+    pub ops: Vec<Op>,
     /// False if the call had fewer replies, or was answered only once its requests could pass.
     was_lost: bool,
     /// For each call, how often the store was sent the value of its [blind write](blind_write).
@@ -65,8 +68,12 @@ struct Play {
 impl Example {
     pub async fn checks(mut self) -> Result<Vec<Check>> {
         let undisturbed = self.play(None).await?;
-        let mut checks =
-            vec![check_of("the model's example has a legal history", self.play_with_each_filler().await)];
+        let legality = self.play_each_variant().await;
+        let is_legal = matches!(legality, Ok(None));
+        let mut checks = vec![check_of("the model's example has a legal history", legality)];
+        if is_legal {
+            checks.extend(self.check_lifetimes(undisturbed.ops.len()).await);
+        }
         for (loss, rule) in [
             (Loss::Silence, "a timeout is unknown, and nothing is sent again"),
             (Loss::HangUp, "a closed connection is unknown, and nothing is sent again"),
@@ -75,6 +82,21 @@ impl Example {
         }
         checks.extend(self.damage_a_reply(&undisturbed.ops).await?);
         Ok(checks)
+    }
+
+    /// A plan with both kinds of write gives each group only one, and its example has appends.
+    async fn play_each_variant(&mut self) -> Result<Option<String>> {
+        let (planned, objection) = (self.model, self.play_with_each_filler().await?);
+        let (GroupModel::Transaction(settings @ transaction::Settings { writes: Writes::Both, .. }), None) =
+            (planned, &objection)
+        else {
+            return Ok(objection);
+        };
+        self.model =
+            GroupModel::Transaction(transaction::Settings { writes: Writes::Conditional, ..settings });
+        let objection = self.play_with_each_filler().await;
+        self.model = planned;
+        objection
     }
 
     async fn play_with_each_filler(&mut self) -> Result<Option<String>> {
@@ -158,7 +180,7 @@ impl Example {
         Ok(())
     }
 
-    fn objection(&self, ops: &[Op]) -> Result<Option<String>> {
+    pub(super) fn objection(&self, ops: &[Op]) -> Result<Option<String>> {
         self.require_example(ops)?;
         let history = KeyHistory { model: Model::Group(self.model), drained: false, ops };
         Ok(match KeyVerdict::on(history, &Default::default()) {
@@ -170,13 +192,22 @@ impl Example {
         })
     }
 
-    /// Runs the example on a new group.
     async fn play(&mut self, lost: Option<LostReply>) -> Result<Play> {
+        self.play_with(lost, async |_| Ok(())).await
+    }
+
+    /// Runs the example on a new group. `before_call` is told how many calls have been made.
+    pub(super) async fn play_with(
+        &mut self,
+        lost: Option<LostReply>,
+        before_call: impl AsyncFn(usize) -> Result<()>,
+    ) -> Result<Play> {
         let (group, began) = (self.new_group(), Instant::now());
         let now = || Time(began.elapsed().as_nanos() as i64);
         let (mut ops, mut was_lost, mut client) = (Vec::new(), false, self.connect().await?);
         let mut copies_sent = Vec::new();
         while let Some(call) = self.next_call(&ops)? {
+            before_call(ops.len()).await?;
             let (start, mut request) = (now(), call.clone());
             request.visit_values(&mut |value| self.values.encode(value));
             self.relay.take_requests();

@@ -10,6 +10,7 @@ mod blind_write;
 mod checks;
 mod damage;
 mod example;
+mod lifetimes;
 mod local_store;
 mod missing_answers;
 mod relay;

@@ -52,12 +52,13 @@ pub async fn check(
             answer_wait,
             missing_answers,
             groups_used,
+            ready_limit: plan.store.ready.start,
         };
         return Ok(example.checks().await?.into_iter().chain(naming).collect());
     }
-    let watched_key = WatchedKey::find(direct, &target).await?;
+    let watched_key = WatchedKey::find(direct.clone(), &target).await?;
     let (relayed, relay) = through_relay(watched_key.node())?;
-    let checks = Checker::new(plan, watched_key, relay, relayed).checks().await;
+    let checks = Checker::new(plan, direct, watched_key, relay, relayed).checks().await;
     Ok(checks.into_iter().chain(naming).collect())
 }
 
@@ -83,7 +84,7 @@ async fn leader_naming(adapter: &(dyn Adapter + 'static), target: &Target) -> Op
     None
 }
 
-async fn await_ready(adapter: &dyn Adapter, limit: Duration) -> Result<()> {
+pub(super) async fn await_ready(adapter: &dyn Adapter, limit: Duration) -> Result<()> {
     let (deadline, mut last) = (Instant::now() + limit, Err(anyhow::anyhow!("the store never answered")));
     let mut pause = READY_POLL;
     while last.is_err() && Instant::now() < deadline {

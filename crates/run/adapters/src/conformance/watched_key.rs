@@ -60,6 +60,13 @@ impl WatchedKey {
         Ok(watched_key)
     }
 
+    /// Replaces the client. The new one becomes a consumer only at its first dequeue.
+    pub async fn reconnect(&mut self, adapter: &dyn Adapter) -> Result<()> {
+        adapter.close_consumers().await;
+        self.client = timeout(ANSWER_TIMEOUT, adapter.connect(self.node)).await.context("connecting")??;
+        Ok(())
+    }
+
     pub fn node(&self) -> NodeId {
         self.node
     }
