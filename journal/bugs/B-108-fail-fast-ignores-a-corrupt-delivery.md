@@ -1,11 +1,11 @@
 # B-108 `--fail-fast` does not stop at a corrupt delivery from an at-least-once queue
 
-Status: open.
+Status: fixed.
 
 An independent test of the promises found it. A corrupt delivery from an at-least-once queue is confirmed only after the whole load and the drain. `--fail-fast` does not stop, and the live view says "no violation so far".
 
 What it takes: plain use.
 
-Where the cause is: crates/check/analysis/src/streaming/follow/order.rs:106 (the model has no live order, so only overdue messages are looked for). Line numbers are those of the build that was tested.
+Such a queue has no order that could get stuck, so nothing made it a suspect. Its shard now does so for a delivery that is no payload, or whose enqueue failed (`analysis/src/streaming/deliveries.rs`), and the usual recheck confirms it.
 
-No fix has been tried. [Its test](../../tests/known-bugs/promises/known_bug_b_108_fail_fast_ignores_a_corrupt_delivery.py) is expected to fail.
+The test is `an_at_least_once_queue_is_violated_as_soon_as_an_unexplained_delivery_has_ended`. A shard remembers at most 131,072 failed enqueues. A delivery of an older one, or of another queue's message, is still found only at the end.

@@ -11,6 +11,7 @@
 mod arrivals;
 pub mod checkpoint;
 mod counters;
+mod deliveries;
 mod finished;
 mod follow;
 mod groups;

@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 
 use crate::streaming::arrivals::{Due, Frontier};
+use crate::streaming::deliveries::UnexplainedDeliveries;
 use crate::streaming::follow::{KeyOrder, Shared, Stuck};
 use crate::streaming::keys::Keys;
 use crate::streaming::later_ops::LaterOpsByKey;
@@ -27,6 +28,7 @@ pub struct Shard<W> {
     shared: Shared,
     later_ops: LaterOpsByKey,
     messages: Messages,
+    deliveries: UnexplainedDeliveries,
     revisions: Revisions,
     evidence: evidence::Writer<W>,
 }
@@ -35,7 +37,7 @@ impl<W: Write> Shard<W> {
     pub fn new(check_config: CheckConfig, share: Share, evidence: W) -> Shard<W> {
         let (keys, shared) =
             (Keys::new(check_config.model, share), Shared::new(check_config.model, check_config.limits()));
-        let (waiting, later_ops, messages, revisions) = Default::default();
+        let (waiting, later_ops, messages, deliveries, revisions) = Default::default();
         Shard {
             check_config,
             keys,
@@ -43,6 +45,7 @@ impl<W: Write> Shard<W> {
             shared,
             later_ops,
             messages,
+            deliveries,
             revisions,
             evidence: evidence::Writer::new(evidence),
         }
@@ -88,7 +91,12 @@ impl<W: Write> Shard<W> {
         for key in waiting.into_iter().filter(|key| due.binary_search_by_key(key, |due| due.key).is_err()) {
             self.follow(key, &[], &mut suspects)?;
         }
-        self.messages.advance(self.shared.watermark);
+        let since = self.shared.watermark;
+        self.messages.advance(since);
+        suspects.extend(self.deliveries.take_before(since).into_iter().map(|key| {
+            let operations = self.keys.get(key).operations;
+            Suspect { key, operations, since, stuck_window: None, violation: None }
+        }));
         Ok(suspects)
     }
 
@@ -125,6 +133,9 @@ impl<W: Write> Shard<W> {
         let ops = due.iter().map(|due| &due.timed.op);
         if self.check_config.model.properties().needs_audit {
             ops.clone().for_each(|op| self.messages.note(number, op));
+        }
+        if self.check_config.model.properties().redelivers {
+            ops.clone().for_each(|op| self.deliveries.note(number, op));
         }
         let Some(order) = &mut key.order else {
             self.later_ops.extend(number, ops);

@@ -56,10 +56,8 @@ struct Followed {
     max_held: usize,
 }
 
-/// Takes `ops` through a shard and a recheck as a long run would, and verifies the evidence against all of them.
-/// Those that began after `gap` are said to be incomplete.
-fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
-    let check_config = CheckConfig {
+fn config(model: Model) -> CheckConfig {
+    CheckConfig {
         all_keys_are_home_keys: false,
         timeout: Duration::from_secs(1),
         model,
@@ -69,7 +67,13 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
         searches_violated_keys: false,
         latency_limit: None,
         duration: Duration::ZERO,
-    };
+    }
+}
+
+/// Takes `ops` through a shard and a recheck as a long run would, and verifies the evidence against all of them.
+/// Those that began after `gap` are said to be incomplete.
+fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
+    let check_config = config(model);
     let (bucket, mut evidence) = (Bucket { ops, scans: Cell::new(0) }, Vec::new());
     let (mut shard, mut recheck, mut max_held) =
         (Shard::new(check_config, Share { index: 1, of: 3 }, &mut evidence), Recheck::new(check_config), 0);
@@ -413,4 +417,40 @@ fn a_value_that_vanishes_is_counted_when_an_old_unknown_delete_excuses_it() {
         follow(Model::Register, &ops, Moment::NEVER).excused
     };
     assert_eq!((excused(Some(1.into())), excused(None)), (0, 1));
+}
+
+#[test]
+fn an_at_least_once_queue_is_violated_as_soon_as_an_unexplained_delivery_has_ended() {
+    let op = |seq: u64, call, outcome| Op {
+        id: OpId { worker: 0, seq },
+        call,
+        start: Time(seq as i64 * 10),
+        outcome,
+        skew: Skew(0),
+        host: None,
+        node: None,
+        revisions: None,
+    };
+    let delivery =
+        |seq, value| op(seq, Call::Dequeue, Outcome::Ok { end: Time(50), reply: Reply::Saw(Some(value)) });
+    for (enqueued, delivered, kind) in [
+        (Outcome::Unknown, Value::from("garbage"), Some(Anomaly::CorruptValue)),
+        (Outcome::Failed, Value::Int(0), Some(Anomaly::AbortedRead)),
+        (Outcome::Unknown, Value::Int(0), None),
+    ] {
+        let ops = [op(0, Call::Enqueue(Value::Int(0)), enqueued), delivery(1, delivered)];
+        let (check_config, bucket) =
+            (config(Model::AtLeastOnceQueue), Bucket { ops: &ops, scans: Cell::new(0) });
+        let mut shard = Shard::new(check_config, Share { index: 1, of: 3 }, io::sink());
+        let mut recheck = Recheck::new(check_config);
+        let all = ops.each_ref().map(timed);
+        for (watermark, arrived, expected) in [(20, &all[..], None), (60, &[], kind), (70, &[], kind)] {
+            let due = arrived.iter().map(|timed| Due { key: KEY, earliest: timed.op.start.0, timed });
+            let frontier = Frontier { watermark: Moment(watermark), gap: Moment::NEVER };
+            recheck.open(shard.advance(frontier, due).unwrap(), &bucket).unwrap();
+            recheck.read_so_far(&bucket).unwrap();
+            assert_eq!(recheck.violation(KEY).map(|violation| violation.kind), expected);
+        }
+        assert_eq!(bucket.scans.get(), u32::from(kind.is_some()));
+    }
 }
