@@ -1,11 +1,11 @@
 # G-5 `writes.unobserved` is 0 for locks and blind transactions
 
-Status: open.
+Status: fixed.
 
 An independent test of the core found it. `writes.unobserved` is 0 for locks and blind transactions, with no note, although 114 of 315 and 237 of 1,414 writes were never read.
 
 What it takes: Plain use.
 
-Where the cause is: check/analysis/src/streaming/groups.rs:255 sets only `writes.lost`. Line numbers are those of the build that was tested.
+Only the incremental check of registers counted such writes. Each check of a whole group now counts the acknowledged writes whose values no reply showed (`checker/src/unobserved.rs`), for locks, blind transactions, scans with values, `eventual` and `ttl`. A transaction counts once, if none of its values was read.
 
-No fix has been tried. [Its test](../../tests/known-bugs/group-models/known_bug_g_5_group_models_count_no_unobserved_write.py) is expected to fail.
+The test is `a_write_that_no_read_saw_is_counted_once_however_often_its_group_is_checked`. The count stays 0 for a team's own model, whose writes Faultline can't interpret, for a log's commits, and for scans without values.

@@ -25,6 +25,7 @@ mod rules;
 mod span;
 mod staleness;
 pub mod transaction;
+mod unobserved;
 mod values;
 mod watch;
 mod weak_reads;
@@ -42,6 +43,7 @@ pub use diagnosis::LOSS_UNDECIDED;
 pub use group::{Coverage, allowed_staleness, count, invalid_reasons};
 pub use log::each_broken_rule;
 pub use revisions::check_revisions;
+pub use unobserved::unobserved_writes;
 pub use values::{offered, seen, written};
 
 /// What the checker claims about one key. It counts only once the verifier has confirmed it.

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::hash::{BuildHasherDefault, Hasher};
 
-use history::{Call, Found, Op, Outcome, Reply, Value};
+use history::{Call, Found, Op, Outcome, Reply, Value, eventual, set, ttl};
 use rustc_hash::FxHasher;
 
 pub(crate) type ValueMap<'a, T> = HashMap<&'a Value, T, BuildHasherDefault<LocalityHasher>>;
@@ -58,7 +58,18 @@ pub fn offered(op: &Op) -> Option<&Value> {
         Call::Write(value) | Call::Cas { value, .. } | Call::Append(value) | Call::Enqueue(value) => {
             Some(value)
         }
-        Call::Read | Call::Delete | Call::Dequeue | Call::Group(_) => None,
+        Call::Group(_) => offered_to_group(op),
+        Call::Read | Call::Delete | Call::Dequeue => None,
+    }
+}
+
+/// The other group models close their witnesses by rules of their own.
+fn offered_to_group(op: &Op) -> Option<&Value> {
+    let of_register =
+        op.call_of::<eventual::Settings>().or(op.call_of::<ttl::Settings>().map(|call| &call.0));
+    match (op.call_of::<set::Settings>(), of_register) {
+        (Some(set::Call::Add { value }), _) | (_, Some(eventual::Call::Write { value })) => Some(value),
+        _ => None,
     }
 }
 
@@ -70,6 +81,17 @@ pub fn seen(op: &Op) -> &[Value] {
         }
         (Some(Reply::Refused(Found::Value(value))), _) => std::slice::from_ref(value),
         (Some(Reply::List(values)), _) => values,
+        (Some(Reply::Group(_)), _) => seen_in_group(op),
+        _ => &[],
+    }
+}
+
+fn seen_in_group(op: &Op) -> &[Value] {
+    let of_register =
+        op.reply_of::<eventual::Settings>().or(op.reply_of::<ttl::Settings>().map(|reply| &reply.0));
+    match (op.reply_of::<set::Settings>(), of_register) {
+        (Some(set::Reply::Values(values)), _) => values,
+        (_, Some(eventual::Reply::Value(value))) => value.as_slice(),
         _ => &[],
     }
 }

@@ -13,6 +13,9 @@ use crate::budget::{Budget, Exhausted};
 use crate::rules::{Effort, Rules, WitnessOp};
 use crate::values::{seen, written};
 
+/// A read that leaves the witness may leave thousands of writes behind. More than this many are removed in bulk.
+const MAX_UNSEEN_WRITES: usize = 64;
+
 /// The `suspects` must refute the history. The witness is sorted by start.
 pub(crate) fn shrink<'a>(
     rules: &impl Rules<'a>,
@@ -25,7 +28,7 @@ pub(crate) fn shrink<'a>(
     suspects.dedup();
     let witness_ops = suspects.into_iter().map(WitnessOp::unchanged).collect();
     let mut draft = Draft { rules, ops, witness_ops, budget };
-    if !is_minimal {
+    if !is_minimal || !draft.missing_writes().is_empty() {
         draft.minimise()?;
     }
     let mut ops: Vec<Op> = draft.witness_ops.iter().map(|&witness_op| draft.show(witness_op)).collect();
@@ -43,7 +46,7 @@ struct Draft<'d, R> {
 
 impl<'a, 'd, R: Rules<'a>> Draft<'d, R> {
     fn minimise(&mut self) -> Result<(), Exhausted> {
-        self.remove_in_bulk()?;
+        self.remove_in_bulk(0)?;
         self.waive_conditions()?;
         self.add_writes(Effort::Exact)?;
         loop {
@@ -51,6 +54,7 @@ impl<'a, 'd, R: Rules<'a>> Draft<'d, R> {
             if !self.remove_singly()? {
                 return Ok(());
             }
+            self.remove_unseen_writes()?;
         }
     }
 
@@ -64,12 +68,13 @@ impl<'a, 'd, R: Rules<'a>> Draft<'d, R> {
         Ok(refutes)
     }
 
-    /// Tries halves, then quarters and so on, so that a few culprits among many suspects cost few tries.
-    fn remove_in_bulk(&mut self) -> Result<(), Exhausted> {
-        let mut size = self.witness_ops.len();
+    /// Tries halves, then quarters and so on, so that a few culprits among many suspects cost few tries. The first
+    /// `kept` operations stay.
+    fn remove_in_bulk(&mut self, kept: usize) -> Result<(), Exhausted> {
+        let mut size = self.witness_ops.len() - kept;
         while size > 1 {
             size = size.div_ceil(2);
-            let mut from = 0;
+            let mut from = kept;
             while from < self.witness_ops.len() {
                 let mut rest = self.witness_ops.clone();
                 rest.drain(from..rest.len().min(from + size));
@@ -77,6 +82,18 @@ impl<'a, 'd, R: Rules<'a>> Draft<'d, R> {
                     from += size;
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn remove_unseen_writes(&mut self) -> Result<(), Exhausted> {
+        let mentions = self.mentions();
+        let (unseen, kept): (Vec<_>, Vec<_>) = self.witness_ops.iter().partition(|&&witness_op| {
+            written(self.op(witness_op)).is_some_and(|value| mentions[value].sightings == 0)
+        });
+        if unseen.len() > MAX_UNSEEN_WRITES {
+            self.witness_ops = [kept.as_slice(), &unseen].concat();
+            self.remove_in_bulk(kept.len())?;
         }
         Ok(())
     }

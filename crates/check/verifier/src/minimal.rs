@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use history::{GroupModel, KeyHistory, Model, Op, OpId, Outcome, Reply, Value, transaction, weak_reads};
+use history::{
+    GroupModel, KeyHistory, Model, Op, OpId, Outcome, Reply, Value, eventual, set, transaction, ttl,
+    weak_reads,
+};
 use rustc_hash::FxHashMap;
 
 use crate::queue::Queue;
@@ -81,6 +84,14 @@ fn sent_and_seen(op: &Op) -> (Vec<Value>, Vec<Value>) {
         (Vec::from_iter(written(op).filter(|_| op.outcome != Outcome::Failed).cloned()), seen(op).to_vec());
     if let Some(weak_reads::Call::Cas { value, .. } | weak_reads::Call::Append { value, .. }) =
         op.call_of::<weak_reads::Settings>()
+    {
+        sent.push(value.clone());
+    }
+    let of_register =
+        op.call_of::<eventual::Settings>().or(op.call_of::<ttl::Settings>().map(|call| &call.0));
+    if let (Some(set::Call::Add { value }), _) | (_, Some(eventual::Call::Write { value })) =
+        (op.call_of::<set::Settings>(), of_register)
+        && op.outcome != Outcome::Failed
     {
         sent.push(value.clone());
     }

@@ -69,7 +69,7 @@ enum State {
     Open(Vec<Op>),
     Passed(Certified),
     /// The recheck holds the group's witness.
-    Violated,
+    Violated(Anomaly),
     Undecided(Box<str>),
     /// The group outgrew the memory limit, has a witness that its whole history did not repeat, or had retired by a
     /// checkpoint.
@@ -200,7 +200,7 @@ impl<W: Write> GroupShard<W> {
             drained: group.last_final_read.is_some(),
             ops: &ops,
         };
-        let mut counted = Counted::default();
+        let mut counted = Counted { unobserved: checker::unobserved_writes(history), ..Counted::default() };
         checker::count(history, &mut counted.counts);
         let key_verdict = KeyVerdict::on(history, &self.check_config.limits());
         if self.check_config.keep_certificates && matches!(key_verdict, KeyVerdict::Passed { .. }) {
@@ -226,7 +226,7 @@ impl<W: Write> GroupShard<W> {
                     stuck_window: None,
                     violation: Some(key_verdict),
                 });
-                State::Violated
+                State::Violated(kind)
             }
         };
         if self.watermark < Moment::NEVER {
@@ -235,6 +235,7 @@ impl<W: Write> GroupShard<W> {
         for (total, more) in [(&mut self.counted, counted), (&mut self.replaced, replaced)] {
             total.counts += &more.counts;
             total.lost += more.lost;
+            total.unobserved += more.unobserved;
         }
         Ok(suspect)
     }
@@ -247,12 +248,18 @@ impl<W: Write> GroupShard<W> {
     /// Counts the groups that were not violated, after the last [`advance`](Self::advance). Returns the others.
     pub fn conclude(mut self, questions: &Questions) -> io::Result<(Analysis, Vec<UnresolvedKey>)> {
         self.evidence.flush()?;
-        let unread = self.unread(questions.healed).count() as u64;
+        // A violation stands whether or not the read that could rename it was answered.
+        let is_owed =
+            |group: &&Group| group.last_final_read.is_none() || !matches!(group.state, State::Violated(_));
+        let unread =
+            self.groups.values().filter(is_owed).filter(|group| group.is_unread(questions.healed)).count()
+                as u64;
         let mut analysis = Analysis { unread, ..Analysis::none(&self.check_config, questions) };
         for (name, number) in self.counted.counts.iter() {
             analysis.counts.add(name.to_owned(), number - self.replaced.counts.get(name));
         }
         analysis.writes.lost = self.counted.lost - self.replaced.lost;
+        analysis.writes.unobserved = self.counted.unobserved - self.replaced.unobserved;
         analysis.writes.excused = analysis.counts.get(Counts::EXCUSED_WRITES);
         let mut others = Vec::new();
         for (key, Group { state, operations, bytes, last_final_read, .. }) in self.groups {
@@ -264,8 +271,8 @@ impl<W: Write> GroupShard<W> {
                 }
                 State::Passed(proof) => analysis.tally.pass(proof),
                 State::Undecided(reason) => analysis.tally.give_up(unknown(&reason)),
-                State::Open(_) | State::Violated | State::Unresolved => {
-                    let is_violated = matches!(state, State::Violated);
+                State::Open(_) | State::Violated(_) | State::Unresolved => {
+                    let is_violated = matches!(state, State::Violated(_));
                     others.push(UnresolvedKey {
                         key,
                         operations,
@@ -311,11 +318,11 @@ impl Group {
         }
     }
 
-    /// Another read would add nothing to a violation.
+    /// Another read adds to a violation only by telling a lost write from a stale read.
     fn is_unread(&self, healed: Option<Time>) -> bool {
         self.last_final_read.is_none_or(|began| {
             let is_last = began > self.last_write && healed.is_some_and(|healed| began > healed.0);
-            !is_last && !matches!(self.state, State::Violated)
+            !is_last && !matches!(self.state, State::Violated(kind) if kind != Anomaly::LostWrite)
         })
     }
 }
@@ -325,7 +332,7 @@ mod tests {
     use std::time::Duration;
 
     use history::log::{Call, Poll, Reply, Send, Settings};
-    use history::{Model, OpId, Outcome, Skew, lock};
+    use history::{Model, OpId, Outcome, Skew, lock, set};
 
     use super::*;
 
@@ -417,6 +424,39 @@ mod tests {
                 (0, 1, violations)
             );
         }
+    }
+
+    #[test]
+    fn a_write_that_is_missing_at_retirement_is_lost_only_if_it_still_is_after_the_last_heal() {
+        let set_op = |second: i64, call: set::Call, reply: set::Reply| {
+            let (is_final, outcome) =
+                (call == set::Call::Read, Outcome::Ok { end: Time(second * SECOND), reply: reply.into() });
+            Timed { op: Op { call: call.into(), outcome, ..send(second, 0).op }, is_final, ..send(second, 0) }
+        };
+        let healed = Some(Time(50 * SECOND));
+        for (last_read, lost) in [(Some(vec![7.into()]), 0), (Some(vec![]), 1), (None, 1)] {
+            let mut shard = shard(set::Settings::default().into());
+            take(&mut shard, &set_op(0, set::Call::Add { value: 7.into() }, set::Reply::Done));
+            assert_eq!(take(&mut shard, &set_op(1, set::Call::Read, set::Reply::Values(vec![]))), 1);
+            assert_eq!(shard.unread(healed).count(), 1);
+            if let Some(values) = last_read {
+                assert_eq!(take(&mut shard, &set_op(60, set::Call::Read, set::Reply::Values(values))), 1);
+                assert_eq!(shard.unread(healed).count(), 0);
+            }
+            shard.advance(Frontier { watermark: Moment::NEVER, gap: Moment::NEVER }, [].into_iter()).unwrap();
+            let (analysis, _) = shard.conclude(&Questions { healed, ..Questions::default() }).unwrap();
+            assert_eq!((analysis.writes.lost, analysis.unread), (lost, 0));
+        }
+    }
+
+    #[test]
+    fn a_write_that_no_read_saw_is_counted_once_however_often_its_group_is_checked() {
+        let mut shard = written_lock();
+        take(&mut shard, &lock_op(30, lock::Call::Acquire, lock::Reply::Granted { token: 3 }));
+        take(&mut shard, &lock_op(31, lock::Call::Write { token: 3 }, lock::Reply::Done));
+        take(&mut shard, &lock_read(40, Some(3)));
+        take(&mut shard, &lock_read(60, Some(3)));
+        assert_eq!(shard.conclude(&Questions::default()).unwrap().0.writes.unobserved, 1);
     }
 
     /// The last history has 100 operations, which alone take 13 kB, and 100,000 messages.

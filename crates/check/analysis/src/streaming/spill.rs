@@ -31,6 +31,7 @@ pub struct Piece {
 pub struct Counted {
     pub counts: Counts,
     pub lost: u64,
+    pub unobserved: u64,
 }
 
 impl Spill {

@@ -136,3 +136,17 @@ fn a_banks_witness_that_is_hard_to_minimize_is_confirmed() {
     let history = history::KeyHistory { model: bank::Settings::default().into(), drained: true, ops: &ops };
     assert_eq!((witness.len(), verifier::needless_operation(history, &witness, crate::LIMIT)), (3, Ok(None)));
 }
+
+/// The first read refutes the second, and so does any one add. Without the first read, the other adds are needless.
+#[test]
+fn a_set_that_lost_all_of_its_many_values_has_a_witness_of_two_operations() {
+    let values = 0..50_000;
+    let add =
+        |value: i64| op(value, set::Call::Add { value: value.into() }, value, ok(value, set::Reply::Done));
+    let read = |seq, values| op(seq, set::Call::Read, seq, ok(seq, set::Reply::Values(values)));
+    let reads =
+        [read(values.end, values.clone().map(Into::into).collect()), read(values.end + 1, Vec::new())];
+    let (kind, witness) =
+        judge(set::Settings::default(), &Vec::from_iter(values.map(add).chain(reads))).unwrap();
+    assert_eq!((kind, witness.len()), (Anomaly::LostWrite, 2));
+}

@@ -91,6 +91,11 @@ fn judge(model: impl Into<Model>, ops: &[Op]) -> Option<(Anomaly, Vec<Op>)> {
     .unwrap_or_else(|rejection| panic!("{rejection}: {:?}", &ops[..ops.len().min(10)]))
 }
 
+fn has_the_writes_that_it_saw(witness: &[Op], ops: &[Op]) -> bool {
+    let writes = |ops: &[Op], value| ops.iter().any(|op| checker::written(op) == Some(value));
+    witness.iter().flat_map(checker::seen).all(|value| writes(witness, value) || !writes(ops, value))
+}
+
 fn compare<S: Store>(store: S) {
     let cases = std::env::var("CASES").map_or(10_000, |cases| cases.parse().unwrap());
     let is_illegal = |&seed: &u64| {
@@ -102,6 +107,7 @@ fn compare<S: Store>(store: S) {
         assert_eq!(violation.is_none(), is_legal, "{store:?} {seed} {ops:#?}");
         if let Some((_, witness)) = violation {
             assert!(!store.is_legal(&ops, &witness), "{store:?} {seed} {witness:#?}");
+            assert!(has_the_writes_that_it_saw(&witness, &ops), "{store:?} {seed} {witness:#?}");
             assert_eq!(
                 verifier::needless_operation(history, &witness, LIMIT),
                 Ok(None),

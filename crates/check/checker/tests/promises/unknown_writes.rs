@@ -61,7 +61,7 @@ fn an_unknown_write_that_was_read_cannot_replace_a_later_write() {
         [(0, UnknownWrite(1)), (10, Read(Some(1))), (20, Write(2)), (30, Read(Some(1)))];
     assert_eq!(verdict(read_after_write(), &[first, seen, later]), Ok(0));
     assert_eq!(verdict(read_after_write(), &[first, later, again]), Ok(1));
-    assert_eq!(verdict(read_after_write(), &[first, seen, later, again]), Err((Anomaly::LostWrite, 3)));
+    assert_eq!(verdict(read_after_write(), &[first, seen, later, again]), Err((Anomaly::LostWrite, 4)));
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn an_unknown_write_excuses_one_early_expiry() {
 #[test]
 fn an_unknown_write_that_is_read_afterwards_excuses_no_expiry() {
     let events = [(0, UnknownWrite(1)), (200, Write(2)), (210, Read(None)), (220, Read(Some(1)))];
-    assert_eq!(verdict(expiring(), &events), Err((Anomaly::EarlyExpiry, 3)));
+    assert_eq!(verdict(expiring(), &events), Err((Anomaly::EarlyExpiry, 4)));
 }
 
 /// A correct store. A delayed write's time to live runs from when it was sent, or from when it arrived.
