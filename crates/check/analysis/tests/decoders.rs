@@ -168,3 +168,38 @@ fn a_mutex_is_always_decided() {
     };
     assert_eq!(mutex.compare(), 0);
 }
+
+/// Two letters make a string that the reader numbers, unless the file has it whole.
+#[test]
+fn long_strings_are_judged_as_short_ones_are() {
+    let distinct =
+        strings(|rng, letter| (STRING_FUNCTIONS.choose(rng).unwrap(), letter.to_string().repeat(200)));
+    assert_eq!(distinct.compare(), 0);
+    let repeating = strings(|rng, _| {
+        let letters = ["a", "a", "b", "ab", "ba", ""].choose(rng).unwrap().chars();
+        (
+            STRING_FUNCTIONS.choose(rng).unwrap(),
+            letters.map(|letter| letter.to_string().repeat(300)).collect(),
+        )
+    });
+    assert!(repeating.compare() < CASES / 10);
+}
+
+#[test]
+fn the_operations_of_many_appends_take_no_more_room_than_their_file() {
+    let texts = Vec::from_iter((0..2000).map(|number| format!("x 0 {number} y")));
+    let entry =
+        |kind: &str, f: &str, value: &str| format!("{{:process 0 :type :{kind} :f :{f} :value {value:?}}}\n");
+    let mut file: String =
+        texts.iter().flat_map(|text| ["invoke", "ok"].map(|kind| entry(kind, "append", text))).collect();
+    file += &(entry("invoke", "get", "") + &entry("ok", "get", &texts.concat()));
+    let (options, mut bytes) = (Options { model: Some(Shape::Kv), ..Options::default() }, 0);
+    history::read_as(Cursor::new(&file), &options, |entry| {
+        bytes += format!("{:?}", entry.op.call).len();
+        Ok(())
+    })
+    .unwrap();
+    assert!(bytes < file.len(), "{bytes} bytes for a file of {}", file.len());
+    let checked = check_file(Cursor::new(&file), &options, Default::default(), None, &()).unwrap().0;
+    assert_eq!(checked.run_verdict.verdict(), Verdict::Pass);
+}

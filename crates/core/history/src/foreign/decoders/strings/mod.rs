@@ -5,10 +5,12 @@
 //! operations is one of the file's. The converse needs each get to show which appends it saw, so a key on which
 //! one does not is reported as ambiguous.
 
+mod names;
 mod prefixes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::names::Names;
 use self::prefixes::Prefixes;
 use super::{Completion, Decoder, Operation, misfit};
 use crate::foreign::layout::Parts;
@@ -77,6 +79,7 @@ impl Decoder for Strings {
                 output.caveats.ambiguous_keys.insert(key.clone(), why);
             }
             let got: BTreeSet<&str> = steps.iter().filter_map(Step::got).collect();
+            let mut names = Names::new(steps, &got);
             for (index, Step { origin, call, outcome }) in steps.iter().enumerate() {
                 let (call, outcome) = match (call, of_appends.get(&index), outcome.clone()) {
                     (StringCall::Get, _, outcome) => (Call::Read, outcome),
@@ -89,8 +92,8 @@ impl Decoder for Strings {
                     }
                     (StringCall::Append(text), Some(prefix), outcome) => {
                         let is_ok = matches!(outcome, Outcome::Ok { .. });
-                        let value = format!("{prefix}{text}").as_str().into();
-                        let call = Call::Cas { expect: held(prefix), value };
+                        let expect = (!prefix.is_empty()).then(|| names.of(prefix));
+                        let call = Call::Cas { expect, value: names.of(&[*prefix, text].concat()) };
                         (call, if is_ok { origin.ok(Reply::Swapped) } else { outcome })
                     }
                     (StringCall::Append(text), None, outcome) => {
@@ -102,6 +105,9 @@ impl Decoder for Strings {
                     }
                 };
                 output.add(*origin, key, call, outcome);
+            }
+            if names.has_numbers() {
+                output.note("A long string that a key held between two appends, and no get returned, is shown as a number.");
             }
         }
         Model::Register
