@@ -9,8 +9,6 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use verdict::Verdict;
 
-const CASES: u64 = 1000;
-
 struct Write {
     value: i64,
     kind: &'static str,
@@ -107,18 +105,24 @@ fn is_hardly_read(shape: Shape, writes: &[Write], reads: &[Read]) -> bool {
     let mut acknowledged = writes.iter().filter(|write| write.kind == "ok");
     let unread = acknowledged.clone().filter(|write| reads.iter().all(|read| read.start < write.start));
     2 * unread.count() > acknowledged.clone().count()
-        || shape == Shape::Bank && acknowledged.all(|write| reads.iter().all(|read| write.end < read.start))
+        || shape == Shape::Bank
+            && acknowledged.clone().next().is_some()
+            && acknowledged.all(|write| reads.iter().all(|read| write.end < read.start))
 }
 
 fn compare(shape: Shape, keeps_rule: fn(&Read, &[Write], &[Read]) -> bool) {
     let (mut only_stale, mut violated, mut undecided) = (0, 0, 0);
-    for seed in 0..CASES {
+    let cases: u64 = std::env::var("CASES").map_or(1000, |cases| cases.parse().unwrap());
+    for seed in 0..cases {
         let (writes, reads) = history(shape, &mut SmallRng::seed_from_u64(seed));
         let file = file(shape, &writes, &reads);
         let verdict = |linearizable| verdict(&file, shape, linearizable);
         let may_have_lost = shape == Shape::Bank && !has_snapshot_last(&writes, &reads);
         match (verdict(false), reads.iter().all(|read| keeps_rule(read, &writes, &reads)), verdict(true)) {
             (Verdict::Invalid, true, _) if is_hardly_read(shape, &writes, &reads) => {}
+            (verdict, true, _) if is_hardly_read(shape, &writes, &reads) => {
+                panic!("seed {seed}: {verdict}, although the writes were hardly read\n{file}")
+            }
             (Verdict::Pass, true, Verdict::Pass) => {}
             (Verdict::Pass, true, Verdict::Violation) if !may_have_lost => only_stale += 1,
             (Verdict::Unknown, true, Verdict::Violation) if may_have_lost => {}
@@ -128,7 +132,7 @@ fn compare(shape: Shape, keeps_rule: fn(&Read, &[Write], &[Read]) -> bool) {
         }
     }
     assert!(
-        only_stale > CASES / 50 && violated > CASES / 50 && undecided < CASES / 50,
+        only_stale > cases / 50 && violated > cases / 50 && undecided < cases / 50,
         "{only_stale} only stale, {violated} violated, {undecided} undecided"
     );
 }

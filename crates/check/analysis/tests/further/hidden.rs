@@ -89,9 +89,33 @@ fn a_stale_read_hides_no_loss_that_the_whole_history_shows_it_to_be() {
 }
 
 #[test]
-fn known_bug_j_14_a_duplicate_hides_no_disorder_in_the_same_list() {
-    let appends = [1, 2].map(|value| (Call::Append(value.into()), Some(Reply::Done)));
-    let read = (Call::Read, Some(Reply::List([2, 1, 1].map(Into::into).into())));
-    let (kinds, is_searched) = search(Model::Append, &InMemory::in_turn(appends.into_iter().chain([read])).0);
+fn one_anomaly_of_a_list_hides_no_other_in_the_same_reply() {
+    let is_searched = |list: &[i64]| {
+        let appends = [1, 2].map(|value| (Call::Append(value.into()), Some(Reply::Done)));
+        let read = (Call::Read, Some(Reply::List(list.iter().map(|&value| value.into()).collect())));
+        search(Model::Append, &InMemory::in_turn(appends.into_iter().chain([read])).0).1
+    };
+    assert_eq!([&[2, 1, 1][..], &[2, 9, 1], &[1, 1, 2, 9]].map(is_searched), [false; 3]);
+    assert_eq!([&[1, 2, 1][..], &[9, 9, 1, 2], &[2, 1]].map(is_searched), [true; 3]);
+}
+
+#[test]
+fn a_duplicate_in_a_set_hides_no_corrupt_value_in_the_same_reply() {
+    let model = history::set::Settings::default().into();
+    let is_searched = |values| {
+        let steps = [["add", r#"{"value": 1}"#, r#""done""#], ["read", "null", values]];
+        search(model, &group_ops(model, &steps)).1
+    };
+    assert_eq!([r#"{"values": [1, 1]}"#, r#"{"values": [1, 1, 9]}"#].map(is_searched), [true, false]);
+}
+
+#[test]
+fn known_bug_j_14_a_duplicate_hides_no_corrupt_value_in_the_same_transaction() {
+    let model = transaction::Settings::default().into();
+    let steps = [
+        ["txn", r#"{"steps": [{"append": {"key": 0, "value": 1}}]}"#, r#"{"results": ["written"]}"#],
+        ["txn", r#"{"steps": [{"read": {"key": 0}}]}"#, r#"{"results": [{"list": [1, 1, 9]}]}"#],
+    ];
+    let (kinds, is_searched) = search(model, &group_ops(model, &steps));
     assert!(kinds.len() == 2 || !is_searched, "{kinds:?}");
 }

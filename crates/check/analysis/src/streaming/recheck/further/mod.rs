@@ -5,6 +5,7 @@
 //! is listed has its own witness, which the verifier has confirmed against the key's history with no waivers.
 
 mod demands;
+mod replies;
 mod search;
 mod waivers;
 mod windows;

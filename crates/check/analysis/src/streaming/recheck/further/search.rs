@@ -1,5 +1,6 @@
 //! Finds one key's anomalies one after another, by waiving each and checking again.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::panic::{self, AssertUnwindSafe};
 use std::time::Instant;
@@ -9,6 +10,7 @@ use history::{Anomaly, GroupModel, Header, KeyHistory, Model, Op, OpId, evidence
 use rustc_hash::FxHashMap;
 use verdict::{Tally, Violation};
 
+use super::replies::anomalies_in;
 use super::waivers::{Waivers, hides_a_loss, is_of_revisions};
 use crate::KeyVerdict;
 
@@ -31,8 +33,8 @@ pub(super) struct Search {
     reported: Option<(Anomaly, OpId)>,
     pub waivers: Waivers,
     pub candidates: Vec<Candidate>,
-    /// Whether a reply that was waived for another anomaly also lacks an acknowledged write.
-    may_hide_a_loss: bool,
+    /// What the waived replies also show. None of that has a minimal witness, since each reply is illegal without it.
+    hidden: BTreeSet<Anomaly>,
 }
 
 /// A key's violations other than the one that it is already reported for, one of each kind.
@@ -51,7 +53,7 @@ impl Search {
             reported,
             waivers: Waivers::default(),
             candidates: Vec::new(),
-            may_hide_a_loss: false,
+            hidden: BTreeSet::new(),
         }
     }
 
@@ -83,7 +85,10 @@ impl Search {
             ops = ops.into_iter().filter_map(|op| self.waivers.apply(op)).collect();
             let history = KeyHistory { drained, ops: &ops, ..recorded };
             let (kind, explanation, shown) = match checker::check(history, &Limits { time, ..self.limits }) {
-                CheckResult::Legal { .. } => return true,
+                CheckResult::Legal { .. } => {
+                    self.hidden.extend(anomalies_in(recorded, |op| self.waivers.has(op)));
+                    return true;
+                }
                 CheckResult::Undecided { .. } => return false,
                 CheckResult::Illegal { kind, explanation, witness } => (kind, explanation, witness),
             };
@@ -92,7 +97,9 @@ impl Search {
             let mut candidate = Candidate { kind, explanation, witness, has_waived };
             candidate.diagnose(recorded);
             let kind = self.note(candidate);
-            self.may_hide_a_loss |= self.model == Model::Append && hides_a_loss(kind, &shown, recorded.ops);
+            if self.model == Model::Append && hides_a_loss(kind, &shown, recorded.ops) {
+                self.hidden.insert(Anomaly::LostWrite);
+            }
             if self.model.properties().redelivers && kind == Anomaly::LostWrite && drained {
                 drained = false;
             } else if !self.waivers.add(self.model, kind, &shown, &ops) {
@@ -121,7 +128,7 @@ impl Search {
     /// Has the verifier confirm the candidates, each against the history that `history_of` gives for its index.
     pub fn confirm<'a>(self, history_of: impl Fn(usize) -> KeyHistory<'a>) -> Further {
         let mut further = Further::default();
-        let mut unconfirmed = Vec::from_iter(self.may_hide_a_loss.then_some(Anomaly::LostWrite));
+        let mut unconfirmed = Vec::from_iter(self.hidden);
         let is_listed = |further: &Further, kind| {
             further.has(kind) || self.reported.is_some_and(|(reported, _)| reported == kind)
         };
