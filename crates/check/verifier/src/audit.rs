@@ -24,8 +24,9 @@ pub struct Audit {
     /// The rules by which the keys were verified.
     pub model: Option<Model>,
     pub operations: u64,
+    /// Each kind of operation that succeeded.
     #[serde(skip)]
-    any_ok: bool,
+    succeeded: Vec<&'static str>,
     pub passed: u64,
     pub violated: u64,
     pub rejected: u64,
@@ -83,6 +84,9 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
     if is_passed_run && !keys.restores.borrow().suffice_for(source.header.model) {
         audit.object("result.json says pass, but no restore had all of its backup's keys read".into());
     }
+    if is_passed_run && let Some(obstacle) = crate::load::obstacle(dir, &audit.succeeded)? {
+        audit.object(format!("result.json says pass, but {obstacle}"));
+    }
     audit.model = Some(source.header.model);
     let used = CheckSettings { model: source.header.model, drained: source.drained };
     claims::disagreement(dir, claims, used)?.into_iter().for_each(|how| audit.object(how));
@@ -114,7 +118,9 @@ impl Audit {
 
     fn count(&mut self, op: &Op) {
         self.operations += 1;
-        self.any_ok |= op.is_ok();
+        if op.is_ok() && !self.succeeded.contains(&op.call.kind()) {
+            self.succeeded.push(op.call.kind());
+        }
     }
 
     /// Reads the history and the evidence. A run's orders are replayed at once, and the rest goes to `items`.
@@ -164,7 +170,7 @@ impl Audit {
         if let Some(how) = claims.contradiction() {
             self.object(format!("result.json contradicts itself: {how}"));
         }
-        let tested = self.any_ok
+        let tested = !self.succeeded.is_empty()
             && source.caveats.untested.is_none()
             && (source.drained || !source.header.model.properties().redelivers);
         let fits = match claims.verdict.as_str() {

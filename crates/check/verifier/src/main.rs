@@ -7,6 +7,7 @@ mod audit;
 mod claims;
 mod faults;
 mod keys;
+mod load;
 mod long_order;
 mod obstacles;
 mod orders;

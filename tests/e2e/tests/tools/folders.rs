@@ -302,10 +302,16 @@ fn the_verifier_confirms_no_pass_without_the_plans_faults() {
 }
 
 #[test]
-fn known_bug_w_14_the_verifier_confirms_no_pass_without_the_plans_operations() {
+fn the_verifier_confirms_no_pass_without_the_plans_operations() {
     assert!(!is_confirmed_although_invalid(
         |facts| facts["plan"]["workload"]["mix"] = serde_json::json!({ "read": 1, "write": 1, "delete": 1 })
     ));
+    assert!(!is_confirmed_although_invalid(|facts| facts["plan"]["workload"]["duration"] = "1h".into()));
+}
+
+#[test]
+fn known_bug_w_14_the_verifier_confirms_no_pass_beyond_the_plans_skew_limit() {
+    assert!(!is_confirmed_although_invalid(|facts| facts["plan"]["tester"]["skew_limit"] = "1ns".into()));
 }
 
 #[test]
