@@ -14,6 +14,8 @@ pub(crate) const KEY_REVISION: &str = "faultline/key-revision";
 pub(crate) const STORE_REVISION: &str = "faultline/store-revision";
 /// The field that names a queue whose drain began at that entry.
 pub(crate) const DRAIN: &str = "faultline/drain";
+/// The field that says why the history must not pass.
+pub(crate) const INVALID: &str = "faultline/invalid";
 
 /// Writes `[key value]` entries, one a line.
 pub struct Writer<W> {
@@ -55,6 +57,17 @@ impl<W: Write> Writer<W> {
     /// As [`crate::jsonl::Writer::note_drain`]. Call it before any later operation is pushed.
     pub fn note_drain(&mut self, key: String, at: Time) {
         self.drains.insert((at.exact(), key));
+    }
+
+    /// As [`crate::jsonl::Writer::mark_invalid`].
+    pub fn mark_invalid(&mut self, why: &str) -> io::Result<()> {
+        let index = self.entries;
+        self.entries += 1;
+        writeln!(
+            self.out,
+            "{{:index {index}, :process :nemesis, :type :info, :f :invalid, :{INVALID} {}}}",
+            string(why)
+        )
     }
 
     /// Operations must come in order of [`Op::earliest`].

@@ -51,7 +51,7 @@ pub struct Summary {
 pub struct Caveats {
     /// What the file has and the operations leave out. A violation stands, and a legal order is no pass.
     pub unchecked: BTreeSet<String>,
-    /// Why the file's reads could not have shown a lost write, which rules out a pass.
+    /// Why legal operations are no pass: no read could have shown a lost write, or the run that they come from was invalid.
     pub untested: Option<String>,
     /// The keys that the file leaves open to several readings, each with why. A legal order of the one that was
     /// chosen is a pass, and the lack of one is no violation.

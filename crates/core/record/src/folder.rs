@@ -8,6 +8,7 @@ use std::{fs, io};
 
 use history::{Folder, Header, Model, Moment, OpId};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use crate::copies::{Copies, Location};
 use crate::{
@@ -86,7 +87,7 @@ impl Record {
         struct Facts {
             run: String,
         }
-        let record = Record::open(&folder.join(Record::FOLDER))?;
+        let record = Record::open(&folder.join(Record::FOLDER))?.of_result_in(folder);
         match history::read_in(folder, "facts.json").ok().and_then(|json| serde_json::from_slice(&json).ok())
         {
             Some(Facts { run }) => Ok(record.of_run(&run)),
@@ -102,6 +103,33 @@ impl Record {
                 Record { manifest: Err(why), files: BTreeMap::new() }
             }
             None => self,
+        }
+    }
+
+    /// An early manifest names no run. A result that was reached from the whole record has that manifest's count, so a
+    /// record with another count is another run's, and is all gap.
+    pub fn of_result_in(self, folder: &Path) -> Record {
+        #[derive(Deserialize)]
+        struct RunResult {
+            record: Counts,
+        }
+        #[derive(Deserialize)]
+        struct Counts {
+            issued: u64,
+            gaps: Vec<IgnoredAny>,
+        }
+        let Some(own) = self.manifest().filter(|it| it.run.is_none()).map(Manifest::issued) else {
+            return self;
+        };
+        match history::read_in(folder, "result.json").ok().and_then(|json| serde_json::from_slice(&json).ok())
+        {
+            Some(RunResult { record: Counts { issued, gaps } }) if gaps.is_empty() && issued != own => {
+                let why = format!(
+                    "the manifest is another run's: it has {own} operations, and result.json has {issued}"
+                );
+                Record { manifest: Err(why), files: BTreeMap::new() }
+            }
+            _ => self,
         }
     }
 

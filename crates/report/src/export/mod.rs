@@ -1,12 +1,14 @@
 //! A run's history, in the formats of other tools.
 //!
 //! A night's record does not fit in memory, so every format is written as the record is read. If the record has a
-//! gap, each format marks the export as incomplete.
+//! gap, each format marks the export as incomplete. The operations don't show why a run was invalid, so the formats that
+//! can be checked again carry that too.
 //!
 //! Whoever reads an export trusts its times. So the record is read once beforehand, and if a clock broke the drift
 //! limit, every operation is widened as it is for the run's own witnesses.
 
 mod columns;
+mod rules;
 mod table;
 
 use std::borrow::Cow;
@@ -16,7 +18,7 @@ use std::path::Path;
 use history::evidence::CheckSettings;
 use history::{Header, Moment, edn, jsonl, segments};
 use record::{Gap, Margin, Reading, Record, SuspectClocks, Timed};
-use verdict::RunDir;
+use verdict::{RunDir, Verdict};
 
 /// A run that was killed while it was checked has no evidence folder, and its facts hold the same settings.
 fn settings_of(folder: &Path) -> io::Result<CheckSettings> {
@@ -29,6 +31,16 @@ fn settings_of(folder: &Path) -> io::Result<CheckSettings> {
     }
 }
 
+/// Why the run in `folder` earned no pass, even if all its operations are legal.
+fn why_invalid(folder: &Path) -> Option<String> {
+    let run = Some(RunDir::at(folder)).filter(RunDir::exists)?;
+    let Ok(result) = run.result() else {
+        return Some("the exported run has no readable result; check its folder instead".into());
+    };
+    let first = result.run_verdict.reasons().iter().find(|reason| reason.verdict == Verdict::Invalid)?;
+    Some(format!("the exported run was invalid: {}", first.why))
+}
+
 /// The history in a run's folder.
 pub struct Source {
     /// In order. They share one timeline, and no worker.
@@ -36,6 +48,7 @@ pub struct Source {
     settings: CheckSettings,
     /// One for each segment whose folder is missing.
     gaps: Vec<Gap>,
+    invalid: Option<String>,
 }
 
 struct Segment {
@@ -57,13 +70,13 @@ impl Source {
         let (mut settings, mut segments, mut gaps) = (last.settings, Vec::new(), Vec::new());
         for number in 1..=RunDir::at(folder).facts().map_or(0, |facts| facts.earlier.len()) {
             match Segment::open(&segments::folder_of(folder, number), segments::key_name(number, "")) {
-                Ok(segment) if segment.settings.model != settings.model => {
-                    return Err(io::Error::other(format!(
-                        "clock faults gave its segments different rules, so export each folder in {} by itself",
-                        segments::FOLDER
-                    )));
-                }
                 Ok(segment) => {
+                    settings.model = rules::joined(settings.model, segment.settings.model).ok_or_else(|| {
+                        io::Error::other(format!(
+                            "its segments were checked by different rules, so export each folder in {} by itself",
+                            segments::FOLDER
+                        ))
+                    })?;
                     settings.drained &= segment.settings.drained;
                     segments.push(segment);
                 }
@@ -74,7 +87,7 @@ impl Source {
             }
         }
         segments.push(last);
-        Ok(Source { segments, settings, gaps })
+        Ok(Source { segments, settings, gaps, invalid: why_invalid(folder) })
     }
 
     /// Whether the operations are exported with their causal bounds, since a clock broke the drift limit.
@@ -84,6 +97,7 @@ impl Source {
 
     pub fn to_jsonl(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = jsonl::Writer::new(out, self.header())?;
+        self.invalid.iter().for_each(|why| writer.mark_invalid(why));
         let reading = self.read(|segment| {
             segment.drained_at.iter().for_each(|(&key, &at)| writer.note_drain(segment.key_name(key), at));
             segment
@@ -105,6 +119,7 @@ impl Source {
 
     pub fn to_jepsen(&self, out: impl Write) -> io::Result<Reading> {
         let mut writer = edn::Writer::new(out, self.settings.model, self.settings.drained)?;
+        self.invalid.iter().try_for_each(|why| writer.mark_invalid(why))?;
         let reading = self.read(|segment| {
             segment.drained_at.iter().for_each(|(&key, &at)| writer.note_drain(segment.key_name(key), at));
             segment.by_earliest(|timed| writer.push(&segment.key_name(timed.key), &timed.op))

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::{check, faultline, text};
 
-fn copy_of(name: &str, scratch: &Scratch) -> PathBuf {
+pub fn copy_of(name: &str, scratch: &Scratch) -> PathBuf {
     let folder = scratch.path(name);
     shell(&format!(
         "cp -r {:?} {folder:?}",
@@ -20,7 +20,7 @@ fn copy_of(name: &str, scratch: &Scratch) -> PathBuf {
     folder
 }
 
-fn read(path: &Path) -> Value {
+pub fn read(path: &Path) -> Value {
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
@@ -29,12 +29,15 @@ fn open(name: &str, code: i32) -> Value {
     let scratch = Scratch::in_memory();
     let (folder, export, again) =
         (copy_of(name, &scratch), scratch.path("history.jsonl"), scratch.path("again"));
-    let operations = &read(&folder.join("result.json"))["operations"];
+    let stored = read(&folder.join("result.json"));
+    let operations = &stored["operations"];
+    let was_invalid =
+        stored["reasons"].as_array().unwrap().iter().any(|reason| reason["verdict"] == "invalid");
     assert_eq!(verify(&folder), 0);
     assert!(faultline("report", &folder, &[]).status.success());
     assert!(faultline("export", &folder, &["--to", "jsonl", "--out", text(&export)]).status.success());
     let (exported, result) = check(&export, &[]);
-    assert_eq!((exported, &result["operations"]), (0, operations), "{result}");
+    assert_eq!((exported, &result["operations"]), (if was_invalid { 5 } else { 0 }, operations), "{result}");
 
     let (checked, result) = check(&folder, &["--out", text(&again)]);
     assert_eq!((checked, &result["operations"]), (code, operations), "{result}");
@@ -133,6 +136,30 @@ fn the_events_of_a_record_are_judged_afresh_and_one_that_is_lost_or_unknown_is_n
     }
 }
 
+/// The exit codes of a check of the folder's export, in each format that can be checked.
+fn checks_of_exports(folder: &Path, scratch: &Scratch) -> [i32; 2] {
+    ["jsonl", "jepsen"].map(|format| {
+        let export = scratch.path(format);
+        assert!(faultline("export", folder, &["--to", format, "--out", text(&export)]).status.success());
+        check(&export, &[]).0
+    })
+}
+
+#[test]
+fn the_export_of_a_run_that_is_invalid_or_has_no_result_does_not_pass() {
+    let scratch = Scratch::in_memory();
+    let (folder, invalid) = (copy_of("4", &scratch), scratch.path("invalid"));
+    assert_eq!(checks_of_exports(&folder, &scratch), [0; 2]);
+
+    add_event(&folder, json!({ "reply": { "unreadable": { "detail": "a \"quoted\"\nline" } } }));
+    assert_eq!(check(&folder, &["--out", text(&invalid)]).0, 5);
+    std::fs::copy(invalid.join("result.json"), folder.join("result.json")).unwrap();
+    assert_eq!(checks_of_exports(&folder, &scratch), [5; 2]);
+
+    std::fs::remove_file(folder.join("result.json")).unwrap();
+    assert_eq!(checks_of_exports(&folder, &scratch), [5; 2]);
+}
+
 #[test]
 fn runs_of_different_versions_can_be_compared() {
     let scratch = Scratch::in_memory();
@@ -157,9 +184,11 @@ fn runs_of_different_versions_can_be_compared() {
 }
 
 #[test]
-fn known_bug_j_27_an_early_record_of_another_run_is_a_gap() {
+fn an_early_record_of_another_run_is_a_gap() {
     let scratch = Scratch::in_memory();
     let (own, other) = (copy_of("2", &scratch), copy_of("1", &scratch));
     shell(&format!("rm -r {own:?}/record && mv {other:?}/record {own:?}"));
     assert_eq!(check(&own, &[]).1["verdict"], "incomplete");
+    let export = faultline("export", &own, &["--to", "jsonl", "--out", text(&scratch.path("history.jsonl"))]);
+    assert_eq!((export.status.code(), verify(&own)), (Some(4), 1));
 }

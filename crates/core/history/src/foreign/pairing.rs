@@ -42,6 +42,9 @@ impl<'a, R: Read> Pairing<'a, R> {
             if let Some(queue) = entry.field(crate::edn::DRAIN).name() {
                 self.output.last_drains.insert(queue.to_owned(), now);
             }
+            if let Some(why) = entry.field(crate::edn::INVALID).name() {
+                self.output.caveats.untested = Some(why.to_owned());
+            }
             self.accept(&mut decoder, &mut open, &entry, line, now).map_err(|why| Error::at(line, why))?;
             self.output.require_no_failure()?;
             now.0 += 1;

@@ -31,6 +31,9 @@ pub(super) struct Trailer {
     /// As [`Summary::last_drains`](crate::Summary::last_drains).
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub drained_at: BTreeMap<String, crate::Time>,
+    /// As [`Caveats::untested`](crate::Caveats::untested).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub invalid: Option<String>,
 }
 
 pub(super) fn header(line: &[u8]) -> Result<Header, BadLine> {

@@ -162,14 +162,14 @@ impl Reading {
         gaps.extend(self.partial.map(|(line, number)| {
             format!("{} with no start or no outcome, the first on line {line}", count(number, "operation"))
         }));
-        let envelope::Trailer { drained, drained_at, .. } = self.trailer.unwrap_or_default();
+        let envelope::Trailer { drained, drained_at, invalid, .. } = self.trailer.unwrap_or_default();
         Ok(Summary {
             format: Format::JsonLines,
             header,
             drained,
             last_drains: if gaps.is_empty() { drained_at } else { Default::default() },
             gaps,
-            caveats: Default::default(),
+            caveats: crate::Caveats { untested: invalid, ..Default::default() },
         })
     }
 }

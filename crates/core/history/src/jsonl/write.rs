@@ -36,6 +36,11 @@ impl<W: Write> Writer<W> {
         self.trailer.drained_at.insert(key, at);
     }
 
+    /// Records `why` the history must not pass, however legal it is.
+    pub fn mark_invalid(&mut self, why: &str) {
+        self.trailer.invalid = Some(why.to_owned());
+    }
+
     pub fn finish(mut self, drained: bool) -> io::Result<W> {
         write_line(&mut self.out, &Trailer { drained, ..self.trailer })?;
         self.out.flush()?;
