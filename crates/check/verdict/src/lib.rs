@@ -21,6 +21,7 @@ pub mod known;
 mod leads;
 mod log_excerpt;
 pub mod migration;
+mod ranges;
 mod restores;
 mod result;
 mod rules;

@@ -154,7 +154,10 @@ impl RunDir {
     }
 
     pub(crate) fn saved_facts(&self) -> Result<Facts> {
-        self.read_with(FACTS, migration::read_facts)
+        self.read_with(FACTS, |json| {
+            let facts = migration::read_facts(json)?;
+            crate::ranges::check(&facts).map(|()| facts)
+        })
     }
 
     /// Adds the events of the folder's record to `facts`. A record that can't be listed is left to its check, which
@@ -191,7 +194,10 @@ impl RunDir {
     }
 
     pub fn series(&self) -> Result<Series> {
-        self.read(SERIES)
+        self.read_with(SERIES, |json| {
+            let series: Series = serde_json::from_slice(json)?;
+            series.check_ranges().map(|()| series)
+        })
     }
 
     /// Also writes the plan, and the faults as they ran, each as a plan that can be run.

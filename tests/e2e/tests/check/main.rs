@@ -2,6 +2,7 @@
 
 mod contract;
 mod corpus;
+mod damaged_numbers;
 mod elle;
 mod export;
 mod models;

@@ -3,6 +3,7 @@
 //! When the faults were in force is known only at the end, so each counter is kept for each 34 ms: 2.6 MB a night.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use history::{Call, Counts, Interval, Op};
 use rustc_hash::FxHashMap;
@@ -36,7 +37,14 @@ impl Counters {
     /// The totals, and those of the operations that began within one of `faults`.
     pub fn conclude(mut self, faults: &[Interval]) -> (Counts, Counts) {
         self.flush();
-        let mut ticks: Vec<i64> = faults.iter().flat_map(|&fault| inside(fault)).collect();
+        // A fault's window may be far longer than the record.
+        let pages = self.pages.values().flat_map(FxHashMap::keys);
+        let (first, last) =
+            (pages.clone().min().map_or(0, |first| *first), pages.max().map_or(-1, |last| *last));
+        let recorded = |ticks: Range<i64>| {
+            ticks.start.max(first * TICKS_A_PAGE)..ticks.end.min((last + 1) * TICKS_A_PAGE)
+        };
+        let mut ticks: Vec<i64> = faults.iter().flat_map(|&fault| recorded(inside(fault))).collect();
         ticks.sort_unstable();
         ticks.dedup();
         let mut during_faults = Counts::default();

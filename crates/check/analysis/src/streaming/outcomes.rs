@@ -125,11 +125,13 @@ impl Outcomes {
         })
     }
 
-    /// Each tick, with its page and its index in that page.
+    /// Each tick, in no order, with its page and its index in that page.
     fn ticks(&self, ticks: Range<i64>) -> impl Iterator<Item = (i64, &Page, usize)> {
-        ticks.filter_map(|tick| {
-            let page = self.pages.get(&tick.div_euclid(TICKS_A_PAGE))?;
-            Some((tick, page, tick.rem_euclid(TICKS_A_PAGE) as usize))
+        // The `ticks` may be far more than the record's.
+        self.pages.iter().flat_map(move |(number, page)| {
+            let first = number * TICKS_A_PAGE;
+            let own = ticks.start.max(first)..ticks.end.min(first + TICKS_A_PAGE);
+            own.map(move |tick| (tick, page, (tick - first) as usize))
         })
     }
 }

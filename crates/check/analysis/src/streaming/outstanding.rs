@@ -19,11 +19,13 @@ pub(crate) struct Outstanding {
     words: FxHashMap<i64, u64>,
     /// The last word that was used, by its number. Consecutive operations mostly share one.
     cached: (i64, u64),
+    /// The first and the last tick that were noted. A window may be far longer than the record.
+    span: (i64, i64),
 }
 
 impl Outstanding {
     pub fn new(timeout: Duration) -> Outstanding {
-        Outstanding { timeout, words: FxHashMap::default(), cached: (0, 0) }
+        Outstanding { timeout, words: FxHashMap::default(), cached: (0, 0), span: (i64::MAX, i64::MIN) }
     }
 
     #[inline]
@@ -33,7 +35,9 @@ impl Outstanding {
             Outcome::Unknown => self.timeout,
             Outcome::Failed => Duration::ZERO,
         };
-        for (number, mask) in masks(tick(op.start), tick(op.start + span.min(MAX_SPAN))) {
+        let (first, last) = (tick(op.start), tick(op.start + span.min(MAX_SPAN)));
+        self.span = (self.span.0.min(first), self.span.1.max(last));
+        for (number, mask) in masks(first, last) {
             if number != self.cached.0 {
                 self.words.insert(self.cached.0, self.cached.1);
                 self.cached = (number, self.words.get(&number).copied().unwrap_or_default());
@@ -48,7 +52,9 @@ impl Outstanding {
             (cached, word) if cached == number => word,
             _ => self.words.get(&number).copied().unwrap_or_default(),
         };
-        masks(tick(window.from) + 1, tick(window.until) - 1).any(|(number, mask)| word(number) & mask != 0)
+        let (first, last) = self.span;
+        masks(first.max(tick(window.from) + 1), last.min(tick(window.until) - 1))
+            .any(|(number, mask)| word(number) & mask != 0)
     }
 }
 

@@ -7,6 +7,8 @@ use history::{Op, Outcome, Skew, Time};
 use record::Timed;
 use serde::{Deserialize, Serialize};
 
+use crate::ranges::{LONGEST, MAX_COUNT, require};
+
 const POINTS: u32 = 2000;
 const FINEST_STEP: Duration = Duration::from_millis(100);
 /// Latencies are counted in bins, this many to each doubling, so a quantile is right within 9%.
@@ -42,6 +44,21 @@ impl Series {
             points: BTreeMap::new(),
             unplaced: Point::default(),
         }
+    }
+
+    /// For a series that was read from a file.
+    pub(crate) fn check_ranges(&self) -> anyhow::Result<()> {
+        require(self.step_ns > 0 && self.step() <= LONGEST, "step_ns")?;
+        require(
+            self.points.keys().all(|step| step.checked_mul(self.step_ns).is_some()),
+            "the time of a point",
+        )?;
+        let counts = self
+            .points
+            .values()
+            .flat_map(|it| [it.ok, it.failed, it.unknown].into_iter().chain(it.latencies.iter().copied()));
+        require(counts.fold(0, u64::saturating_add) <= MAX_COUNT, "a count of operations")?;
+        require(self.points.values().all(|point| point.latencies.len() <= bin(u64::MAX) + 1), "a latency")
     }
 
     pub fn step(&self) -> Duration {
