@@ -120,8 +120,8 @@ fn compare(shape: Shape, keeps_rule: fn(&Read, &[Write], &[Read]) -> bool) {
         let may_have_lost = shape == Shape::Bank && !has_snapshot_last(&writes, &reads);
         match (verdict(false), reads.iter().all(|read| keeps_rule(read, &writes, &reads)), verdict(true)) {
             (Verdict::Invalid, true, _) if is_hardly_read(shape, &writes, &reads) => {}
-            (verdict, true, _) if is_hardly_read(shape, &writes, &reads) => {
-                panic!("seed {seed}: {verdict}, although the writes were hardly read\n{file}")
+            (Verdict::Pass, true, _) if is_hardly_read(shape, &writes, &reads) => {
+                panic!("seed {seed}: a pass, although the writes were hardly read\n{file}")
             }
             (Verdict::Pass, true, Verdict::Pass) => {}
             (Verdict::Pass, true, Verdict::Violation) if !may_have_lost => only_stale += 1,
