@@ -11,4 +11,4 @@ So the crash is lost only if no message leaves the machine from then on. The res
 `unknown` is the only outcome that is true of both. Nearly every driver that is killed under load has such operations, so to rule out a pass for them would make no run survive the loss of a driver.
 To commit sooner would shorten that time, and never close it.
 
-That argument is about a machine that is lost for good. An independent review showed that the abort is also lost if only the agent restarts, which can be fixed: [G-214](G-214-drivers-abort-lost-with-its-agent.md) is open.
+That argument is about a machine that is lost for good. An independent review showed that the abort is also lost if only the agent restarts, which is [G-214](G-214-drivers-abort-lost-with-its-agent.md), and is fixed.

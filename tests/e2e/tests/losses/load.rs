@@ -1,6 +1,6 @@
 //! Under load, every machine of the tester's is lost in turn.
 
-use coordination::{Machine, RoleKind};
+use coordination::{Machine, Role, RoleKind};
 use e2e::eventually;
 use results::Phase;
 use verdict::RunResult;
@@ -124,4 +124,25 @@ async fn lose_the_user(run: &mut Run, loss: Loss) {
             run.rack.run_command(&["fleet", "attach", run.id.as_str(), "--out=run"]);
         }
     }
+}
+
+/// The agent returns only after its lease has ended, so a write that it had sent before can't land.
+#[tokio::test]
+async fn as_root_a_drivers_crash_outlives_a_restart_of_its_agent_during_a_cut() {
+    let mut run = Run::under_load(Rack::up(1).await, Subject::Correct, "1h").await;
+    let Role { name, machine, .. } = run.key_role(RoleKind::Driver).await;
+    let driver = e2e::Process::with_arguments(&[run.id.as_str(), name.as_str()]).remove(0);
+    run.lose(&machine, Cut).await;
+    driver.signal(nix::sys::signal::Signal::SIGABRT);
+    let saved = run.folder_on(&machine).join(format!(".crashes/{name}"));
+    eventually("the agent has seen the crash", async || saved.exists()).await;
+    run.lose(&machine, Kill).await;
+    let (store, key) = (run.rack.store.clone(), Machine::ALL.key(&machine));
+    eventually("it has left the fleet", async || store.get(&key).await.unwrap().is_none()).await;
+    [Cut, Kill].into_iter().for_each(|loss| run.rack.machine(&machine).recover(loss));
+    eventually("it has joined again", async || store.get(&key).await.unwrap().is_some()).await;
+    run.cancel().await;
+    let result = run.result().await;
+    let reasons = result.run_verdict.reasons();
+    assert!(reasons.iter().any(|reason| reason.why.contains(&format!("{name} crashed"))), "{reasons:#?}");
 }

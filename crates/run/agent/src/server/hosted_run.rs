@@ -31,7 +31,7 @@ use super::cache::{Cache, Images};
 use super::disks::{KeptDisk, LAST_INCARNATIONS};
 use super::fence::Fences;
 use super::process::RoleProcess;
-use super::{Config, blocking, folder, reserve};
+use super::{Config, blocking, driver_crashes, folder, reserve};
 use crate::archive::origin;
 use crate::log_span::LogIndexer;
 use crate::request::{IMAGES, *};
@@ -577,9 +577,10 @@ impl HostedRun {
     async fn revoke_lease_on_exit(self: Arc<Self>, role: Arc<RoleProcess>, client: Option<ClientId>) {
         role.ended().await;
         if let Some(how) = role.describe().driver_crash()
-            && let Err(error) = self.store().put(&Role::CRASHES.key(&role.name), &how).await
+            && let Err(error) =
+                driver_crashes::save_and_commit(&self.store(), &self.folder, &role.name, &how).await
         {
-            warn!("{}'s crash is left for the controller to ask about: {error}", role.name);
+            warn!("{}'s crash is left for the controller to ask about: {error:#}", role.name);
         }
         if let Err(error) = Role::evict(&self.store(), role.kind, &role.name).await {
             warn!("{}'s lease is left to run out: {error}", role.name);

@@ -5,6 +5,7 @@ mod archive_store;
 mod cache;
 mod config;
 mod disks;
+mod driver_crashes;
 mod fence;
 mod findings;
 pub(crate) mod folder;
@@ -131,8 +132,12 @@ fn describe(config: &Config, listener: &Listener) -> anyhow::Result<Machine> {
 /// Keeps trying for as long as etcd is away.
 async fn join(config: &Config, machine: &Machine) -> anyhow::Result<Membership> {
     loop {
-        match machine.join(&config.access.store).await {
-            Err(error) if matches!(error.downcast_ref(), Some(coordination::Error::Unavailable(_))) => {
+        let attempt = async {
+            driver_crashes::commit_saved(config).await?;
+            machine.join(&config.access.store).await
+        };
+        match attempt.await {
+            Err(error) if is_outage(&error) => {
                 warn!("can't join the fleet yet: {error:#}");
             }
             joined => {
@@ -140,6 +145,10 @@ async fn join(config: &Config, machine: &Machine) -> anyhow::Result<Membership> 
             }
         }
     }
+}
+
+fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(coordination::Error::Unavailable(_)))
 }
 
 /// Returns when this incarnation must end. A lost lease ends it if the roles here have been replaced. A node is never
