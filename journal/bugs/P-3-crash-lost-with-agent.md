@@ -13,5 +13,4 @@ Test: `a_node_that_is_created_again_remembers_its_crashes` in `crates/platform/s
 
 An exit is still lost if the machine's disk is lost before the next poll. No tester can know of that exit. Take a store that crashes 1 ms before its
 machine is destroyed, and a correct one that dies with the machine: nothing leaves either machine in that time. Calling every such run invalid would break the promise that a
-run survives the loss of a machine. The nemesis polls every 250 ms, so that is the usual size of the window. It is as long as a failover if the nemesis is being replaced, and an
-agent that pushed each exit could narrow it to one round trip, but not close it. It is among [the limits](../../docs/results/limits.md).
+run survives the loss of a machine. The agent [commits each exit](J-16-crash-lost-with-its-disk.md), which narrows that window but can't close it. It is among [the limits](../../docs/results/limits.md).

@@ -17,6 +17,8 @@ pub const MAX_NODES: u16 = 1024;
 pub(crate) const PREFIX_LENGTH: u8 = 15;
 const NODES: [u8; 2] = [198, 18];
 pub(crate) const CLIENTS: [u8; 2] = [198, 19];
+/// How every endpoint's Ethernet address begins.
+pub(crate) const MAC_PREFIX: [u8; 3] = [0x02, 0xfa, NODES[0]];
 
 /// A namespace from which a driver or the nemesis reaches the store. Unique in its run, and below 65,000.
 /// The first is at 198.19.0.1.
@@ -56,8 +58,8 @@ impl Endpoint {
     }
 
     pub fn mac(self) -> [u8; 6] {
-        let [a, b, c, d] = self.address().octets();
-        [0x02, 0xfa, a, b, c, d]
+        let ([a, b, c], [_, d, e, f]) = (MAC_PREFIX, self.address().octets());
+        [a, b, c, d, e, f]
     }
 
     pub fn party(self) -> Party {

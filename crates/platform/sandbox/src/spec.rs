@@ -52,9 +52,9 @@ pub struct Host {
 /// This machine's end of the tunnel that joins a run's sandboxes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Overlay {
-    /// The same at each of the run's sandboxes, and different from other runs'. The low 24 bits count, and 0 is
-    /// reserved for [`TunnelProbe`](crate::TunnelProbe).
-    pub id: u32,
+    /// A secret that the run's sandboxes share, and that each frame between them must show. The low 48 bits count. The
+    /// low 24 are VXLAN's id, of which 0 is reserved for [`TunnelProbe`](crate::TunnelProbe).
+    pub id: u64,
     /// The UDP port to listen on. Two sandboxes of one run on one machine need different ones.
     pub port: u16,
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 
-use coordination::{Key, Machine};
-use history::NodeId;
+use coordination::{Dir, Key, Machine};
+use history::{NodeId, Time};
 use plan::Topology;
 use sandbox::{ClientId, Peer};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,20 @@ pub const RESTORE_READS: coordination::Dir<usize> = coordination::Dir::new("faul
 /// The number of the run's segment, from its second on. Once this is written, an agent that is asked to admit the run gives
 /// it a new sandbox.
 pub const SEGMENT: Key<usize> = Key::new("segment");
+
+/// A node's last exits, which its agent commits so that they outlive the machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CommittedExits {
+    pub exits: Vec<results::Exit>,
+    /// The exits' ages were read no earlier than this.
+    pub read_after: Time,
+}
+
+impl CommittedExits {
+    pub fn key(node: NodeId) -> Key<CommittedExits> {
+        Dir::new("faults/exits").key(node)
+    }
+}
 
 /// The machines of a run, and what each hosts. The controller writes it before it launches any role. Nodes
 /// move only between segments. Clients come and go with their roles, and a lost machine is dropped unless it hosted nodes.

@@ -21,7 +21,8 @@ mod transfer;
 pub use client::Agent;
 pub use hunting::{Borrower, HunterAssignment, StartHunter};
 pub use layout::{
-    LOST_NODES, Layout, Place, RESTORE_ACKS, RESTORE_NOTICE, RESTORE_READS, RESTORES, SEGMENT, TOPOLOGY,
+    CommittedExits, LOST_NODES, Layout, Place, RESTORE_ACKS, RESTORE_NOTICE, RESTORE_READS, RESTORES,
+    SEGMENT, TOPOLOGY,
 };
 pub use local::Local;
 pub use path::RelativePath;

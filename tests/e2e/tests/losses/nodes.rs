@@ -3,8 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
+use agent::CommittedExits;
 use coordination::{Machine, MachineName, RoleKind};
 use e2e::{eventually, shell};
+use history::NodeId;
 use results::Phase;
 use tokio::time::sleep;
 use verdict::{RunResult, Verdict};
@@ -191,7 +193,7 @@ fn assert_went_on(result: &RunResult, ending: &str) {
 }
 
 #[tokio::test]
-async fn as_root_known_bug_j_16_a_crash_during_a_failover_of_the_nemesis_outlives_its_machine() {
+async fn as_root_a_crash_during_a_failover_of_the_nemesis_outlives_its_machine() {
     let variables = ["--var=damaged_disks=1", "--var=faults=partition"];
     let mut run = Run::of_plan(Rack::up(1).await, Subject::Correct, "25s", &variables).await;
     let (machine, nemesis) = (run.node_machine().await, run.key_role(RoleKind::Nemesis).await.machine);
@@ -203,7 +205,9 @@ async fn as_root_known_bug_j_16_a_crash_during_a_failover_of_the_nemesis_outlive
     let store =
         children.flat_map(|child| child.children().into_iter().chain([child])).find(is_store).unwrap();
     store.signal(nix::sys::signal::Signal::SIGABRT);
-    sleep(Duration::from_secs(1)).await;
+    let (keys, exits) =
+        (run.rack.store.of_run(&"red".parse().unwrap(), &run.id), CommittedExits::key(NodeId(0)));
+    eventually("the agent has committed the exit", async || keys.get(&exits).await.unwrap().is_some()).await;
     run.lose(&machine, Wipe).await;
     run.rack.machine(&machine).recover(Wipe);
     let result = run.result().await;

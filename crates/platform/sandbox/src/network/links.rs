@@ -67,7 +67,7 @@ impl Links {
     /// Creates the link in `hub`. Only its UDP socket is in this namespace.
     pub fn add_vxlan(&mut self, name: &str, hub: &NetworkNamespace, overlay: Overlay) -> Result<()> {
         let settings = Attributes::new()
-            .native(IFLA_VXLAN_ID, overlay.id & 0xff_ffff)
+            .native(IFLA_VXLAN_ID, overlay.id as u32 & 0xff_ffff)
             .bytes(IFLA_VXLAN_PORT, &overlay.port.to_be_bytes())
             .bytes(IFLA_VXLAN_LEARNING, &[0]);
         self.add(named(name).native(IFLA_NET_NS_FD, hub.descriptor() as u32), "vxlan", settings)

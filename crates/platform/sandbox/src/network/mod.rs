@@ -21,6 +21,7 @@ mod sample;
 mod sockets;
 mod survey;
 mod tunnel_probe;
+mod tunnel_tag;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -116,7 +117,7 @@ impl Network {
         if let Some(overlay) = overlay {
             network.open_tunnel(overlay).with_context(|| {
                 format!(
-                    "cannot join other machines, which needs root, VXLAN and a free UDP port (tried {})",
+                    "cannot join other machines, which needs root, VXLAN, nftables for bridges and a free UDP port (tried {})",
                     overlay.port
                 )
             })?;
@@ -255,6 +256,8 @@ impl Network {
 
     fn open_tunnel(&mut self, overlay: Overlay) -> Result<()> {
         Links::open()?.add_vxlan(TUNNEL, &self.hub, overlay)?;
+        let tunnel = self.links.bring_up(TUNNEL)?;
+        self.nftables.commit_for_good(tunnel_tag::rules(tunnel, overlay))?;
         self.tunnel = Some(self.plug_in(TUNNEL)?);
         Ok(())
     }

@@ -11,6 +11,8 @@ use super::links::Link;
 use super::netlink::{APPEND, Attributes, CREATE, DUMP, Message, Netlink, field, values_of};
 
 const TABLE: &str = "faultline";
+/// No change of faults replaces this table, so no frame passes its chains twice or not at all.
+const LASTING_TABLE: &str = "faultline_tunnel";
 const REGISTER: u32 = libc::NFT_REG_1 as u32;
 const LIST_ELEMENT: u16 = 1;
 const DATA_VALUE: u16 = 1;
@@ -18,7 +20,11 @@ const SET_ELEMENTS: u16 = 3;
 const ELEMENT_KEY: u16 = 1;
 const MAX_LINKS_OF_A_CHAIN: usize = 255;
 
-pub struct Nftables(Netlink);
+pub struct Nftables {
+    socket: Netlink,
+    /// The rules that [`commit_for_good`](Self::commit_for_good) has added.
+    lasting_rules: usize,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Family {
@@ -43,6 +49,7 @@ pub struct Contents {
 
 pub struct Chain {
     family: Family,
+    table: &'static str,
     name: String,
 }
 
@@ -63,7 +70,7 @@ pub struct Steps(Attributes);
 impl Nftables {
     /// Opens a socket in the calling thread's namespace.
     pub fn open() -> nix::Result<Nftables> {
-        Netlink::open(SockProtocol::NetlinkNetFilter).map(Nftables)
+        Netlink::open(SockProtocol::NetlinkNetFilter).map(|socket| Nftables { socket, lasting_rules: 0 })
     }
 
     pub fn commit(&mut self, transaction: Transaction) -> nix::Result<Contents> {
@@ -72,22 +79,28 @@ impl Nftables {
         let mut messages = transaction.messages;
         messages.insert(0, bracket(libc::NFNL_MSG_BATCH_BEGIN));
         messages.push(bracket(libc::NFNL_MSG_BATCH_END));
-        self.0.send(&messages).map(|_| transaction.contents)
+        self.socket.send(&messages).map(|_| transaction.contents)
+    }
+
+    /// For a transaction whose rules no later one removes.
+    pub fn commit_for_good(&mut self, transaction: Transaction) -> nix::Result<()> {
+        self.commit(transaction).map(|contents| self.lasting_rules += contents.rules)
     }
 
     /// Reads our tables back from the kernel. Returns whether they have as many rules, and every set has just its members.
     pub fn holds(&mut self, contents: &Contents) -> nix::Result<bool> {
         // If the request named our table, the list would end with the first family that has one.
         let in_any_table = Attributes::after(&[&[0; 4]]);
-        if self.0.send(&[message(libc::NFT_MSG_GETRULE, DUMP, in_any_table)])?.len() != contents.rules {
+        let rules = self.socket.send(&[message(libc::NFT_MSG_GETRULE, DUMP, in_any_table)])?;
+        if rules.len() != contents.rules + self.lasting_rules {
             return Ok(false);
         }
         for (family, set, members) in &contents.sets {
-            let replies = match self.0.send(&[message(libc::NFT_MSG_GETSETELEM, DUMP, set.named_in(*family))])
-            {
-                Err(Errno::ENOENT) => return Ok(false),
-                replies => replies?,
-            };
+            let replies =
+                match self.socket.send(&[message(libc::NFT_MSG_GETSETELEM, DUMP, set.named_in(*family))]) {
+                    Err(Errno::ENOENT) => return Ok(false),
+                    replies => replies?,
+                };
             let bodies = Vec::from_iter(replies.iter().filter_map(|reply| reply.get(4..)));
             let found = [SET_ELEMENTS, LIST_ELEMENT, ELEMENT_KEY, DATA_VALUE]
                 .into_iter()
@@ -103,7 +116,7 @@ impl Nftables {
 
     /// A number that changes whenever anyone changes any rule in the namespace.
     pub fn generation(&mut self) -> nix::Result<u32> {
-        let reply = self.0.send(&[message(libc::NFT_MSG_GETGEN, 0, Attributes::after(&[&[0; 4]]))])?;
+        let reply = self.socket.send(&[message(libc::NFT_MSG_GETGEN, 0, Attributes::after(&[&[0; 4]]))])?;
         field(&reply.concat(), 8).map(u32::from_be_bytes)
     }
 }
@@ -111,18 +124,37 @@ impl Nftables {
 impl Transaction {
     /// Removes our table, whether or not it is there.
     pub fn clear(&mut self, family: Family) {
-        self.messages.push(message(libc::NFT_MSG_NEWTABLE, CREATE, in_table(family)));
-        self.messages.push(message(libc::NFT_MSG_DELTABLE, 0, in_table(family)));
+        self.messages.push(message(libc::NFT_MSG_NEWTABLE, CREATE, in_table(family, TABLE)));
+        self.messages.push(message(libc::NFT_MSG_DELTABLE, 0, in_table(family, TABLE)));
     }
 
     /// Sees every frame that crosses a bridge.
     pub fn forward_chain(&mut self) -> Chain {
-        self.chain(Family::Bridge, "forward", Attributes::new().big_endian(1, libc::NF_BR_FORWARD as u32))
+        self.chain(
+            Family::Bridge,
+            TABLE,
+            "forward",
+            Attributes::new().big_endian(1, libc::NF_BR_FORWARD as u32),
+        )
+    }
+
+    /// The first sees every frame as it enters a bridge, and the second each copy that leaves. [`clear`](Self::clear)
+    /// removes neither.
+    pub fn port_chains(&mut self) -> (Chain, Chain) {
+        let mut chain = |name, hook: i32| {
+            self.chain(Family::Bridge, LASTING_TABLE, name, Attributes::new().big_endian(1, hook as u32))
+        };
+        (chain("prerouting", libc::NF_BR_PRE_ROUTING), chain("postrouting", libc::NF_BR_POST_ROUTING))
     }
 
     /// Sees every IP packet that the namespace itself sends.
     pub fn output_chain(&mut self) -> Chain {
-        self.chain(Family::Inet, "output", Attributes::new().big_endian(1, libc::NF_INET_LOCAL_OUT as u32))
+        self.chain(
+            Family::Inet,
+            TABLE,
+            "output",
+            Attributes::new().big_endian(1, libc::NF_INET_LOCAL_OUT as u32),
+        )
     }
 
     /// Together these see every frame that arrives on one of the `links`, before the bridge does.
@@ -131,7 +163,7 @@ impl Transaction {
         let chain = |links: &[String]| {
             let names = links.iter().fold(Attributes::new(), |names, link| names.text(device_name, link));
             let hook = numbers(&[(hook_number, libc::NF_NETDEV_INGRESS as u32)]).nested(devices, names);
-            self.chain(Family::Netdev, &format!("from_{}", links[0]), hook)
+            self.chain(Family::Netdev, TABLE, &format!("from_{}", links[0]), hook)
         };
         links.chunks(MAX_LINKS_OF_A_CHAIN).map(chain).collect()
     }
@@ -163,24 +195,31 @@ impl Transaction {
 
     pub fn rule(&mut self, chain: &Chain, steps: Steps) {
         let (chain_name, expressions) = (2, 4);
-        let rule = in_table(chain.family).text(chain_name, &chain.name).nested(expressions, steps.0);
+        let rule =
+            in_table(chain.family, chain.table).text(chain_name, &chain.name).nested(expressions, steps.0);
         self.messages.push(message(libc::NFT_MSG_NEWRULE, CREATE | APPEND, rule));
         self.contents.rules += 1;
     }
 
-    fn chain(&mut self, family: Family, chain_name: &str, hook_point: Attributes) -> Chain {
+    fn chain(
+        &mut self,
+        family: Family,
+        table: &'static str,
+        chain_name: &str,
+        hook_point: Attributes,
+    ) -> Chain {
         let (name, hook, kind, priority) = (3, 4, 7, 2);
-        let chain = in_table(family).text(name, chain_name).text(kind, "filter");
+        let chain = in_table(family, table).text(name, chain_name).text(kind, "filter");
         let chain = chain.nested(hook, hook_point.big_endian(priority, 0));
-        self.messages.push(message(libc::NFT_MSG_NEWTABLE, CREATE, in_table(family)));
+        self.messages.push(message(libc::NFT_MSG_NEWTABLE, CREATE, in_table(family, table)));
         self.messages.push(message(libc::NFT_MSG_NEWCHAIN, CREATE, chain));
-        Chain { family, name: chain_name.to_owned() }
+        Chain { family, table, name: chain_name.to_owned() }
     }
 }
 
 impl Set {
     fn named_in(&self, family: Family) -> Attributes {
-        in_table(family).text(2, &self.0)
+        in_table(family, TABLE).text(2, &self.0)
     }
 }
 
@@ -219,6 +258,10 @@ impl Steps {
         self.meta(libc::NFT_META_OIF).equals(&link.0.to_ne_bytes())
     }
 
+    pub fn arriving_by_link(self, link: Link) -> Steps {
+        self.meta(libc::NFT_META_IIF).equals(&link.0.to_ne_bytes())
+    }
+
     pub fn bytes_are(self, field: Field, bytes: &[u8]) -> Steps {
         self.load(field, bytes.len() as u32).equals(bytes)
     }
@@ -245,6 +288,12 @@ impl Steps {
         self.then("numgen", draw).then("byteorder", swap).compare(libc::NFT_CMP_LT, &threshold.to_be_bytes())
     }
 
+    /// No checksum is updated.
+    pub fn write(self, field: Field, bytes: &[u8]) -> Steps {
+        let source = 5;
+        self.immediate(REGISTER, value(bytes)).payload(source, field, bytes.len() as u32)
+    }
+
     pub fn accept(self) -> Steps {
         self.verdict(libc::NF_ACCEPT)
     }
@@ -264,15 +313,18 @@ impl Steps {
     }
 
     fn load(self, field: Field, bytes: u32) -> Steps {
-        let (destination, base, offset, length) = (1, 2, 3, 4);
+        let destination = 1;
+        self.payload(destination, field, bytes)
+    }
+
+    /// `direction` is the attribute that names the register, as a load's destination or as a write's source.
+    fn payload(self, direction: u16, field: Field, bytes: u32) -> Steps {
+        let (base, offset, length) = (2, 3, 4);
         let (header, at) = match field {
             Field::Ethernet(at) => (libc::NFT_PAYLOAD_LL_HEADER as u32, at),
             Field::Ip(at) => (libc::NFT_PAYLOAD_NETWORK_HEADER as u32, at),
         };
-        self.then(
-            "payload",
-            numbers(&[(destination, REGISTER), (base, header), (offset, at), (length, bytes)]),
-        )
+        self.then("payload", numbers(&[(direction, REGISTER), (base, header), (offset, at), (length, bytes)]))
     }
 
     fn member_of(self, set: &Set) -> Steps {
@@ -311,8 +363,8 @@ fn message(kind: i32, flags: u16, body: Attributes) -> Message {
 }
 
 /// Every kind of object names its table in attribute 1.
-fn in_table(family: Family) -> Attributes {
-    Attributes::after(&[&[family as u8, 0, 0, 0]]).text(1, TABLE)
+fn in_table(family: Family, table: &str) -> Attributes {
+    Attributes::after(&[&[family as u8, 0, 0, 0]]).text(1, table)
 }
 
 fn numbers(fields: &[(u16, u32)]) -> Attributes {

@@ -225,6 +225,26 @@ fn two_runs_with_the_same_addresses_do_not_meet() {
 }
 
 #[test]
+fn as_root_a_sender_that_knows_only_the_vxlan_id_puts_no_frame_on_the_network() {
+    let id = rand::random::<u64>() | 1;
+    let spares = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [target, member, outsider] =
+        [(0, id, N1), (1, id, N2), (2, id ^ (1 << 30), N2)].map(|(spare, id, node)| {
+            let rig = Rig::empty(2, Some(Overlay { id, port: spares[spare].local_addr().unwrap().port() }));
+            rig.sandbox.add_node(NodeSpec { id: node, ..script(IDLE) }).unwrap();
+            rig
+        });
+    let tunnel = SocketAddrV4::new(Ipv4Addr::LOCALHOST, target.spec.overlay.unwrap().port);
+    let to = socket_in(&target.network_of(N1));
+    let delivered_from = |rig: &Rig| {
+        rig.sandbox.connect(&[Peer { tunnel, nodes: vec![N1], clients: Vec::new() }]).unwrap();
+        deliveries(&socket_in(&rig.network_of(N2)), &to, node_address(N1), 5)
+    };
+    assert_eq!(delivered_from(&outsider), 0);
+    assert!((0..100).any(|_| delivered_from(&member) > 0));
+}
+
+#[test]
 fn as_root_faults_and_probes_work_across_sandboxes() {
     let id = rand::random();
     let spares = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());

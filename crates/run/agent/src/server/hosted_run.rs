@@ -1,5 +1,7 @@
 //! The run that this machine hosts: its sandbox, its files and its roles.
 
+mod exits;
+mod overlay;
 mod saved_keys;
 pub(super) mod segment;
 
@@ -20,13 +22,14 @@ use history::NodeId;
 use parking_lot::Mutex as SyncMutex;
 use sandbox::health::{Cause, Monitor, Problem, Report};
 use sandbox::{
-    AdapterSpec, ClientId, Evidence, Firing, Interrupter, Isolation, NodeSpec, Overlay, Peer, Program,
-    Sandbox, SandboxSpec, Status, Traced,
+    AdapterSpec, ClientId, Evidence, Firing, Interrupter, Isolation, NodeSpec, Peer, Program, Sandbox,
+    SandboxSpec, Status, Traced,
 };
 use tokio::sync::{Mutex, OnceCell, RwLock};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tracing::warn;
 
+use self::exits::TimeSample;
 use super::cache::{Cache, Images};
 use super::disks::{KeptDisk, LAST_INCARNATIONS};
 use super::fence::Fences;
@@ -52,6 +55,8 @@ pub struct HostedRun {
     pub fences: Arc<Fences>,
     /// The revision of the run's [`SEGMENT`] for which the sandbox was made, or else of its grant.
     epoch: Revision,
+    /// The same, or [`Revision::ABSENT`] in the first segment.
+    segment: Revision,
     folder: PathBuf,
     /// Every address at which one of the run's machines is known to have listened.
     addresses: SyncMutex<BTreeSet<SocketAddr>>,
@@ -73,6 +78,7 @@ pub struct HostedRun {
     starts: SyncMutex<BTreeMap<RoleName, Arc<OnceCell<()>>>>,
     roles: SyncMutex<Vec<Arc<RoleProcess>>>,
     log_indexer: Arc<SyncMutex<LogIndexer>>,
+    time_sample: SyncMutex<Option<TimeSample>>,
     health: Arc<Monitor>,
     agent_cpu_before: Duration,
     /// The CPU time that each role had used in the run's earlier segments.
@@ -108,16 +114,18 @@ impl HostedRun {
         let folder = config.folders.run(team, run);
         let segment = store.of_run(team, run).get(&SEGMENT).await?;
         let epoch = segment.as_ref().map_or(claim.grant(), |segment| segment.revision);
+        let segment_revision = segment.as_ref().map_or(Revision::ABSENT, |segment| segment.revision);
+        let overlay = match tunnel {
+            Some(tunnel) => Some(overlay::of(&store.of_run(team, run), epoch, tunnel.port()).await?),
+            None => None,
+        };
         let spec = SandboxSpec {
             run: run.to_string(),
             nodes,
             folder: config.folders.sandbox(team, run, epoch),
             logs: folder.join("logs"),
             host: config.confinement(),
-            // No two grants or segments share a revision, so a node that was left running on a lost machine can't reach the
-            // next cluster. The id has 24 bits, and 0 is reserved.
-            overlay: tunnel
-                .map(|tunnel| Overlay { id: (epoch.number() % 0xff_ffff) as u32 + 1, port: tunnel.port() }),
+            overlay,
         };
         let log_indexer = Arc::new(SyncMutex::new(LogIndexer::new(spec.logs.clone())));
         let folders = [config.folders.disks(), spec.logs.clone()];
@@ -149,6 +157,7 @@ impl HostedRun {
             tunnel,
             fences: Arc::new(Fences::new()),
             epoch,
+            segment: segment_revision,
             folder,
             installed: Mutex::default(),
             adding: Mutex::default(),
@@ -156,6 +165,7 @@ impl HostedRun {
             starts: SyncMutex::default(),
             roles: SyncMutex::default(),
             log_indexer,
+            time_sample: SyncMutex::default(),
             health,
             agent_cpu_before,
             earlier_cpu: BTreeMap::new(),
@@ -444,6 +454,7 @@ impl HostedRun {
     }
 
     pub async fn date_logs(&self, DateLogs(now): DateLogs) -> anyhow::Result<()> {
+        *self.time_sample.lock() = Some(TimeSample { earliest: now, received: Instant::now() });
         let log_indexer = self.log_indexer.clone();
         // While a slow disk delays one sample, later ones are skipped instead of queued.
         self.at_sandbox(move |sandbox| {

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
+use agent::CommittedExits;
 use anyhow::{Result, ensure};
 use clock::Bounds;
 use history::NodeId;
@@ -87,11 +88,23 @@ impl Executor {
         self.harm.get().map(|harm| harm.lost.clone()).unwrap_or_default()
     }
 
-    /// A store may have crashed just before its node was lost. If the machine is lost too, that is never known.
+    /// A store may have crashed just before its node was lost. The machine dates its exits more closely than it could
+    /// commit them, so it is asked first.
     pub(crate) async fn collect_saved_exits(&self, node: NodeId) -> bool {
         let earliest = self.cluster.now().earliest;
         let exits = self.cluster.saved_exits(node).await.unwrap_or_default();
         self.failures.note_saved_exits(node, exits, Bounds { earliest, latest: self.cluster.now().latest });
-        self.failures.flush().await.is_ok()
+        self.collect_committed_exits(node).await.is_ok() && self.failures.flush().await.is_ok()
+    }
+
+    /// Call it before the loss of the node's disk is logged, which permits any exit that may have followed.
+    pub(crate) async fn collect_committed_exits(&self, node: NodeId) -> Result<()> {
+        if let Some(CommittedExits { exits, read_after }) =
+            self.store.value(&CommittedExits::key(node)).await?
+        {
+            let read = Bounds { earliest: read_after, latest: self.cluster.now().latest };
+            self.failures.note_saved_exits(node, exits, read);
+        }
+        Ok(())
     }
 }

@@ -303,7 +303,10 @@ impl Executor {
             } else {
                 let emptied = lost_nodes.iter().filter(|(_, state)| **state == SurvivingState::Nothing);
                 let mut damaged = &fault_budget.damaged - &self.failures.damaged();
-                damaged.extend(emptied.map(|(node, _)| *node));
+                for node in Nodes::from_iter(emptied.map(|(node, _)| *node)) {
+                    self.collect_committed_exits(node).await?;
+                    damaged.insert(node);
+                }
                 self.failures.expose(Hazard::DataLoss, &damaged).await?;
                 self.failures.note_budget(&fault_budget.damaged, &fault_budget.killed);
                 self.note_deaths(&lost_nodes).await?;

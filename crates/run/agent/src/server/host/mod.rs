@@ -281,6 +281,7 @@ impl Host {
             () = self.claim_ended(&hosted_run) => {}
             never = renewal::keep_renewing(|| self.store(), &hosted_run.claim, is_controlled) => match never {},
             never = self.guard_reserve(&hosted_run) => match never {},
+            never = hosted_run.keep_committing_exits() => match never {},
         }
         // Use a separate task, because removing the run aborts this one.
         tokio::spawn(async move {
