@@ -17,8 +17,8 @@ use tracing::warn;
 
 use super::manifest::{MAX_FETCHED_MANIFEST_BYTES, TooLarge, parse, unless_lost};
 use super::{
-    Archive, Archived, Depth, FILES_AT_ONCE, MANIFEST, Manifest, TRIMMED, TRIMMED_NOTE, ask_all, file_of,
-    has_hash, is_at_top, is_record_manifest, is_under, is_under_in_any_segment, names,
+    Archive, Archived, Depth, FILES_AT_ONCE, MANIFEST, Manifest, SPARE, TRIMMED, TRIMMED_NOTE, ask_all,
+    file_of, has_hash, is_at_top, is_record_manifest, is_under, is_under_in_any_segment, names,
 };
 use crate::RelativePath;
 use crate::server::blocking;
@@ -315,19 +315,25 @@ impl Archive {
             return true;
         }
         // Try each machine twice, so that one stalled transfer among thousands does not fail the fetch.
-        for copy in copies.iter().chain(copies) {
+        let spare = file_of(&RelativePath::default(), SPARE).join(path);
+        let firsts = copies.iter().chain(copies).map(|copy| (copy, path));
+        let places: Vec<_> = firsts.chain(copies.iter().map(|copy| (copy, &spare))).collect();
+        for (copy, name) in places {
             if copy.is_trimmed && !is_at_top(path) || copy.stalls.load(Ordering::Relaxed) >= MAX_STALLS {
                 continue;
             }
             let began = Instant::now();
             let Err(error) =
-                self.fleet.withdraw(&copy.machine, &copy.attempt.join(path), Some(hash), to).await
+                self.fleet.withdraw(&copy.machine, &copy.attempt.join(name), Some(hash), to).await
             else {
                 copy.stalls.store(0, Ordering::Relaxed);
                 return true;
             };
             copy.stalls.fetch_add(usize::from(began.elapsed() >= STALL), Ordering::Relaxed);
-            warn!("{}'s copy of {path} is unusable: {error:#}", copy.machine);
+            // Most copies have no spare.
+            if name == path {
+                warn!("{}'s copy of {path} is unusable: {error:#}", copy.machine);
+            }
         }
         false
     }

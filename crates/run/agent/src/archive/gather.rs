@@ -18,6 +18,7 @@ use tracing::warn;
 
 use super::entry::ARCHIVING;
 use super::fetch::{Shortfall, name_files};
+use super::own_hashes::{Lengths, is_intact};
 use super::{
     ATTEMPT_PREFIX, Archive, Archived, Coverage, Depth, RESULT_MACHINE, SUPERSEDED, TRIMMED, ask_all,
     has_hash, hash_of, is_at_top, is_log, is_record_manifest, is_under, is_under_in_any_segment, origin,
@@ -228,7 +229,7 @@ impl Archive {
             }
         }
         let lost = shortfall.files.len();
-        self.recover(&listings, &mut shortfall.files, to).await?;
+        self.recover(&listings, &mut shortfall.files, &Lengths::new(), to).await?;
         retrieval.has_recovered = shortfall.files.len() < lost;
         if !to.join(verdict::RESULT_FILE).exists() && retrieval.result_machine.is_none() {
             retrieval.result_machine = self.result_machine(&listings, &finished, origin_of, to).await?;
@@ -274,9 +275,9 @@ impl Archive {
         {
             let has_whole_attempt = home.is_none() && retrieval.is_from_archive && !to.join(TRIMMED).exists();
             match self.check_against_own_hashes(author, to, left_out).await {
-                Ok(mut damaged) => {
+                Ok((mut damaged, lengths)) => {
                     // The longest of several machines' files was taken, and another may be the right one.
-                    self.recover(&listings, &mut damaged, to).await?;
+                    self.recover(&listings, &mut damaged, &lengths, to).await?;
                     retrieval.missing.extend((!damaged.is_empty()).then(|| {
                         format!(
                             "{author} has lost or damaged {}, and no other copy was found",
@@ -347,16 +348,22 @@ impl Archive {
     }
 
     /// Takes from the run's machines those of the `missing` files that they hold with the right hash.
-    async fn recover(&self, listings: &Listings<'_>, missing: &mut super::Manifest, to: &Path) -> Result<()> {
+    async fn recover(
+        &self,
+        listings: &Listings<'_>,
+        missing: &mut super::Manifest,
+        lengths: &Lengths,
+        to: &Path,
+    ) -> Result<()> {
         let mut recovered = BTreeSet::new();
         for (machine, files) in listings {
             for FileInfo { path, .. } in files {
                 let Some(hash) = missing.get(path).filter(|_| !recovered.contains(path)) else { continue };
-                let local = path.under(to);
+                let (local, length) = (path.under(to), lengths.get(path).copied());
                 if self.fleet.download(machine, path, &local).await.is_err() {
                     continue;
                 }
-                if blocking(move || Ok(has_hash(&local, &hash))).await? {
+                if blocking(move || Ok(is_intact(&local, &hash, length))).await? {
                     recovered.insert(path);
                 } else if is_a_controllers(path) {
                     std::fs::remove_file(path.under(to))?;

@@ -20,7 +20,7 @@ use super::fetch::{Copy, Sources};
 use super::manifest::{parse, unless_lost};
 use super::superseded::lacked_files;
 use super::{
-    ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, MAX_MANIFEST_BYTES, Manifest,
+    ATTEMPT_PREFIX, Archive, Archived, COPIES, KEEPERS_TRIED, MANIFEST, MAX_MANIFEST_BYTES, Manifest, SPARE,
     TRIMMED, TRIMMED_NOTE, TooLarge, ask_all, has_hash, hash_of, is_at_top, is_older, read_limited,
 };
 use crate::RelativePath;
@@ -111,17 +111,30 @@ impl Keeper<'_> {
             let joined = self.archive.store.update(&Archived::ALL.key(&self.archive.run), join).await?;
             joined.context("the run's archive was replaced or deleted meanwhile")?;
         }
+        // Every machine has this check made before it prunes its own files.
+        if depth == Depth::Contents && audit.condition().is_good() {
+            match self.keep_spare(&archived, audit.condition()).await {
+                Err(error) if error.is::<TooLarge>() => return Err(error),
+                Err(error) => warn!("can't keep a spare copy of run {}: {error:#}", self.archive.run),
+                Ok(()) => {}
+            }
+        }
         Ok(audit.condition())
     }
 
-    /// Makes the manifest again from this copy's files. Returns false unless that has the hash in the run's entry.
+    /// Takes the manifest from this copy's spare, or else makes it again from the files. Returns false unless that has the
+    /// hash in the run's entry.
     async fn rebuild_manifest(&self, archived: &Archived) -> Result<bool> {
         let (copy, archived) = (archived.attempt.under(&self.folder), archived.clone());
         let max_bytes = self.max_manifest_bytes;
         blocking(move || {
-            let files = files_on_disk(&copy, std::slice::from_ref(&copy), max_bytes);
-            let json = unless_lost(files.and_then(|files| Ok(serde_json::to_vec(&files)?)))?;
-            let json = json.filter(|json| archived.manifest.is_some() && archived.accepts_manifest(json));
+            let is_right = |json: &Vec<u8>| archived.manifest.is_some() && archived.accepts_manifest(json);
+            let mut json =
+                unless_lost(read_limited(&copy.join(SPARE).join(MANIFEST), max_bytes))?.filter(is_right);
+            if json.is_none() {
+                let files = files_on_disk(&copy, std::slice::from_ref(&copy), max_bytes);
+                json = unless_lost(files.and_then(|files| Ok(serde_json::to_vec(&files)?)))?.filter(is_right);
+            }
             Ok(json.is_some_and(|json| replace(&copy, MANIFEST, &json).is_ok()))
         })
         .await
@@ -225,15 +238,21 @@ impl Keeper<'_> {
     /// Whether none of the `keepers` uses this same directory, as on a network file system. Each must say that it lacks a
     /// file that has just been made here.
     async fn is_apart_from(&self, keepers: &[MachineName]) -> Result<bool> {
+        let sightings = self.sightings_of_a_new_file(keepers).await?;
+        Ok(sightings.len() == keepers.len() && !sightings.contains(&true))
+    }
+
+    /// For each of the `keepers` that answers, whether it sees a file that has just been made in this directory.
+    pub(super) async fn sightings_of_a_new_file(&self, keepers: &[MachineName]) -> Result<Vec<bool>> {
         let folder = self.folder.clone();
         let probe =
             blocking(move || Ok(tempfile::Builder::new().prefix(".probe").tempfile_in(folder)?)).await?;
         let name = RelativePath::within(&self.folder, probe.path())?;
         let asked = &keepers[..keepers.len().min(KEEPERS_TRIED)];
         let answers = ask_all(asked, |keeper| self.archive.has_file(keeper, &name)).await;
-        let is_unseen = answers.iter().filter(|(_, has_it)| !has_it).count() == keepers.len();
         // Another machine's sweep may have removed the probe before the keepers looked for it.
-        blocking(move || Ok(probe.close().is_ok() && is_unseen)).await
+        blocking(move || Ok(probe.close()?)).await?;
+        Ok(answers.into_iter().map(|(_, has_it)| has_it).collect())
     }
 
     /// The condition of this machine's copy, with no repair.
@@ -247,11 +266,16 @@ impl Keeper<'_> {
         blocking(move || Audit::of(&copy, &archived, depth, max_bytes)).await
     }
 
-    async fn pull(&self, archived: &Archived, audit: Audit) -> Result<()> {
+    pub(super) fn other_keepers(&self, archived: &Archived) -> Vec<MachineName> {
         // A team writes the list, and each entry costs the read of a manifest.
         let mut others: Vec<_> = archived.keepers.iter().take(KEEPERS_TRIED).cloned().collect();
         let mut seen = BTreeSet::from([self.name.clone()]);
         others.retain(|keeper| seen.insert(keeper.clone()));
+        others
+    }
+
+    async fn pull(&self, archived: &Archived, audit: Audit) -> Result<()> {
+        let others = self.other_keepers(archived);
         let Sources { copies, manifest } =
             self.archive.sources_on(&others, archived, self.max_manifest_bytes).await?;
         ensure!(!copies.is_empty(), "no other keeper answers");
@@ -286,7 +310,7 @@ impl Keeper<'_> {
     }
 
     /// Returns whether all the files are now good, and on disk.
-    async fn pull_files(&self, copies: &[Copy], mut wanted: Manifest, to: &Path) -> Result<bool> {
+    pub(super) async fn pull_files(&self, copies: &[Copy], mut wanted: Manifest, to: &Path) -> Result<bool> {
         let run_out_of_room = async {
             loop {
                 (self.check_room)(0)?;
@@ -446,7 +470,8 @@ fn mark_if_finished(copy: &Path) {
 /// Whether a copy has any file below its top.
 pub(crate) fn has_folders(copy: &Path) -> bool {
     let is_ours = |entry: &walkdir::DirEntry| {
-        entry.depth() != 1 || !entry.file_name().as_encoded_bytes().starts_with(ATTEMPT_PREFIX.as_bytes())
+        let name = entry.file_name();
+        entry.depth() != 1 || name != SPARE && !name.as_encoded_bytes().starts_with(ATTEMPT_PREFIX.as_bytes())
     };
     let mut entries = WalkDir::new(copy).into_iter().filter_entry(is_ours).flatten();
     entries.any(|entry| entry.depth() > 1 && entry.file_type().is_file())

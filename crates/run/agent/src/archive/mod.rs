@@ -8,7 +8,8 @@
 //!   Only those machines prune the run, and only after they have asked the keepers.
 //! - After the commit, a copy is changed only by its own keeper, which restores it from the others.
 //! - Several machines may share one directory, and no name or path shows that. So a machine asks whether another sees a
-//!   file of its own, before it takes the two for separate copies.
+//!   file of its own, before it takes the two for separate copies. Keepers that have only one copy between them
+//!   keep a [`SPARE`] within it.
 //!
 //! Agents do the storing, so that no team holds a key to the bucket that has every team's runs. The protocol reaches
 //! them through the `Fleet` trait, and `simulation` tests it from a seed.
@@ -26,6 +27,7 @@ mod own_hashes;
 mod save;
 #[cfg(test)]
 mod simulation;
+mod spare;
 mod superseded;
 mod upkeep;
 mod window;
@@ -56,6 +58,8 @@ pub use own_hashes::hash_record_and_evidence;
 pub(crate) use upkeep::IsLost;
 
 pub(crate) const MANIFEST: &str = ".manifest.json";
+/// The folder of a copy that has all its files again, if its keepers share one directory.
+pub(crate) const SPARE: &str = ".spare";
 /// Marks a copy whose folders retention has deleted.
 pub(crate) const TRIMMED: &str = "TRIMMED.txt";
 pub(crate) const TRIMMED_NOTE: &str = "The archive's retention rules have deleted this run's record, evidence and \

@@ -66,10 +66,9 @@ impl Archive {
         let mut absent = absent.to_vec();
         absent.extend(origin::has_joined_late(folder).then(|| machine.clone()));
         let attempt = Attempt::begin(folder, &[WORK]).await?;
-        let files = attempt.files.iter().map(|(file, hash)| (file.path.clone(), *hash)).collect();
-        let own = folder.to_owned();
+        let (own, files) = (folder.to_owned(), attempt.files.clone());
         // A run on a full disk must still be archived.
-        if let Err(error) = blocking(move || own_hashes::write(&own, files)).await {
+        if let Err(error) = blocking(move || own_hashes::write(&own, &files)).await {
             warn!("can't keep the hashes of run {} on this machine: {error:#}", self.run);
         }
         self.store_and_commit(attempt, Coverage::AllBut(absent), None, Revision::ABSENT).await

@@ -13,7 +13,7 @@ use verdict::Verdict;
 
 use super::findings::{Outcome, may_hold_a_finding};
 use super::folder::{self, size_of};
-use crate::archive::{ATTEMPT_PREFIX, MANIFEST, TRIMMED, TRIMMED_NOTE, has_folders, replace};
+use crate::archive::{ATTEMPT_PREFIX, MANIFEST, SPARE, TRIMMED, TRIMMED_NOTE, has_folders, replace};
 
 /// Does nothing unless one of the limits is set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -79,10 +79,10 @@ fn is_attempt(path: &Path) -> bool {
 /// damaged and be restored. But a full disk has room for the note only afterwards.
 pub(crate) fn trim(copy: &Path) -> Result<()> {
     let note = || replace(copy, TRIMMED, TRIMMED_NOTE.as_bytes());
-    let noted = note();
-    for entry in fs::read_dir(copy)? {
+    let (noted, spare) = (note(), copy.join(SPARE));
+    for entry in fs::read_dir(&spare).into_iter().flatten().chain(fs::read_dir(copy)?) {
         let path = entry?.path();
-        if path.is_dir() && !is_attempt(&path) {
+        if path.is_dir() && !is_attempt(&path) && path != spare {
             folder::remove(&path)?;
         }
     }

@@ -529,13 +529,3 @@ async fn the_last_copy_is_fetched_and_copied_although_its_manifest_is_damaged() 
     assert_eq!(simulation.fetch_whole().await.0, [""; 0]);
     simulation.assert_survives_any_loss(false).await;
 }
-
-#[tokio::test(start_paused = true)]
-async fn known_bug_j_33_a_run_in_a_directory_that_all_share_survives_one_damaged_file() {
-    let simulation = Simulation::new(1, false);
-    simulation.world.sharing.lock().extend(simulation.world.machines.clone());
-    let archived = simulation.control(simulation.machine(0)).await.unwrap();
-    simulation.tend_all().await;
-    write(&simulation.copy_on(simulation.machine(0), &archived).join("record/frames"), "damaged");
-    assert_eq!(simulation.fetch_whole().await.0, [""; 0]);
-}

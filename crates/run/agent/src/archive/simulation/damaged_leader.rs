@@ -127,8 +127,37 @@ async fn a_damaged_hash_does_not_condemn_an_archived_file() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_j_34_a_damaged_log_is_named() {
+async fn a_damaged_log_is_named() {
+    for damage in ["M3", "m", "M3, and more"] {
+        let simulation = Simulation::without_entry_or_keepers().await;
+        simulation.write_on(3, "logs/m3.log", damage);
+        assert!(simulation.fetch_whole().await.0.concat().contains("logs/m3.log"), "{damage}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_copy_of_a_log_is_replaced_by_the_original_although_that_has_grown() {
     let simulation = Simulation::without_entry_or_keepers().await;
-    simulation.write_on(3, "logs/m3.log", "M3");
-    assert!(simulation.fetch_whole().await.0.concat().contains("logs/m3.log"));
+    simulation.write_on(3, "logs/m4.log", "damaged, and the longest");
+    simulation.write_on(4, "logs/m4.log", "m4, and more");
+    let (missing, folder) = simulation.fetch_whole().await;
+    assert_eq!((missing.concat(), read(&folder, "logs/m4.log")), (String::new(), "m4, and more".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_file_of_a_recorder_is_named() {
+    let simulation = Simulation::without_entry_or_keepers().await;
+    simulation.write_on(3, "record/recorder-0/frames", "damaged");
+    assert!(simulation.fetch_whole().await.0.concat().contains("record/recorder-0/frames"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_hashes_of_an_earlier_build_are_read() {
+    let simulation = Simulation::without_entry_or_keepers().await;
+    let files = serde_json::json!({"result.json": blake3::hash(b"m3")});
+    let stored = serde_json::json!([blake3::hash(files.to_string().as_bytes()), files]);
+    simulation.write_on(3, own_hashes::path().as_str(), &stored.to_string());
+    assert_eq!(simulation.fetch_whole().await.0.concat(), "");
+    simulation.write_on(3, "result.json", "damaged");
+    assert!(simulation.fetch_whole().await.0.concat().contains("result.json"));
 }

@@ -14,6 +14,7 @@ mod late_results;
 mod lost_entry;
 mod moved_disks;
 mod other_attempts;
+mod shared_directory;
 mod unsealed;
 
 use std::cell::Cell;
