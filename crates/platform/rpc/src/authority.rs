@@ -63,8 +63,11 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, identity.user());
         params.not_before = (expiry.min(SystemTime::now()) - DAY).into();
         params.not_after = expiry.into();
-        params.extended_key_usages =
-            vec![ExtendedKeyUsagePurpose::ClientAuth, ExtendedKeyUsagePurpose::ServerAuth];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        // etcd refuses a client that lacks this usage, and Faultline's own listeners don't ask for it.
+        if matches!(identity, Identity::Agent | Identity::Store) {
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        }
         let key = new_key()?;
         Ok(Credentials {
             authority: self.certificate.clone(),

@@ -9,11 +9,12 @@ use std::{fmt, fs};
 use anyhow::Context;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
+
+use crate::client_verifier::ClientVerifier;
 
 crate::name! {
     /// A group of users who may see and disturb each other's runs, and nobody else's.
@@ -167,7 +168,8 @@ impl Credentials {
     }
 
     fn verifier(&self) -> anyhow::Result<Arc<dyn ClientCertVerifier>> {
-        Ok(WebPkiClientVerifier::builder_with_provider(self.roots()?, provider()).build()?)
+        let algorithms = provider().signature_verification_algorithms;
+        Ok(Arc::new(ClientVerifier { roots: self.roots()?, algorithms }))
     }
 
     fn leaf(&self) -> anyhow::Result<CertificateDer<'static>> {

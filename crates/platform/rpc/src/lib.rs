@@ -6,6 +6,7 @@
 
 mod address;
 mod authority;
+mod client_verifier;
 mod dialer;
 mod error;
 mod handshakes;

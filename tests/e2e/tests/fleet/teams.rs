@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use agent::{Agent, Bundle, RelativePath, Reservation, Survey, archive};
-use coordination::{Access, CANCELLED, Claim, Error, Machine, Role};
+use coordination::{Access, CANCELLED, Claim, Coordinator, Error, Machine, Role};
 use rpc::{Authority, Identity};
 use sandbox::{Action, Condition};
 use serde::{Deserialize, Serialize};
@@ -85,4 +85,24 @@ async fn an_expired_or_forged_certificate_gets_nothing() {
     }
     let renewed = Access::new(fleet.endpoints.parse().unwrap(), authority.issue(&identity).unwrap()).unwrap();
     Agent::new(&renewed, &run, reservation.agents[0].machine()).statuses().await.unwrap();
+}
+
+#[tokio::test]
+async fn an_etcd_that_lacks_the_flags_for_names_still_serves_only_agents() {
+    let programs = tempfile::tempdir().unwrap();
+    let (etcd, path) = (programs.path().join("etcd"), std::env::var("PATH").unwrap());
+    let script = r#"for flag; do shift; case $flag in *-allowed-*) ;; *) set -- "$@" "$flag";; esac; done"#;
+    write(&etcd.with_extension("sh"), &format!("#!/bin/sh\n{script}\nPATH='{path}' exec etcd \"$@\"\n"));
+    // Another process makes the program, since a file that any child of this one has open for writing can't be run.
+    e2e::shell(&format!("install {etcd:?}.sh {etcd:?}"));
+    let fleet = Fleet::up_with(1, 1, &[("PATH", &format!("{}:{path}", programs.path().display()))]);
+    assert!(!fleet.etcd_member(1).command.concat().contains("allowed"));
+    let reader =
+        |holder| Coordinator::etcd(coordination::resolve(&fleet.etcd).unwrap(), fleet.access(holder).dialer);
+    assert_eq!(reader("agent").list(&Machine::ALL).await.unwrap().len(), 1);
+    for holder in ["team-red", "operator"] {
+        // A refusal looks like an outage, which the client would wait out.
+        let read = tokio::time::timeout(Duration::from_secs(3), reader(holder).list(&Machine::ALL)).await;
+        assert!(!matches!(read, Ok(Ok(_))), "{holder}");
+    }
 }
