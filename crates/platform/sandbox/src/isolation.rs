@@ -18,7 +18,7 @@ use nix::sys::prctl;
 use serde::{Deserialize, Serialize};
 
 use crate::inside::Root;
-use crate::namespace::{become_user, user_exists};
+use crate::namespace::{become_user, on_spare_thread, user_exists};
 
 /// The roles' user id. It differs from the stores', so that neither can signal or trace the other.
 /// Distributions leave it unassigned.
@@ -46,8 +46,9 @@ impl Isolation {
     /// Call it before any thread starts. Threads that `on_host_network` starts are isolated too, but stay
     /// in the host's network namespace.
     ///
-    /// An agent without root has only one user, which the role then keeps.
-    pub fn enter(&self, on_host_network: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// An agent without root has only one user, which the role then keeps, but with no capabilities. The kernel lets no
+    /// process trace one that has more, or look through its `/proc/PID/root`, so the agent's files stay out of reach.
+    pub fn enter(&self, on_host_network: impl FnOnce() -> Result<()> + Send) -> Result<()> {
         let network = self
             .network
             .as_ref()
@@ -59,11 +60,25 @@ impl Isolation {
         prctl::set_no_new_privs()?;
         deny(DENIED_CALLS).context("cannot install a seccomp filter")?;
         if let Some(network) = network {
-            on_host_network()?;
+            // A thread can drop only its own capabilities, and this one needs them for `setns`.
+            match has_own_user {
+                true => on_host_network()?,
+                false => on_spare_thread(|| drop_capabilities().and_then(|()| on_host_network()))?,
+            }
             setns(network, CloneFlags::CLONE_NEWNET).context("cannot enter the role's network namespace")?;
         }
-        if has_own_user { become_user(ROLE_USER) } else { Ok(()) }
+        if has_own_user { become_user(ROLE_USER) } else { drop_capabilities() }
     }
+}
+
+/// For the calling thread, and those that it starts from now on.
+fn drop_capabilities() -> Result<()> {
+    // The version of the call's layout, and 0 for this thread. Then the effective, permitted and inheritable sets, twice.
+    let (header, empty) = ([linux_raw_sys::general::_LINUX_CAPABILITY_VERSION_3, 0], [0_u32; 6]);
+    // SAFETY: both arrays have that version's layout, and the kernel only reads them.
+    Errno::result(unsafe { libc::syscall(libc::SYS_capset, &header, &empty) })
+        .context("cannot drop capabilities")?;
+    Ok(())
 }
 
 const DENIED_CALLS: &[libc::c_long] = &[

@@ -121,7 +121,7 @@ impl NetworkNamespace {
 }
 
 /// Runs `work` on a new thread, so that the caller's thread can't be left in the wrong namespace.
-fn on_spare_thread<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+pub(crate) fn on_spare_thread<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     thread::scope(|scope| {
         let spare = thread::Builder::new().spawn_scoped(scope, work)?;
         spare.join().unwrap_or_else(|cause| panic::resume_unwind(cause))

@@ -140,6 +140,21 @@ fn all_but_power_loss_works_without_root() {
     assert_eq!(confirmed_kinds(&outcome).len(), 4);
 }
 
+/// The roles then have the agent's user, and with any capability could read its files through `/proc/PID/root`.
+#[test]
+fn without_root_no_thread_of_a_role_has_a_capability() {
+    let run = Setup::new("workload.duration = '1h'").without_root().under_load();
+    for role in ["driver-0", "controller-0"] {
+        let threads = fs::read_dir(run.process(role).path("task")).unwrap().flatten();
+        let statuses =
+            Vec::from_iter(threads.flat_map(|thread| fs::read_to_string(thread.path().join("status"))));
+        assert!(!statuses.is_empty());
+        for status in statuses {
+            assert!(status.contains("CapPrm:\t0000000000000000"), "{role}: {status}");
+        }
+    }
+}
+
 #[test]
 fn keys_that_run_out_of_time_are_unknown_and_listed() {
     let outcome = Setup::new(&format!("{HARD_KEYS}\ntester.key_timeout = '1ns'")).finish();
