@@ -86,7 +86,11 @@ pub async fn run(
                     is_forgotten,
                     "interrupted as run {id} was beginning; `faultline fleet attach {id}` fetches what it had found"
                 ),
-                () = await_signals(&mut interrupts) => {}
+                () = await_signals(&mut interrupts) => ensure!(
+                    !was_interrupted,
+                    "interrupted before the fleet had said whether run {id} began; if `faultline fleet runs` lists it, \
+                     `faultline fleet cancel {id}` ends it"
+                ),
             }
             return Err(error);
         }

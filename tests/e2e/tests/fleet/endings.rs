@@ -161,6 +161,26 @@ async fn as_root_an_interrupt_ends_a_command_whose_whole_fleet_is_frozen() {
     assert!(said[0].contains("interrupted while") && said[1].contains("interrupted before"), "{said:?}");
 }
 
+#[tokio::test]
+async fn as_root_an_interrupt_does_not_say_that_no_run_began_if_the_fleet_has_not_said_so() {
+    let fleet = Fleet::up(MACHINES, 1);
+    let red = fleet.access("team-red");
+    let _busy = admitted(&fleet.access("team-blue"), MACHINES).await;
+    let mut user = submit(&fleet, "10m");
+    eventually("the run is queued", async || !Survey::take(&red).await.unwrap().claims.is_empty()).await;
+    let agents: Vec<_> = (1..=MACHINES).map(|number| fleet.agent(format!("m{number}"))).collect();
+    agents.iter().for_each(|agent| agent.signal(Signal::SIGSTOP));
+    let process = Process::find(user.id().cast_signed()).unwrap();
+    eventually("the command ends", async || {
+        process.try_signal(Signal::SIGINT);
+        user.try_wait().unwrap().is_some()
+    })
+    .await;
+    agents.iter().for_each(|agent| agent.signal(Signal::SIGCONT));
+    let said = std::io::read_to_string(user.stdout.take().unwrap()).unwrap();
+    assert!(said.contains("faultline fleet cancel"), "{said}");
+}
+
 /// The controllers' copies, each with the run's folder on its machine.
 fn copies(fleet: &Fleet, run: &RunId) -> Vec<(PathBuf, RunDir)> {
     let copy_on = |machine| {
