@@ -16,9 +16,10 @@ use crate::{Fleet, eventually, write};
 /// - `refused`: its first upload is refused once `refuse` is there;
 /// - `broken`: each download breaks off after 1,000 bytes.
 ///
-/// Once there is a file with an attempt's name, that attempt can't be read.
+/// Once there is a file with an attempt's name, that attempt can't be read. A request is refused unless the guide, which is
+/// the first argument, names the permission that it needs.
 const S3: &str = r#"
-import boto3, io, logging, os, socket, threading, time
+import boto3, io, logging, os, socket, sys, threading, time
 from moto.server import DomainDispatcherApplication, create_backend_app
 from werkzeug.serving import make_server
 logging.disable()
@@ -28,7 +29,20 @@ def wait_for(name):
     while not os.path.exists(name):
         time.sleep(0.02)
 
+def permission(request):
+    method, query = request["REQUEST_METHOD"], request["QUERY_STRING"]
+    if method == "DELETE" and "uploadId" in query:
+        return "s3:AbortMultipartUpload"
+    if method == "DELETE" or query.startswith("delete"):
+        return "s3:DeleteObject"
+    if method in ("GET", "HEAD"):
+        return "s3:ListBucket" if "list-type" in query else "s3:GetObject"
+    return "s3:PutObject"
+
 def serve(request, respond):
+    if permission(request) not in sys.argv[1]:
+        respond("403 Forbidden", [("Content-Length", "0")])
+        return
     what = request["REQUEST_METHOD"], request["PATH_INFO"].rsplit("/", 1)[-1]
     is_first = seen.setdefault(what, request) is request
     if what[0] == "PUT":
@@ -74,7 +88,8 @@ impl Bucket {
     fn up() -> Bucket {
         let (mut python, signals) =
             (coordination::command_tied_to_thread(&e2e::python()), tempfile::tempdir().unwrap());
-        python.env_clear().args(["-c", S3]).current_dir(signals.path());
+        let guide = fs::read_to_string(e2e::repository("docs/guides/operating.md")).unwrap();
+        python.env_clear().args(["-c", S3, &guide]).current_dir(signals.path());
         let mut server = python.stdout(Stdio::piped()).spawn().unwrap();
         let url = BufReader::new(server.stdout.take().unwrap())
             .lines()
@@ -212,4 +227,11 @@ async fn a_run_from_before_the_fleet_had_a_bucket_is_fetched_repaired_and_delete
     eventually("the run has two copies", async || copies() == [true; 2]).await;
     e2e::output(&mut fleet.command("team-red", &["fleet", "delete", run.as_str()]));
     assert_eq!(copies(), [false; 2]);
+}
+
+#[tokio::test]
+async fn a_run_is_deleted_from_a_bucket_with_the_permissions_that_the_guide_names() {
+    let (bucket, run, here) = (Bucket::up(), RunId::random(), folder_with("record/a", "frames"));
+    archive::save(&bucket.fleet.access("team-red"), &run, here.path(), &[]).await.unwrap();
+    e2e::output(&mut bucket.fleet.command("team-red", &["fleet", "delete", run.as_str()]));
 }
