@@ -1,7 +1,7 @@
 //! What one team does with ordinary requests gives it no power over the fleet's machines or the other teams.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::Duration;
 
 use agent::{Reservation, archive};
@@ -185,4 +185,59 @@ async fn as_root_a_run_that_takes_the_last_of_the_reserve_is_stopped_and_keeps_i
     Reservation::release(&blue, &run).await.unwrap();
     let (_, reds) = admitted(&red, 1).await;
     assert!(reds.agents[0].describe().await.unwrap().free_disk_bytes > 64 << 20);
+}
+
+#[tokio::test]
+async fn as_root_a_runs_shared_folder_counts_against_its_share_of_the_reserve() {
+    let disk = HostDisk::new(768);
+    let fleet = fleet_on(&disk);
+    let blue = fleet.access("team-blue");
+    let (run, reservation) = admitted(&blue, 1).await;
+    let agent = &reservation.agents[0];
+    populate(&blue, &run, agent).await;
+    let mib = (agent.describe().await.unwrap().free_disk_bytes >> 20) + 10;
+    let disks = fleet.data("m1").join(format!("disks/blue/{run}"));
+    shell(&format!(
+        "cd {disks:?}/site-*; mkdir -p shared/current; fallocate -l {mib}M shared/current/backup"
+    ));
+    nothing_is_left_of(&run).await;
+    let why = format!("{:#}", agent.statuses().await.unwrap_err());
+    assert!(why.contains("reserve"), "{why}");
+}
+
+/// The agent is shown a file in place of `/proc/meminfo`, since the tests share their machine.
+#[tokio::test]
+async fn as_root_a_run_that_uses_up_the_memory_is_stopped_although_none_of_its_processes_is_large() {
+    // The disk gives this thread a mount namespace of its own.
+    let (_disk, scratch) = (HostDisk::new(8), e2e::Scratch::default());
+    let (meminfo, real) = (scratch.path("meminfo"), fs::read_to_string("/proc/meminfo").unwrap());
+    let leave_mib = |mib: u64| {
+        let line = |line: &str| match line.split(':').next() {
+            Some("MemAvailable") => format!("MemAvailable: {:10} kB\n", mib << 10),
+            Some("SwapFree") => "SwapFree: 0 kB\n".into(),
+            _ => format!("{line}\n"),
+        };
+        // The lengths are equal, and the file is never empty.
+        let file = fs::File::options().write(true).create(true).truncate(false).open(&meminfo).unwrap();
+        file.write_all_at(real.lines().map(line).collect::<String>().as_bytes(), 0).unwrap();
+    };
+    leave_mib(9000);
+    shell(&format!("mount --bind {meminfo:?} /proc/meminfo"));
+    let fleet = Fleet::up(1, 1);
+    let blue = fleet.access("team-blue");
+    let (run, reservation) = admitted(&blue, 1).await;
+    let agent = &reservation.agents[0];
+    populate(&blue, &run, agent).await;
+
+    leave_mib(900);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    agent.statuses().await.unwrap();
+
+    leave_mib(200);
+    nothing_is_left_of(&run).await;
+    let why = format!("{:#}", agent.statuses().await.unwrap_err());
+    assert!(why.contains("of memory left"), "{why}");
+    leave_mib(9000);
+    Reservation::release(&blue, &run).await.unwrap();
+    admitted(&fleet.access("team-red"), 1).await;
 }

@@ -82,6 +82,15 @@ impl Folders {
         }
     }
 
+    /// What a fleet's run has in [`sandbox::SHARED`], with the copies that are made to send it.
+    pub(crate) fn shared_bytes(&self, team: &Team, run: &RunId) -> u64 {
+        let entries =
+            fs::read_dir(self.disks().join(format!("{team}/{run}"))).into_iter().flatten().flatten();
+        let sandboxes =
+            entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(SANDBOX.as_bytes()));
+        sandboxes.map(|sandbox| allocated_under(&sandbox.path())).sum()
+    }
+
     /// Each team has its own cache, so that no team can learn what another ships.
     pub(crate) fn cache(&self, team: &Team) -> PathBuf {
         match self {

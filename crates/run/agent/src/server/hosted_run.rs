@@ -67,7 +67,7 @@ pub struct HostedRun {
     /// Set when the run's removal begins. Work that holds the read lock then gives up.
     is_leaving: Arc<AtomicBool>,
     /// Why the agent has removed the run although it still holds the machine, if it has.
-    eviction: OnceCell<String>,
+    eviction: OnceCell<Problem>,
     interrupter: Interrupter,
     installed: Mutex<Installed>,
     /// Taken by whatever adds a node, so that a repeated request finds the first one's work.
@@ -213,13 +213,17 @@ impl HostedRun {
     }
 
     /// Stops all that the run has on this machine. Its files can still be read.
-    pub async fn evict(&self, why: String) -> anyhow::Result<()> {
-        self.report(Problem::new(Cause::DiskFull, self.eviction.get_or_init(async || why).await));
+    pub async fn evict(&self, why: Problem) -> anyhow::Result<()> {
+        self.report(self.eviction.get_or_init(async || why).await.clone());
         self.tear_down().await
     }
 
     pub fn is_evicted(&self) -> bool {
         self.eviction.initialized()
+    }
+
+    pub fn cause_of_eviction(&self) -> Option<Cause> {
+        self.eviction.get().map(|why| why.cause)
     }
 
     pub fn cache(&self) -> Cache {
@@ -669,7 +673,7 @@ impl HostedRun {
         work: impl FnOnce(&Sandbox) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         if let Some(why) = self.eviction.get() {
-            bail!("the run was stopped on this machine, because {why}");
+            bail!("the run was stopped on this machine, because {}", why.detail);
         }
         let (sandbox, is_leaving) = (self.sandbox.clone().read_owned().await, self.is_leaving.clone());
         blocking(move || {

@@ -14,6 +14,7 @@ mod host;
 mod hosted_hunt;
 mod hosted_run;
 mod hunt_runs;
+mod memory_guard;
 mod memory_quota;
 mod ownership;
 mod process;

@@ -4,7 +4,7 @@
 //!
 //! - Logs and saved disks take at most a sixteenth of the reserve. No verdict needs them.
 //! - A team whose unarchived runs hold over a quarter of it gets no new run here.
-//! - A team's records may take seven eighths. A run that takes more is stopped here, so the rest is left for other teams.
+//! - A team's records and `/shared` may take seven eighths. A run that takes more is stopped here, so the rest is left for other teams.
 //!
 //! A local agent has one run and no other team, so none of this applies to it.
 
@@ -170,8 +170,11 @@ fn explain(config: &Config, team: &Team, reserve: Reserve, runs: &[(RunId, u64)]
 /// The team's runs that have a folder here, with their sizes, the largest first.
 async fn runs_of(config: &Config, team: &Team) -> Result<Vec<(RunId, u64)>> {
     let folder: PathBuf = config.folders.root().join(folder::RUNS).join(team.as_str());
+    let (folders, team) = (config.folders.clone(), team.clone());
     blocking(move || {
-        let with_size = |run: RunId| (run.clone(), size_of(&folder.join(run.as_str())));
+        let with_size = |run: RunId| {
+            (run.clone(), size_of(&folder.join(run.as_str())) + folders.shared_bytes(&team, &run))
+        };
         let mut runs: Vec<_> = folder::names_in(&folder)?.into_iter().map(with_size).collect();
         runs.sort_by_key(|(_, bytes)| std::cmp::Reverse(*bytes));
         Ok(runs)

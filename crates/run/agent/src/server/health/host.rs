@@ -13,6 +13,7 @@ use crate::server::Config;
 use crate::server::folder::Space;
 
 pub const SPACE_CHECK: &str = "disk-space";
+pub const MEMORY_CHECK: &str = "memory";
 /// Enough for a small run's logs, record and shipped files.
 const MIN_FREE_BYTES: u64 = 64 << 20;
 const STALL: Duration = Duration::from_secs(15);
@@ -75,7 +76,7 @@ fn name_of(cause: Cause) -> &'static str {
     match cause {
         Cause::DiskFull => SPACE_CHECK,
         Cause::DiskStall => "disk-speed",
-        Cause::OomKill | Cause::LowMemory => "memory",
+        Cause::OomKill | Cause::LowMemory => MEMORY_CHECK,
         // A monitor with no nodes reports no other kind of problem.
         _ => "disk-errors",
     }

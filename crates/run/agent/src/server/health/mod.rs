@@ -24,7 +24,7 @@ use self::probation::Probation;
 use super::reserve::Reserve;
 use super::{Config, blocking};
 
-pub use host::SPACE_CHECK;
+pub use host::{MEMORY_CHECK, SPACE_CHECK};
 pub use network::{CHECK as NETWORK_CHECK, NetworkCheck};
 
 /// The operator's settings for the checks.

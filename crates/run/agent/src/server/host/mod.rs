@@ -18,11 +18,11 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, error, warn};
 
 use super::folder::{self, Space};
-use super::health::{Checks, MachineUse, NETWORK_CHECK, SPACE_CHECK};
+use super::health::{Checks, MEMORY_CHECK, MachineUse, NETWORK_CHECK, SPACE_CHECK};
 use super::hosted_run::HostedRun;
 use super::memory_quota::MemoryQuotas;
 use super::reserve;
-use super::{ArchiveStore, Config, Folders, blocking, disks, upkeep};
+use super::{ArchiveStore, Config, Folders, blocking, disks, memory_guard, upkeep};
 use crate::Description;
 
 const MAKE_ROOM_TIMEOUT: Duration = Duration::from_secs(10);
@@ -171,9 +171,13 @@ impl Host {
             self.make_room().await.ok();
         };
         if let Ok(Occupancy::Let(hosting)) = self.occupancy.try_lock().as_deref()
-            && hosting.hosted_run.is_evicted()
+            && let Some(cause) = hosting.hosted_run.cause_of_eviction()
         {
-            health.problems.insert(SPACE_CHECK.into(), "its run has used up its share of the reserve".into());
+            let (check, why) = match cause {
+                Cause::LowMemory => (MEMORY_CHECK, "its run has used up the memory"),
+                _ => (SPACE_CHECK, "its run has used up its share of the reserve"),
+            };
+            health.problems.insert(check.into(), why.into());
             health.recovering = false;
         }
         if let Some(why) = health.problems.get(NETWORK_CHECK).filter(|_| health.is_sick())
@@ -297,8 +301,11 @@ impl Host {
 
     async fn guard_reserve(self: &Arc<Self>, hosted_run: &Arc<HostedRun>) -> Infallible {
         if let Folders::Fleet(_) = self.config.folders {
-            let why = reserve::await_exhaustion(&self.config, &hosted_run.claim.value.team).await;
-            warn!("stopping run {} here, because {why}", hosted_run.claim.value.run);
+            let why = tokio::select! {
+                why = reserve::await_exhaustion(&self.config, &hosted_run.claim.value.team) => Problem::new(Cause::DiskFull, why),
+                why = memory_guard::await_exhaustion(&self.config) => Problem::new(Cause::LowMemory, why),
+            };
+            warn!("stopping run {} here, because {}", hosted_run.claim.value.run, why.detail);
             let (host, hosted_run) = (self.clone(), hosted_run.clone());
             // The task is not aborted halfway, and the lock keeps it from removing the next run's files.
             tokio::spawn(async move {
