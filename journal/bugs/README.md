@@ -731,7 +731,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-211](G-211-prepare-outlasts-the-start.md) | Open | A client that creates each key slowly is never ready |
 | [G-212](G-212-saved-plan-takes-its-runs-own-folder.md) | Fixed | A saved plan took its run's own `disks` folder for its saved disks |
 | [G-213](G-213-saved-flip-excuses-the-next-run.md) | Open | A saved disk's bit flip excuses any exit of that node in the later run |
-| [G-214](G-214-drivers-abort-lost-with-its-agent.md) | Open | A driver's abort is lost if its agent restarts during a cut |
+| [G-214](G-214-drivers-abort-lost-with-its-agent.md) | Fixed | A driver's abort is lost if its agent restarts during a cut |
 | [G-220](G-220-long-messages-share-a-key.md) | Fixed | Long messages that began alike got a correct unordered queue a violation |
 | [G-221](G-221-webhook-303-is-repeated.md) | Fixed | A webhook that accepted a notice with 303 got it three times |
 | [G-222](G-222-waiting-prepare-hides-a-slow-recovery.md) | Open | A store that holds an adapter's `prepare` meets any recovery objective |
@@ -769,7 +769,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-13](J-13-assertions-share-a-signature.md) | Fixed | A known assertion excused another that differed only in numbers or operators |
 | [J-14 = W-11](J-14-known-anomaly-hides-another.md) | Open | A known anomaly excuses another in the same reply, and a second bug with the same anomaly |
 | [J-15](J-15-kill-pre-empts-a-crash.md) | Cannot be fixed | A kill can come just before a crash, or just as it begins |
-| [J-16 = W-22](J-16-crash-lost-with-its-disk.md) | Open | A node's crash is lost if its machine's disk is lost before the next poll |
+| [J-16 = W-22](J-16-crash-lost-with-its-disk.md) | Fixed | A node's crash is lost if its machine's disk is lost before the next poll |
 | [J-17](J-17-driver-lost-with-what-it-saw.md) | Cannot be fixed | A driver's abort, or the reply that it had just received, is lost with the driver |
 | [J-18 = W-39](J-18-fact-lost-with-its-agent-and-etcd.md) | Cannot be fixed | A fact that a restore of etcd dropped is not missed if its agent is lost too |
 | [J-19 = W-15](J-19-sleeping-adapter-passes.md) | Open | A run passes with a quarter of its load if its adapter sleeps |
@@ -785,8 +785,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-30 = W-38](J-30-finished-copy-loses-its-manifest.md) | Fixed | A finished copy that lost its manifest before a keeper listed it was removed |
 | [J-31](J-31-fetch-misses-a-finished-attempt.md) | Fixed | A fetch lacked the result of another finished attempt, and said nothing |
 | [J-32 = W-37](J-32-archive-behind-an-unseen-mount.md) | Fixed | An agent could delete its archive through a late mount, or through a name that the mount table does not show |
-| [J-33 = W-40](J-33-one-copy-in-a-shared-directory.md) | Open | If all agents share one archive directory, one damaged file is lost for good |
-| [J-34 = W-42](J-34-unhashed-files-are-called-whole.md) | Open | A fetch that reaches no keeper calls damaged logs whole |
+| [J-33 = W-40](J-33-one-copy-in-a-shared-directory.md) | Fixed | If all agents share one archive directory, one damaged file is lost for good |
+| [J-34 = W-42](J-34-unhashed-files-are-called-whole.md) | Fixed | A fetch that reaches no keeper calls damaged logs whole |
 | [J-35](J-35-files-behind-a-damaged-manifest.md) | Fixed | No command could fetch the files of an attempt in a bucket whose manifest was damaged |
 | [J-36](J-36-run-outlasts-a-certificate.md) | Fixed | A run could outlast its agents' certificate, or etcd's |
 | [J-37](J-37-violation-withdrawn-for-any-clock.md) | Open | A confirmed violation is withdrawn if a clock broke its limit and the record is lost |
@@ -868,4 +868,11 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-71](W-71-final-reads-swamp-a-slow-node.md) | Fixed | The final reads swamped a slow node |
 | [W-76](W-76-setup-runs-twice.md) | Fixed | `setup` ran twice if the nemesis was replaced during it |
 | [W-92](W-92-load-after-a-harm-is-charged.md) | Fixed | Load that the drivers missed after a harm was charged to the time before it |
-| E-9, J-28, J-39 = W-53, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-64 = W-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-77, J-78 = W-86, J-79, J-81, J-82, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-93, J-95, J-96 = W-94, J-97, J-98, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-48, W-49, W-52, W-54, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| [E-9](E-9-bucket-permissions.md) | Fixed | The guide named too few permissions for a bucket |
+| [G-291](G-291-violation-withdrawn-by-a-later-loss.md) | Fixed | A violation that had been shown was withdrawn for a node that was lost afterwards |
+| [J-39](J-39-unmapped-memory-and-shared-folder.md) | Fixed | A team's limits missed unmapped memory, several adapters together, and `/shared` |
+| [J-93](J-93-interrupt-says-no-run-began.md) | Fixed | A second interrupt said that no run began, although one may have |
+| [W-48](W-48-anyone-can-inject-frames.md) | Fixed | Anyone who reached a machine's UDP port could put frames on a run's network |
+| [W-49](W-49-team-certificate-opens-etcd.md) | Fixed | Only two flags of etcd kept teams out of it |
+| [W-54](W-54-role-keeps-the-agents-capabilities.md) | Fixed | A role of an agent without root could read the agent's credentials |
+| J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-64 = W-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-77, J-78 = W-86, J-79, J-81, J-82, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-95, J-96 = W-94, J-97, J-98, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

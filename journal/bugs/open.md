@@ -14,16 +14,12 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-39 = W-53 | An adapter's memory limit misses a `memfd` and other unmapped memory, and several adapters add up. One team can leave it to the kernel what is killed on a shared machine. |
 | J-40 = W-51 | The dead runs of two teams can fill a machine's disk. One dead run may keep seven eighths of the reserve until someone deletes it. |
 | J-41 | The rate of a team's calls is not limited. An agent's sweeping, pruning and trimming read a team's manifests of up to 80 MiB, charged to no quota. |
 | J-42 = W-50 | A team can make its role begin a TLS handshake with any port of any machine of the fleet. |
 | J-43 | Deleting a run's files takes time in proportion to their number, while the machine is listed as healthy. A store with millions of files can hold up the next team's run. |
 | J-46 | `result.json` and the nodes' logs keep a store's or an adapter's terminal escapes, which reach a terminal through other programs. |
-| W-48 | A run's network is plain VXLAN. Anyone who reaches the UDP port can inject frames with no certificate, and so forge replies or cross a partition. |
-| W-49 | Only two flags of etcd keep teams out of it. The documents name no check that the operator set them. |
 | W-52 | All agents share one identity, so root on one machine acts as any agent. A stolen certificate can't be revoked, and lasts a year. |
-| W-54 | An agent without root runs roles as its own user, which owns its credentials. |
 | W-55 | The port of `--metrics` has no authentication, and the container image needs `--privileged`. |
 
 ## A correct store blamed
@@ -37,7 +33,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| E-9 | No wrong verdict. With the documented rights a run can't be deleted from the bucket, and each keeper that dies during an upload leaves parts that are paid for |
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
 | J-68 = W-69 | `examples/nightly.toml` overloads five one-core tester machines, and is `invalid`. `multiplex = true` in its adapter held the rate, and the example still lacks it. |
 | J-72 = W-74 | `faultline export` exits with 2 for a run whose segments have different restores. Its message wrongly names clock faults. |
@@ -71,7 +66,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-93 | A second interrupt while the fleet is unreachable says "interrupted before the run began", although the run may have begun. |
 | J-95 | `writes.unobserved` is too low in a run with violations. So are the tolerated reorderings and early nulls of a queue with over a million operations. A long run may have fewer enqueues than its mix says. |
 | J-96 = W-94 | One ZooKeeper crash has two signatures, one seeded bug can have several, and a fatal line 1.8 to 2 s before an exit may be left out of its signature. |
 | J-97 | `faultline-verify` does not check that a witness is minimal if a clock broke the drift limit, although a minimal witness is promised. |
