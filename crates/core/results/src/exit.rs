@@ -28,6 +28,9 @@ pub struct Exit {
     pub was_terminating: bool,
     #[serde(default)]
     pub outside_signal: OutsideSignal,
+    /// Whether a SIGKILL or a SIGTERM ended the process, and BPF shows that only the store can have sent it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_self_inflicted: bool,
     /// Whether the store had just held over half of its memory limit, or much of a machine that had little left.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_memory_tight: bool,
@@ -97,6 +100,7 @@ impl Exit {
             io_error: None,
             was_terminating: false,
             outside_signal: OutsideSignal::None,
+            is_self_inflicted: false,
             was_memory_tight: false,
             deviation: None,
         }

@@ -96,7 +96,7 @@ pub(super) fn doubt(plan: &Plan, exit: &Exit) -> Option<Doubt> {
         || *status == ExitStatus::Code(0) || is_expected(plan, status, &[FaultKind::Action].into());
     match status {
         _ if status.is_hardware_exception() => None,
-        _ if status.is_sigkill_or_sigterm() => Some(Doubt::HostSignal),
+        _ if status.is_sigkill_or_sigterm() && !exit.is_self_inflicted => Some(Doubt::HostSignal),
         _ if status.is_stop_signal()
             && matches!(outside_signal, OutsideSignal::Unwatched | OutsideSignal::Survived) =>
         {

@@ -283,10 +283,3 @@ fn overlay(old: &mut Json, new: Json) {
         (old, new) => *old = new,
     }
 }
-
-/// BPF saw no signal from outside the node, and the host had no trouble.
-#[test]
-fn known_bug_j_83_a_store_that_sends_itself_sigkill_has_crashed() {
-    let result = Run::of(["0..30 load", "9 exit n1 SIGKILL"].into_iter()).result();
-    assert_eq!(result.run_verdict.verdict(), verdict::Verdict::StoreFailure);
-}

@@ -20,10 +20,14 @@ const MAX_TASKS: u32 = 16_384;
 const SIGNALS: u32 = 65;
 /// The `result` of `signal_generate` for a signal that its target ignores.
 const IGNORED: i32 = 1;
+/// The `siginfo` of a signal that the kernel sends for its own reasons, as the OOM killer does.
+const SEND_SIG_PRIV: i32 = 1;
 
 pub struct HostSignals {
     /// By signal.
     counts: Map,
+    /// The same for the kernel, which may send one while a task of the node is running.
+    from_kernel: Map,
     _attachments: [OwnedFd; 3],
 }
 
@@ -35,7 +39,8 @@ impl HostSignals {
 
     /// Covers all that is started later in the PID namespace at this `path`.
     pub fn of_namespace(path: &str, cgroup: Option<u64>) -> Result<HostSignals> {
-        let (tasks, counts) = (Map::set(MAX_TASKS)?, Map::counters(SIGNALS)?);
+        let (tasks, counts, from_kernel) =
+            (Map::set(MAX_TASKS)?, Map::counters(SIGNALS)?, Map::counters(SIGNALS)?);
         let namespace = fs::metadata(path)?;
         // The kernel's own encoding of a device.
         let device = u64::from(libc::major(namespace.dev())) << 20 | u64::from(libc::minor(namespace.dev()));
@@ -66,6 +71,12 @@ impl HostSignals {
             Argument(4),
             EndIf(IGNORED),
             Argument(1),
+            SkipUnless(SEND_SIG_PRIV, 4),
+            Argument(0),
+            Call(Helper::Find(&from_kernel)),
+            EndIf(0),
+            Increment,
+            Argument(1),
             EndIfOffStack,
             is_in_namespace,
             EndIf(0),
@@ -81,15 +92,20 @@ impl HostSignals {
             bpf::attach(c"sched_process_fork", &on_fork)?,
             bpf::attach(c"signal_generate", &on_signal)?,
         ];
-        Ok(HostSignals { counts, _attachments })
+        Ok(HostSignals { counts, from_kernel, _attachments })
     }
 
     pub fn reset(&self) {
         (0..SIGNALS).for_each(|signal| self.counts.clear(signal));
+        self.from_kernel.clear(Signal::SIGKILL as u32);
     }
 
     pub fn forget(&self, signal: Signal) {
         self.counts.clear(signal as u32);
+    }
+
+    pub fn has_kill_from_kernel(&self) -> bool {
+        self.from_kernel.get(Signal::SIGKILL as u32) > 0
     }
 
     pub fn has(&self, signal: Signal) -> bool {

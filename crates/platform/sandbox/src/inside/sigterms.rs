@@ -112,6 +112,16 @@ impl Sigterms {
         }
     }
 
+    /// Whether only a process of the node can have sent the SIGKILL or SIGTERM behind this `status`. A supervisor may
+    /// answer the host's signal to any of its processes with one of its own.
+    pub fn is_from_inside(&self, status: &ExitStatus) -> bool {
+        let others = [Signal::SIGKILL, Signal::SIGHUP, Signal::SIGQUIT, Signal::SIGSTOP];
+        status.is_sigkill_or_sigterm()
+            && self.at_exit(status) == OutsideSignal::None
+            && !others.into_iter().any(|signal| self.has_seen(signal))
+            && self.from_host.as_ref().is_some_and(|from_host| !from_host.has_kill_from_kernel())
+    }
+
     pub fn forget(&self, signal: Signal) {
         self.from_host.iter().for_each(|from_host| from_host.forget(signal));
     }

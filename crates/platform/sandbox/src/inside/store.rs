@@ -669,6 +669,7 @@ impl Store {
             io_error: self.io_errors.at_exit(delivered_ago),
             was_terminating: self.stop_request.is_some(),
             outside_signal: self.sigterms.at_exit(&status),
+            is_self_inflicted: self.stop_request.is_none() && self.sigterms.is_from_inside(&status),
             was_memory_tight: self.limiter.was_memory_tight(),
             deviation: deviations::of(pid),
             ..Exit::new(rand::random(), status)

@@ -735,3 +735,23 @@ fn as_root_known_bug_j_50_without_a_cgroup_an_exit_tells_of_a_sigterm_from_nobod
     shell(&format!("setpriv --reuid=65534 sh -c 'kill -TERM {}'", rig.store(N1)));
     assert!(had_outside_sigterm(&rig));
 }
+
+#[test]
+fn as_root_a_kill_is_self_inflicted_unless_the_host_or_the_kernel_has_sent_one() {
+    let is_self_inflicted = |store: &str, is_child_killed_by_host: bool| {
+        let rig = Rig::running(1, serving(&format!("echo; until [ -e /tmp/go ]; do :; done; {store}")));
+        rig.await_lines(N1, 1);
+        fs::write(rig.inside(N1, "/tmp/go"), "").unwrap();
+        if is_child_killed_by_host {
+            assert!(eventually(|| !children(rig.store(N1)).is_empty()));
+            signal(children(rig.store(N1))[0], "KILL");
+        }
+        assert!(eventually(|| !exits(&rig).is_empty()));
+        rig.sandbox.status(N1).unwrap().recent_exits[0].is_self_inflicted
+    };
+    assert!(is_self_inflicted("kill -KILL $$", false));
+    assert!(is_self_inflicted("kill -TERM $$", false));
+    assert!(!is_self_inflicted("sleep 1000; kill -TERM $$", true));
+    // Like the OOM killer, this limit has the kernel send SIGKILL while the store itself is running.
+    assert!(!is_self_inflicted("ulimit -t 1; while :; do :; done", false));
+}
