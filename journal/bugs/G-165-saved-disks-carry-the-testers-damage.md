@@ -11,6 +11,6 @@ A plan that tolerates less damage than its disks have is refused. Refusing to sa
 
 Test: `a_store_may_find_the_damage_that_an_earlier_run_left_on_its_disk`, which fails with the programs from before the fix.
 
-Cost: as within one run, the damage permits any exit of that node but a hardware exception, since an exit does not say why. So an unrelated abort there passes, as an independent test of this fix pointed out (G-213). To test a release without that excuse, save its disks with no damaging fault.
+Cost: as within one run, the damage permits any exit of that node but a hardware exception, since an exit does not say why. [G-213](G-213-saved-flip-excuses-the-next-run.md) has since taken that excuse from a node that never opens the damaged file.
 
 Disks that an earlier build saved have no record of their damage. A node that exits before the load begins makes the run `invalid`, whatever its disk.

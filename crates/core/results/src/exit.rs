@@ -34,6 +34,10 @@ pub struct Exit {
     /// Whether the store had just held over half of its memory limit, or much of a machine that had little left.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_memory_tight: bool,
+    /// The node can't have read any corruption that its disk was given within this time before the exit. The maximum
+    /// covers what came with a saved disk too.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub unread_damage: Duration,
     /// What the process had met that Linux rules out.
     #[serde(default)]
     pub deviation: Option<DeviationKind>,
@@ -102,6 +106,7 @@ impl Exit {
             outside_signal: OutsideSignal::None,
             is_self_inflicted: false,
             was_memory_tight: false,
+            unread_damage: Duration::ZERO,
             deviation: None,
         }
     }

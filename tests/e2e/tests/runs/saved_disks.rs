@@ -1,6 +1,7 @@
 //! A run that starts from saved disks does not blame the store for what the tester did to them.
 
 use e2e::{Outcome, Setup};
+use verdict::Verdict;
 
 const STORE: &str =
     "faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data/store";
@@ -41,4 +42,8 @@ fn a_store_may_find_the_damage_that_an_earlier_run_left_on_its_disk() {
     new.assert_pass();
     let log = std::fs::read_to_string(new.folder().join("logs/n1.log")).unwrap();
     assert!(log.contains("with exit code 3"), "{log}");
+
+    let never_reads_it = format!("mkdir started || ! mkdir stopped || exit 3; exec {STORE}");
+    let new = run(&never_reads_it, &format!("{store}\n{kill}\n{}", start_from(&old)));
+    new.assert_because(Verdict::StoreFailure, &["n1 crashed with exit code 3"]);
 }

@@ -6,7 +6,7 @@
 //! | Full disk | Any exit, if the store has noticed | 10 s after the heal, or the next start |
 //! | Data loss | Any exit | The node has had 10 s in a ready store, or the repair |
 //! | Power loss | Any exit of a process that started after it | The same |
-//! | Corruption | Any exit | The repair |
+//! | Corruption | Any exit, if the node may have read the damage | The repair |
 //! | Change of members | Any exit | The change is finished and the store is ready |
 //!
 //! Damage that awaits the plan's `repair` outlasts a recovery, but accounts only for an exit that nothing else does.
@@ -30,6 +30,7 @@ pub struct Exposures {
     /// Oldest first.
     by_node: BTreeMap<NodeId, Vec<Exposure>>,
     last_starts: BTreeMap<NodeId, Time>,
+    has_had_an_episode: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -50,6 +51,8 @@ struct Exposure {
     awaits_repair: Option<Time>,
     /// Whether the node died in an outage while a power loss was armed, so that nobody saw whether that came first.
     may_have_missed: bool,
+    /// Whether the damage came with a saved disk, and so is older than `from`.
+    is_saved: bool,
 }
 
 impl Exposures {
@@ -90,10 +93,11 @@ impl Exposures {
     }
 
     /// For how long the node has run in a recovered store with its latest damage that still awaits the plan's `repair`.
-    pub(super) fn latent_for(&self, node: NodeId, time: Time) -> Option<Duration> {
-        let latent =
-            self.by_node.get(&node)?.iter().filter(|each| each.is_latent() && each.lasts_beyond(time));
-        latent.filter_map(|each| Some(time.since(each.awaits_repair?))).min()
+    pub(super) fn latent_for(&self, node: NodeId, exit: &Exit, during: Interval) -> Option<Duration> {
+        let latent = self.by_node.get(&node)?.iter().filter(|each| {
+            each.is_latent() && each.lasts_beyond(during.from) && !each.is_unread(exit, during)
+        });
+        latent.filter_map(|each| Some(during.from.since(each.awaits_repair?))).min()
     }
 
     /// An exit has been put down to that damage, so the node is due its repair.
@@ -112,16 +116,14 @@ impl Exposures {
         if exit.status.is_hardware_exception() {
             return Vec::new();
         }
-        // The node's own clock measured both lengths, and 1% is 50 times the drift that it is allowed.
-        let drift = exit.age.saturating_add(exit.uptime) / 100;
-        let uptime = exit.uptime.as_nanos().try_into().unwrap_or(u64::MAX);
-        let booted_by = (during.until + drift).0.saturating_sub_unsigned(uptime);
+        let booted_by = latest_beginning(exit.uptime, exit, during).0;
         let permits = |each: &&Exposure| match each.hazard {
             Hazard::DiskError => exit.had_io_error(),
             // A store can learn that its disk is full without any request failing.
             Hazard::DiskFull => !full_disk_unnoticed || each.until.is_some(),
             Hazard::PowerLoss => each.from.0 <= booted_by && !each.may_have_missed,
-            Hazard::DataLoss | Hazard::Corruption | Hazard::MembershipChange => true,
+            Hazard::Corruption => !each.is_unread(exit, during),
+            Hazard::DataLoss | Hazard::MembershipChange => true,
         };
         let own = self.by_node.get(&node).into_iter().flatten();
         let in_force = own.filter(|each| {
@@ -155,9 +157,11 @@ impl Exposures {
                     has_exited: false,
                     awaits_repair: None,
                     may_have_missed: false,
+                    is_saved: !self.has_had_an_episode,
                 };
                 nodes.iter().for_each(|node| self.by_node.entry(*node).or_default().push(new.clone()));
             }
+            ProcessEvent::EpisodeBegins { .. } => self.has_had_an_episode = true,
             ProcessEvent::NotReached { hazard, nodes } => self.remove_last(*hazard, nodes, |_| true),
             ProcessEvent::DiskHealed { hazard, nodes, unaware } => {
                 self.remove_last(Hazard::DiskFull, unaware, |last| last.until.is_none());
@@ -237,7 +241,22 @@ impl Exposures {
     }
 }
 
+/// The latest time at which a `span` can have begun that ended with an exit `during` that interval.
+fn latest_beginning(span: Duration, exit: &Exit, during: Interval) -> Time {
+    // The node's own clock measured both lengths, and 1% is 50 times the drift that it is allowed.
+    let drift = exit.age.saturating_add(span) / 100;
+    Time((during.until + drift).0.saturating_sub_unsigned(span.as_nanos().try_into().unwrap_or(u64::MAX)))
+}
+
 impl Exposure {
+    /// Whether this is corruption that the node is known not to have read before this exit. An exposure begins before its
+    /// damage is done.
+    fn is_unread(&self, exit: &Exit, during: Interval) -> bool {
+        self.hazard == Hazard::Corruption
+            && (exit.unread_damage == Duration::MAX
+                || !self.is_saved && self.from.0 > latest_beginning(exit.unread_damage, exit, during).0)
+    }
+
     fn lasts_beyond(&self, time: Time) -> bool {
         self.until.is_none_or(|until| until.0 > time.0)
     }

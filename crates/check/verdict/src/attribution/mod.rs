@@ -330,7 +330,7 @@ impl Timeline {
                 Answer::Inconclusive(Doubt::UnseenPowerLoss)
             }
             Answer::Crash if self.exposures.is_refused_by(node) => Answer::Inconclusive(Doubt::RefusedDisk),
-            Answer::Crash => match self.exposures.latent_for(node, during.from) {
+            Answer::Crash => match self.exposures.latent_for(node, exit, during) {
                 Some(time) if time <= exposure::WIPE_GRACE => Answer::Accounted(Account::DamagedDisk),
                 Some(_) => Answer::Inconclusive(Doubt::OldDamage),
                 None => Answer::Crash,
@@ -347,7 +347,7 @@ impl Timeline {
         if matches!(
             judged.answer,
             Answer::Accounted(Account::DamagedDisk) | Answer::Inconclusive(Doubt::OldDamage)
-        ) && self.exposures.latent_for(judged.node, judged.during.from).is_some()
+        ) && self.exposures.latent_for(judged.node, &judged.exit, judged.during).is_some()
         {
             self.exposures.note_found_damage(judged.node);
             self.kills.note_late_repair(&self.plan, judged.node, judged.during);

@@ -63,7 +63,7 @@ fn exit(text: &str) -> RunEvent {
     let status = status.parse().map_or(ExitStatus::Signal(status.into()), ExitStatus::Code);
     let mut exit = json!(Exit::new(IDS.fetch_add(1, Ordering::Relaxed), status));
     overlay(&mut exit, fields(words.next().unwrap_or_default()));
-    for pointer in ["/uptime", "/io_error/age"] {
+    for pointer in ["/uptime", "/unread_damage", "/io_error/age"] {
         if let Some(length) = exit.pointer_mut(pointer).filter(|length| length.is_number()) {
             *length = json!(Duration::from_secs_f64(length.as_f64().unwrap()));
         }

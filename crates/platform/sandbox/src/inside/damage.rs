@@ -18,7 +18,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use results::events::{mask, matches};
 
+use super::disk::bind_sources;
 use super::root::DISK;
+use super::unread_damage::UnreadDamage;
 use crate::filesystem::LostWrite;
 use crate::{Beneath, Evidence, NOTHING_TO_DAMAGE};
 
@@ -41,12 +43,13 @@ pub fn matching(mut files: Vec<PathBuf>, patterns: &[String]) -> Vec<PathBuf> {
     files
 }
 
-pub fn flip_bits(files: &[PathBuf], bits: u32, seed: u64) -> Result<Evidence> {
+pub fn flip_bits(files: &[PathBuf], bits: u32, seed: u64, unread: &mut UnreadDamage) -> Result<Evidence> {
     ensure!(bits > 0, "at least one bit must be flipped");
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let Some((path, used)) = choose_file(files, &mut random)? else {
         return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
     };
+    unread.note(Some(path.to_owned()));
     let file = Beneath::open("/")?.update(path)?;
     let mut flipped = BTreeMap::new();
     for (offset, byte) in choose_bytes(&file, used, bits.into(), &mut random)? {
@@ -70,12 +73,14 @@ pub fn flip_bits(files: &[PathBuf], bits: u32, seed: u64) -> Result<Evidence> {
     )))
 }
 
-pub fn truncate(files: &[PathBuf], bytes: u64, seed: u64) -> Result<Evidence> {
+pub fn truncate(files: &[PathBuf], bytes: u64, seed: u64, unread: &mut UnreadDamage) -> Result<Evidence> {
     ensure!(bytes > 0, "a truncation must cut at least one byte");
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let Some((path, used)) = choose_file(files, &mut random)? else {
         return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
     };
+    // A store can learn a file's length without opening it.
+    unread.note(None);
     let kept = used - random.random_range(1..=bytes.min(used));
     let file = Beneath::open("/")?.update(path)?;
     file.set_len(kept)?;
@@ -85,10 +90,11 @@ pub fn truncate(files: &[PathBuf], bytes: u64, seed: u64) -> Result<Evidence> {
     Ok(Evidence { confirmed: length == kept, detail })
 }
 
-pub fn lose_write(drawn: Option<LostWrite>) -> Result<Evidence> {
+pub fn lose_write(drawn: Option<LostWrite>, unread: &mut UnreadDamage) -> Result<Evidence> {
     let Some(LostWrite { path, range, stale, stray }) = drawn else {
         return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
     };
+    unread.note(name_in_store(Path::new(&path)));
     let elsewhere =
         stray.as_ref().map(|(offset, _)| format!(", and its bytes are at {offset}")).unwrap_or_default();
     let patches = Vec::from_iter([(range.start, stale)].into_iter().chain(stray));
@@ -108,6 +114,13 @@ pub fn lose_write(drawn: Option<LostWrite>) -> Result<Evidence> {
             "the synced write of bytes {range:?} of /{path} reads back undone{elsewhere}"
         )),
         false => Evidence::unconfirmed(format!("/{path} did not change")),
+    })
+}
+
+/// The store's path for one on the disk.
+fn name_in_store(on_disk: &Path) -> Option<PathBuf> {
+    bind_sources().find_map(|(source, directory)| {
+        Some(directory.join(Path::new(DISK).join(on_disk).strip_prefix(source).ok()?))
     })
 }
 
@@ -189,8 +202,14 @@ mod tests {
         assert_eq!(matching(files.clone(), &["log-17".into()]), files[..1]);
         for empty_or_absent in ["snapshot-*", "wal-#"] {
             let named = matching(files.clone(), &[empty_or_absent.into()]);
-            assert_eq!(flip_bits(&named, 1, 1).unwrap(), Evidence::unconfirmed(NOTHING_TO_DAMAGE));
-            assert_eq!(truncate(&named, 1, 1).unwrap(), Evidence::unconfirmed(NOTHING_TO_DAMAGE));
+            assert_eq!(
+                flip_bits(&named, 1, 1, &mut UnreadDamage::new(true)).unwrap(),
+                Evidence::unconfirmed(NOTHING_TO_DAMAGE)
+            );
+            assert_eq!(
+                truncate(&named, 1, 1, &mut UnreadDamage::new(true)).unwrap(),
+                Evidence::unconfirmed(NOTHING_TO_DAMAGE)
+            );
         }
     }
 
@@ -205,7 +224,7 @@ mod tests {
         for seed in 0..200 {
             fs::write(&files[0], &log).unwrap();
             fs::write(&files[1], [1; 16]).unwrap();
-            assert!(flip_bits(&files, 1, seed).unwrap().confirmed);
+            assert!(flip_bits(&files, 1, seed, &mut UnreadDamage::new(true)).unwrap().confirmed);
             let changed = fs::read(&files[0]).unwrap().iter().zip(&log).position(|(new, old)| new != old);
             zeros += usize::from(changed.is_some_and(|offset| log[offset] == 0));
             *match changed {

@@ -493,12 +493,16 @@ fn bind_writable() -> Result<()> {
     bind_writable_from(0)
 }
 
+/// Each directory on the disk, with the writable one that it is mounted at.
+pub fn bind_sources() -> impl Iterator<Item = (PathBuf, &'static Path)> {
+    writable().enumerate().map(|(index, directory)| match index.checked_sub(WRITABLE.len()) {
+        None => (Path::new(DISK).join(directory.file_name().unwrap_or_default()), directory),
+        Some(volume) => (Path::new(DISK).join(format!("volume-{volume}")), directory),
+    })
+}
+
 fn bind_writable_from(first: usize) -> Result<()> {
-    for (index, directory) in writable().enumerate().skip(first) {
-        let source = match index.checked_sub(WRITABLE.len()) {
-            None => Path::new(DISK).join(directory.file_name().unwrap_or_default()),
-            Some(volume) => Path::new(DISK).join(format!("volume-{volume}")),
-        };
+    for (source, directory) in bind_sources().skip(first) {
         fs::create_dir_all(&source)?;
         // A mount follows links.
         Beneath::open("/")?.directory(&source)?;

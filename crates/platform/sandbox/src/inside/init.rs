@@ -40,6 +40,7 @@ use super::throttle::Throttle;
 use super::tracer::Tracer;
 use super::traps::Traps;
 use super::triggers::Triggers;
+use super::unread_damage::UnreadDamage;
 use super::{damage, deviations, launch, log};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
@@ -141,6 +142,7 @@ impl Init {
         let meets_processes = node.port.is_some() && deliveries.is_none();
         let mut store = Store::new(node, exits, freezer.clone(), daemon.clone(), deliveries)?;
         store.choose_image(next_image);
+        store.unread_damage = UnreadDamage::new(disk.is_new());
         let new_processes = meets_processes.then(|| NewProcesses::new(store.needs_tracing()));
         let traps = Traps::new(clock, daemon, disk.space_watch().cloned(), new_processes, tracer);
         Ok(Init {
@@ -204,6 +206,9 @@ impl Init {
                     Some(Request::SaveDisk(limit)) => {
                         let outcome = channel.send_stream(|to| {
                             ensure!(!self.store.is_alive(), "the store is running");
+                            if let Err(error) = self.store.unread_damage.write_list() {
+                                log::note(format_args!("cannot list the damaged files: {error:#}"));
+                            }
                             self.disk.save_whole(limit, to)
                         })?;
                         reply(&mut channel, outcome)?
@@ -382,20 +387,22 @@ impl Init {
             Action::PowerLoss { seed } => self.lose_power(seed),
             Action::Flush => self.disk.write_back().map(|()| Evidence::confirmed("the disk is flushed")),
             Action::Wipe => {
-                let wiped = self.while_dead(NodeDisk::wipe)?;
+                let wiped = self.while_dead(|disk, _| disk.wipe())?;
                 if wiped.confirmed {
                     self.boot.again()?;
                     (self.preparation, self.store.prelude) = (Preparation::Due, None);
                 }
                 Ok(wiped)
             }
-            Action::FlipBits { bits, files, seed } => self
-                .while_dead(|disk| damage::flip_bits(&damage::matching(disk.written()?, &files), bits, seed)),
-            Action::Truncate { bytes, files, seed } => self
-                .while_dead(|disk| damage::truncate(&damage::matching(disk.written()?, &files), bytes, seed)),
-            Action::LoseWrite { is_misdirected, seed } => self.while_dead(|disk| {
+            Action::FlipBits { bits, files, seed } => self.while_dead(|disk, unread| {
+                damage::flip_bits(&damage::matching(disk.written()?, &files), bits, seed, unread)
+            }),
+            Action::Truncate { bytes, files, seed } => self.while_dead(|disk, unread| {
+                damage::truncate(&damage::matching(disk.written()?, &files), bytes, seed, unread)
+            }),
+            Action::LoseWrite { is_misdirected, seed } => self.while_dead(|disk, unread| {
                 let fuse = disk.fuse().context("only a FUSE disk can lose a write")?;
-                damage::lose_write(fuse.daemon.ask(Command::DrawLostWrite { is_misdirected, seed })?)
+                damage::lose_write(fuse.daemon.ask(Command::DrawLostWrite { is_misdirected, seed })?, unread)
             }),
             Action::SetCpuShare { percent } => {
                 self.throttle.set(percent)?;
@@ -493,9 +500,12 @@ impl Init {
         Ok(Evidence::confirmed("the trigger is disarmed"))
     }
 
-    fn while_dead(&mut self, damage: impl FnOnce(&mut NodeDisk) -> Result<Evidence>) -> Result<Evidence> {
+    fn while_dead(
+        &mut self,
+        damage: impl FnOnce(&mut NodeDisk, &mut UnreadDamage) -> Result<Evidence>,
+    ) -> Result<Evidence> {
         let dead = self.store.probe_dead()?;
-        if dead.confirmed { damage(&mut self.disk) } else { Ok(dead) }
+        if dead.confirmed { damage(&mut self.disk, &mut self.store.unread_damage) } else { Ok(dead) }
     }
 
     fn probe(&mut self, condition: Condition) -> Result<Observation> {
@@ -597,6 +607,9 @@ impl Preparation {
     /// Starts the store if the `init` command has just succeeded.
     pub fn advance(&mut self, store: &mut Store, disk: &mut NodeDisk, traps: &mut Traps) -> Result<()> {
         if store.has_finished_init() {
+            if store.has_unpacked_a_saved_disk() {
+                store.unread_damage.take_list();
+            }
             disk.flush()?;
             (*self, store.prelude) = (Preparation::Done, None);
             if let Err(error) = store.start(Stage::Store, traps) {

@@ -53,6 +53,7 @@ mod tracee;
 mod tracer;
 mod traps;
 mod triggers;
+mod unread_damage;
 #[cfg(target_arch = "x86_64")]
 mod woken;
 

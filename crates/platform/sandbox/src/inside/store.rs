@@ -34,9 +34,12 @@ use super::sigterms::Sigterms;
 use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
 use super::traps::Traps;
+use super::unread_damage::UnreadDamage;
 use super::{deviations, image, launch, processes, tracer};
 use crate::daemon::protocol::{Command, SlowedSyncs};
-use crate::{Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
+use crate::{
+    Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, UNPACK_DISK, wait,
+};
 
 pub struct Store {
     program: Program,
@@ -49,6 +52,7 @@ pub struct Store {
     pub has_failed_prelude: bool,
     /// The last command that was started beside the store.
     pub side_command: Option<SideCommand>,
+    pub unread_damage: UnreadDamage,
     freezer: Arc<Freezer>,
     /// The daemon of a FUSE disk.
     daemon: Option<Rc<Daemon>>,
@@ -113,6 +117,7 @@ impl Store {
             may_fail_prelude: false,
             has_failed_prelude: false,
             side_command: None,
+            unread_damage: UnreadDamage::new(false),
             freezer,
             daemon,
             output: Output::new(node.limits.log_bytes.unwrap_or(u64::MAX))?,
@@ -191,6 +196,11 @@ impl Store {
         matches!(self.run_state, RunState::Initialised)
     }
 
+    /// Call it when the init command has finished.
+    pub fn has_unpacked_a_saved_disk(&self) -> bool {
+        self.prelude.is_none() && self.program.init.first().is_some_and(|name| name == UNPACK_DISK)
+    }
+
     pub fn is_alive(&self) -> bool {
         self.main_process().is_some()
     }
@@ -261,6 +271,7 @@ impl Store {
         let error_pipe = complain.as_raw_fd();
         let handover = traps.handover(self.supervised.needs_tracing())?;
         self.sigterms.reset();
+        self.unread_damage.watch();
         (self.stage, self.stop_request) = (stage, None);
         let prelude = self.prelude.as_ref().filter(|_| stage == Stage::Init);
         let program = match stage {
@@ -381,6 +392,7 @@ impl Store {
         }
         self.note_helpers_exceptions();
         self.exceptions.end_kill();
+        self.unread_damage.stop_watching();
         self.dumps().forget();
         self.daemon.iter().for_each(|daemon| daemon.kill.has_begun.store(false, SeqCst));
         self.has_stopped = true;
@@ -535,6 +547,7 @@ impl Store {
                 age,
                 uptime: self.booted_at.elapsed().saturating_sub(age),
                 io_error: self.io_errors.at_helpers_exit(delivered_ago),
+                unread_damage: self.unread_damage.at_exit(age),
                 deviation: deviations::of_any(),
                 ..Exit::new(rand::random(), status.clone())
             };
@@ -621,7 +634,8 @@ impl Store {
         }
         let exit = self.exit(StoreProcess::Server, server, status.clone())?;
         let deviation = exit.deviation.or_else(|| self.orphans.as_ref()?.deviation());
-        let exit = Exit { age, uptime: exit.uptime.saturating_sub(age), deviation, ..exit };
+        let unread_damage = self.unread_damage.at_exit(age);
+        let exit = Exit { age, uptime: exit.uptime.saturating_sub(age), unread_damage, deviation, ..exit };
         if status.is_orderly() && outside_signal != OutsideSignal::None {
             self.exits.note_alone(exit);
             return Ok(());
@@ -671,6 +685,7 @@ impl Store {
             outside_signal: self.sigterms.at_exit(&status),
             is_self_inflicted: self.stop_request.is_none() && self.sigterms.is_from_inside(&status),
             was_memory_tight: self.limiter.was_memory_tight(),
+            unread_damage: self.unread_damage.at_exit(Duration::ZERO),
             deviation: deviations::of(pid),
             ..Exit::new(rand::random(), status)
         })

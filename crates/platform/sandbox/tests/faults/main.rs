@@ -31,6 +31,7 @@ mod speed;
 mod standing_links;
 mod throttle;
 mod traced;
+mod unread_damage;
 mod upgrades;
 
 use std::os::unix::process::CommandExt;

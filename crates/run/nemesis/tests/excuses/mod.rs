@@ -481,7 +481,7 @@ async fn a_node_that_is_created_again_is_excused_only_by_a_crash_point_that_was_
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_w_9_damage_that_a_node_never_read_excuses_no_exit() {
+async fn damage_that_a_node_never_read_excuses_no_exit() {
     let run = Run::new(&script("", &step(0, 20, "bit-flip = { nodes = 'n1', bits = 1 }"))).await;
     run.model.facts().diskless.insert(N1);
     let nemesis = run.start_nemesis().await;

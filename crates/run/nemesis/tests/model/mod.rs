@@ -171,6 +171,7 @@ impl Facts {
         let exit = Exit {
             uptime: self.booted.get(&node).map_or(Duration::ZERO, Instant::elapsed),
             io_error: had_io_error.then_some(results::IoError { age, is_its_own: true }),
+            unread_damage: if self.diskless.contains(&node) { Duration::MAX } else { Duration::ZERO },
             ..Exit::new(rand::random(), status)
         };
         self.exits.entry(node).or_default().push((exit, Instant::now()));
