@@ -286,6 +286,9 @@ pub struct ExpectedExit {
     pub signal: Option<String>,
     /// Kinds of fault, one of which must be active or just healed.
     pub after: BTreeSet<FaultKind>,
+    /// Matches only a process that is neither the node's command nor its server, so that their exits are still crashes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub helper: bool,
 }
 
 /// What each node may use of its machine.

@@ -515,6 +515,7 @@ async fn a_crash_that_a_restart_has_hidden_is_counted_once_whichever_nemesis_see
 #[tokio::test(start_paused = true)]
 async fn an_exit_is_no_crash_if_the_plan_expects_it_or_the_disk_of_that_node_was_damaged() {
     let exit = |code, after: &[FaultKind]| ExpectedExit {
+        helper: false,
         code,
         signal: None,
         after: after.iter().copied().collect(),

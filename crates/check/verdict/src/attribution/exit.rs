@@ -81,7 +81,7 @@ pub(super) fn answer(plan: &Plan, exit: &Exit, hazards: &[Hazard], faults: &BTre
         Answer::Accounted(Account::PartOfFault)
     } else if !hazards.is_empty() {
         Answer::Accounted(Account::DamagedDisk)
-    } else if is_expected(plan, &exit.status, faults) {
+    } else if is_expected(plan, exit, faults) {
         Answer::Accounted(Account::Expected)
     } else {
         doubt(plan, exit).map_or(Answer::Crash, Answer::Inconclusive)
@@ -93,7 +93,7 @@ pub(super) fn doubt(plan: &Plan, exit: &Exit) -> Option<Doubt> {
     let Exit { status, outside_signal, .. } = exit;
     // The tester's own restart is a SIGTERM, so a plan declares how its store answers one.
     let answers_sigterm =
-        || *status == ExitStatus::Code(0) || is_expected(plan, status, &[FaultKind::Action].into());
+        || *status == ExitStatus::Code(0) || is_expected(plan, exit, &[FaultKind::Action].into());
     match status {
         _ if status.is_hardware_exception() => None,
         _ if status.is_sigkill_or_sigterm() && !exit.is_self_inflicted => Some(Doubt::HostSignal),
@@ -125,9 +125,10 @@ pub fn may_be_foreign(plan: &Plan, exit: &Exit) -> bool {
     answer(plan, exit, &[], &BTreeSet::new()).is_foreign()
 }
 
-fn is_expected(plan: &Plan, status: &ExitStatus, faults: &BTreeSet<FaultKind>) -> bool {
-    plan.store.expected_exits.iter().any(|ExpectedExit { code, signal, after }| {
-        code.is_none_or(|code| *status == ExitStatus::Code(code))
+fn is_expected(plan: &Plan, Exit { status, process, .. }: &Exit, faults: &BTreeSet<FaultKind>) -> bool {
+    plan.store.expected_exits.iter().any(|ExpectedExit { code, signal, after, helper }| {
+        (!helper || *process == StoreProcess::Helper)
+            && code.is_none_or(|code| *status == ExitStatus::Code(code))
             && signal.clone().is_none_or(|name| *status == ExitStatus::Signal(name))
             && (after.is_empty() || !after.is_disjoint(faults))
     })

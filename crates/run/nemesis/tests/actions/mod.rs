@@ -248,7 +248,8 @@ async fn a_retry_that_only_restarts_a_node_does_not_make_up_for_a_fault_that_its
 async fn a_successor_restarts_a_node_that_exits_while_it_waits_for_the_store() {
     let mut run = Run::new(&script("", &step(0, 1000, "kill = 'n1'"))).await;
     run.plan.store.ready.heal = Duration::from_secs(5);
-    run.plan.store.expected_exits = vec![ExpectedExit { code: Some(7), signal: None, after: [].into() }];
+    run.plan.store.expected_exits =
+        vec![ExpectedExit { helper: false, code: Some(7), signal: None, after: [].into() }];
     let first = run.start_nemesis().await;
     run.model.until(|facts| !facts.victims_of(&Action::Kill).is_empty()).await;
     drop(first);

@@ -21,7 +21,8 @@ fn abort() -> ExitStatus {
 
 #[tokio::test(start_paused = true)]
 async fn a_fault_excuses_no_exit_that_came_before_it() {
-    let declared = ExpectedExit { code: None, signal: None, after: [FaultKind::ClockJump].into() };
+    let declared =
+        ExpectedExit { helper: false, code: None, signal: None, after: [FaultKind::ClockJump].into() };
     for later in [WIPE, "disk-full = { nodes = 'n1' }", "clock-jump = { nodes = 'n1', by = '+1s' }"] {
         for (is_replaced, exits_at, crashes) in [(false, 1000, 1), (true, 1000, 1), (false, 3050, 0)] {
             let mut run =
@@ -210,7 +211,8 @@ async fn a_supervised_servers_orderly_stop_is_no_failure_and_excuses_lost_data_u
 #[tokio::test(start_paused = true)]
 async fn exits_that_a_node_forgot_before_it_was_asked_are_counted() {
     let mut run = Run::new("").await;
-    run.plan.store.expected_exits = vec![ExpectedExit { code: Some(3), signal: None, after: [].into() }];
+    run.plan.store.expected_exits =
+        vec![ExpectedExit { helper: false, code: Some(3), signal: None, after: [].into() }];
     run.model.facts().exit(N1, segfault());
     (0..RECENT_EXITS).for_each(|_| run.model.facts().exit(N1, ExitStatus::Code(3)));
     for _ in 0..2 {
@@ -225,8 +227,12 @@ async fn a_successor_expects_an_exit_only_after_a_fault_that_was_injected() {
     for (lost_at, crashes) in [(1000, 1), (3060, 0)] {
         let jump = step(3050, 4000, "clock-jump = { nodes = 'n1', by = '+1s' }");
         let mut run = Run::new(&script("", &(step(0, 3000, "pause = 'n2'") + &jump))).await;
-        run.plan.store.expected_exits =
-            vec![ExpectedExit { code: None, signal: None, after: [FaultKind::ClockJump].into() }];
+        run.plan.store.expected_exits = vec![ExpectedExit {
+            helper: false,
+            code: None,
+            signal: None,
+            after: [FaultKind::ClockJump].into(),
+        }];
         let first = run.start_nemesis().await;
         sleep(Duration::from_millis(lost_at)).await;
         drop(first);
@@ -287,7 +293,8 @@ async fn an_exit_that_is_reported_late_is_excused_however_many_faults_have_follo
 #[tokio::test(start_paused = true)]
 async fn a_server_that_its_supervisor_has_restarted_counts_as_a_start_for_the_final_reads() {
     let mut run = Run::new("").await;
-    run.plan.store.expected_exits = vec![ExpectedExit { code: Some(9), signal: None, after: [].into() }];
+    run.plan.store.expected_exits =
+        vec![ExpectedExit { helper: false, code: Some(9), signal: None, after: [].into() }];
     let nemesis = run.start_nemesis().await;
     drop(nemesis.finish().await);
     sleep(Duration::from_secs(1)).await;
@@ -305,7 +312,8 @@ async fn a_server_that_its_supervisor_has_restarted_counts_as_a_start_for_the_fi
 #[tokio::test(start_paused = true)]
 async fn the_store_is_found_ready_again_after_an_exit_between_faults() {
     let mut run = Run::new("").await;
-    run.plan.store.expected_exits = vec![ExpectedExit { code: Some(7), signal: None, after: [].into() }];
+    run.plan.store.expected_exits =
+        vec![ExpectedExit { helper: false, code: Some(7), signal: None, after: [].into() }];
     let _nemesis = run.start_nemesis().await;
     sleep(Duration::from_secs(1)).await;
     run.model.facts().exit(N1, ExitStatus::Code(7));

@@ -120,7 +120,7 @@ async fn a_store_is_not_blamed_if_a_node_is_restarted_late_after_an_expected_exi
     for (delay, missed) in [(0, 1), (3, 0)] {
         let mut run = with_steps(&step(0, 20, "kill = 'all'")).await;
         run.plan.store.expected_exits =
-            vec![plan::ExpectedExit { code: Some(9), signal: None, after: [].into() }];
+            vec![plan::ExpectedExit { helper: false, code: Some(9), signal: None, after: [].into() }];
         run.model.facts().never_ready = true;
         let nemesis = run.start_nemesis().await;
         sleep(Duration::from_secs(1)).await;
