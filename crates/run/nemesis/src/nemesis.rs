@@ -25,6 +25,9 @@ use crate::requests::{Begin, CollectedExits, DriverReport, Examined, FailureSumm
 use crate::schedule::Situation;
 use crate::schedule_state::ScheduleState;
 
+/// If the first recovery window is longer, the plan's checks run at its start as well as at its end.
+const MAX_FIRST_CHECK_DELAY: Duration = Duration::from_secs(2);
+
 pub struct Nemesis {
     /// What predecessors journalled, until it has been replayed.
     inherited: Mutex<Journal>,
@@ -397,6 +400,11 @@ impl Nemesis {
             return self.executor.sleep_unless_finishing(until).await;
         }
         let hold = async {
+            // Only a check that has passed can blame the store, which the load alone may break.
+            if self.executor.owes_a_first_check() && until > Instant::now() + MAX_FIRST_CHECK_DELAY {
+                self.unless_suspended(|| self.executor.hold_window(Instant::now())).await;
+                self.executor.run_checks().await;
+            }
             self.unless_suspended(|| self.executor.hold_window(until)).await;
             self.executor.run_checks().await;
         };

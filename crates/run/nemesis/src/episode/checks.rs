@@ -16,6 +16,14 @@ const RETRIES: u32 = 16;
 const MAX_STALLED_RUNS: u32 = 3;
 
 impl Executor {
+    /// Whether no fault has begun, and some check has yet to pass or to fail.
+    pub(crate) fn owes_a_first_check(&self) -> bool {
+        let has_ended = |name: &String| {
+            self.passed_checks.lock().contains(name) || self.failed_checks.0.lock().contains_key(name)
+        };
+        !self.failures.has_had_an_episode() && !self.plan.store.checks.keys().all(has_ended)
+    }
+
     /// Call it while no fault is in force and the store serves, and inject nothing until it returns.
     pub(crate) async fn run_checks(&self) {
         let is_due = |(name, _): &(&String, &Check)| !self.failed_checks.0.lock().contains_key(*name);
@@ -34,7 +42,10 @@ impl Executor {
                 }
             };
             match event.ending {
-                CheckEnding::PASSED => return,
+                CheckEnding::PASSED => {
+                    self.passed_checks.lock().insert(name.to_owned());
+                    return;
+                }
                 _ if event.was_stalled && stalled_runs < MAX_STALLED_RUNS => {
                     (failing_since, stalled_runs) = (None, stalled_runs + 1)
                 }
@@ -53,8 +64,8 @@ impl Executor {
         }
         let failure = verdict::failed_check(&self.plan, during, &event);
         tracing::warn!("{}: {}", failure.evidence, event.output);
-        let is_the_stores =
-            event.ending.is_failure() && !event.was_stalled && self.failures.has_had_an_episode();
+        let has_passed = self.failures.has_had_an_episode() || self.passed_checks.lock().contains(name);
+        let is_the_stores = event.ending.is_failure() && !event.was_stalled && has_passed;
         if !is_the_stores {
             self.invalid_reason.set(failure.evidence.clone()).ok();
         }

@@ -7,7 +7,7 @@ mod relay_lags;
 mod running;
 mod shared_folder;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ pub(crate) struct Executor {
     pub watchdog: Watchdog,
     pub failures: Arc<Failures>,
     pub failed_checks: FailedChecks,
+    /// The names of the checks that this nemesis has seen pass.
+    pub passed_checks: Mutex<BTreeSet<String>>,
     pub open_checks: OpenChecks,
     pub desired: Arc<Desired>,
     pub machine_monitor: MachineMonitor,
@@ -134,6 +136,7 @@ impl Executor {
             relay_lags: RelayLags::default(),
             invalid_reason: SetOnce::new(),
             failed_checks: FailedChecks::default(),
+            passed_checks: Mutex::default(),
             traffic: Traffic::default(),
             shared_folder: Default::default(),
             given_up: SetOnce::new_with(given_up.clone()),

@@ -70,3 +70,17 @@ async fn a_failed_check_outlives_a_nemesis_that_could_not_record_it() {
     run.run_once().await;
     assert!(run.log.events().iter().any(|logged| is_failure(&logged.event)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_check_runs_as_the_load_begins_if_no_fault_is_due_soon() {
+    let late = script("", &step(0, 20, "pause = 'n1'")) + "start = '30s'";
+    for faults in ["kinds = []", &late] {
+        let run = Run::with_store("checks.hashes.run = ['compare']", faults).await;
+        run.model.facts().failing_check = Some(2);
+        let nemesis = run.start_nemesis().await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(run.model.facts().checks_run, 1, "{faults}");
+        assert!(nemesis.finish().await.confirmed);
+        assert_eq!(nemesis.nemesis.poll_exits().await.count, 1, "{faults}");
+    }
+}
