@@ -1,7 +1,8 @@
 # G-149 An own model's reply that is nested 126 deep ends both controllers
 
-Status: open.
+Status: fixed.
 
-An independent test of the clients found it. The driver accepts the reply, and the witness that holds it is too deep for the JSON parser. The verdict stays `violation`, but `faultline-verify` can't read the result. No fix has been tried.
-
-[Its test](../../tests/known-bugs/connectors/known_bug_g_149_deep_reply_ends_the_controllers.py) is expected to fail.
+- **Found by** an independent test of the clients. The verdict stayed `violation`, but `faultline-verify` could not read the result.
+- **Cause.** The driver accepted the reply, and the witness that held it was over the 128 levels of the JSON parser.
+- **Fix.** What a reply holds below 100 levels is replaced with a string. A model's own reply has at most 32, so the violation stands. Calling the reply unreadable would have turned it into `invalid`. Arguments that are deeper than 100 are refused, since a model may read them.
+- **Tests.** `a_reply_of_any_depth_can_be_read_back_from_within_a_result` and `arguments_are_never_cut_short`. The finder's script no longer shows the bug.

@@ -21,6 +21,10 @@ use crate::{Operations, Service, Value};
 /// Every copy of a plan and of a result holds the file.
 pub const MAX_SOURCE_BYTES: usize = 64 << 10;
 const MAX_NAME_BYTES: usize = 40;
+/// The JSON parser stops at 128 levels, and a result nests each datum in several of its own.
+const MAX_DEPTH: usize = 100;
+/// Stands for what a reply holds below [`MAX_DEPTH`]. A model's reply is far shallower, so it differs either way.
+const TOO_DEEP: &str = "(nested too deeply)";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Written", into = "Written")]
@@ -173,7 +177,7 @@ impl Hash for Call {
 
 impl Datum {
     pub fn new(json: Json) -> Result<Datum, String> {
-        Ok(Datum(canonical(json)?.to_string().into()))
+        Ok(Datum(canonical(json, MAX_DEPTH)?.to_string().into()))
     }
 
     /// The arguments of a call that has none.
@@ -191,7 +195,15 @@ impl Datum {
     }
 }
 
-fn canonical(json: Json) -> Result<Json, String> {
+fn depth(json: &Json) -> usize {
+    match json {
+        Json::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
+        Json::Object(fields) => 1 + fields.values().map(depth).max().unwrap_or(0),
+        _ => 0,
+    }
+}
+
+fn canonical(json: Json, depth_left: usize) -> Result<Json, String> {
     /// Beyond this a float may have been rounded.
     const LARGEST_EXACT: f64 = (1u64 << 53) as f64;
     Ok(match json {
@@ -201,12 +213,15 @@ fn canonical(json: Json) -> Result<Json, String> {
                 as i64)
                 .into()
         }
-        Json::Array(items) => items.into_iter().map(canonical).collect::<Result<_, _>>()?,
+        Json::Array(_) | Json::Object(_) if depth_left == 0 => TOO_DEEP.into(),
+        Json::Array(items) => {
+            items.into_iter().map(|item| canonical(item, depth_left - 1)).collect::<Result<_, _>>()?
+        }
         Json::Object(mut fields) => {
             fields.retain(|_, field| !field.is_null());
             fields.sort_keys();
             for field in fields.values_mut() {
-                *field = canonical(field.take())?;
+                *field = canonical(field.take(), depth_left - 1)?;
             }
             if fields.is_empty() { Json::Array(Vec::new()) } else { fields.into() }
         }
@@ -242,6 +257,9 @@ impl Operations for Settings {
 
     fn parse_call(&self, f: &str, args: Option<Json>) -> serde_json::Result<Call> {
         let f = Name::new(f).map_err(Error::custom)?;
+        if args.as_ref().is_some_and(|args| depth(args) > MAX_DEPTH) {
+            return Err(Error::custom(format!("`args` is nested over {MAX_DEPTH} deep; flatten it")));
+        }
         let args = args.map_or(Ok(Datum::empty()), Datum::new).map_err(Error::custom)?;
         Ok(Call { f, args, is_read: self.0.reads.contains(&f) })
     }
@@ -298,5 +316,35 @@ impl Operations for Settings {
             ((2..=10_000).contains(&self.0.writes_per_key), "give `writes_per_key` from 2 to 10000"),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, advice)| Err(advice.to_owned()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn nested(levels: usize) -> Json {
+        (0..levels)
+            .fold(json!(1), |inner, level| if level % 2 == 0 { json!([inner]) } else { json!({"a": inner}) })
+    }
+
+    #[test]
+    fn a_reply_of_any_depth_can_be_read_back_from_within_a_result() {
+        for levels in 0..128 {
+            let reply = Datum::new(nested(levels)).unwrap();
+            assert_eq!(depth(&reply.to_json()), levels.min(MAX_DEPTH));
+            assert_eq!(reply.to_json() == nested(levels), levels <= MAX_DEPTH);
+            assert_eq!(Datum::new(reply.to_json()).unwrap(), reply);
+            let result = format!("{}{}{}", "[".repeat(20), json!(reply), "]".repeat(20));
+            serde_json::from_str::<Json>(&result).unwrap();
+        }
+    }
+
+    #[test]
+    fn arguments_are_never_cut_short() {
+        let parse = |levels| Settings::default().parse_call("put", Some(nested(levels)));
+        assert!(parse(MAX_DEPTH).is_ok() && parse(MAX_DEPTH + 1).is_err());
     }
 }
