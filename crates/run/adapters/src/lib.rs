@@ -46,7 +46,7 @@ pub use operator::Operator;
 pub use program::{Child, Program, hang_detection_time};
 pub use received::{Received, value_of_key, visit_reply_values, with_received_values};
 pub use request::{Failure, Key, Request, Response};
-pub use retries::Retries;
+pub use retries::{Retries, first_answer};
 pub use target::{Members, Shard, Target};
 
 /// The adapter that a plan names. It connects to nothing until it is used. Only a program needs the `launcher`.

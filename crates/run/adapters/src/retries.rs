@@ -28,18 +28,8 @@ impl Retries {
         let (began, mut wait, mut overdue) = (Instant::now(), self.first_wait, FuturesUnordered::new());
         loop {
             let (left, mut latest) = (limit.saturating_sub(began.elapsed()), Box::pin(attempt()));
-            let first_answer = async {
-                loop {
-                    tokio::select! {
-                        biased;
-                        Some(outcome) = overdue.next() => if let Ok(found) = outcome {
-                            return Ok(found);
-                        },
-                        outcome = &mut latest => return outcome,
-                    }
-                }
-            };
-            let outcome = timeout(wait.min(left.max(self.first_wait)), first_answer).await;
+            let outcome =
+                timeout(wait.min(left.max(self.first_wait)), first_answer(&mut latest, &mut overdue)).await;
             let outcome = outcome.unwrap_or_else(|_| {
                 overdue.push(latest);
                 wait = wait.saturating_mul(2);
@@ -49,6 +39,22 @@ impl Retries {
                 Err(_) if began.elapsed() < limit => sleep(self.pause).await,
                 outcome => return outcome,
             }
+        }
+    }
+}
+
+/// The outcome of the `latest` attempt, unless one that is `overdue` succeeds first.
+pub async fn first_answer<T, E, F: Future<Output = Result<T, E>> + Unpin>(
+    latest: &mut F,
+    overdue: &mut FuturesUnordered<F>,
+) -> Result<T, E> {
+    loop {
+        tokio::select! {
+            biased;
+            Some(outcome) = overdue.next() => if outcome.is_ok() {
+                return outcome;
+            },
+            outcome = &mut *latest => return outcome,
         }
     }
 }

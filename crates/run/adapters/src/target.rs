@@ -30,6 +30,8 @@ pub struct Target {
     pub revisions: bool,
     /// How long the driver waits for an answer.
     pub timeout: Duration,
+    /// How long an operator action may take.
+    pub action_timeout: Duration,
     /// How soon a delivery that nobody acknowledged must be offered again.
     pub redelivery: Duration,
     /// How many times as fast the store's clocks run.
@@ -61,6 +63,7 @@ impl Target {
             keys: plan.key_bound(),
             revisions: plan.checks_revisions(),
             timeout: workload.timeout,
+            action_timeout: store.ready.heal.max(workload.timeout),
             redelivery: workload.redelivery,
             speed: store.speed.into(),
         }

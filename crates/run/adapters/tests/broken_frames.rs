@@ -22,6 +22,7 @@ fn target(server: &TcpListener, model: Model) -> Target {
         model,
         keys: 1,
         timeout: Duration::from_secs(30),
+        action_timeout: Duration::from_secs(60),
         redelivery: Duration::from_secs(60),
         speed: 1,
     }

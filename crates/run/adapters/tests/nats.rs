@@ -68,6 +68,7 @@ async fn bucket(read_error: Value) -> anyhow::Result<std::sync::Arc<dyn adapters
         model: Model::Register,
         keys: 1,
         timeout: Duration::from_secs(1),
+        action_timeout: Duration::from_secs(60),
         redelivery: Duration::ZERO,
         speed: 1,
     };
@@ -116,6 +117,7 @@ async fn send_unacknowledged(retention: Option<Duration>) -> (Value, usize) {
         model: log::Settings { idempotent: true, retention, ..Default::default() }.into(),
         keys: 1,
         timeout,
+        action_timeout: Duration::from_secs(60),
         redelivery: Duration::ZERO,
         speed: 1,
     };

@@ -24,6 +24,7 @@ fn program_for(model: Model, script: &'static str) -> Program {
         model,
         keys: 1,
         timeout: Duration::from_secs(5),
+        action_timeout: Duration::from_secs(60),
         redelivery: Duration::from_secs(1),
         speed: 1,
     };
@@ -343,8 +344,16 @@ async fn a_copy_that_is_never_prepared_gets_hello_first_too() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_g_148_an_action_is_no_hang_while_its_caller_waits() {
+async fn an_action_is_no_hang_until_its_own_timeout_has_passed() {
     let program = program("exec sleep 60");
-    let action = program.perform_action("vacuum", NodeId(0));
-    assert!(tokio::time::timeout(Duration::from_secs(40), action).await.is_err());
+    let mut action = program.perform_action("vacuum", NodeId(0));
+    assert!(tokio::time::timeout(Duration::from_secs(69), &mut action).await.is_err());
+    assert!(action.await.unwrap_err().to_string().contains("unanswered for 70s"));
+}
+
+#[tokio::test]
+async fn an_action_is_told_its_own_timeout() {
+    let script =
+        r#"read a; case $a in *'"timeout_ms":60000'*) echo '{"id":0,"outcome":"ok"}';; *) exit;; esac; cat"#;
+    program(script).perform_action("vacuum", NodeId(0)).await.unwrap();
 }

@@ -23,6 +23,7 @@ fn adapter(broker: &TcpListener, redelivery: Duration) -> anyhow::Result<Arc<dyn
         model: Model::AtLeastOnceQueue,
         keys: 1,
         timeout,
+        action_timeout: Duration::from_secs(60),
         redelivery,
         speed: 1,
     };

@@ -23,6 +23,7 @@ async fn received(
         model,
         keys: 1,
         timeout: Duration::from_secs(30),
+        action_timeout: Duration::from_secs(60),
         redelivery: Duration::from_secs(60),
         speed: 1,
     };

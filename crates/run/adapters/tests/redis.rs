@@ -46,6 +46,7 @@ async fn connect(address: SocketAddr, primary: SocketAddr) -> Box<dyn Client> {
         model: Model::Register,
         keys: 1,
         timeout: Duration::from_secs(1),
+        action_timeout: Duration::from_secs(60),
         redelivery: Duration::ZERO,
         speed: 1,
     };

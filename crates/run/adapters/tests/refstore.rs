@@ -44,6 +44,7 @@ async fn a_node_that_is_in_no_group_must_see_the_members_writes() {
             model: Model::Register,
             keys: 1,
             timeout: Duration::from_secs(1),
+            action_timeout: Duration::from_secs(60),
             redelivery: Duration::ZERO,
             speed: 1,
         };

@@ -32,6 +32,7 @@ async fn is_ready(modes: &[&'static str]) -> bool {
         keys: 1,
         revisions: true,
         timeout: second,
+        action_timeout: Duration::from_secs(60),
         redelivery: second,
         speed: 1,
     };

@@ -193,7 +193,7 @@ impl Adapter for Program {
         Ok(self
             .process()
             .await?
-            .ask(Question::Action { name, node, nodes })
+            .ask_within(Question::Action { name, node, nodes }, self.target.action_timeout)
             .await?
             .output
             .unwrap_or_default())

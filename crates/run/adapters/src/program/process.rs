@@ -80,6 +80,7 @@ struct Call {
     id: u64,
     line: Vec<u8>,
     operation: Option<Operation>,
+    timeout: Duration,
     reply: Reply,
 }
 
@@ -144,12 +145,17 @@ impl Process {
 
     /// The answer, if it is `ok`.
     pub async fn ask(&self, question: Question<'_>) -> Result<Answer, Failure> {
-        self.send(question, None).await
+        self.ask_within(question, self.timeout).await
+    }
+
+    /// As `ask`, for a request that has a `timeout` of its own.
+    pub async fn ask_within(&self, question: Question<'_>, timeout: Duration) -> Result<Answer, Failure> {
+        self.send(question, None, timeout).await
     }
 
     /// As `ask`, for one of the run's operations.
     pub async fn perform(&self, question: Question<'_>, operation: Operation) -> Result<Answer, Failure> {
-        self.send(question, Some(operation)).await
+        self.send(question, Some(operation), self.timeout).await
     }
 
     /// Asks the program to close its consumers. It may then exit.
@@ -158,14 +164,19 @@ impl Process {
         self.ask(Question::Close).await
     }
 
-    async fn send(&self, question: Question<'_>, operation: Option<Operation>) -> Result<Answer, Failure> {
+    async fn send(
+        &self,
+        question: Question<'_>,
+        operation: Option<Operation>,
+        timeout: Duration,
+    ) -> Result<Answer, Failure> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let line = Line { id, question, timeout_ms: self.timeout.as_millis() };
+        let line = Line { id, question, timeout_ms: timeout.as_millis() };
         let mut line = serde_json::to_vec(&line).map_err(Failure::certain)?;
         line.push(b'\n');
         let (reply, answer) = oneshot::channel();
         let gone = || Failure::unknown("the adapter's program has ended");
-        self.calls.send(Call { id, line, operation, reply }).await.map_err(|_| gone())?;
+        self.calls.send(Call { id, line, operation, timeout, reply }).await.map_err(|_| gone())?;
         answer.await.map_err(|_| gone())??.accept().ok()
     }
 }
@@ -183,6 +194,7 @@ struct Pending {
 struct Sent {
     at: Instant,
     operation: Option<Operation>,
+    timeout: Duration,
     reply: Reply,
 }
 
@@ -193,13 +205,12 @@ impl Pending {
         }
     }
 
-    fn oldest_age(&self) -> Duration {
-        self.requests.first_key_value().map(|(_, sent)| sent.at.elapsed()).unwrap_or_default()
-    }
-
-    /// For how long the program has had a request and has answered none.
-    fn silence(&self) -> Duration {
-        self.oldest_age().min(self.last_answer.map_or(Duration::MAX, |at| at.elapsed()))
+    /// For how long the program has had a request that was due within `limit`, and has answered none.
+    fn silence(&self, limit: Duration) -> Duration {
+        let oldest = self.requests.values().find(|sent| sent.timeout <= limit);
+        oldest
+            .map_or(Duration::ZERO, |sent| sent.at.elapsed())
+            .min(self.last_answer.map_or(Duration::MAX, |at| at.elapsed()))
     }
 
     /// If nothing succeeds in time, a program that is slow can't be told from a store that is.
@@ -273,7 +284,7 @@ async fn supervise(
     let pending = std::mem::take(&mut *pending.lock());
     shared.report(AdapterFailure {
         what: why.clone(),
-        lasted: pending.silence(),
+        lasted: pending.silence(limit),
         lost_reply,
         unanswered: None,
         by_host,
@@ -289,8 +300,8 @@ async fn supervise(
 /// Returns once nobody is left to make requests.
 async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<Pending>) {
     let mut stdin = BufWriter::new(stdin);
-    while let Some(Call { id, line, operation, reply }) = unsent.recv().await {
-        pending.lock().requests.insert(id, Sent { at: Instant::now(), operation, reply });
+    while let Some(Call { id, line, operation, timeout, reply }) = unsent.recv().await {
+        pending.lock().requests.insert(id, Sent { at: Instant::now(), operation, timeout, reply });
         if stdin.write_all(&line).await.is_err() || (unsent.is_empty() && stdin.flush().await.is_err()) {
             // The program has died or will never answer. The tasks that watch it report which.
             return std::future::pending().await;
@@ -311,7 +322,7 @@ async fn listen(
         let answer = Answer::parse(&line.context("printed a line that can't be read")?)?;
         let pending = &mut *pending.lock();
         let asked = pending.requests.remove(&answer.id);
-        let Sent { reply, operation, at } =
+        let Sent { reply, operation, at, .. } =
             asked.context("answered a request twice, or one that was never made")?;
         pending.last_answer = Some(Instant::now());
         if operation.is_some() && answer.is_ok() {
@@ -334,10 +345,10 @@ async fn watch(pending: &Mutex<Pending>, limit: Duration, shared: &Shared) -> an
         if gap > MIN_FREEZE {
             pending.discount(gap);
         }
-        if pending.oldest_age() >= limit + GRACE {
-            bail!("hung: it left a request unanswered for {:?}", limit + GRACE);
+        if let Some(sent) = pending.requests.values().find(|sent| sent.at.elapsed() >= sent.timeout + GRACE) {
+            bail!("hung: it left a request unanswered for {:?}", sent.timeout + GRACE);
         }
-        let (lasted, tolerated) = (pending.silence(), 2 * limit + WATCH_INTERVAL);
+        let (lasted, tolerated) = (pending.silence(limit), 2 * limit + WATCH_INTERVAL);
         if lasted > tolerated {
             let what = format!("the adapter's program answered no request for over {tolerated:?}");
             shared.report(AdapterFailure { lasted, ..AdapterFailure::own(what) });

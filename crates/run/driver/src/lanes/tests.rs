@@ -18,6 +18,7 @@ fn lanes(workload: &Workload) -> Lanes {
         model,
         keys,
         timeout,
+        action_timeout: Duration::from_secs(60),
         redelivery,
         speed: 1,
     };

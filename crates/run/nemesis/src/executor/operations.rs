@@ -6,8 +6,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use adapters::first_answer;
 use anyhow::{Context, Result, ensure};
 use coordination::Key;
+use futures::stream::FuturesUnordered;
 use history::NodeId;
 use plan::{ADD_MEMBER, ActionKind, NodeGroup, REMOVE_MEMBER, Topology};
 use results::event_log::Hazard;
@@ -93,10 +95,21 @@ impl Executor {
             }
             self.cluster.probe_action(action, node, &output).await.context("the action's probe failed")
         };
-        let (began, mut attempt_timeout) = (Instant::now(), FIRST_TIMEOUT);
+        // Dropping an attempt kills the plan's command. An adapter goes on with it, so its answer is still awaited.
+        let store = &self.plan.store;
+        let has_command =
+            store.spec(&store.group_of(node)).actions.get(action).is_some_and(|it| !it.run.is_empty());
+        let (began, mut attempt_timeout, mut overdue) =
+            (Instant::now(), FIRST_TIMEOUT, FuturesUnordered::new());
         loop {
-            let outcome = timeout(attempt_timeout.min(limit), attempt()).await;
-            attempt_timeout *= if outcome.is_err() { 2 } else { 1 };
+            let mut latest = Box::pin(attempt());
+            let outcome = timeout(attempt_timeout.min(limit), first_answer(&mut latest, &mut overdue)).await;
+            if outcome.is_err() {
+                attempt_timeout *= 2;
+                overdue.extend((!has_command).then_some(latest));
+            } else {
+                drop(latest);
+            }
             match outcome.with_context(|| format!("no answer{}", last_refusal.lock())).flatten() {
                 Err(_) if began.elapsed() < limit => sleep(RETRY_PAUSE).await,
                 outcome => {

@@ -67,6 +67,18 @@ async fn a_change_that_seemed_to_fail_counts_only_if_its_probe_sees_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_adapters_action_may_take_most_of_its_limit() {
+    let step = step(0, 20, "action = { name = 'compact', nodes = 'n1' }");
+    let mut run =
+        Run::new(&(script("", &step) + "[store.actions]\ncompact = { run = ['a'], probe = ['b'] }")).await;
+    run.plan.store.actions.insert("compact".into(), Default::default());
+    run.plan.store.ready.heal = Duration::from_secs(30);
+    run.model.facts().action_takes = Duration::from_secs(25);
+    assert_eq!(run.run_once().await.invalid_reasons(&run.plan), [""; 0]);
+    assert_eq!(run.model.facts().actions, ["compact n1"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_a_slow_probe_said_is_reported_although_the_attempt_ran_out_of_time() {
     let run = with_action("remove-member", "n2", "20ms").await;
     let takes = run.plan.store.ready.heal / 4;

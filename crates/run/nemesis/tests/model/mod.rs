@@ -96,6 +96,7 @@ pub struct Facts {
     pub holds_checks_until: Option<Instant>,
     /// Whether it is only the adapter that waits until then.
     pub adapter_backs_off: bool,
+    pub action_takes: Duration,
     pub action_probe_takes: Duration,
     /// A node goes on running after SIGTERM, and does not serve.
     pub lingers: bool,
@@ -488,6 +489,10 @@ impl Cluster for Model {
     }
 
     async fn perform_action(&self, action: &str, node: NodeId) -> Result<String> {
+        let takes = self.facts().action_takes;
+        if !takes.is_zero() {
+            sleep(takes).await;
+        }
         let mut facts = self.facts();
         facts.actions.push(format!("{action} {node}"));
         match action {
