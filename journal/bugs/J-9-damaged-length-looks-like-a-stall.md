@@ -2,8 +2,12 @@
 
 Status: open.
 
-- **Found by** a review of the known limits.
-- **How it shows.** A client waits for bytes that never come, and the operation is an ordinary `unknown`. A damaged HTTP/2 frame from etcd while no call is open is missed too, and so is a header line that has lost its colon in Go. It is also listed as W-21.
-- **Why it is hard.** A paused node, or a cut link, leaves a prefix of a correct reply. So calling each partial reply unreadable would make correct stores `invalid`. Only the bytes that did come can tell the two apart, and most client libraries do not show them.
-- **What is left to try.** Checking a partial RESP or Kafka frame, whose buffers the adapters own. No fix has been tried.
-- **Test.** `known_bug_j_9_a_reply_whose_length_is_too_great_is_lost` is expected to fail. It covers only RESP.
+- **Found by** a review of the known limits. It is also listed as W-21.
+- **How it shows.** A client waits for bytes that never come, and the operation is an ordinary `unknown`.
+- **Why it is hard.** A paused node, or a cut link, leaves a prefix of a correct reply. So calling each partial reply unreadable would make correct stores `invalid`. Only the bytes that did come can tell the two apart.
+- **Fixed for RESP,** in the `refstore` and `redis-sentinel` adapters. No value holds a carriage return, so an unfinished string that has one is unreadable.
+- **Fixed for Kafka.** No prefix of a response can be decoded, so an unfinished frame that can be is reported when its connection closes.
+- **Tests.** `a_reply_whose_length_is_too_great_is_lost`, and those in `refstore/transport.rs` and `kafka/connection.rs`, which try every prefix of a correct reply.
+- **What is open.** The client libraries of etcd, NATS, RabbitMQ, ZooKeeper and PostgreSQL, and those of adapter programs, do not show a partial reply. A damaged HTTP/2 frame from etcd while no call is open is missed too, and so is a header line that has lost its colon in Go.
+  `known_bug_j_9_a_nats_message_whose_length_is_too_great_is_lost` shows the first.
+- **What can't be known.** A RESP array whose count is too great is a prefix of a correct reply.

@@ -434,10 +434,16 @@ async fn the_reference_stores_bytes_are_reported_although_no_request_is_waiting(
 
 /// No value holds a line's end, so these bytes begin no correct reply.
 #[tokio::test]
-async fn known_bug_j_9_a_reply_whose_length_is_too_great_is_lost() {
+async fn a_reply_whose_length_is_too_great_is_lost() {
     let serve = async |socket: &mut BufReader<TcpStream>| {
         socket.read_u8().await.unwrap();
         socket.write_all(b"$96\r\n0000000000001abc\r\n").await.unwrap();
     };
     assert!(loses_reply("refstore", Model::Register, serve).await);
+}
+
+/// A reply's JSON holds no line's end either.
+#[tokio::test]
+async fn known_bug_j_9_a_nats_message_whose_length_is_too_great_is_lost() {
+    assert!(nats_loses(|inbox| format!("MSG {inbox} 0 20\r\n{{}}\r\n")).await);
 }

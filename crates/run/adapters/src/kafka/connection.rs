@@ -14,16 +14,25 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use super::api::Api;
 use crate::broken_frames;
 
+/// Whether these bytes hold a whole response of that version.
+type IsResponse = fn(&Connection, Bytes, i16) -> bool;
+
 pub struct Connection {
     frames: Framed<TcpStream, LengthDelimitedCodec>,
     correlation_id: i32,
+    /// While a call awaits its response, with the version of that.
+    awaited: Option<(IsResponse, i16)>,
 }
 
 impl Connection {
     pub async fn open(address: SocketAddr) -> Result<Connection> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        Ok(Connection { frames: Framed::new(stream, LengthDelimitedCodec::new()), correlation_id: 0 })
+        Ok(Connection {
+            frames: Framed::new(stream, LengthDelimitedCodec::new()),
+            correlation_id: 0,
+            awaited: None,
+        })
     }
 
     /// A broker sends nothing unasked, so an idle connection is readable only if it has been closed.
@@ -48,6 +57,8 @@ impl Connection {
         request.encode(&mut frame, version)?;
         self.frames.send(frame.freeze()).await?;
 
+        self.awaited =
+            Some((|connection, bytes, version| connection.decode::<R>(bytes, version).is_ok(), version));
         let frame = self.frames.next().await.context("the connection was closed")?;
         let frame = frame.inspect_err(|error| {
             // Only a length beyond the limit is invalid. A frame that was cut off has another kind.
@@ -55,6 +66,7 @@ impl Connection {
                 broken_frames::report(error);
             }
         })?;
+        self.awaited = None;
         self.decode::<R>(frame.freeze(), version).inspect_err(|error| broken_frames::report(error))
     }
 
@@ -65,15 +77,56 @@ impl Connection {
     }
 }
 
+/// No prefix of a correct response can be decoded. So if an unfinished frame can, its length was damaged, and the broker has
+/// not stalled.
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let unfinished = self.frames.read_buffer_mut().split().freeze();
+        if self.awaited.is_some_and(|(is_response, version)| is_response(self, unfinished, version)) {
+            broken_frames::report("a response is shorter than its stated length");
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use kafka_protocol::messages::{MetadataRequest, MetadataResponse};
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
     use super::*;
 
+    /// A process has one place to report to.
+    static ONE_AT_A_TIME: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
+    #[tokio::test]
+    async fn a_whole_response_in_a_longer_frame_is_reported_and_no_prefix_of_one_is() {
+        let _alone = ONE_AT_A_TIME.lock().await;
+        let (broker, (report, reports)) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), std::sync::mpsc::channel());
+        broken_frames::report_to(Box::new(move |failure| drop(report.send(failure))));
+        let (request, mut response) = (MetadataRequest::default(), BytesMut::new());
+        let (header, version) = (ResponseHeader::default().with_correlation_id(1), request.version());
+        header.encode(&mut response, MetadataResponse::header_version(version)).unwrap();
+        MetadataResponse::default()
+            .with_topics(vec![Default::default(); 2])
+            .encode(&mut response, version)
+            .unwrap();
+        for sent in 0..=response.len() {
+            let mut connection = Connection::open(broker.local_addr().unwrap()).await.unwrap();
+            let mut socket = broker.accept().await.unwrap().0;
+            socket.write_u32(response.len() as u32 + 1).await.unwrap();
+            socket.write_all(&response[..sent]).await.unwrap();
+            socket.shutdown().await.unwrap();
+            connection.call(&request).await.unwrap_err();
+            drop(connection);
+            assert_eq!(reports.try_iter().count(), usize::from(sent == response.len()), "{sent}");
+        }
+    }
+
     #[tokio::test]
     async fn bytes_on_an_idle_connection_are_reported() {
+        let _alone = ONE_AT_A_TIME.lock().await;
         let (broker, (report, reports)) =
             (TcpListener::bind("127.0.0.1:0").await.unwrap(), std::sync::mpsc::channel());
         broken_frames::report_to(Box::new(move |failure| drop(report.send(failure))));

@@ -83,5 +83,57 @@ pub fn encode(prefix: &[&[u8]], words: &[&[u8]], out: &mut Vec<u8>) {
 
 /// Removes the first frame, once all of it has been `received`.
 pub fn decode(received: &mut BytesMut) -> Result<Option<Frame>, Failure> {
-    Ok(decode_bytes_mut(received).map_err(Failure::unreadable)?.map(|(frame, ..)| frame))
+    match decode_bytes_mut(received).map_err(Failure::unreadable)? {
+        None if overruns_a_line(received) => {
+            Err(Failure::unreadable("a string is shorter than its stated length"))
+        }
+        decoded => Ok(decoded.map(|(frame, ..)| frame)),
+    }
+}
+
+/// Whether a string in this unfinished frame has a line's end within its stated length. No value holds one, so the frame is
+/// no prefix of a correct reply, and waiting for the rest would make the damage look like a stall.
+fn overruns_a_line(mut unfinished: &[u8]) -> bool {
+    while let Some(end) = unfinished.iter().position(|byte| *byte == b'\n') {
+        let (line, rest) = unfinished.split_at(end + 1);
+        let length =
+            line.strip_prefix(b"$").and_then(|digits| str::from_utf8(digits).ok()?.trim_end().parse().ok());
+        let (string, rest) = rest.split_at(rest.len().min(length.unwrap_or(0)));
+        // A whole string is passed on whatever it holds, so that the checker sees its damage.
+        if rest.len() < 2 && string.contains(&b'\r') {
+            return true;
+        }
+        unfinished = rest;
+    }
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const WORDS: [&[u8]; 5] = [b"$12", b"", b"0000000000001abc", b"*", b"$"];
+
+    #[test]
+    fn every_prefix_of_a_correct_reply_awaits_the_rest() {
+        let mut reply = b"*4\r\n$-1\r\n:7\r\n-ERR $5\r\n".to_vec();
+        encode(&[], &WORDS, &mut reply);
+        for length in 0..reply.len() {
+            assert_eq!(decode(&mut reply[..length].into()), Ok(None), "{length}");
+        }
+        assert!(decode(&mut reply[..].into()).unwrap().is_some());
+    }
+
+    #[test]
+    fn no_string_whose_length_is_too_great_awaits_the_rest() {
+        for (damaged, excess) in (0..WORDS.len()).flat_map(|word| (1..100).map(move |excess| (word, excess)))
+        {
+            let mut reply = BytesMut::from(format!("*{}\r\n", damaged + 1).as_str());
+            for (index, word) in WORDS[..=damaged].iter().enumerate() {
+                let length = word.len() + if index == damaged { excess } else { 0 };
+                reply.extend([format!("${length}\r\n").as_bytes(), word, b"\r\n"].concat());
+            }
+            assert!(matches!(decode(&mut reply), Err(Failure::Unreadable(_))), "{damaged} {excess}");
+        }
+    }
 }
