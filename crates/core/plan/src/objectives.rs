@@ -27,6 +27,13 @@ pub struct Objectives {
     pub recovery: Option<Duration>,
 }
 
+impl Objectives {
+    /// How long `limit` lasts by a clock that is in a gentle slew.
+    pub fn by_a_slewing_clock(limit: Duration) -> Duration {
+        limit.saturating_mul(100) / u32::from(100 - crate::SLEW_PERCENTS.1)
+    }
+}
+
 impl Default for Objectives {
     fn default() -> Objectives {
         Objectives { latency: None, percentile: 99.0, require_sample: true, recovery: None }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use history::{Interval, Time};
 use parking_lot::Mutex;
+use plan::Objectives;
 use record::Answer;
 use results::event_log::{EventLog, RunEvent, ServiceEvent};
 use rustc_hash::FxHashMap;
@@ -73,6 +74,9 @@ impl Delays {
     pub fn note(&self, lane: LaneId, sent: Instant, answer: &Answer) {
         let Some(limit) = self.limit else { return };
         let now = Instant::now();
+        // The verdict may allow a success this long, and the load does not avoid a lane that is so little late.
+        let limit =
+            if matches!(answer, Answer::Ok(_)) { Objectives::by_a_slewing_clock(limit) } else { limit };
         let fate = match (answer, now - sent > limit) {
             (Answer::Ok(_), false) => Fate::Prompt,
             (_, false) => Fate::FailedAtOnce,

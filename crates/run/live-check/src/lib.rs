@@ -413,7 +413,7 @@ impl Checker {
     async fn conclude(self: Arc<Self>, piece: Conclude) -> Result<Option<usize>> {
         let questions = match self.pieces.lock().await.add(piece)? {
             Assembly::Wants(number) => return Ok(Some(number)),
-            Assembly::Whole(questions) => questions,
+            Assembly::Whole(questions) => *questions,
         };
         self.questions.send_replace(Some(questions));
         self.urgencies.iter().for_each(Urgency::hurry);

@@ -43,7 +43,7 @@ pub struct Pieces {
 pub enum Assembly {
     /// The number of the piece that must come next.
     Wants(usize),
-    Whole(Questions),
+    Whole(Box<Questions>),
 }
 
 impl Pieces {
@@ -83,7 +83,7 @@ mod tests {
             }
             match checker.add(pieces[next].clone()).unwrap() {
                 Assembly::Wants(number) => next = number,
-                Assembly::Whole(received) => return assert!(received == questions),
+                Assembly::Whole(received) => return assert!(*received == questions),
             }
         }
         panic!("the questions never arrived");

@@ -48,8 +48,7 @@ fn as_root_a_slow_refusal_counts_against_the_latency() {
 #[test]
 fn as_root_a_stall_of_one_node_counts_for_the_requests_that_went_elsewhere() {
     let mut case = Case { rate: 1000, faults: "kinds = []".into(), ..Case::toy("last-node-stalls") };
-    case.workload = "timeout = '3s'";
-    case.store += "\nobjectives = { latency = '300ms', percentile = 97 }";
+    case.store += "\nobjectives = { latency = '100ms', percentile = 97 }";
     assert_too_slow(&case.setup().finish());
 }
 

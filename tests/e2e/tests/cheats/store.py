@@ -71,7 +71,7 @@ def sync_each_second():
 
 def stall_every_two_seconds():
     asyncio.get_running_loop().call_later(2, stall_every_two_seconds)
-    time.sleep(1.6)
+    time.sleep(0.8)
 
 
 def apply(*words):

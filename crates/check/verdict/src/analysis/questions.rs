@@ -1,6 +1,7 @@
 //! What the validity rules ask of the record, and the answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use history::{Interval, NodeId, Time};
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,20 @@ pub struct CoverageQuestions {
     pub timed: Vec<Interval>,
     /// Each time that a node was dead or frozen.
     pub stops: Vec<(NodeId, Interval)>,
+    /// Disjoint intervals in which some node's clock was in a gentle slew, if the plan limits the latency.
+    #[serde(default)]
+    pub slewed: Vec<Interval>,
+}
+
+impl CoverageQuestions {
+    /// Whether a request that had to `wait` may have met the `limit` but for the time that is not [timed](Self::timed).
+    pub fn lags_explain(&self, wait: Interval, limit: Duration) -> bool {
+        let first = self.timed.partition_point(|it| it.until.0 <= wait.from.0);
+        let parts = self.timed[first..].iter().take_while(|it| it.from.0 < wait.until.0);
+        let timed: Duration =
+            parts.map(|it| Time(it.until.0.min(wait.until.0)).since(Time(it.from.0.max(wait.from.0)))).sum();
+        timed <= limit
+    }
 }
 
 /// The answers to [`CoverageQuestions`].
@@ -56,6 +71,9 @@ pub struct Coverage {
     /// Of all the fault-free intervals, those in which a driver lagged included.
     #[serde(default)]
     pub all_latencies: Latencies,
+    /// The same, without the slow operations that [lags explain](CoverageQuestions::lags_explain).
+    #[serde(default)]
+    pub unexplained_latencies: Latencies,
     /// Of the writes and of the reads, if the plan limits the latency.
     #[serde(default)]
     pub stalls: [Stalls; 2],
@@ -98,6 +116,7 @@ impl Coverage {
         self.answered_stops.extend(other.answered_stops);
         self.latencies += other.latencies;
         self.all_latencies += other.all_latencies;
+        self.unexplained_latencies += other.unexplained_latencies;
         self.stalls.iter_mut().zip(other.stalls).for_each(|(own, more)| own.merge(more));
         self.swaps += other.swaps;
         self.refusals += other.refusals;

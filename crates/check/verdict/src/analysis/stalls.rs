@@ -18,7 +18,7 @@ use history::{Interval, Time};
 use results::event_log::ServiceEvent;
 use serde::{Deserialize, Serialize};
 
-use super::Latencies;
+use super::{CoverageQuestions, Latencies};
 
 /// Fewer calls than this may be slow by chance, just as the tester stops sending.
 const MIN_WAITING: usize = 3;
@@ -64,6 +64,11 @@ impl Stalls {
         (interval.from.0 >> Stalls::TICK_BITS) + 1..last >> Stalls::TICK_BITS
     }
 
+    /// When a `tick` begins.
+    pub fn time(tick: i64) -> Time {
+        Time(tick << Stalls::TICK_BITS)
+    }
+
     pub fn note_prompt(&mut self, tick: i64) {
         self.pages.entry(page(tick)).or_default().prompt |= bit(tick);
     }
@@ -85,7 +90,8 @@ impl Stalls {
         }
     }
 
-    /// The requests that stalls kept from being sent, in the `fault_free` intervals and in the `timed` ones. `others` are the
+    /// The requests that stalls kept from being sent, in the fault-free intervals, in the timed ones, and in the fault-free
+    /// ones again without those whose wait the tester's lags explain. `others` are the
     /// writes if these are the reads, and the reverse. A store may say that it is ready before it answers, so the time from a
     /// recovery to the first prompt answer is left to the limits on recovery, within `after_recoveries`.
     /// `logged` are the drivers' events about these calls.
@@ -93,11 +99,12 @@ impl Stalls {
         &self,
         others: &Stalls,
         logged: &[(Interval, &ServiceEvent)],
-        [fault_free, timed]: [&[Interval]; 2],
+        questions: &CoverageQuestions,
         after_recoveries: &[Interval],
         limit: Duration,
         workers: usize,
-    ) -> [Latencies; 2] {
+    ) -> [Latencies; 3] {
+        let CoverageQuestions { fault_free, timed, .. } = questions;
         let ticks = |intervals: &[Interval]| {
             Vec::from_iter(intervals.iter().map(|it| Stalls::ticks(it, limit))).into_iter().flatten()
         };
@@ -113,12 +120,24 @@ impl Stalls {
             BTreeSet::from_iter(after_recoveries.iter().flat_map(|it| {
                 Stalls::ticks(it, limit).take_while(|&tick| !self.has(tick, |page| page.prompt))
             }));
-        [(fault_free, self.fault_free), (timed, self.timed)].map(|(intervals, sent)| {
+        let samples = [
+            (fault_free, self.fault_free, false),
+            (timed, self.timed, false),
+            (fault_free, self.timed, true),
+        ];
+        samples.map(|(intervals, sent, forgives_lags)| {
+            let counts = |tick: i64, until: Time| {
+                !forgives_lags
+                    || !questions.lags_explain(Interval { from: Stalls::time(tick + 1), until }, limit)
+            };
             let stalled =
                 Vec::from_iter(ticks(intervals).filter(is_stalled).filter(|tick| !recovering.contains(tick)));
             let stalls = stalled.chunk_by(|tick, next| tick + 1 == *next);
-            let stalled =
-                stalls.filter(|it| (it.len() as f64 + ahead as f64) * due_in_a_tick >= MIN_DUE).flatten();
+            let stalls = stalls.filter(|it| (it.len() as f64 + ahead as f64) * due_in_a_tick >= MIN_DUE);
+            let stalled = stalls.clone().flat_map(|stall| {
+                let answered = Stalls::time(stall[stall.len() - 1] + 1) + limit;
+                stall.iter().filter(move |&&tick| counts(tick, answered))
+            });
             let unsent =
                 |ticks: usize| ((ticks as f64 * due_in_a_tick) as u64).saturating_sub(sent.in_silence);
             let over = unsent(stalled.clone().filter(|&&tick| self.has(tick, |page| page.slow)).count());
@@ -128,7 +147,8 @@ impl Stalls {
                 [intervals, after_recoveries],
                 limit,
                 &recovering,
-                &stalled.copied().collect(),
+                &stalls.flatten().copied().collect(),
+                counts,
             );
             sum
         })
@@ -145,13 +165,14 @@ impl Stalls {
 }
 
 /// The slow requests that the drivers logged in the `intervals`, which are in order. Those that were due in the `counted` ticks
-/// are not counted again.
+/// are not counted again. `counts` says whether a request does that was due in a tick and had to wait until a time.
 fn of_events(
     logged: &[(Interval, &ServiceEvent)],
     [intervals, after_recoveries]: [&[Interval]; 2],
     limit: Duration,
     recovering: &BTreeSet<i64>,
     counted: &BTreeSet<i64>,
+    counts: impl Fn(i64, Time) -> bool,
 ) -> Latencies {
     let around = |intervals: &[Interval], tick: i64| {
         let begun = intervals.partition_point(|it| Stalls::ticks(it, limit).start <= tick);
@@ -175,8 +196,8 @@ fn of_events(
                     |tick| around(intervals, tick).is_some() && around(after_recoveries, tick).is_none();
                 let ticks =
                     Stalls::ticks(during, limit).filter(|&tick| own.contains(&tick) || is_overdue(tick));
-                let late =
-                    (ticks.filter(|tick| !counted.contains(tick)).count() as u128) << Stalls::TICK_BITS;
+                let ticks = ticks.filter(|&tick| !counted.contains(&tick) && counts(tick, during.until));
+                let late = (ticks.count() as u128) << Stalls::TICK_BITS;
                 let due = late * u128::from(*unsent)
                     / during.until.since(during.from).saturating_sub(limit).as_nanos().max(1);
                 *if *was_answered { &mut sum.over } else { &mut sum.unknown } += due as u64;

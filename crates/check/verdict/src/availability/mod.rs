@@ -38,6 +38,7 @@ pub use self::live::LiveQuestions;
 pub(crate) use self::objectives::{latency_sample, objectives, timed_intervals};
 use self::services::Services;
 use self::silence::{Silence, What};
+pub(crate) use self::slews::slewed_intervals;
 pub(crate) use self::spans::Spans;
 use self::windows::{End, Owes, Window, Windows};
 use crate::{Facts, Reason, Service, ServiceAnswers, Wait, known};

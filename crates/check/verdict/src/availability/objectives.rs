@@ -98,42 +98,34 @@ fn delays(facts: &Facts, are_reads: bool) -> Vec<(Interval, &ServiceEvent)> {
     delays.collect()
 }
 
-/// All the requests with no fault in force, and those of them that no lag of the tester touched.
-fn samples(facts: &Facts, limit: Duration, counted: &Coverage) -> [Latencies; 2] {
-    let (mut all, mut timed, questions) =
-        (counted.all_latencies, counted.latencies, coverage::questions(facts));
+/// All the requests with no fault in force, those of them that no lag of the tester touched, and all but the slow ones that
+/// such lags explain.
+fn samples(facts: &Facts, limit: Duration, counted: &Coverage) -> [Latencies; 3] {
+    let mut samples = [counted.all_latencies, counted.latencies, counted.unexplained_latencies];
+    let questions = coverage::questions(facts);
     let ([writes, reads], workers) = (&counted.stalls, facts.plan.workload.workers as usize);
     let after_recoveries = after_recoveries(facts, &questions.fault_free, limit);
     for (own, others, are_reads) in [(writes, reads, false), (reads, writes, true)] {
         let logged = delays(facts, are_reads);
-        let [of_all, of_timed] = own.held_up(
-            others,
-            &logged,
-            [&questions.fault_free, &questions.timed],
-            &after_recoveries,
-            limit,
-            workers,
-        );
-        all += of_all;
-        timed += of_timed;
+        let held_up = own.held_up(others, &logged, &questions, &after_recoveries, limit, workers);
+        samples.iter_mut().zip(held_up).for_each(|(sample, more)| *sample += more);
     }
-    [all, timed]
+    samples
 }
 
-/// What a segment adds to the run's sample: the one of its own two that has the smaller share of slow requests.
+/// What a segment adds to the run's sample: all its requests, without the slow ones that lags explain.
 pub(crate) fn latency_sample(facts: &Facts, analysis: &Analysis) -> Latencies {
     let Some(limit) = facts.plan.store.objectives.latency.filter(|_| facts.harm.is_some()) else {
         return Latencies::default();
     };
-    let [all, timed] = samples(facts, limit, &analysis.coverage);
-    let share_within = |it: Latencies| it.within as f64 / it.total().max(1) as f64;
-    if share_within(timed) > share_within(all) { timed } else { all }
+    let [.., unexplained] = samples(facts, limit, &analysis.coverage);
+    unexplained
 }
 
 /// A driver's lag only adds to a latency. So all the operations can show that the limit was met, and only those that no lag
-/// touched can show that it was missed.
+/// touched can show that it was missed. Those can also show that it was met, if the lags are long enough to explain the rest.
 fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverage) -> Shortfall {
-    let [all, timed] = samples(facts, limit, counted);
+    let [all, timed, unexplained] = samples(facts, limit, counted);
     let percentile = facts.plan.store.objectives.percentile;
     let allowed = (100.0 - percentile) / 100.0;
     let needed = (MIN_TAIL / allowed).round() as u64;
@@ -152,7 +144,7 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
         || shows_it_met(
             timed,
             has_timed_sample && timed.total() as f64 >= MIN_TIMED_SHARE * all.total() as f64,
-        )
+        ) && shows_it_met(unexplained, true)
     {
         return None;
     }

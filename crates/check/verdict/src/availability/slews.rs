@@ -9,7 +9,7 @@ use std::time::Duration;
 use history::{Interval, NodeId, Time};
 use plan::{Fault, SLEW_PERCENTS};
 
-use super::spans::{length, overlap};
+use super::spans::{Spans, length, overlap};
 use crate::Facts;
 
 const STEEPEST: u32 = SLEW_PERCENTS.0 as u32;
@@ -22,6 +22,13 @@ pub(super) fn slews_first_parts(facts: &Facts) -> impl Iterator<Item = Interval>
         let (begun, healed) = it.begun.zip(it.healed_at)?;
         Some(Interval { from: healed, until: healed + healed.since(begun) })
     })
+}
+
+/// When a request has [longer](plan::Objectives::by_a_slewing_clock) to meet the limit on latency.
+pub(crate) fn slewed_intervals(facts: &Facts) -> Vec<Interval> {
+    let has_limit = facts.plan.store.objectives.latency.is_some();
+    let gentle = Slews::of(facts).0.into_iter().filter(|(.., percent)| has_limit && *percent <= GENTLE);
+    Spans::from_iter(gentle.map(|(during, ..)| during)).into()
 }
 
 /// Each slew, with its node and its percentage.

@@ -216,8 +216,9 @@ fn a_gentle_slew_does_not_hide_requests_that_take_three_times_the_limit() {
 }
 
 #[test]
-fn known_bug_b_704_a_request_that_is_in_time_by_a_slewing_clock_is_not_blamed() {
-    assert_ne!(verdict_on_latency_in_a_long_slew(0.055), verdict::Verdict::StoreFailure);
+fn a_request_that_is_in_time_by_a_slewing_clock_is_not_blamed() {
+    assert_eq!(verdict_on_latency_in_a_long_slew(0.055), verdict::Verdict::Pass);
+    assert_eq!(verdict_on_latency_in_a_long_slew(0.057), verdict::Verdict::StoreFailure);
 }
 
 fn check(name: &str) {

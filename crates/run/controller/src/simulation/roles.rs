@@ -301,7 +301,7 @@ impl Process {
                 async move {
                     let questions = match assembly? {
                         Assembly::Wants(number) => return Ok(Some(number)),
-                        Assembly::Whole(questions) => questions,
+                        Assembly::Whole(questions) => *questions,
                     };
                     sleep(Duration::from_millis(300)).await;
                     ensure!(checker.record.lock().is_sealed, "the record is not sealed");
