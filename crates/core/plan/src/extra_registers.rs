@@ -28,6 +28,11 @@ impl Plan {
         2 * self.role_counts().drivers
     }
 
+    /// How many registers or queues the plan itself asks for.
+    pub fn own_keys(&self) -> u64 {
+        self.workload.keys + self.audit_queues()
+    }
+
     /// Every register and queue that the store sees has a lower number. Lists and groups have no bound.
     pub fn key_bound(&self) -> u64 {
         let Plan { workload, store, .. } = self;

@@ -13,6 +13,7 @@ mod broken_frames;
 pub mod conformance;
 mod etcd;
 mod eventual;
+mod extra_registers;
 mod kafka;
 mod nats;
 mod operator;
@@ -42,6 +43,7 @@ pub use adapter::{
 };
 pub use async_trait::async_trait;
 pub use broken_frames::broken_frame_layer;
+pub use extra_registers::{extra_registers_timeout, prepare_extra_registers};
 pub use operator::Operator;
 pub use program::{Child, Program, hang_detection_time};
 pub use received::{Received, value_of_key, visit_reply_values, with_received_values};

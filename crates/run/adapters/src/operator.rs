@@ -18,7 +18,7 @@ use sandbox::{Confined, Launcher};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Adapter, Child, Members, Retries, Shard, Target};
+use crate::{Adapter, Child, Retries, Shard, Target};
 
 const READINESS_RETRIES: Retries =
     Retries { pause: Duration::from_millis(100), first_wait: Duration::from_secs(5) };
@@ -41,8 +41,8 @@ pub struct Operator {
     plan: Plan,
     adapter: Arc<dyn Adapter>,
     launcher: Arc<Launcher>,
-    /// The adapter's list of members.
-    members: Members,
+    /// Shares its list of members with the adapter.
+    target: Target,
     topology: Mutex<Topology>,
     /// The nodes for which `leads` last passed.
     group_leaders: Mutex<Vec<NodeId>>,
@@ -52,10 +52,10 @@ pub struct Operator {
 impl Operator {
     /// For a cluster on a run's private network that is yet to be founded.
     pub fn new(plan: &Plan, launcher: Arc<Launcher>) -> Result<Operator> {
-        let target = Target::of(plan, sandbox::node_address);
+        let target = Target::of(plan, sandbox::node_address).with_own_keys(plan);
         Ok(Operator {
-            members: target.members.clone(),
-            adapter: crate::open(&plan.store.adapter, target, Some(launcher.clone()))?,
+            adapter: crate::open(&plan.store.adapter, target.clone(), Some(launcher.clone()))?,
+            target,
             topology: Mutex::new(Topology::founding(&plan.store)),
             group_leaders: Mutex::default(),
             offline_trials: Mutex::default(),
@@ -69,7 +69,7 @@ impl Operator {
     }
 
     pub fn set_topology(&self, topology: Topology) {
-        self.members.set(topology.serving(&self.plan.store));
+        self.target.members.set(topology.serving(&self.plan.store));
         *self.topology.lock() = topology;
     }
 
@@ -121,8 +121,15 @@ impl Operator {
         self.pass_readiness().await
     }
 
+    /// As [`ready`](Self::ready), with a new adapter, which has no broken connection and no backoff to wait out.
+    pub async fn ready_afresh(&self) -> Result<()> {
+        let launcher = Some(self.launcher.clone());
+        crate::open(&self.plan.store.adapter, self.target.clone(), launcher)?.prepare().await?;
+        self.pass_readiness().await
+    }
+
     /// Succeeds if every member passes its group's `readiness`.
-    pub async fn pass_readiness(&self) -> Result<()> {
+    async fn pass_readiness(&self) -> Result<()> {
         try_join_all(self.topology().members.into_iter().map(|node| self.check_readiness(node)))
             .await
             .map(drop)

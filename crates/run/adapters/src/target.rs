@@ -66,6 +66,12 @@ impl Target {
         }
     }
 
+    /// For an adapter whose `prepare` is held to the store's limits. It leaves out the
+    /// [extra registers](crate::prepare_extra_registers).
+    pub fn with_own_keys(self, plan: &Plan) -> Target {
+        Target { keys: plan.own_keys(), ..self }
+    }
+
     pub(crate) fn log_settings(&self) -> anyhow::Result<log::Settings> {
         let Model::Group(GroupModel::Log(settings)) = self.model else {
             anyhow::bail!("the model is not a log")

@@ -91,7 +91,9 @@ impl Run {
             Err(why) => bail!("{why}"),
         }
         let driver = Slot { kind: RoleKind::Driver, index: 0 };
-        match self.roles.ask(driver, &driver::Prepare { within }, within + ROLE_FAILOVER_TIMEOUT).await?.1 {
+        let extra = Some(driver::extra_registers_timeout(&self.run_spec.plan)).filter(|it| !it.is_zero());
+        let limit = within + ROLE_FAILOVER_TIMEOUT + extra.map_or(Duration::ZERO, |extra| within + extra);
+        match self.roles.ask(driver, &driver::Prepare { within }, limit).await?.1 {
             Prepared::Yes => Ok(()),
             Prepared::Never { why } => bail!("{why}"),
             Prepared::No { why } => bail!("the store was not ready within {within:?}: {why}"),

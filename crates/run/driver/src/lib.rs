@@ -65,6 +65,7 @@ mod write_once;
 mod written;
 
 pub use activity::RecentActivity;
+pub use adapters::extra_registers_timeout;
 pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{

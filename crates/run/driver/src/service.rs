@@ -76,7 +76,7 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
         }
     };
     tokio::select! {
-        failed = serve_as_given(context, adapters::past_saved_keys(adapters::open(&plan.store.adapter, target, launcher.clone())?, &plan.store), launcher) => failed,
+        failed = serve_as_given(context, adapters::past_saved_keys(adapters::open(&plan.store.adapter, target.with_own_keys(&plan), launcher.clone())?, &plan.store), launcher) => failed,
         never = follow_membership => never,
     }
 }
@@ -94,7 +94,7 @@ async fn serve_as_given(
 ) -> anyhow::Result<()> {
     allow_many_connections()?;
     let (fatal, mut errors) = mpsc::channel(1);
-    let driver = Arc::new(Driver::new(&context, adapter, fatal).await?);
+    let driver = Arc::new(Driver::new(&context, adapter, launcher.clone(), fatal).await?);
     let router = Router::new(driver.clone())
         .on(Driver::prepare)
         .on(Driver::begin)
@@ -166,6 +166,7 @@ fn allow_many_connections() -> anyhow::Result<()> {
 struct Driver {
     settings: Settings,
     store: Coordinator,
+    launcher: Option<Arc<sandbox::Launcher>>,
     /// As [`Lanes::lost`].
     lost_nodes: Arc<parking_lot::Mutex<BTreeSet<NodeId>>>,
     worker_context: Arc<WorkerContext>,
@@ -203,6 +204,7 @@ impl Driver {
     async fn new(
         context: &RoleContext,
         adapter: Arc<dyn Adapter>,
+        launcher: Option<Arc<sandbox::Launcher>>,
         fatal: mpsc::Sender<anyhow::Error>,
     ) -> anyhow::Result<Driver> {
         let settings: Settings = context.settings()?;
@@ -278,6 +280,7 @@ impl Driver {
         Ok(Driver {
             wait_log: WaitLog::new(&settings),
             store: context.store.clone(),
+            launcher,
             lost_nodes,
             settings,
             worker_context,
@@ -408,7 +411,12 @@ impl Driver {
                 outcome => outcome.map(|()| Prepared::Yes),
             }
         };
-        let prepared = PREPARE_RETRIES.run(within, attempt).await;
+        let mut prepared = PREPARE_RETRIES.run(within, attempt).await;
+        if let Ok(Prepared::Yes) = prepared {
+            let Settings { plan, target, .. } = &self.settings;
+            prepared =
+                adapters::prepare_extra_registers(plan, target, self.launcher.clone()).await.and(prepared);
+        }
         Ok(prepared.unwrap_or_else(|error| Prepared::No { why: format!("{error:#}") }))
     }
 

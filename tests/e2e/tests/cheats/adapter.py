@@ -8,6 +8,8 @@ With "wedges", the first driver to send an operation has a client that never con
 "computes" spends about 50 ms of CPU time on each request.
 With "forgets-k0", a process that has written can't read k0.
 "lags-after-a-refusal" sleeps for 0.7 s before each request, once any of its processes has lost a connection.
+"creates-slowly" takes 2 ms for each key that `prepare` names, and its writes reach only the keys that it has created.
+With "backs-off", a process that was started before the store's restart takes 6 s over each `prepare` after it.
 """
 
 import hashlib
@@ -52,7 +54,7 @@ def call(node, *words):
         return reply(link.makefile("rb"))
 
 
-def perform(f, node=None, key=None, value=None, expect=None, nodes=(), **_):
+def perform(f, node=None, key=None, value=None, expect=None, nodes=(), keys=0, **_):
     if MODE == "mock":
         if f == "write":
             memory[key] = value
@@ -70,6 +72,14 @@ def perform(f, node=None, key=None, value=None, expect=None, nodes=(), **_):
         time.sleep(0.7 if call(node, "GET", "lags") else 0)
     if MODE == "computes" and node:
         hashlib.pbkdf2_hmac("sha256", b"", b"", 250_000)
+    if MODE == "creates-slowly" and f == "prepare":
+        time.sleep(0.002 * keys)
+        call(nodes[0], "SET", "keys", str(max(keys, int(call(nodes[0], "GET", "keys") or 0))))
+    if MODE == "creates-slowly" and f == "write" and int(key[1:]) >= int(call(node, "GET", "keys")):
+        return {}
+    if MODE == "backs-off" and f in ("prepare", "leader"):
+        life = call(nodes[0], "LIFE")
+        time.sleep(6 if memory.setdefault("life", life) != life and f == "prepare" else 0)
     if f == "prepare":
         for node in nodes:
             call(node, "READY")

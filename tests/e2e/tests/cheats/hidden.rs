@@ -4,6 +4,7 @@
 use e2e::Outcome;
 use verdict::Verdict::{Invalid, StoreFailure, Violation};
 
+use crate::clients::KILL;
 use crate::plans::{Case, assert_one_of, one_node};
 
 #[test]
@@ -59,6 +60,38 @@ fn as_root_a_store_is_not_blamed_for_an_adapter_that_answers_every_call_too_late
         faults.scripts = [{ name = 'kill', start = '1s', steps = [{ at = '0s', until = '300ms', fault.kill = 'n1' }] }]";
     let outcome = one_node("honest", Some("lags-after-a-refusal"), plan).finish();
     outcome.assert_because(Invalid, &["only after the timeout"]);
+}
+
+/// The store serves at once after its restart, and the first yes to `prepare` comes 6 s later.
+fn with_a_late_yes(store: &str, adapter: &str) -> Outcome {
+    let plan = format!(
+        "workload = {{ duration = '3s', rate = 50, workers = 8, timeout = '8s', mix = {{ read = 1, write = 1 }} }}
+         {KILL}\n[store.objectives]\nrecovery = '3s'"
+    );
+    let setup = one_node(store, Some(adapter), &plan);
+    let plan = std::fs::read_to_string(setup.path("plan.toml")).unwrap();
+    std::fs::write(setup.path("plan.toml"), plan.replace("heal = '4s'", "heal = '30s'")).unwrap();
+    setup.finish()
+}
+
+#[test]
+fn as_root_a_store_that_holds_the_adapters_prepare_misses_the_limit_on_recovery() {
+    with_a_late_yes("holds-ready", "very-patient").assert_because(StoreFailure, &["to recover"]);
+}
+
+#[test]
+fn as_root_an_adapters_own_backoff_is_no_slow_recovery() {
+    with_a_late_yes("honest", "backs-off").assert_pass();
+}
+
+/// The 4,106 registers take 8 s, against a `ready.heal` of 4 s.
+#[test]
+fn as_root_the_time_to_create_the_extra_registers_is_not_the_stores() {
+    let plan = format!(
+        "workload = {{ duration = '4s', rate = 50, keys = 10, workers = 8, mix = {{ read = 1, write = 1 }} }}
+         tester.drivers = 1\n{KILL}"
+    );
+    one_node("honest", Some("creates-slowly"), &plan).finish().assert_pass();
 }
 
 /// The adapter makes 20 requests a second in each of two drivers, while the store is idle.

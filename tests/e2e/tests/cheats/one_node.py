@@ -108,6 +108,8 @@ def answer(verb, key="", value=None):
         return NO
     if verb == "GROUPS":
         return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
+    if verb == "LIFE":
+        return f":{LIVES}\r\n"
     if verb == "COUNT":
         return f":{count}\r\n"
     if verb == "READY" and MODE == "ready-late" and LIVES == 2 and time.monotonic() < BEGAN + 7:
@@ -193,6 +195,8 @@ async def serve(reader, writer):
                 await asyncio.sleep(0.4)
                 writer.write(NO.encode())
                 continue
+            elif MODE == "holds-ready" and REBORN and words[0] == "READY":
+                await asyncio.sleep(BEGAN + 6 - time.monotonic())
             elif MODE.startswith("takes-"):
                 await asyncio.sleep(int(MODE.removeprefix("takes-").removesuffix("ms")) / 1000)
             reply = compare_and_swap(*words[1:]) if words[0].startswith("CAS") else answer(*words)

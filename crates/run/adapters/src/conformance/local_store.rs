@@ -113,8 +113,10 @@ impl<'a> LocalStore<'a> {
         };
         let checks = async {
             Operator::new(self.plan, launcher.clone())?.found(start).await?;
-            let target = Target::of(self.plan, sandbox::node_address);
-            let direct = crate::open(&self.plan.store.adapter, target.clone(), Some(launcher))?;
+            let target = Target::of(self.plan, sandbox::node_address).with_own_keys(self.plan);
+            let direct = crate::open(&self.plan.store.adapter, target.clone(), Some(launcher.clone()))?;
+            setup::await_ready(direct.as_ref(), self.plan.store.ready.start).await?;
+            crate::prepare_extra_registers(self.plan, &target, Some(launcher)).await?;
             setup::check(self.plan, target.clone(), direct, |node| self.relayed(target, node, &mirror)).await
         };
         runtime.block_on(async {

@@ -22,7 +22,7 @@ const LAST_TRY: Duration = Duration::from_secs(3);
 /// A store that has just become ready may not name its leader at once.
 const LEADER_QUERIES: usize = 10;
 
-/// Checks the plan's adapter against its store, which must be new and at `target`. `through_relay` makes a second copy of
+/// Checks the plan's adapter against its store, which must be new, ready and at `target`. `through_relay` makes a second copy of
 /// the `direct` one, whose requests for a node are relayed. Fails if they can't get as far as one write.
 pub async fn check(
     plan: &Plan,
@@ -30,7 +30,6 @@ pub async fn check(
     direct: Arc<dyn Adapter>,
     through_relay: impl FnOnce(NodeId) -> Result<(Arc<dyn Adapter>, Relay)>,
 ) -> Result<Vec<Check>> {
-    await_ready(direct.as_ref(), plan.store.ready.start).await?;
     let naming = leader_naming(direct.as_ref(), &target).await;
     if let Some(model) = target.model.group() {
         let leaders = direct.leaders().await.unwrap_or_default();
@@ -83,7 +82,7 @@ async fn leader_naming(adapter: &(dyn Adapter + 'static), target: &Target) -> Op
     None
 }
 
-async fn await_ready(adapter: &dyn Adapter, limit: Duration) -> Result<()> {
+pub async fn await_ready(adapter: &dyn Adapter, limit: Duration) -> Result<()> {
     let (deadline, mut last) = (Instant::now() + limit, Err(anyhow::anyhow!("the store never answered")));
     let mut pause = READY_POLL;
     while last.is_err() && Instant::now() < deadline {

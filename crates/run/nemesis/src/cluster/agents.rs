@@ -264,8 +264,8 @@ impl Cluster for Agents {
         self.world.perform_action(action, node).await
     }
 
-    async fn pass_readiness(&self) -> Result<()> {
-        self.world.pass_readiness().await
+    async fn ready_afresh(&self) -> Result<()> {
+        self.world.ready_afresh().await
     }
 
     async fn passes_unprompted(&self, action: &str, node: NodeId) -> Result<bool> {

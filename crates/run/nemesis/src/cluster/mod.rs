@@ -65,8 +65,8 @@ pub trait Cluster: Send + Sync + 'static {
     async fn perform_action(&self, action: &str, node: NodeId) -> Result<String>;
     /// Succeeds only if the action's effect is there, and says what was seen. The caller bounds the wait.
     async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> Result<String>;
-    /// The part of [`ready`](Self::ready) that runs the plan's `readiness` commands. Each is a new process.
-    async fn pass_readiness(&self) -> Result<()> {
+    /// As [`ready`](Self::ready), with a new adapter, which is not waiting to reconnect.
+    async fn ready_afresh(&self) -> Result<()> {
         Ok(())
     }
     /// Whether the plan's own probe passes although the action has not been run. The caller bounds the wait.

@@ -39,7 +39,7 @@ pub trait World: Send + Sync {
     async fn run_check(&self, name: &str, _id: u64) -> Result<(u8, String)> {
         anyhow::bail!("nothing here can run {name}")
     }
-    async fn pass_readiness(&self) -> Result<()> {
+    async fn ready_afresh(&self) -> Result<()> {
         Ok(())
     }
     async fn passes_unprompted(&self, _action: &str, _node: NodeId) -> Result<bool> {
@@ -105,8 +105,8 @@ impl World for RealWorld {
         self.operator.perform(action, node).await
     }
 
-    async fn pass_readiness(&self) -> Result<()> {
-        self.operator.pass_readiness().await
+    async fn ready_afresh(&self) -> Result<()> {
+        self.operator.ready_afresh().await
     }
 
     async fn passes_unprompted(&self, action: &str, node: NodeId) -> Result<bool> {

@@ -2,8 +2,8 @@
 //!
 //! A late yes alone shows nothing: the check may be slow by itself, or may have used a connection that a fault had broken.
 //! So another check begins as `objectives.recovery` ends, and a third once the store is ready. The store was not ready for as
-//! long as the second took beyond twice the third's time. Both are of the plan's `readiness` commands alone, since the adapter
-//! may itself be waiting to reconnect.
+//! long as the second took beyond twice the third's time. Each has a new adapter, since the one in use may itself be waiting to
+//! reconnect.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -31,14 +31,14 @@ impl Executor {
         let (waited, evidence) = tokio::select! {
             biased;
             evidence = &mut ready => (began.elapsed(), evidence),
-            _ = self.cluster.pass_readiness() => (began.elapsed(), ready.await),
+            _ = self.cluster.ready_afresh() => (began.elapsed(), ready.await),
         };
         let (has_stalled, again) =
             (self.windows.watch(self.machine_monitor.is_alarmed()).from.0 > asked.0, Instant::now());
         if evidence.confirmed
             && !has_stalled
             && waited > JITTER
-            && let Ok(Ok(())) = timeout(waited / 2, self.cluster.pass_readiness()).await
+            && let Ok(Ok(())) = timeout(waited / 2, self.cluster.ready_afresh()).await
             && let Some(held) = waited.checked_sub(2 * again.elapsed() + JITTER)
         {
             let detail = format!("no answer for {waited:.1?}");

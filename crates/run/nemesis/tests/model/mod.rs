@@ -499,7 +499,7 @@ impl Cluster for Model {
         Ok(String::new())
     }
 
-    async fn pass_readiness(&self) -> Result<()> {
+    async fn ready_afresh(&self) -> Result<()> {
         if self.facts().adapter_backs_off { Ok(()) } else { self.ready().await }
     }
 

@@ -1,0 +1,45 @@
+//! Has an adapter's program create the registers that the tester adds to the plan's own.
+//!
+//! There are thousands, and a client may create them one by one. That time is the tester's doing, so no limit on the store's
+//! readiness includes it. They are named once, after the store is ready, to a copy of the program that may take long.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use plan::Plan;
+use sandbox::Launcher;
+
+use crate::{Retries, Target};
+
+/// Enough for one synced write to a spinning disk.
+const TIME_A_KEY: Duration = Duration::from_millis(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// How long one attempt of [`prepare_extra_registers`] may take. The built-in adapters create registers on first use.
+pub fn extra_registers_timeout(plan: &Plan) -> Duration {
+    match plan.store.adapter {
+        plan::Adapter::Program { .. } if plan.key_bound() > plan.own_keys() => {
+            plan.store.ready.start
+                + TIME_A_KEY.saturating_mul(plan.key_bound().try_into().unwrap_or(u32::MAX))
+        }
+        _ => Duration::ZERO,
+    }
+}
+
+/// An attempt that fails is repeated, for `store.ready.start`.
+pub async fn prepare_extra_registers(
+    plan: &Plan,
+    target: &Target,
+    launcher: Option<Arc<Launcher>>,
+) -> Result<()> {
+    let (timeout, keys) = (extra_registers_timeout(plan), plan.key_bound());
+    if timeout.is_zero() {
+        return Ok(());
+    }
+    let adapter = crate::open(&plan.store.adapter, Target { keys, timeout, ..target.clone() }, launcher)?;
+    let retries = Retries { pause: RETRY_PAUSE, first_wait: timeout };
+    retries.run(plan.store.ready.start, || adapter.prepare()).await.with_context(|| {
+        format!("`prepare` was ok for the plan's {} keys, and not for all {keys}", plan.own_keys())
+    })
+}
