@@ -51,11 +51,12 @@ impl Run {
                 "{node}'s was not fetched from its machine"
             );
         }
+        let old = driver::without_replaced_values(plan.store.saved_keys(&self.context.folder)?, &facts.log);
         blocking(|| {
             crate::saved_keys::write(
                 plan,
                 self.run_dir.folder(),
-                SavedKeys { damage: damage_after(facts), ..plan.store.saved_keys(&self.context.folder)? },
+                SavedKeys { damage: damage_after(facts), ..old },
             )
         })
     }

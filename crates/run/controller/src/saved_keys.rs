@@ -20,12 +20,10 @@ impl Run {
     pub(crate) async fn read_old_keys(&self) -> Result<BTreeSet<NodeId>> {
         let saved = self.run_spec.plan.store.saved_keys(&self.context.folder)?;
         let drivers = Vec::from_iter(Slot::all(RoleKind::Driver, &self.run_spec.plan));
-        // Each driver judges a key that may change against its own earlier reads.
+        // Two drivers could not order their reads of a key that may change.
         let part = |index| {
-            let keys = saved.values.iter().enumerate();
-            let own =
-                keys.filter(|(place, (_, allowed))| place % drivers.len() == index || allowed.len() > 1);
-            Vec::from_iter(own.map(|(_, (key, _))| SavedKeys::FIRST_IN_A_RUN + key))
+            let own = saved.values.keys().skip(index).step_by(drivers.len());
+            Vec::from_iter(own.map(|key| SavedKeys::FIRST_IN_A_RUN + key))
         };
         let parts =
             Vec::from_iter((0..drivers.len()).map(part).zip(&drivers).filter(|(keys, _)| !keys.is_empty()));

@@ -73,6 +73,7 @@ pub use requests::{
     ReadFinally, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend,
     Undelivered, UntriedWrites,
 };
+pub use saved_keys::without_replaced_values;
 pub use served::Served;
 pub use service::{serve, serve_with};
 pub use settings::Settings;

@@ -233,7 +233,11 @@ impl Driver {
             )?,
             clock,
             payloads,
-            old_keys: OldKeys::of(plan.store.saved_keys(&context.folder)?),
+            old_keys: OldKeys::of(
+                plan.store.saved_keys(&context.folder)?,
+                settings.slot(),
+                plan.role_counts().drivers,
+            ),
             checks_revisions: plan.checks_revisions(),
             keep_payloads: plan.tester.keep_payloads,
             settling: Default::default(),
@@ -446,6 +450,7 @@ impl Driver {
 
     async fn load(&self, since: Time) -> anyhow::Result<()> {
         self.barrier().await?;
+        self.worker_context.catch_up_on_old_keys().await?;
         while let Some(over) = self.suspension.turn_of_the_load().await {
             let Some(workload) = &mut *self.workload.lock().await else { return Ok(()) };
             workload.load(since, over).await?;
@@ -568,6 +573,7 @@ impl Driver {
         self.note_lost_nodes().await?;
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
+        self.worker_context.catch_up_on_old_keys().await?;
         let silent = self.or_die(workload.read_finally(keys, silent).await)?;
         self.flush().await?;
         Ok(silent)

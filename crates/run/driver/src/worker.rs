@@ -14,12 +14,12 @@ use std::time::Duration;
 use adapters::{Adapter, AdapterFailure, Client, Failure, Key, LateReply, Received, Request, Response};
 use clock::{Clock, Local};
 use clock_sync::Follower;
-use history::{Found, GroupReply, NodeId, OpId, Reply, Value};
+use history::{Found, GroupReply, Interval, NodeId, OpId, Reply, Value};
 use parking_lot::Mutex;
 use record::{Answer, Finish, UnrecordedValue};
 use recorder::{OverdueHandle, Writer};
 use results::Payloads;
-use results::event_log::{Arrival, EventLog};
+use results::event_log::{Arrival, EventLog, ReplyEvent, RunEvent};
 use rustc_hash::FxHashSet;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -380,6 +380,19 @@ impl WorkerContext {
         })
     }
 
+    /// Call it before each phase that may read an old key.
+    pub async fn catch_up_on_old_keys(&self) -> anyhow::Result<()> {
+        if self.old_keys.may_change() {
+            self.old_keys.learn(&self.log.read(0).await?, self.clock.now());
+        }
+        Ok(())
+    }
+
+    fn log_now(&self, event: ReplyEvent) {
+        let now = self.follower.now();
+        self.log.append(Interval { from: now.earliest, until: now.latest }, RunEvent::Reply(event));
+    }
+
     /// An old key's revisions are those of writes that the record lacks.
     fn has_revisions(&self, key: Key) -> bool {
         self.checks_revisions && !self.old_keys.has(key)
@@ -438,7 +451,7 @@ impl WorkerContext {
             (Write | Delete | Append | Enqueue | EnqueueFiller, Response::Done) => Reply::Done,
             (Read | Dequeue, Response::Value(value)) => Reply::Saw(
                 self.old_keys
-                    .seen(key, value.as_deref(), during)
+                    .seen(key, value.as_deref(), during, |change| self.log_now(change))
                     .unwrap_or_else(|| value.as_deref().map(read)),
             ),
             (Dequeue, Response::Delivered(value)) => Reply::Saw(Some(read(value))),

@@ -20,6 +20,9 @@ pub enum ReplyEvent {
     Unanswered { detail: String, node: Option<NodeId> },
     /// Intact values that calls on `group` received, and that their outcomes lack. A transaction's value has its key.
     Received { when: Arrival, group: u64, values: Vec<(i64, Option<i64>)> },
+    /// A key of the saved disks, by the store's number, was found with one of its several allowed values, or with a later
+    /// one if that `is_replaced`. The record has every allowed value as no value.
+    OldKeyHeld { key: u64, digest: Option<String>, is_replaced: bool },
     /// The file of a team's own model failed to draw a call, which rules out a pass.
     BrokenModel { detail: String },
 }
@@ -41,7 +44,7 @@ impl ReplyEvent {
             | ReplyEvent::Unreadable { detail }
             | ReplyEvent::BrokenModel { detail }
             | ReplyEvent::Unanswered { detail, .. } => Some(detail),
-            ReplyEvent::Received { .. } => None,
+            ReplyEvent::Received { .. } | ReplyEvent::OldKeyHeld { .. } => None,
         }
     }
 }

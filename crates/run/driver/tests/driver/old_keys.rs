@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use history::{Call, Reply, Value};
+use history::{Call, Interval, Reply, Time, Value};
 use plan::SavedKeys;
+use results::event_log::{LoggedEvent, ReplyEvent, RunEvent};
 
 use crate::read_finally;
 use crate::rig::Rig;
@@ -81,7 +82,32 @@ async fn an_old_key_never_returns_to_a_value_that_it_has_left() {
 }
 
 #[tokio::test]
-async fn known_bug_g_367_an_old_key_never_returns_to_a_value_that_another_driver_saw_it_leave() {
+async fn an_old_key_never_returns_to_a_value_that_another_driver_saw_it_leave() {
     assert!(allows(1, "a | b").await);
     assert!(!allows(1, "a | last").await);
+    assert!(!allows(1, "a | b | a").await);
+}
+
+#[test]
+fn the_next_run_allows_no_value_that_this_one_saw_replaced() {
+    let list = |json: &str| SavedKeys::parse(json.as_bytes()).unwrap();
+    let saved = list(
+        r#"{"next_key": 1, "values": {"0": [null, "1a", "2b", "3c"]},
+            "unsettled": {"0": {"last_read": "1a", "deletes": 2}}}"#,
+    );
+    let seen = [(Some("1a"), true), (None, false), (None, true), (Some("2b"), false)];
+    let events = seen.map(|(digest, is_replaced)| LoggedEvent {
+        source: "driver-0".into(),
+        during: Interval { from: Time(0), until: Time(0) },
+        event: RunEvent::Reply(ReplyEvent::OldKeyHeld {
+            key: 0,
+            digest: digest.map(Into::into),
+            is_replaced,
+        }),
+    });
+    let next = list(
+        r#"{"next_key": 1, "values": {"0": [null, "2b", "3c"]},
+            "unsettled": {"0": {"last_read": "2b", "deletes": 2}}}"#,
+    );
+    assert_eq!(driver::without_replaced_values(saved, &events), next);
 }

@@ -111,10 +111,10 @@ impl Rig {
     /// Kills the driver, and starts its successor.
     pub async fn replace_driver(&mut self) {
         self.driver_task.abort();
-        let mut settings = Settings::new(&self.settings.plan, 1, Policy::default());
-        settings.target = self.settings.target.clone();
+        self.settings.number += 1;
+        let name = format!("driver-{}", self.settings.number + 1);
         (self.driver, self.driver_task) =
-            start_driver(&self.test_cluster, "driver-2", self.folder.path(), &settings, &self.store).await;
+            start_driver(&self.test_cluster, &name, self.folder.path(), &self.settings, &self.store).await;
     }
 
     pub async fn start_recorders(&self) {
@@ -156,16 +156,15 @@ impl Rig {
 
     /// Closes the driver. Returns its operations, and those of its predecessors that have been read by then.
     pub async fn record_of_every_driver(&self) -> Vec<Timed> {
-        self.ask(Close).await;
+        let issued = self.ask(Close).await.counts.issued as usize;
+        let first = i64::from(self.settings.number * Settings::workers_per_driver(&self.settings.plan));
         let (context, mut ops) = (self.context(RoleKind::Checker, "checker-1").await, Vec::new());
         let mut tail = Tail::follow(&context);
-        loop {
+        while ops.iter().filter(|timed: &&Timed| timed.op.id.worker >= first).count() < issued {
             let batch = timeout(HANG, tail.next()).await.unwrap().unwrap().expect("the stream ends first");
             ops.extend(batch.ops);
-            if !batch.ended.is_empty() {
-                return ops;
-            }
         }
+        ops
     }
 
     /// The durable events so far.
