@@ -15,7 +15,7 @@ At first only the latest 1,024 such keys were retried, so a key that kept failin
 keys come first (`a_key_that_its_driver_was_retrying_is_listed_however_many_failed_later`). A write that fails all of its retries rules out a pass even if an outage interrupts them.
 
 What it does not cover: each 32 have a limit of their own, which begins once the checkers have caught up and the reads are done, so such a key may get longer than `store.ready.heal`.
-A free lock that a lost driver was refused with `busy` is not listed, since the record shows an answer.
+A free lock that a lost driver was refused with `busy` was not listed, since the record shows an answer ([J-108](J-108-lost-drivers-free-lock.md)).
 
 The tests are `a_key_that_was_failing_only_for_a_lost_driver_rules_out_a_pass` in the controller's simulation, `a_key_that_was_failing_for_a_lost_driver_is_retried_by_its_successor` in `driver`, and those of `failed_writes.rs`.
 The second replaces the test of the open bug, which expected the successor to know the key without being told.

@@ -77,4 +77,4 @@ pub use saved_keys::without_replaced_values;
 pub use served::Served;
 pub use service::{serve, serve_with};
 pub use settings::Settings;
-pub use workloads::written_parts;
+pub use workloads::{LOCK_GRANT, LockHolder, written_parts};

@@ -14,6 +14,8 @@ use record::Timed;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::refused_locks::RefusedLocks;
+
 /// A long run's faults leave very many cold keys with a failed write. Those that a driver was retrying are the latest.
 const MAX_LISTED: usize = 1024;
 
@@ -43,15 +45,23 @@ pub(crate) struct FailedWrites {
     workers_per_driver: u32,
     /// For each driver by its number, when its last such write began.
     by_part: FxHashMap<(u64, Part), Vec<(u32, Moment)>>,
+    refused_locks: RefusedLocks,
 }
 
 impl FailedWrites {
     pub fn new(workers_per_driver: u32) -> FailedWrites {
-        FailedWrites { workers_per_driver, by_part: FxHashMap::default() }
+        FailedWrites {
+            workers_per_driver,
+            by_part: FxHashMap::default(),
+            refused_locks: RefusedLocks::default(),
+        }
     }
 
     pub fn note(&mut self, ops: &[Timed]) {
         for Timed { key, op, .. } in ops {
+            if let Call::Group(_) = op.call {
+                self.refused_locks.note(*key, self.driver_of(op.id.worker), op);
+            }
             if op.is_ok() && self.by_part.is_empty() {
                 continue;
             }
@@ -68,8 +78,12 @@ impl FailedWrites {
         }
     }
 
+    fn driver_of(&self, worker: i64) -> u32 {
+        (worker / i64::from(self.workers_per_driver)) as u32
+    }
+
     fn failed(&mut self, part: (u64, Part), worker: i64, began: Moment) {
-        let driver = (worker / i64::from(self.workers_per_driver)) as u32;
+        let driver = self.driver_of(worker);
         let failures = self.by_part.entry(part).or_default();
         match failures.iter_mut().find(|(other, _)| *other == driver) {
             Some((_, last)) => *last = began.max(*last),
@@ -92,15 +106,19 @@ impl FailedWrites {
         except: Range<u64>,
         awaited: &BTreeSet<(u64, Part)>,
     ) -> Vec<FailedWrite> {
-        let writes = self.by_part.iter().filter_map(|(&(key, part), failures)| {
+        let failed = self.by_part.iter().filter_map(|(&part, failures)| {
             let lost = failures.iter().filter(|(driver, _)| !live.contains(driver));
-            Some(FailedWrite {
+            Some((part, lost.map(|&(_, began)| began).max()?))
+        });
+        let refused = self.refused_locks.of(|driver| !live.contains(driver)).into_iter();
+        let writes = failed.chain(refused.map(|(lock, began)| ((lock, driver::LOCK_GRANT), began))).map(
+            |((key, part), began)| FailedWrite {
                 key,
                 part,
-                began: lost.map(|&(_, began)| began).max()?,
+                began,
                 was_awaited: awaited.contains(&(key, part)),
-            })
-        });
+            },
+        );
         FailedWrite::latest(writes.filter(|write| !except.contains(&write.key)))
     }
 }
@@ -110,7 +128,7 @@ mod tests {
     use std::sync::Arc;
 
     use history::log::{self, Send};
-    use history::{Listed, Op, OpId, Outcome, Skew, Time};
+    use history::{Listed, Op, OpId, Outcome, Skew, Time, lock};
 
     use super::*;
 
@@ -138,11 +156,28 @@ mod tests {
             .collect()
     }
 
-    /// Part 1 of a lock is its grant. The record has an answer to each acquire, `busy`, and so no failed write.
+    /// `None` is an unknown outcome.
+    fn lists_the_grant(calls: &[(i64, lock::Call, Option<lock::Reply>)]) -> bool {
+        let ops = Vec::from_iter((0..).zip(calls).map(|(start, &(worker, call, reply))| {
+            let ok = |reply: lock::Reply| Outcome::Ok { end: Time(start), reply: reply.into() };
+            timed(7, worker, start, call.into(), reply.map_or(Outcome::Unknown, ok))
+        }));
+        listed(&ops, u64::MAX).contains(&(7, driver::LOCK_GRANT))
+    }
+
     #[test]
-    fn known_bug_j_108_a_free_lock_that_a_lost_driver_was_refused_is_listed() {
-        let listed = FailedWrites::new(WORKERS).of_lost_drivers(&[1].into(), 0..0, &[(7, 1)].into());
-        assert_eq!(Vec::from_iter(listed.iter().map(|it| (it.key, it.part))), [(7, 1)]);
+    fn a_lock_that_a_lost_driver_was_refused_is_listed_only_if_it_is_free() {
+        let busy = |worker| (worker, lock::Call::Acquire, Some(lock::Reply::Busy));
+        let granted = (LOST, lock::Call::Acquire, Some(lock::Reply::Granted { token: 1 }));
+        let released = (LOST, lock::Call::Release { token: 1 }, Some(lock::Reply::Done));
+        assert!(lists_the_grant(&[busy(LOST)]));
+        assert!(lists_the_grant(&[granted, released, busy(LOST)]));
+        assert!(!lists_the_grant(&[busy(LIVE)]));
+        assert!(!lists_the_grant(&[granted, busy(LOST)]));
+        assert!(!lists_the_grant(&[busy(LOST), granted]));
+        assert!(!lists_the_grant(&[busy(LOST), granted, released]));
+        assert!(!lists_the_grant(&[busy(LOST), (LOST, lock::Call::Acquire, None)]));
+        assert!(!lists_the_grant(&[granted, (LOST, released.1, None), busy(LOST)]));
     }
 
     #[test]

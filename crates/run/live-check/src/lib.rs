@@ -7,6 +7,7 @@ mod failed_writes;
 mod following;
 mod questions;
 mod reading;
+mod refused_locks;
 mod undelivered;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -24,6 +24,7 @@ use history::lock::{Call, Reply, Settings, Token};
 use parking_lot::Mutex;
 use rand::Rng;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
@@ -47,7 +48,7 @@ const MAX_TTLS: u32 = 4;
 const RELEASE_ATTEMPTS: u32 = 3;
 /// The parts of a lock: the answer to any write, and the grant of a lock that is free.
 const ANSWER: Part = 0;
-const GRANT: Part = 1;
+pub const GRANT: Part = 1;
 /// The driver remembers the holders of this many retired locks.
 const RETIRED_LOCKS: usize = 1024;
 /// An acquire that has had no answer for this long may hold its lock. Its timeout may be longer than the store's limit.
@@ -70,8 +71,8 @@ pub(super) struct Locks {
 }
 
 /// Who may hold a lock, apart from the acquires in flight. No other driver acquires it, even in a final read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Holder {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holder {
     /// The lock is new, or this grant of it was the last and has been released. A store may delay a grant after a lease
     /// that has only expired.
     Nobody(Option<Token>),
@@ -230,7 +231,7 @@ impl Locks {
 }
 
 impl Holder {
-    fn after(self, call: Call, answer: &Answer<Reply>) -> Holder {
+    pub fn after(self, call: Call, answer: &Answer<Reply>) -> Holder {
         match (self, call, answer) {
             (Holder::Unknown, ..) | (_, Call::Acquire, Answer::Unknown) => Holder::Unknown,
             // The answer to an earlier grant may arrive late.

@@ -31,6 +31,7 @@ use crate::worker_pool::WorkerPool;
 use crate::workload::{Resources, Workload};
 use crate::{Drain, Drained, Search, Searched, Settings};
 
+pub use self::lock::{GRANT as LOCK_GRANT, Holder as LockHolder};
 pub use self::watch::Compactions;
 
 pub fn open(resources: Resources, compactions: Arc<parking_lot::Mutex<Compactions>>) -> Box<dyn Workload> {
