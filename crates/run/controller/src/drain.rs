@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coordination::RoleKind;
 use coordination::timeouts::LONG_CALL_TIMEOUT;
 use driver::{Drained, Search, Searched};
@@ -77,6 +77,10 @@ impl Run {
             let connections = count(left, "connection");
             ensure!(left == 0, "the drain failed: {} is still sending on {connections}", driver.name());
         }
+        // A dead consumer could take the drain's own messages. A failure matters only if the search then lacks one.
+        if self.driver_replacements().await > 0 {
+            drop(self.reset_client_connections().await);
+        }
         Ok(())
     }
 
@@ -92,6 +96,7 @@ impl Run {
         let mut in_vain =
             if scope.hidden_until.is_none() { searched_for.min(limit / 2) } else { Duration::ZERO };
         let (mut fewest, mut undisturbed, mut last_driver) = (None, Duration::ZERO, None);
+        let (mut replacements, mut reset) = (0, Ok(()));
         loop {
             let (round_began, as_of) = (Instant::now(), self.stamp().await?);
             let queues = self.sought(scope, as_of).await?;
@@ -100,7 +105,14 @@ impl Run {
             if missing < *fewest.get_or_insert(missing) || !clocks_ahead.is_zero() {
                 (fewest, in_vain) = (Some(missing), Duration::ZERO);
             }
-            if missing == 0 || in_vain >= limit && undisturbed >= redelivery {
+            if missing == 0 {
+                return Ok(queues);
+            }
+            if std::mem::replace(&mut replacements, self.driver_replacements().await) != replacements {
+                (reset, undisturbed) = (self.reset_client_connections().await, Duration::ZERO);
+            }
+            if in_vain >= limit && undisturbed >= redelivery {
+                reset.context("the drain failed: a lost driver's connection may hold a missing message, and could not be reset")?;
                 return Ok(queues);
             }
             ensure!(

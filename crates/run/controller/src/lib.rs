@@ -31,6 +31,7 @@ mod last_retries;
 mod machine_polls;
 mod machines;
 mod network_checks;
+mod orphaned_connections;
 mod phases;
 mod placement;
 mod provision;

@@ -168,6 +168,16 @@ def may_be_stale(verb, key="", *_):
     return verb.startswith("CAS") and writes[key] >= 10 and time.monotonic() >= not_before
 
 
+async def hold_until_closed(key: str, reader: asyncio.StreamReader) -> None:
+    """Ties the queue's newest message to a connection, and sends nothing on it."""
+    number, message = queues[key].popitem()
+    print("holding a delivery", flush=True)
+    try:
+        await reader.read()
+    finally:
+        queues[key][number] = message
+
+
 async def serve(reader, writer):
     if MODE == "few-connections" and len(clients) >= 40:
         return writer.close()
@@ -197,6 +207,8 @@ async def serve(reader, writer):
                 continue
             elif MODE == "holds-ready" and REBORN and words[0] == "READY":
                 await asyncio.sleep(BEGAN + 6 - time.monotonic())
+            elif MODE == "ties-one" and words[0] == "RESERVE" and queues[words[1]] and next(counts["tied"]) == 20:
+                return await hold_until_closed(words[1], reader)
             elif MODE.startswith("takes-"):
                 await asyncio.sleep(int(MODE.removeprefix("takes-").removesuffix("ms")) / 1000)
             reply = compare_and_swap(*words[1:]) if words[0].startswith("CAS") else answer(*words)

@@ -105,3 +105,20 @@ fn as_root_a_new_controller_does_not_drain_queues_that_are_drained() {
     outcome.assert_pass();
     assert_eq!((0..4).filter(has_drained).collect::<Vec<_>>(), [leader]);
 }
+
+/// As when a machine dies, the store hears neither a FIN nor a reset from the driver's connections.
+#[test]
+fn as_root_a_delivery_that_a_dead_driver_holds_is_not_called_lost() {
+    let workload = "keys = 1, duration = '6s', timeout = '5s', mix = { enqueue = 3, dequeue = 2 }";
+    let run = setup("ties-one", workload, "tester.drivers = 1").under_load();
+    let log = run.folder().join("logs/n1.log");
+    run.wait_for("the delivery", || std::fs::read_to_string(&log).ok().filter(|it| it.contains("holding")));
+    let driver = run.process("driver-0");
+    driver.in_network(&format!(
+        "nft 'add table ip dead; add chain ip dead out {{ type filter hook output priority 0; }}
+              add rule ip dead out tcp dport 6379 tcp flags rst drop'
+         kill -STOP {pid}; ss --kill --tcp dport = :6379; kill -KILL {pid}",
+        pid = driver.pid
+    ));
+    run.finish().assert_pass();
+}

@@ -255,15 +255,3 @@ async fn a_drain_ends_although_every_attempt_has_an_unknown_dequeue() {
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
     assert_legal(Model::AtLeastOnceQueue, &rig.record().await);
 }
-
-/// The first delivery stands for one on a dead driver's connection, which no live driver can close.
-#[tokio::test]
-async fn known_bug_w_58_a_delivery_that_a_dead_driver_holds_is_not_called_lost() {
-    let rig = Rig::start(QUEUES).await;
-    rig.store.state().redelivery = NEVER;
-    rig.store.state().replies_to_lose = 1;
-    rig.load_until(|_| rig.store.state().replies_to_lose == 0).await;
-    rig.store.state().redelivery = None;
-    let is_drained = rig.ask(Drain::default()).await == Drained::Yes;
-    assert!(!is_drained || !rig.store.hides_a_message_for(Duration::from_secs(60)));
-}

@@ -127,10 +127,6 @@ impl Store {
         self.state.lock().unwrap()
     }
 
-    pub fn hides_a_message_for(&self, time: Duration) -> bool {
-        self.state().values.values().flatten().any(|entry| entry.hidden_until > Instant::now() + time)
-    }
-
     pub fn release_replies(&self) {
         self.state().withheld.drain(..).for_each(|(sender, late)| drop(sender.send(late)));
     }
