@@ -4,7 +4,7 @@ use adapters::Key;
 use history::NodeId;
 use history::watch::{Batch, Call, Keys, Poll, Reply, Revision, Settings};
 
-use crate::session::{Connection, Session, To};
+use crate::session::{Answer, Connection, Session, To};
 
 pub struct Cursor {
     group: Key,
@@ -15,15 +15,21 @@ pub struct Cursor {
     from_now: bool,
     /// The connection of the open watch, if any.
     connection: Option<Connection>,
+    /// Whether the store refused the last call.
+    was_refused: bool,
 }
 
 impl Cursor {
     pub fn new(group: Key, keys: Keys, from: Option<Revision>) -> Cursor {
-        Cursor { group, keys, next: from, from_now: false, connection: None }
+        Cursor { group, keys, next: from, from_now: false, connection: None, was_refused: false }
     }
 
     pub fn is_open(&mut self) -> bool {
         self.connection.as_mut().is_some_and(Connection::is_open)
+    }
+
+    pub fn was_refused(&self) -> bool {
+        self.was_refused
     }
 
     pub fn keys(&self) -> Keys {
@@ -39,9 +45,9 @@ impl Cursor {
         self.connection = None;
         let mut connection = Connection::to(node);
         let call = Call::Watch { keys: self.keys, from: self.next };
-        if let Some(Reply::Revision(now)) =
-            session.call(To::Connection(&mut connection), self.group, call).await?.ok()
-        {
+        let answer = session.call(To::Connection(&mut connection), self.group, call).await?;
+        self.was_refused = answer == Answer::Failed;
+        if let Some(Reply::Revision(now)) = answer.ok() {
             self.from_now = self.next.is_none();
             self.next.get_or_insert(now.saturating_add(1));
             self.connection = Some(connection);
@@ -58,6 +64,7 @@ impl Cursor {
         let Some((mut connection, from)) = self.connection.take().zip(self.next) else { return Ok(None) };
         let call = Call::Poll(Poll { keys: self.keys, from, from_now: self.from_now, ask_progress });
         let answer = session.call(To::Connection(&mut connection), self.group, call).await?;
+        self.was_refused = answer == Answer::Failed;
         let Some(Reply::Batch(batch)) = answer.ok() else { return Ok(None) };
         self.advance(&batch);
         self.connection = batch.compacted.is_none().then_some(connection);

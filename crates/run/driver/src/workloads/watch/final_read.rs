@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use adapters::Key;
 use anyhow::Result;
-use history::watch::{self, Call, Keys, Reply, Revision, Update};
+use history::watch::{self, Batch, Call, Keys, Reply, Revision, Update};
 use history::{NodeId, Value};
 use tokio::time::Instant;
 
 use super::cursor::Cursor;
 use super::group::KEYS;
 use super::{WatchSession, Watches};
-use crate::session::{Connection, To};
+use crate::session::{Answer, Connection, To};
 
 /// A marker has a key of its own, so that it overwrites nothing that could have been lost.
 const MARKER_KEY: watch::Key = KEYS;
@@ -70,13 +70,20 @@ impl Watches {
         };
         // A store may send a notice only to a watch that has caught up, and under load none may ever do so.
         if self.settings.progress && session.is_healed() && !self.has_final_notice.load(Relaxed) {
-            let batch = cursor.poll(session, true).await?;
+            let batch = poll(session, &mut cursor, node, true).await?;
             self.has_final_notice.fetch_or(batch.is_some_and(|batch| batch.progress.is_some()), Relaxed);
         }
         // Which poll is the last is known only afterwards, so one more call ends the group.
         let last = Call::Watch { keys: KEYS_AND_MARKER, from: None };
-        let is_read =
-            session.call_final(To::Connection(&mut Connection::to(node)), group, last).await?.ok().is_some();
+        let mut answer = Answer::Failed;
+        for _ in 0..session.tries() {
+            if answer == Answer::Failed {
+                answer = session
+                    .call_final(To::Connection(&mut Connection::to(node)), group, last.clone())
+                    .await?;
+            }
+        }
+        let is_read = answer.ok().is_some();
         if is_read {
             self.origins.lock().remove(&group);
             self.markers.lock().remove(&group);
@@ -94,12 +101,19 @@ impl Watches {
         // An update that timed out owes its events if this read shows it, and they come before the marker's.
         // The read may fail, since an adapter need answer reads only if the store compacts.
         session.call(To::Any, group, Call::Read { keys: KEYS_AND_MARKER }).await?;
-        let update = Update { value: session.fresh_value(), puts: vec![MARKER_KEY], deletes: Vec::new() };
-        let answer = session.call(To::Any, group, Call::Update(update.clone())).await?;
-        let Some(Reply::Revision(revision)) = answer.ok() else { return Ok(None) };
-        let marker = Marker { revision, value: update.value };
-        self.markers.lock().insert(group, marker.clone());
-        Ok(Some(marker))
+        for _ in 0..session.tries() {
+            let update = Update { value: session.fresh_value(), puts: vec![MARKER_KEY], deletes: Vec::new() };
+            match session.call(To::Any, group, Call::Update(update.clone())).await? {
+                Answer::Ok(Reply::Revision(revision)) => {
+                    let marker = Marker { revision, value: update.value };
+                    self.markers.lock().insert(group, marker.clone());
+                    return Ok(Some(marker));
+                }
+                Answer::Failed => {}
+                _ => break,
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -132,6 +146,39 @@ async fn replay_all(
     Ok(finished)
 }
 
+/// Opens the watch, unless it is open, and returns whether it then is.
+async fn open(session: &mut WatchSession, cursor: &mut Cursor, node: NodeId) -> Result<bool> {
+    for _ in 0..session.tries() {
+        if cursor.is_open() {
+            break;
+        }
+        cursor.open(session, node).await?;
+        if !cursor.was_refused() {
+            break;
+        }
+    }
+    Ok(cursor.is_open())
+}
+
+/// A refused poll closes its watch, so the next try opens another where that one ended.
+async fn poll(
+    session: &mut WatchSession,
+    cursor: &mut Cursor,
+    node: NodeId,
+    ask_progress: bool,
+) -> Result<Option<Batch>> {
+    for _ in 0..session.tries() {
+        if !open(session, cursor, node).await? {
+            break;
+        }
+        let batch = cursor.poll(session, ask_progress).await?;
+        if !cursor.was_refused() {
+            return Ok(batch);
+        }
+    }
+    Ok(None)
+}
+
 impl Replay {
     /// A watch of the whole group at `node`, from the oldest revision that is left. `None` if the node does not answer.
     async fn open(
@@ -141,23 +188,18 @@ impl Replay {
         origin: Revision,
     ) -> Result<Option<Replay>> {
         let mut cursor = Cursor::new(group, KEYS_AND_MARKER, Some(origin));
-        cursor.open(session, node).await?;
-        let Some(batch) = cursor.poll(session, false).await? else { return Ok(None) };
-        if !cursor.is_open() {
-            cursor.open(session, node).await?;
-        }
-        let was_compacted = batch.compacted.is_some();
-        Ok(cursor.is_open().then_some(Replay { node, cursor, was_compacted, has_marker: false, reads: 0 }))
+        let Some(batch) = poll(session, &mut cursor, node, false).await? else { return Ok(None) };
+        let (is_open, was_compacted) = (open(session, &mut cursor, node).await?, batch.compacted.is_some());
+        Ok(is_open.then_some(Replay { node, cursor, was_compacted, has_marker: false, reads: 0 }))
     }
 
     async fn step(&mut self, session: &mut WatchSession, group: Key, marker: &Marker) -> Result<Step> {
         if self.cursor.has_passed(marker.revision) {
             return self.finish(session, group, marker).await;
         }
-        if !self.cursor.is_open() {
-            self.cursor.open(session, self.node).await?;
-        }
-        let Some(batch) = self.cursor.poll(session, false).await? else { return Ok(Step::Failed) };
+        let Some(batch) = poll(session, &mut self.cursor, self.node, false).await? else {
+            return Ok(Step::Failed);
+        };
         self.was_compacted |= batch.compacted.is_some();
         self.has_marker |= batch.events.iter().any(|event| event.revision == marker.revision);
         Ok(if batch.events.is_empty() { Step::Silent } else { Step::Delivered })
@@ -171,7 +213,7 @@ impl Replay {
         if !self.was_compacted {
             return Ok(Step::Finished);
         }
-        let answer = session.call(To::Node(self.node), group, Call::Read { keys: KEYS_AND_MARKER }).await?;
+        let answer = session.read_at(Some(self.node), group, Call::Read { keys: KEYS_AND_MARKER }).await?;
         self.reads += 1;
         let shows_marker = |entries: &[(watch::Key, Value)]| entries.iter().any(|it| it.1 == marker.value);
         Ok(match answer.ok() {
