@@ -294,6 +294,8 @@ class Logs(Machine):
             for group in topic.consumers.values():
                 if "forgets-commits" in self.modes or "forgets-recent-commits" in self.modes and is_busy:
                     group.commits.clear()
+                if "forgets-commits-of-k1" in self.modes and key == "k1":
+                    group.commits.clear()
                 if "forgets-last-commit" in self.modes:
                     group.commits = dict(group.previous_commits)
             if "reuses-offsets" in self.modes:

@@ -154,12 +154,22 @@ async fn a_node_that_is_down_is_not_waited_for() {
 
 #[tokio::test]
 async fn the_load_leaves_a_shared_queue_after_an_unknown_dequeue() {
-    let rig = Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1").await;
+    assert_is_left_after_an_unknown_dequeue("", 0).await;
+}
+
+/// The only spare is k65.
+#[tokio::test]
+async fn known_bug_g_401_the_load_leaves_the_last_spare_queue_after_an_unknown_dequeue() {
+    assert_is_left_after_an_unknown_dequeue("audit_queues = 65", 65).await;
+}
+
+async fn assert_is_left_after_an_unknown_dequeue(settings: &str, queue: u64) {
+    let rig = Rig::start(&format!("model = 'fifo-queue'\nkeys = 1\nworkers = 1\n{settings}")).await;
     rig.store.state().drops_one_in = Some(7);
     rig.load_until(|progress| progress.counts.ok > 300).await;
     rig.ask(Stop::default()).await;
     let queues = by_key(&rig.record().await);
-    let mut ops = queues[&0].clone();
+    let mut ops = queues[&queue].clone();
     ops.sort_by_key(|op| op.id.seq);
     let is_excuse = |op: &history::Op| op.call == history::Call::Dequeue && !op.is_ok();
     let later = &ops[ops.iter().position(is_excuse).unwrap()..];
