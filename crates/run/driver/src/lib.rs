@@ -65,6 +65,7 @@ mod write_once;
 mod written;
 
 pub use activity::RecentActivity;
+pub use adapters::extra_registers_timeout;
 pub use drain::{Drained, Searched, redelivery_time};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use requests::{
@@ -72,7 +73,8 @@ pub use requests::{
     ReadFinally, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend,
     Undelivered, UntriedWrites,
 };
+pub use saved_keys::without_replaced_values;
 pub use served::Served;
 pub use service::{serve, serve_with};
 pub use settings::Settings;
-pub use workloads::written_parts;
+pub use workloads::{LOCK_GRANT, LockHolder, written_parts};
