@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// ackLimit is how long a delivery may go unacknowledged before its client is closed, so that the store redelivers.
-const ackLimit = 30 * time.Second
+// defaultRedelivery stands for the plan's redelivery in a copy of the program that gets no prepare.
+const defaultRedelivery = 2 * time.Second
 
 // deadPoolFailures is how many of a node's idle clients in a row may fail, without waiting for their timeout, before the
 // rest are closed untried. A restart of the node leaves them all dead, and each would cost a request its outcome.
@@ -24,6 +24,8 @@ type pool struct {
 	unacknowledged map[string]delivery
 	// nextReceipt starts from the time, so that a receipt from before a restart of this program matches nothing.
 	nextReceipt int64
+	// redelivery is how long a delivery may go unacknowledged before its client is closed, so that the store redelivers.
+	redelivery time.Duration
 }
 
 type delivery struct {
@@ -39,6 +41,7 @@ func newPool(a Adapter) *pool {
 		failures:       map[string]int{},
 		unacknowledged: map[string]delivery{},
 		nextReceipt:    time.Now().UnixNano(),
+		redelivery:     defaultRedelivery,
 	}
 }
 
@@ -102,12 +105,18 @@ func (p *pool) release(node string, client Client, outcome error) {
 	p.idle[p.key(node)] = append(p.idle[p.key(node)], client)
 }
 
+func (p *pool) setRedelivery(redelivery time.Duration) {
+	p.lock.Lock()
+	defer p.lock.Unlock()
+	p.redelivery = redelivery
+}
+
 func (p *pool) awaitAck(client Client, message *Message) (receipt string) {
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	receipt = fmt.Sprint(p.nextReceipt)
 	p.nextReceipt++
-	p.unacknowledged[receipt] = delivery{client, message, time.AfterFunc(ackLimit, func() {
+	p.unacknowledged[receipt] = delivery{client, message, time.AfterFunc(p.redelivery, func() {
 		if expired, ok := p.takeDelivery(receipt); ok {
 			expired.client.Close()
 		}

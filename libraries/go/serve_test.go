@@ -77,6 +77,27 @@ func TestAnAckGoesToItsConsumerAndCloseAcknowledgesNothing(t *testing.T) {
 	expect(t, `["failed",["acked","closed"],["closed"]]`, ack(second), r.clients[0].events, r.clients[1].events)
 }
 
+// closing says when it is closed.
+type closing struct {
+	fake
+	closed chan bool
+}
+
+func (c *closing) Close() error { c.closed <- true; return nil }
+
+func TestADeliveryThatGetsNoAckIsHeldForThePlansRedelivery(t *testing.T) {
+	closed := make(chan bool, 1)
+	r := &rig{pool: newPool(Adapter{Connect: func(context.Context, string) (Client, error) {
+		return &closing{closed: closed}, nil
+	}})}
+	r.ask(request{F: "prepare", Nodes: []string{"a"}, Workload: Workload{RedeliveryMs: 7}})
+	<-closed
+	delivery := r.ask(request{F: "dequeue"})
+	<-closed
+	ack := r.ask(request{F: "ack", Receipt: delivery["receipt"].(string)})
+	expect(t, `[7,"failed"]`, r.redelivery.Milliseconds(), ack["outcome"])
+}
+
 func TestEachShardsLeaderComesFromAnyNodeThatKnows(t *testing.T) {
 	expect(t, `[["a","b"]]`, newRig().ask(request{F: "leader", Nodes: []string{"a", "b", "c"}})["leaders"])
 }

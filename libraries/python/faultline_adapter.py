@@ -35,8 +35,9 @@ from typing import Any
 OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequeue")
 # The models whose sessions have state, such as a consumer, and so keep their client after an error.
 STATEFUL_MODELS = ("lock_", "log_", "watch_", "weak_reads_")
-# A client whose delivery is not acknowledged within this many seconds is closed, so that the store redelivers.
-ACK_LIMIT = 30
+# A client whose delivery is not acknowledged within the plan's `redelivery` is closed, so that the store redelivers. A copy
+# of the program that gets no `prepare` takes that to be this many seconds.
+DEFAULT_REDELIVERY = 2
 # The first two are an OSError only since Python 3.11.
 TIMEOUTS = (asyncio.TimeoutError, concurrent.futures.TimeoutError, subprocess.TimeoutExpired)
 IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError, *TIMEOUTS)
@@ -164,8 +165,8 @@ class Threads:
         with lock:
             yield
 
-    def after_ack_limit(self, function: Callable, receipt: str) -> None:
-        self.expiries.put((time.monotonic() + ACK_LIMIT, function, receipt))
+    def call_later(self, seconds: float, function: Callable, receipt: str) -> None:
+        self.expiries.put((time.monotonic() + seconds, function, receipt))
 
     def expire(self) -> None:
         for due, function, receipt in iter(self.expiries.get, None):
@@ -220,8 +221,8 @@ class Tasks:
     def holding(self, lock: asyncio.Lock) -> asyncio.Lock:
         return lock
 
-    def after_ack_limit(self, function: Callable, receipt: str) -> None:
-        asyncio.get_running_loop().call_later(ACK_LIMIT, function, receipt)
+    def call_later(self, seconds: float, function: Callable, receipt: str) -> None:
+        asyncio.get_running_loop().call_later(seconds, function, receipt)
 
 
 class Session:
@@ -258,6 +259,7 @@ class Adapter:
         self.runtime = Tasks() if inspect.iscoroutinefunction(getattr(client_class, "ready", None)) else Threads()
         self.idle = collections.defaultdict(Pool)
         self.unacknowledged = {}
+        self.redelivery: float = DEFAULT_REDELIVERY
         self.sessions = collections.defaultdict(lambda: Session(self.runtime.Lock()))
         # The kinds of request that read to the end of a connection even when they succeed, as in HTTP/1.0.
         self.read_to_the_end = set()
@@ -376,6 +378,8 @@ class Adapter:
                 return error
             return None
 
+        if "redelivery_ms" in workload:
+            self.redelivery = workload["redelivery_ms"] / 1000
         if hasattr(self.client_class, "prepare"):
             if not takes(self.client_class.prepare, "settings"):
                 workload.pop("settings", None)
@@ -452,7 +456,7 @@ class Adapter:
         """The receipt is random, so that one from before a restart of this program matches nothing."""
         receipt = uuid.uuid4().hex
         self.unacknowledged[receipt] = client, own_receipt
-        self.runtime.after_ack_limit(self.abandon, receipt)
+        self.runtime.call_later(self.redelivery, self.abandon, receipt)
         return receipt
 
     def abandon(self, receipt):

@@ -332,6 +332,16 @@ class Test(unittest.TestCase):
         self.assertEqual(self.ask("ack", node="a:1", key="k", receipt=second["receipt"])["outcome"], "failed")
         self.assertEqual([client.events for client in self.clients], [[7, "closed"], ["closed"]])
 
+    def test_a_delivery_that_gets_no_ack_is_held_for_the_plans_redelivery(self):
+        self.adapter.client_class.ready = lambda _: None
+        self.ask("prepare", nodes=["b:1"], redelivery_ms=700)
+        with mock.patch.object(self.adapter.runtime, "call_later") as call_later:
+            receipt = self.ask("dequeue", node="a:1", key="k")["receipt"]
+        seconds, abandon, argument = call_later.call_args.args
+        abandon(argument).result()
+        self.assertEqual((seconds, self.clients[-1].events), (0.7, ["closed"]))
+        self.assertEqual(self.ask("ack", node="a:1", key="k", receipt=receipt)["outcome"], "failed")
+
     def test_a_session_keeps_one_client_through_a_certain_failure_until_it_is_disconnected(self):
         for session, token, reply in ((1, 7, "done"), (2, 8, "done"), (1, 0, None), (1, 9, "done")):
             answer = self.ask("lock-renew", node="a:1", key="k", session=session, args={"token": token}, settings={})
