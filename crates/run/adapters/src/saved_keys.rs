@@ -56,6 +56,10 @@ impl Adapter for Shifted<Arc<dyn Adapter>> {
         self.inner.close_consumers().await;
     }
 
+    async fn close_idle_connections(&self) {
+        self.inner.close_idle_connections().await;
+    }
+
     fn renew(&self) {
         self.inner.renew();
     }

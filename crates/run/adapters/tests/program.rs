@@ -67,6 +67,29 @@ async fn answers_may_come_in_any_order() {
 }
 
 #[tokio::test]
+async fn a_pause_of_the_load_ends_the_process_that_has_the_pool() {
+    let program = program(
+        r#"id=0; while read -r line; do echo "{\"id\":$id,\"outcome\":\"ok\",\"value\":\"$$\"}"; id=$((id + 1)); done"#,
+    );
+    let process_id = async || match client(&program).await.perform(READ).await {
+        Ok(Response::Value(Some(id))) => String::from_utf8(id.to_vec()).unwrap(),
+        other => panic!("{other:?}"),
+    };
+    let (first, mut idle) = (process_id().await, client(&program).await);
+    program.renew();
+    program.close_idle_connections().await;
+    assert!(!idle.is_open());
+    drop(idle);
+    assert!(process_id().await != first && process_id().await != first);
+    let has_ended = async {
+        while std::fs::read(format!("/proc/{first}/cmdline")).is_ok_and(|command| !command.is_empty()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), has_ended).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_delivery_is_acknowledged_by_its_receipt() {
     let program = program(
         r#"read a; echo '{"id":0,"outcome":"ok","value":"m","receipt":"r7"}'

@@ -381,6 +381,8 @@ impl Driver {
         let WorkerContext { pause, adapter, .. } = &*self.worker_context;
         if is_paused && pause.since().is_none() && !self.stopping.is_cancelled() {
             adapter.renew();
+            let adapter = adapter.clone();
+            tokio::spawn(async move { adapter.close_idle_connections().await });
         }
         pause.set(is_paused, Instant::now());
         self.paced.notify_one();

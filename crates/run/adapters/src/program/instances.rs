@@ -37,8 +37,12 @@ impl Instances {
         self.replaced.retain(Process::owes_an_answer);
     }
 
-    /// The store has answered an operation of `process`.
-    pub fn note_success(&mut self, process: &Process) {
+    pub fn spare(&self) -> Option<Process> {
+        self.spare.clone()
+    }
+
+    /// Ends the choice between two processes, as when the store has answered an operation of `process`.
+    pub fn keep_only(&mut self, process: &Process) {
         if self.spare.is_some() && self.has(process) {
             let both = [self.current.replace(process.clone()), self.spare.take()];
             self.replaced.extend(both.into_iter().flatten().filter(|other| !other.is(process)));

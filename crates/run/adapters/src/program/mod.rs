@@ -179,6 +179,17 @@ impl Adapter for Program {
         self.instances.lock().set_spare(self.start_process().ok());
     }
 
+    /// Only a program's end closes its pool. The spare takes over once it has answered a request, whatever the outcome, so a
+    /// slow start costs no probe. A group model's connections are its sessions', which end with their clients.
+    async fn close_idle_connections(&self) {
+        let spare = self.instances.lock().spare().filter(|_| self.target.model.group().is_none());
+        let Some(spare) = spare else { return };
+        drop(spare.ask(Question::Leader { nodes: self.target.member_addresses() }).await);
+        if spare.is_alive() {
+            self.instances.lock().keep_only(&spare);
+        }
+    }
+
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
         let shard = |name: Option<String>| self.target.whole(name.and_then(|name| self.node_named(&name)));
         Ok(self.leader_names().await?.into_iter().map(shard).collect())
@@ -243,7 +254,7 @@ impl Client for Channel {
         let answer = self.process.perform(question, operation).await;
         self.late_response = None;
         let mut answer = answer?;
-        self.instances.lock().note_success(&self.process);
+        self.instances.lock().keep_only(&self.process);
         let response = answer.response(request)?;
         self.revisions = Revisions { key: answer.key_revision, store: answer.store_revision };
         self.receipt = answer.receipt.map(|receipt| (request.key(), receipt));
@@ -269,7 +280,7 @@ impl Client for Channel {
             answer.is_err() && !self.has_consumer && self.last_success.elapsed() >= MAX_TIME_WITHOUT_SUCCESS;
         let answer = answer?;
         if !call.is_buffered() {
-            self.instances.lock().note_success(&self.process);
+            self.instances.lock().keep_only(&self.process);
         }
         answer.reply(call)
     }
