@@ -11,4 +11,4 @@ Status: fixed.
 - **Tests.** `as_root_a_built_in_adapter_reads_a_stale_value_after_the_timeout`, whose store passed before the fix, and `a_built_in_adapter_keeps_few_connections_past_their_timeout_and_none_past_the_load`.
 - **Cost.** An eighth more connections at a slow node. One more allocation for each call, and a copy of its payloads, which we did not time. The load can end up to 3 s later, and an open operation delays the check of its key by as much.
 
-The limit on such calls leaves [G-196](G-196-unanswered-calls-hide-late-replies.md) open.
+[G-196](G-196-unanswered-calls-hide-late-replies.md) has since given more places to a node that still serves.

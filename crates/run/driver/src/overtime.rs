@@ -2,6 +2,9 @@
 //!
 //! Each such call keeps its connection while its worker opens another, and a store may limit its connections. So only a few
 //! calls to a node are in overtime at once, and none while the load is paused. The others are closed at the timeout.
+//!
+//! A node that answers other requests meanwhile has not stalled, and could fill those few places with calls that it never
+//! answers. So it has spare places too, whose calls are closed as soon as it refuses a new connection.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,9 +14,11 @@ use adapters::{
     Client, Failure, Key, Late, LateReply, LateResponse, Request, Response, async_trait, with_received_values,
 };
 use history::{GroupCall, GroupReply, NodeId, Revisions, log};
+use parking_lot::Mutex;
 use plan::Plan;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::pause::Deadline;
 use crate::worker::{WorkerContext, misfit, timed_out};
@@ -24,8 +29,15 @@ const WORKERS_PER_CALL: usize = 8;
 
 pub struct Overtime {
     /// By node.
-    permits: Vec<Arc<Semaphore>>,
+    places: Vec<Places>,
     redelivers: bool,
+}
+
+struct Places {
+    permits: Arc<Semaphore>,
+    spare_permits: Arc<Semaphore>,
+    /// Closes the calls that have spare permits.
+    eviction: Mutex<CancellationToken>,
 }
 
 /// A client whose call outlives the caller's future.
@@ -36,21 +48,43 @@ pub struct OvertimeClient {
     client: Option<Box<dyn Client>>,
     call: Option<Call>,
     may_go_on: bool,
+    is_new: bool,
 }
 
 type Call = Pin<Box<dyn Future<Output = (Result<LateReply, Failure>, Box<dyn Client>)> + Send>>;
 
 impl Overtime {
     pub fn new(plan: &Plan, workers: usize) -> Overtime {
-        let permits = |_| Arc::new(Semaphore::new((workers / WORKERS_PER_CALL).max(1)));
+        let places = |_| Places {
+            permits: Arc::new(Semaphore::new((workers / WORKERS_PER_CALL).max(1))),
+            spare_permits: Arc::new(Semaphore::new(workers)),
+            eviction: Mutex::default(),
+        };
         let redelivers = plan.workload.model.properties().redelivers;
-        Overtime { permits: plan.store.provisioned().map(permits).collect(), redelivers }
+        Overtime { places: plan.store.provisioned().map(places).collect(), redelivers }
+    }
+
+    /// The `node` has refused a new connection or its first request, and may have too many.
+    pub fn note_refusal(&self, node: NodeId) {
+        std::mem::take(&mut *self.places[usize::from(node.0)].eviction.lock()).cancel();
+    }
+
+    /// A permit, and what ends it early.
+    fn admit(&self, node: NodeId, is_serving: bool) -> Option<(OwnedSemaphorePermit, CancellationToken)> {
+        let Places { permits, spare_permits, eviction } = &self.places[usize::from(node.0)];
+        match permits.clone().try_acquire_owned() {
+            Ok(permit) => Some((permit, CancellationToken::new())),
+            Err(_) if is_serving => {
+                Some((spare_permits.clone().try_acquire_owned().ok()?, eviction.lock().clone()))
+            }
+            Err(_) => None,
+        }
     }
 }
 
 impl OvertimeClient {
     pub fn new(context: Arc<WorkerContext>, node: NodeId, client: Box<dyn Client>) -> OvertimeClient {
-        OvertimeClient { context, node, client: Some(client), call: None, may_go_on: false }
+        OvertimeClient { context, node, client: Some(client), call: None, may_go_on: false, is_new: true }
     }
 
     fn take_client(&mut self) -> Box<dyn Client> {
@@ -60,6 +94,9 @@ impl OvertimeClient {
     async fn run(&mut self, call: Call) -> Result<LateReply, Failure> {
         let (outcome, client) = self.call.insert(call).await;
         (self.call, self.client) = (None, Some(client));
+        if std::mem::take(&mut self.is_new) && outcome.is_err() {
+            self.context.overtime.note_refusal(self.node);
+        }
         outcome
     }
 }
@@ -101,13 +138,18 @@ impl Client for OvertimeClient {
     }
 
     fn late_response(&mut self) -> Option<LateResponse> {
-        let WorkerContext { overtime, pause, .. } = &*self.context;
+        let WorkerContext { overtime, pause, served, timeout, .. } = &*self.context;
         let call = self.call.take().filter(|_| self.may_go_on && pause.since().is_none())?;
-        let permit = overtime.permits[usize::from(self.node.0)].clone().try_acquire_owned().ok()?;
+        let last_served = served.lock().nodes.get(&self.node).copied().flatten();
+        let (permit, eviction) =
+            overtime.admit(self.node, last_served.is_some_and(|issued| issued.elapsed() < *timeout))?;
         let deadline = Deadline { at: Instant::now() + OVERTIME, abandonment: pause.abandonment() };
         let (mut sender, receiver) = oneshot::channel();
         tokio::spawn(async move {
-            let outcome = async { deadline.run(call).await.map_or_else(timed_out, |(outcome, _)| outcome) };
+            let outcome = async {
+                let ended = eviction.run_until_cancelled(deadline.run(call)).await.flatten();
+                ended.map_or_else(timed_out, |(outcome, _)| outcome)
+            };
             let (outcome, mut values) = tokio::select! {
                 ended = with_received_values(outcome) => ended,
                 () = sender.closed() => return,

@@ -373,6 +373,7 @@ impl WorkerContext {
             .adapter
             .connect(node)
             .await
+            .inspect_err(|_| self.overtime.note_refusal(node))
             .map_err(|error| Failure::certain(error.context("connecting")))?;
         Ok(match self.adapter.delivers_late_responses() {
             true => client,

@@ -92,3 +92,15 @@ async fn a_built_in_adapter_keeps_few_connections_past_their_timeout_and_none_pa
     assert!(rig.store.state().max_held <= 16 + 2);
     assert!(rig.record().await.iter().any(|timed| timed.is_late));
 }
+
+#[tokio::test]
+async fn calls_that_a_serving_node_never_answers_leave_places_for_others() {
+    let rig = Rig::start("workers = 16\ntimeout = '100ms'").await;
+    rig.store.state().is_built_in = true;
+    rig.store.state().swallows_one_in = Some(10);
+    // Each worker holds one call, and each of the three nodes has two places that are not spare.
+    rig.load_until(|_| rig.store.state().max_held > 16 + 3 * 2).await;
+    rig.ask(Stop::default()).await;
+    assert_eq!(rig.store.state().held, 0);
+    assert!(rig.store.state().max_held <= 16 + 3 * (2 + 16));
+}

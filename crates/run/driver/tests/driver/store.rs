@@ -102,6 +102,8 @@ pub struct State {
     pub slow_node: Option<(NodeId, Instant)>,
     /// One request in so many is refused.
     pub refuses_one_in: Option<u64>,
+    /// One request in so many is swallowed, as by a frozen node.
+    pub swallows_one_in: Option<u64>,
     pub requests: u64,
     pub acknowledgements: u64,
     pub garbles_acknowledgements: bool,
@@ -299,7 +301,9 @@ impl Client for Connection {
             if state.only_server.is_some_and(|server| server != self.node) {
                 return Err(Failure::certain("not the leader"));
             }
-            if state.frozen == Some(self.node) {
+            if state.frozen == Some(self.node)
+                || state.swallows_one_in.is_some_and(|period| state.requests.is_multiple_of(period))
+            {
                 self.unanswered = true;
                 state.swallowed += 1;
                 state.held += 1;
