@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use adapters::{Key, Members, Target, open};
+use adapters::{Client, Key, Members, Target, open};
+use anyhow::Context;
 use history::{GroupCall, Model, NodeId, eventual, log};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{broadcast, mpsc};
 
 fn stream_info() -> Value {
     let time = "2026-01-01T00:00:00Z";
@@ -165,4 +167,88 @@ async fn a_send_is_repeated_within_a_duplicate_window_that_outlasts_any_clock_ju
 #[tokio::test]
 async fn a_send_is_not_repeated_if_retention_shortens_the_duplicate_window() {
     assert_eq!(send_unacknowledged(Some(Duration::from_secs(2))).await.1, 1);
+}
+
+/// A client of a log whose server is the test: the subject and the inbox of each request come out of the receiver, and a
+/// reply goes into the sender, for an inbox.
+async fn client_of_a_scripted_log() -> (Box<dyn Client>, Requests, broadcast::Sender<(String, Value)>) {
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let target = Target {
+        revisions: false,
+        nodes: vec![server.local_addr().unwrap()],
+        members: Members::new([NodeId(0)]),
+        model: log::Settings::default().into(),
+        keys: 1,
+        timeout: Duration::from_millis(300),
+        action_timeout: Duration::from_secs(60),
+        redelivery: Duration::ZERO,
+        speed: 1,
+    };
+    let ((request, requests), replies) =
+        (mpsc::unbounded_channel(), broadcast::Sender::<(String, Value)>::new(8));
+    let serve = async |client: TcpStream,
+                       request: mpsc::UnboundedSender<_>,
+                       mut replies: broadcast::Receiver<_>| {
+        let (reader, mut writer) = client.into_split();
+        writer.write_all(b"INFO {\"max_payload\":65536,\"headers\":true}\r\n").await?;
+        let mut lines = BufReader::new(reader).lines();
+        loop {
+            tokio::select! {
+                line = lines.next_line() => match line?.context("closed")?.split(' ').collect::<Vec<_>>()[..] {
+                    ["PING"] => writer.write_all(b"PONG\r\n").await?,
+                    ["PUB" | "HPUB", subject, inbox, ..] => request.send((subject.to_owned(), inbox.to_owned()))?,
+                    _ => {}
+                },
+                reply = replies.recv() => {
+                    let Ok::<(String, Value), _>((inbox, body)) = reply else { return anyhow::Ok(()) };
+                    let body = body.to_string();
+                    writer.write_all(format!("MSG {inbox} 0 {}\r\n{body}\r\n", body.len()).as_bytes()).await?
+                }
+            }
+        }
+    };
+    let for_clients = replies.clone();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = server.accept().await {
+            tokio::spawn(serve(client, request.clone(), for_clients.subscribe()));
+        }
+    });
+    let adapter = open(&plan::Adapter::NatsLog { single_gets: false }, target, None).unwrap();
+    (adapter.connect(NodeId(0)).await.unwrap(), requests, replies)
+}
+
+type Requests = mpsc::UnboundedReceiver<(String, String)>;
+
+#[tokio::test]
+async fn the_acknowledgement_of_a_send_counts_although_the_send_has_been_repeated() {
+    let (mut client, mut requests, replies) = client_of_a_scripted_log().await;
+    let send =
+        GroupCall::Log(log::Call::Send(log::Send { messages: vec![(0, "m".into())], transaction: None }));
+    let acknowledge_late = async {
+        let (_, first) = requests.recv().await.unwrap();
+        requests.recv().await.unwrap();
+        replies.send((first, json!({ "stream": "k0-0", "seq": 7 }))).unwrap();
+    };
+    let sent = tokio::time::timeout(Duration::from_secs(30), client.perform_call(Key(0), &send));
+    assert_eq!(tokio::join!(sent, acknowledge_late).0, Ok(Ok(log::Reply::Sent { offsets: vec![7] }.into())));
+}
+
+#[tokio::test]
+async fn a_poll_of_a_replica_gets_the_consumer_that_came_too_late_for_an_earlier_poll() {
+    let (mut client, mut requests, replies) = client_of_a_scripted_log().await;
+    let poll = serde_json::from_value(json!({ "partition": 0, "from": 1, "replica": NodeId(0) })).unwrap();
+    let poll = GroupCall::Log(log::Call::Poll(poll));
+    for _ in 0..20 {
+        let (subject, inbox) = tokio::select! {
+            biased;
+            request = requests.recv() => request.unwrap(),
+            polled = client.perform_call(Key(0), &poll) => panic!("{polled:?}"),
+        };
+        if subject.contains("MSG.NEXT") {
+            return;
+        }
+        replies.send((inbox, consumer_info())).unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("each poll created a consumer of its own");
 }

@@ -111,7 +111,7 @@ impl Bucket {
             deliver_policy: DeliverPolicy::All,
             ..pull::Config::default()
         };
-        let reader = self.server.create_reader(&self.target, STREAM, self.node, selection).await?;
+        let reader = self.server.create_reader(&self.target, STREAM, self.node, selection, 1).await?;
         if reader.num_pending == 0 {
             return Ok(None);
         }

@@ -38,6 +38,7 @@ pub use queue::NatsStream;
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A connection to one server.
+#[derive(Clone)]
 struct Server {
     client: async_nats::Client,
 }

@@ -16,13 +16,14 @@ use async_nats::header::NATS_MESSAGE_ID;
 use async_nats::jetstream::stream::Config;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use history::log::{Call, Offset, Partition, Poll, Reply, Send, Settings};
 use history::{GroupCall, GroupReply, NodeId, Value};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::replica::ReplicaReaders;
 use super::{PREPARE_TIMEOUT, Server};
-use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait};
+use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait, first_answer};
 
 /// An empty stream. Each partition elects its own leader, so this one stands for them all when faults are timed.
 const LEADER_STREAM: &str = "faultline-leader";
@@ -137,18 +138,27 @@ impl Streams {
                 return self.server.publish(stream, headers, payload).await;
             }
         }
-        let attempt = || {
-            let published = self.server.publish(stream.clone(), headers.clone(), payload);
-            timeout(self.target.timeout / ATTEMPTS_PER_TIMEOUT, published)
-        };
-        if let Ok(result @ (Ok(_) | Err(Failure::Certain(_) | Failure::Unreadable(_)))) = attempt().await {
-            return result;
-        }
+        // The answer to an earlier attempt still counts, since across regions none may come within an attempt's time.
+        let (mut overdue, mut is_first) = (FuturesUnordered::new(), true);
         loop {
-            sleep(RETRY_INTERVAL).await;
-            if let Ok(result @ (Ok(_) | Err(Failure::Unreadable(_)))) = attempt().await {
-                return result;
+            let (may_fail, publish) = (
+                std::mem::take(&mut is_first),
+                self.server.publish(stream.clone(), headers.clone(), payload),
+            );
+            let deadline = Instant::now() + self.target.timeout / ATTEMPTS_PER_TIMEOUT;
+            let mut latest = Box::pin(async move {
+                match publish.await {
+                    Err(Failure::Certain(_)) if !may_fail || Instant::now() >= deadline => Err(()),
+                    Err(Failure::Unknown(_)) => Err(()),
+                    outcome => Ok(outcome),
+                }
+            });
+            match timeout_at(deadline, first_answer(&mut latest, &mut overdue)).await {
+                Ok(Ok(outcome)) => return outcome,
+                Ok(Err(())) => {}
+                Err(_) => overdue.push(latest),
             }
+            sleep(RETRY_INTERVAL).await;
         }
     }
 

@@ -1,6 +1,9 @@
 //! A poll of one replica's own copy.
 
 use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail, ensure};
 use async_nats::StatusCode;
@@ -11,7 +14,8 @@ use history::log::Offset;
 use history::{NodeId, Value};
 use parking_lot::Mutex;
 use serde_json::json;
-use tokio::time::Instant;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
 
 use super::{MAX_POLL_MESSAGES, Server};
 use crate::nats::placement::IDLE_LIMIT;
@@ -24,6 +28,8 @@ type Position = (String, NodeId, Offset);
 pub struct ReplicaReaders {
     target: Target,
     idle: Mutex<HashMap<Position, Consumer>>,
+    /// Whether the last placement took much of the timeout, so that a poll has no time to try one consumer after another.
+    is_placement_slow: AtomicBool,
 }
 
 struct Consumer {
@@ -34,11 +40,11 @@ struct Consumer {
 
 impl ReplicaReaders {
     pub fn new(target: &Target) -> ReplicaReaders {
-        ReplicaReaders { target: target.clone(), idle: Mutex::default() }
+        ReplicaReaders { target: target.clone(), idle: Mutex::default(), is_placement_slow: false.into() }
     }
 
     pub async fn read(
-        &self,
+        self: &Arc<Self>,
         server: &Server,
         stream: String,
         replica: NodeId,
@@ -46,7 +52,7 @@ impl ReplicaReaders {
     ) -> Result<Vec<(Offset, Value)>> {
         let mut consumer = match self.take(&(stream.clone(), replica, from)) {
             Some(consumer) => consumer,
-            None => self.create(server, &stream, replica, from).await?,
+            None => self.create_for_any_poll(server.clone(), (stream.clone(), replica, from)).await?,
         };
         let mut messages = consumer.pull(server, &stream).await?;
         // A consumer that is asked to start beyond its replica's end may start at that end.
@@ -62,10 +68,25 @@ impl ReplicaReaders {
         idle.remove(position)
     }
 
+    /// A placement takes several requests, which across regions can outlast a poll. The next poll then gets the consumer.
+    async fn create_for_any_poll(self: &Arc<Self>, server: Server, position: Position) -> Result<Consumer> {
+        let (readers, (sender, created)) = (self.clone(), oneshot::channel());
+        tokio::spawn(timeout(IDLE_LIMIT.max(self.target.timeout), async move {
+            let (stream, replica, from) = &position;
+            if let Err(Ok(consumer)) = sender.send(readers.create(&server, stream, *replica, *from).await) {
+                readers.idle.lock().insert(position, consumer);
+            }
+        }));
+        created.await.context("no consumer was placed on the replica in time")?
+    }
+
     async fn create(&self, server: &Server, stream: &str, replica: NodeId, from: Offset) -> Result<Consumer> {
         let deliver_policy = DeliverPolicy::ByStartSequence { start_sequence: from };
         let config = pull::Config { deliver_policy, ..pull::Config::default() };
-        let name = server.create_reader(&self.target, stream, replica, config).await?.name;
+        let is_slow = self.is_placement_slow.load(Relaxed);
+        let (at_once, began) = (if is_slow { 2 * self.target.nodes.len() } else { 1 }, Instant::now());
+        let name = server.create_reader(&self.target, stream, replica, config, at_once).await?.name;
+        self.is_placement_slow.store(began.elapsed() > self.target.timeout / 8, Relaxed);
         Ok(Consumer { name, delivered: 0, last_used: Instant::now() })
     }
 }
