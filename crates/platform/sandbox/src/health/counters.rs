@@ -76,15 +76,19 @@ fn open(tracefs: &File, name: &str, filter: &str, thread: Pid) -> Option<File> {
 
 fn counter(tracepoint: u64, filter: &CString, thread: i32) -> nix::Result<File> {
     const TYPE_TRACEPOINT: u64 = 2;
+    const DISABLED: u64 = 1 << 0;
     const INHERIT: u64 = 1 << 1;
     const FD_CLOEXEC: usize = 1 << 3;
+    const IOC_ENABLE: u32 = 0x2400;
     const IOC_SET_FILTER: u32 = 0x4008_2406;
     // The first version of `perf_event_attr`: its type and size, the event, three words about samples, and flags.
-    let attributes: [u64; 8] = [TYPE_TRACEPOINT | 64 << 32, tracepoint, 0, 0, 0, INHERIT, 0, 0];
+    let attributes: [u64; 8] = [TYPE_TRACEPOINT | 64 << 32, tracepoint, 0, 0, 0, DISABLED | INHERIT, 0, 0];
     // SAFETY: the kernel reads the 64 bytes of the attributes, and then one string.
     unsafe {
         let counter = own(libc::syscall(libc::SYS_perf_event_open, &attributes, thread, -1, -1, FD_CLOEXEC))?;
         Errno::result(libc::ioctl(counter.as_raw_fd(), IOC_SET_FILTER as _, filter.as_ptr()))?;
+        // Until it has its filter, the counter would count every hit.
+        Errno::result(libc::ioctl(counter.as_raw_fd(), IOC_ENABLE as _, 0))?;
         Ok(counter)
     }
 }

@@ -291,6 +291,17 @@ fn as_root_a_buffered_write_that_fills_ext4_is_noticed_although_a_polled_ring_fr
     assert_is_noticed_although_a_ring_frees_the_space("IORING_SETUP_SQPOLL", "append");
 }
 
+#[test]
+fn as_root_a_polled_ring_does_not_make_an_empty_ext4_look_full() {
+    let source = "#include <liburing.h>
+        struct io_uring ring;
+        int main(void) { return io_uring_queue_init(8, &ring, IORING_SETUP_SQPOLL); }";
+    let folder = compile("ring", source, "-luring");
+    let shell = Shell::of(shipping(&folder, "ring", NodeSpec { disk: EXT4, ..script("") }));
+    assert_eq!(shell.run("ring"), "0");
+    assert!(!is_found_full(&shell));
+}
+
 /// Ext4 gives back what it had allocated for such a write before the call returns.
 #[test]
 fn as_root_a_direct_write_that_outgrows_ext4_is_noticed() {
