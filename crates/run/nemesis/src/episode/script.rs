@@ -221,6 +221,19 @@ impl ScriptRun<'_> {
         }
     }
 
+    /// Whether the step of this index is an upgrade, which a retry can't do again, and the script is to be retried for a fault
+    /// that it lays over that step.
+    fn would_waste_an_upgrade(&self, index: usize, fault: &Fault<Nodes>) -> bool {
+        let faults = &self.running.episode.borrow().faults;
+        let has_failed = |(other, _): (usize, Duration)| {
+            let Injection { injected, held, not_reached, .. } = &faults[other];
+            !not_reached && injected.iter().chain(held).any(|probe| !probe.confirmed)
+        };
+        self.is_owed
+            && matches!(fault, Fault::Action { name, .. } if ActionKind::of(name) == ActionKind::Upgrade)
+            && self.overlaps_of(index).any(has_failed)
+    }
+
     /// Whether `step` must wait for an action that is under way, which may in turn be waiting for any heal.
     fn follows_an_action(&self, step: &Step) -> bool {
         let (script, heals) = (&self.turn.script, self.heals.borrow());
@@ -355,6 +368,9 @@ impl ScriptRun<'_> {
         }
         if self.deadline_of(&step.deadline).now_or_never().is_some() {
             return self.forgo(index, "the step's deadline had passed");
+        }
+        if self.would_waste_an_upgrade(index, &fault) {
+            return self.forgo(index, "a fault that was to overlap the upgrade had failed");
         }
         if self.turn.script.optional && !self.is_clear_for(&fault, step.wait_limit()).await {
             return self.forgo(index, "other faults left no room for the step's");

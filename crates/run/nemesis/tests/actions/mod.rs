@@ -235,6 +235,26 @@ async fn a_node_on_the_first_build_is_upgraded_so_that_it_can_be_downgraded() {
     assert_eq!(run.model.facts().actions_done.iter().filter_map(build).collect::<Vec<_>>(), ["new", "old"]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_is_left_to_the_retry_if_a_fault_that_was_to_overlap_it_has_failed() {
+    let steps = step(0, 400, "pause = 'n2'") + &step(100, 300, "action = { name = 'upgrade', nodes = 'n1' }");
+    let store = "builds = ['old', 'new']\nenv.BUILD = '{{ node.build }}'";
+    let run = Run::with_store(store, &script("", &steps)).await;
+    run.model.facts().refuses_once = Some(Action::Pause);
+    let journal = run.run_once().await;
+    run.assert_valid(&journal);
+    assert_eq!((journal.episodes.len(), run.model.facts().victims_of(&Action::Terminate).len()), (2, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn known_bug_j_78_a_fault_that_fails_during_an_upgrade_is_made_up_for() {
+    let steps = step(0, 200, "action = { name = 'upgrade', nodes = 'n1' }") + &step(50, 150, "pause = 'n2'");
+    let store = "builds = ['old', 'new']\nenv.BUILD = '{{ node.build }}'";
+    let run = Run::with_store(store, &script("", &steps)).await;
+    run.model.facts().refuses_once = Some(Action::Pause);
+    run.assert_valid(&run.run_once().await);
+}
+
 /// The pause does nothing at first. A retry can't upgrade the node again, unless the script has also downgraded it.
 #[tokio::test(start_paused = true)]
 async fn a_retry_that_only_restarts_a_node_does_not_make_up_for_a_fault_that_its_upgrade_missed() {
