@@ -52,6 +52,7 @@ mod shared_queues;
 mod starts;
 mod stragglers;
 mod suspension;
+mod taken;
 mod unacknowledged;
 mod wait_log;
 mod wait_time;

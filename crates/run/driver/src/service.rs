@@ -34,6 +34,7 @@ use crate::pause::Pause;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::replies::Replies;
+use crate::requests::WhenTaken;
 use crate::restores::Restores;
 use crate::saved_keys::OldKeys;
 use crate::served::Served;
@@ -105,6 +106,7 @@ async fn serve_as_given(
         .on(Driver::publish)
         .on(Driver::undelivered)
         .on(Driver::retire_queues)
+        .on(Driver::when_taken)
         .on(Driver::stop)
         .on(Driver::retry_unserved)
         .on(Driver::retry_writes)
@@ -117,7 +119,8 @@ async fn serve_as_given(
         .on(Driver::has_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { replies, follower, outstanding, delays, log, .. } = &*driver.worker_context;
+    let WorkerContext { replies, follower, outstanding, delays, log, taken, .. } = &*driver.worker_context;
+    let is_fifo = driver.settings.plan.workload.model == history::Model::FifoQueue;
     let check_readiness = async {
         if let Some(launcher) = launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
             let (plan, worker_context) = (&driver.settings.plan, &*driver.worker_context);
@@ -137,6 +140,7 @@ async fn serve_as_given(
             never = driver.wait_log.run(&driver.worker_context) => never,
             never = driver.keep_renewing_clients() => never,
             never = check_readiness => never,
+            never = taken.follow_drivers(&context), if is_fifo => never,
             never = driver.restores.follow(&driver.settings.plan, &context) => never,
             Some(error) = errors.recv() => Err(error),
         };
@@ -585,6 +589,10 @@ impl Driver {
     ) -> anyhow::Result<BTreeMap<u64, u64>> {
         let queues = self.worker_context.shared_queues.as_ref().context("the plan has no spare queues")?;
         Ok(queues.lock().merge(retired))
+    }
+
+    async fn when_taken(self: Arc<Self>, WhenTaken { value }: WhenTaken) -> anyhow::Result<Option<Time>> {
+        Ok(self.worker_context.taken.when(value).map(|(_, latest)| latest))
     }
 
     async fn note_disturbances(self: Arc<Self>, report: Disturbances) -> anyhow::Result<()> {

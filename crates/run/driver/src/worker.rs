@@ -4,7 +4,6 @@
 //! immediately before and after the request, and an at-least-once delivery is acknowledged only once it is on disk. A FIFO
 //! queue's is acknowledged first, since only that takes the message for good.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,7 +13,7 @@ use std::time::Duration;
 use adapters::{Adapter, AdapterFailure, Client, Failure, Key, LateReply, Received, Request, Response};
 use clock::{Clock, Local};
 use clock_sync::Follower;
-use history::{Found, GroupReply, Interval, NodeId, OpId, Reply, Value};
+use history::{Found, GroupReply, Interval, NodeId, OpId, Reply, Time, Value};
 use parking_lot::Mutex;
 use record::{Answer, Finish, UnrecordedValue};
 use recorder::{OverdueHandle, Writer};
@@ -41,10 +40,10 @@ use crate::served::Served;
 use crate::settling::Settling;
 use crate::shared_queues::SharedQueues;
 use crate::starts::Started;
+use crate::taken::Taken;
 use crate::unacknowledged::Unacknowledged;
 use crate::wait_time::WaitTime;
 use crate::waits::Waits;
-use crate::written::push_within;
 
 /// A probe is delayed for at most the timeout divided by this, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
@@ -75,8 +74,7 @@ pub struct WorkerContext {
     pub timeout: Duration,
     /// For a queue that may deliver each message only once: for how long a delivery can be acknowledged.
     pub reservation: Option<Duration>,
-    /// The last messages of such queues whose acknowledgements succeeded, and when.
-    pub taken: Mutex<VecDeque<(i64, Instant)>>,
+    pub taken: Taken,
     pub commit_interval: Duration,
     pub records_ahead: bool,
     pub activity: Activity,
@@ -145,6 +143,8 @@ impl Assignment {
             .unwrap_or_else(unconnected);
         let record_send = context.activity.record_send();
         context.outstanding.sent(record_send);
+        let reservation = context.reservation.filter(|_| job.intent == Intent::Dequeue);
+        let reservation = reservation.map(|time| (time, context.follower.now().earliest));
         let sent = context.clock.now();
         let mut response = match &mut client {
             Ok(client) => {
@@ -152,14 +152,15 @@ impl Assignment {
             }
             Err(failure) => Err(failure.clone()),
         };
-        if let (Some(reservation), Ok(client), Ok(Response::Delivered(message))) =
-            (context.reservation, &mut client, &response)
+        if let (Some((reservation, earliest)), Ok(client), Ok(Response::Delivered(message))) =
+            (reservation, &mut client, &response)
         {
             let taken = Box::pin(context.take_delivery(
                 client.as_mut(),
                 job.key,
                 message,
                 record_send..record_send + reservation,
+                earliest,
             ));
             response = taken.await.map(|()| Response::Value(Some(message.clone())));
         }
@@ -267,20 +268,21 @@ impl WorkerContext {
         overdue.finish(&Finish { sent, received, answer, revisions }, payload);
     }
 
-    /// Unless the acknowledgement succeeds before the delivery `expires`, the queue may still have the message.
+    /// Unless the acknowledgement succeeds before the delivery `expires`, the queue may still have the message. By the
+    /// run's clock, it was asked for at the `earliest` then.
     async fn take_delivery(
         &self,
         client: &mut dyn Client,
         key: Key,
         message: &[u8],
         Range { start: asked, end: expires }: Range<Instant>,
+        earliest: Time,
     ) -> Result<(), Failure> {
-        const MAX_TAKEN: usize = 1 << 16;
         let value = self.payloads.read(message);
         let why = match timeout(self.timeout, client.acknowledge()).await {
             Ok(Ok(())) if Instant::now() < expires => {
                 if let Value::Int(value) = value {
-                    push_within(&mut self.taken.lock(), (value, Instant::now()), MAX_TAKEN);
+                    self.taken.note(value, self.follower.now().latest);
                 }
                 return Ok(());
             }
@@ -294,7 +296,7 @@ impl WorkerContext {
         // A damaged message is a violation, whether or not it was taken.
         let Value::Int(value) = value else { return Ok(()) };
         // So is one that had been taken for good before it was asked for.
-        if self.taken.lock().iter().any(|&(taken, at)| taken == value && at < asked) {
+        if self.taken.was_before(value, asked, earliest).await {
             return Ok(());
         }
         self.replies

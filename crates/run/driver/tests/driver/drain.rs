@@ -256,6 +256,35 @@ async fn a_refused_acknowledgement_does_not_hide_a_second_delivery() {
     assert_eq!(delivered[0], delivered[1]);
 }
 
+/// One driver empties the queue, and another then gets its last message again. Returns whether that delivery is recorded.
+async fn records_another_drivers_message(is_lost: bool) -> bool {
+    let mut rig =
+        Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1\naudit_queues = 0\nredelivery = '1h'").await;
+    rig.store.state().has_receipts = true;
+    rig.load_until(|_| rig.store.state().acknowledgements > 5).await;
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    if is_lost {
+        rig.replace_driver().await
+    } else {
+        rig.add_driver().await
+    }
+    // The two deliveries must be further apart than the skew bounds of both.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    rig.store.duplicate_a_message();
+    assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    rig.record_of_every_driver().await.iter().all(|timed| timed.op.is_ok())
+}
+
+#[tokio::test]
+async fn a_refused_acknowledgement_does_not_hide_a_message_that_another_driver_took() {
+    assert!(records_another_drivers_message(false).await);
+}
+
+#[tokio::test]
+async fn known_bug_g_210_a_refused_acknowledgement_does_not_hide_a_message_that_a_lost_driver_took() {
+    assert!(records_another_drivers_message(true).await);
+}
+
 /// Each attempt makes more requests than that, and two sweeps make fewer.
 #[tokio::test]
 async fn a_drain_ends_although_every_attempt_has_an_unknown_dequeue() {

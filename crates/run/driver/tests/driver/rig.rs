@@ -111,6 +111,11 @@ impl Rig {
     /// Kills the driver, and starts its successor.
     pub async fn replace_driver(&mut self) {
         self.driver_task.abort();
+        self.add_driver().await;
+    }
+
+    /// Starts another driver, which gets all requests from now on.
+    pub async fn add_driver(&mut self) {
         self.settings.number += 1;
         let name = format!("driver-{}", self.settings.number + 1);
         (self.driver, self.driver_task) =

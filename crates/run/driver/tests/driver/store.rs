@@ -102,6 +102,7 @@ pub struct State {
     pub slow_node: Option<(NodeId, Instant)>,
     /// One request in so many is refused.
     pub refuses_one_in: Option<u64>,
+    last_acknowledged: Option<(Key, Bytes)>,
     pub requests: u64,
     pub acknowledgements: u64,
     pub garbles_acknowledgements: bool,
@@ -125,6 +126,14 @@ impl Store {
 
     pub fn state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap()
+    }
+
+    /// Puts the last acknowledged message back in its queue, and refuses its next acknowledgement.
+    pub fn duplicate_a_message(&self) {
+        let mut state = self.state();
+        let (key, value) = state.last_acknowledged.take().unwrap();
+        state.values.entry(key).or_default().push_front(Entry { value, hidden_until: Instant::now() });
+        state.steps_of_a_duplicate = 1;
     }
 
     pub fn release_replies(&self) {
@@ -403,6 +412,7 @@ impl Client for Connection {
         }
         state.values.entry(key).or_default().retain(|entry| entry.value != message);
         anyhow::ensure!(step != 1, "unknown receipt");
+        state.last_acknowledged = Some((key, message));
         Ok(())
     }
 }
