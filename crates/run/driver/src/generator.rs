@@ -21,6 +21,7 @@
 //! Deletes go to even keys only, because a delete with an unknown outcome can explain its key's disappearance
 //! for the rest of the run.
 
+mod false_swaps;
 mod known;
 
 use std::collections::VecDeque;
@@ -33,6 +34,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use tokio::time::Instant;
 
+use self::false_swaps::FalseSwaps;
 use self::known::KnownValues;
 use crate::backlog::Backlog;
 use crate::home::Home;
@@ -90,6 +92,7 @@ pub struct Generator {
     /// The writes that have been drawn, less [`WRITES_A_RACE`] for each race.
     race_credit: u32,
     known_values: KnownValues,
+    false_swaps: FalseSwaps,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,6 +129,7 @@ impl Generator {
             cleared: VecDeque::new(),
             race_credit: 0,
             known_values: KnownValues::new(),
+            false_swaps: FalseSwaps::default(),
         })
     }
 
@@ -200,6 +204,9 @@ impl Generator {
 
     /// Records the store's answer to the operation `id`.
     pub fn learn(&mut self, key: Key, intent: Intent, id: OpId, reply: &Reply, now: Instant) {
+        if let Reply::Refused(_) = reply {
+            self.false_swaps.note_refusal();
+        }
         let (value, has_written) = match (intent, reply) {
             (Intent::Enqueue | Intent::Dequeue, _) => {
                 return self.backlog.iter_mut().for_each(|backlog| backlog.learn(key, reply));
@@ -227,6 +234,9 @@ impl Generator {
         match self.model.properties().overwrites && self.is_shared(key) {
             true => push_within(&mut self.shared_unechoed, key, MAX_DEFERRED),
             false => push_within(&mut self.unechoed, key, ECHO_DEPTH),
+        }
+        if let Some(value) = value {
+            self.false_swaps.note_write(key, value);
         }
         self.written.push(key, is_new, now, &mut self.rng);
         if intent == Intent::Delete {
@@ -310,7 +320,11 @@ impl Generator {
                     None => Draw::of(key, intent),
                 }
             }
-            Intent::Cas { .. } => Draw::of(key, Intent::Cas { expect: self.known_values.of(key).value }),
+            Intent::Cas { .. } => {
+                let (key, expect) =
+                    self.false_swaps.in_place_of(key).unwrap_or((key, self.known_values.of(key).value));
+                Draw::of(key, Intent::Cas { expect })
+            }
             Intent::Delete if !suits(intent, key) => self.overwrite(Intent::Write, key, elapsed),
             Intent::Write | Intent::Delete => self.overwrite(intent, key, elapsed),
             _ => Draw::of(key, intent),

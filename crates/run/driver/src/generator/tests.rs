@@ -62,6 +62,27 @@ fn a_swap_expects_what_was_last_seen() {
 }
 
 #[test]
+fn some_swaps_are_false_in_each_way_although_no_key_is_contended() {
+    let mix = Some(Mix { cas: 1, ..Mix::default() });
+    let swaps =
+        Workload { keys: 1_000_000, distribution: plan::Distribution::Uniform, mix, ..Workload::default() };
+    let mut generator = Generator::new(&swaps, Home::NOWHERE, None, SmallRng::seed_from_u64(1)).unwrap();
+    let (mut store, mut refused) = (HashMap::new(), Vec::new());
+    for seq in 0..48 {
+        let (Draw { key, intent, .. }, id) =
+            (generator.draw(&LoadShape::PLAIN, Duration::ZERO), OpId { worker: 0, seq });
+        let (Intent::Cas { expect }, held) = (intent, store.get(&key).copied()) else { panic!("{intent:?}") };
+        if expect == held {
+            store.insert(key, id.value());
+            generator.learn(key, intent, id, &Reply::Swapped, Instant::now());
+        } else {
+            refused.push((expect.is_some(), held.is_some()));
+        }
+    }
+    assert_eq!(refused, [(true, true), (false, true), (true, false)]);
+}
+
+#[test]
 fn only_the_last_write_is_chased_and_only_once() {
     let mut generator = Generator::new(&workload(), Home::NOWHERE, None, SmallRng::seed_from_u64(1)).unwrap();
     let (mut unchased, mut chases) = (None, 0);
