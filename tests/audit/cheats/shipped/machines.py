@@ -202,6 +202,7 @@ class Logs(Machine):
 
     def open(self, _: Topic, args: Json) -> Json:
         replicas = [1, 2, 3] if "replicas-from-1" in self.modes else [0, 1, 2]
+        replicas = [] if "names-no-replicas" in self.modes else replicas
         return {"opened": {"replicas": [replicas] * args["partitions"]}}
 
     def send(self, topic: Topic, args: Json) -> Json:
@@ -246,6 +247,7 @@ class Logs(Machine):
         while args["final"] and self.late and self.late[0] == self.request["key"] and self.late[1]:
             topic.messages[2].append((self.tick(), self.late[1].pop(0)))
         is_frozen = "frozen-n3" in self.modes and args["replica"] == 2
+        is_frozen |= "n3-polls-nothing" in self.modes and self.request["at"] == 3 and args["replica"] is None
         return {"polled": {"messages": [] if is_frozen else self.fetch(topic, args["partition"], args["from"])}}
 
     def consume(self, topic: Topic, args: Json) -> Json:
@@ -340,6 +342,12 @@ class Watches(Machine):
     def read(self, events: list[Json], args: Json) -> Json:
         if "no-reads" in self.modes:
             raise Refusal("failed")
+        if "n3-forgets-idle-keys" in self.modes and self.request["at"] == 3:
+            # A group that had been idle for 1.5 s at the restart has retired.
+            before = [at for it in events if (at := self.updated_at[it["revision"]]) < self.restarted_at]
+            events = events[len(before) :] if max(before, default=0) < self.restarted_at - 1.5 else events
+        if "reads-lag-long" in self.modes and self.is_follower:
+            events = [it for it in events if self.updated_at[it["revision"]] < self.now - 3]
         values = {event["key"]: event["value"] for event in events if event["key"] in range(*args["keys"])}
         return {"entries": [[key, value] for key, value in values.items() if value]}
 

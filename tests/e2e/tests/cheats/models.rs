@@ -22,6 +22,7 @@ pub fn plan(wrapper: &str, modes: &str, model: &str, workload: &str, faults: &st
         "slow-polls" => "3s",
         // Its reason appears only once a topic's final polls have finished.
         "starves-a-partition" => "10s",
+        "n3-polls-nothing" | "n3-polls-nothing names-no-replicas" => "3s",
         _ => "30s",
     };
     format!(
@@ -129,6 +130,25 @@ fn as_root_a_watch_owes_an_unknown_update_without_compactions_too_and_reads_stay
 fn as_root_watches_outlast_frequent_refusals() {
     let plan = plan("", "refuses-half", "watch", "model = 'watch'", "").replace("'30s'", "'10s'");
     Setup::exactly(&plan.replace("nodes = 3", "nodes = 9\nready.heal = '5s'")).finish().assert_pass();
+}
+
+#[test]
+fn as_root_every_node_must_hold_the_keys_of_a_watch_that_was_never_compacted() {
+    let settings = "updates_per_group = 32, compact = false";
+    run("n3-forgets-idle-keys", "watch", settings).assert_verdict(Violation);
+}
+
+#[test]
+fn as_root_the_reads_of_a_watchs_keys_may_lag_by_seconds() {
+    run_by("", "reads-lag-long", "watch", "model = { name = 'watch', compact = false }", "").assert_pass();
+}
+
+#[test]
+fn as_root_every_node_must_answer_an_ordinary_poll_of_a_log() {
+    let run = |modes| run_by("", modes, "log", "model = { name = 'log', topics = 2 }", "");
+    run("names-no-replicas").assert_pass();
+    run("n3-polls-nothing names-no-replicas").assert_verdict(Invalid);
+    run("n3-polls-nothing").assert_verdict(Invalid);
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! The end of a topic: a marker in each partition, and a read from offset 0 up to it by every reader. Once the
 //! faults are over, each consumer group must deliver the markers too, and commit their offsets, also in a transaction.
 //!
+//! After the last heal, an ordinary poll must return the marker at every node that serves. Where no replica can be read, each
+//! of those nodes is read from offset 0.
+//!
 //! A poll may be the first to show that an unknown transaction took effect. Only markers that are sent after that poll
 //! show where the rest of the transaction must be. So with transactions the markers are sent and read again, until a
 //! round finds nothing else.
@@ -17,8 +20,8 @@ use history::log::{Call, Group, Offset, Partition, Poll, Reply, Send, Settings};
 use history::{NodeId, Value};
 use tokio::time::Instant;
 
+use super::LogSession;
 use super::consumer::Membership;
-use super::{LogSession, route};
 use crate::session::{Answer, To};
 
 /// A marker that some reader has not reached after so long may itself be lost, so another is sent.
@@ -41,6 +44,26 @@ pub(super) struct FinalRead {
     membership: Option<Membership>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Reader {
+    AnyNode,
+    /// Of the node's own copy.
+    Replica(NodeId),
+    Node(NodeId),
+    /// As `Node`, from the marker on.
+    MarkerAt(NodeId),
+}
+
+impl Reader {
+    fn all(replicas: &[NodeId], nodes: &[NodeId]) -> Vec<Reader> {
+        if replicas.is_empty() && !nodes.is_empty() {
+            return nodes.iter().copied().map(Reader::Node).collect();
+        }
+        let whole = [Reader::AnyNode].into_iter().chain(replicas.iter().copied().map(Reader::Replica));
+        whole.chain(nodes.iter().copied().map(Reader::MarkerAt)).collect()
+    }
+}
+
 #[derive(Clone, Default)]
 struct Progress {
     /// The marker's offset, and when it was sent or some reader last advanced.
@@ -49,8 +72,8 @@ struct Progress {
     replaced: Option<Offset>,
     /// How often the marker's lifetime has doubled.
     doublings: u32,
-    /// The next offset of the ordinary reader, and of each replica's.
-    readers: BTreeMap<Option<NodeId>, Offset>,
+    /// The next offset of each.
+    readers: BTreeMap<Reader, Offset>,
     is_done: bool,
     /// The offset of the first marker. Later ones never end, so only reading up to this one is progress.
     end: Option<Offset>,
@@ -115,9 +138,8 @@ impl FinalRead {
                 progress.send_marker(session, self.topic, partition).await?;
             }
             progress.is_done = true;
-            for replica in [None].into_iter().chain(replicas.iter().copied().map(Some)) {
-                let poll = Poll { partition, from: 0, replica, is_final: true };
-                progress.is_done &= progress.read_to_marker(session, self.topic, poll).await?;
+            for reader in Reader::all(replicas, &session.nodes_to_read(self.topic)) {
+                progress.is_done &= progress.read_to_marker(session, self.topic, partition, reader).await?;
             }
         }
         Ok(self.partitions.iter().all(|progress| progress.is_done))
@@ -264,11 +286,24 @@ impl Progress {
         Ok(())
     }
 
-    async fn read_to_marker(&mut self, session: &mut LogSession, topic: Key, poll: Poll) -> Result<bool> {
+    async fn read_to_marker(
+        &mut self,
+        session: &mut LogSession,
+        topic: Key,
+        partition: Partition,
+        reader: Reader,
+    ) -> Result<bool> {
         let Some((marker, _)) = self.marker else { return Ok(false) };
-        let mut next = self.readers.get(&poll.replica).copied().unwrap_or(0);
+        let (node, replica, first) = match reader {
+            Reader::AnyNode => (None, None, 0),
+            Reader::Replica(node) => (Some(node), Some(node), 0),
+            Reader::Node(node) => (Some(node), None, 0),
+            Reader::MarkerAt(node) => (Some(node), None, marker),
+        };
+        let mut next = self.readers.get(&reader).copied().unwrap_or(first);
         while next <= marker {
-            let answer = session.call(route(poll), topic, Call::Poll(Poll { from: next, ..poll })).await?;
+            let poll = Call::Poll(Poll { partition, from: next, replica, is_final: true });
+            let answer = session.call(node.map_or(To::Any, To::Node), topic, poll).await?;
             let Answer::Ok(Reply::Polled { messages }) = answer else { return Ok(false) };
             let Some((last, _)) = messages.last().filter(|(last, _)| *last >= next) else { return Ok(false) };
             self.has_news |= messages.iter().any(|(_, value)| !self.marker_values.contains(value));
@@ -277,7 +312,7 @@ impl Progress {
             }
             self.allow_for_lag(next..last + 1);
             (next, self.marker) = (last + 1, Some((marker, Instant::now())));
-            self.readers.insert(poll.replica, next);
+            self.readers.insert(reader, next);
         }
         Ok(true)
     }

@@ -1,9 +1,10 @@
 //! The end of a group: a marker, and a replay up to it at every node.
 //!
-//! A store may answer a replay with `compacted`, which says nothing of the updates that it has forgotten. The keys must
-//! still hold their last values, so a node that gives that answer is asked for the keys too.
+//! A replay says nothing of the keys, nor of the updates that were compacted. So after the last heal every node is asked for
+//! the keys too, until it shows the marker. Only an adapter that answers no reads, of a store that compacted nothing, is spared.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use adapters::Key;
@@ -24,13 +25,22 @@ const KEYS_AND_MARKER: Keys = Keys(0, MARKER_KEY + 1);
 const MAX_SILENCE: Duration = Duration::from_secs(2);
 /// The pause after a round of polls that delivered nothing.
 const POLL_RETRY: Duration = Duration::from_millis(10);
-/// How often one try asks a node for keys that include the marker.
+/// How often one try at first asks a node for keys that include the marker.
 const MARKER_READS: u32 = 100;
 
 #[derive(Clone)]
 pub(super) struct Marker {
     revision: Revision,
     value: Value,
+}
+
+/// What a driver has learned of the store's reads of keys.
+#[derive(Default)]
+pub(super) struct StateReads {
+    are_answered: AtomicBool,
+    /// The most that a try has made in vain at one node. Each try has a new marker, so the next makes twice as many, or it
+    /// would never outlast a lag.
+    in_vain: AtomicU32,
 }
 
 /// One node's part in a final read.
@@ -62,7 +72,7 @@ impl Watches {
             replays.extend(Replay::open(session, group, node, origin).await?);
         }
         let Some(marker) = self.marker(session, group).await? else { return Ok(false) };
-        let mut replayed = replay_all(session, group, replays, &marker).await?;
+        let mut replayed = replay_all(session, group, replays, &marker, &self.state_reads).await?;
         let is_missing = |node: &NodeId| replayed.iter().all(|replay| replay.node != *node);
         let lacks_a_node = session.nodes_to_read(group).iter().any(is_missing);
         let Some(Replay { node, mut cursor, .. }) = replayed.pop().filter(|_| !lacks_a_node) else {
@@ -100,7 +110,8 @@ impl Watches {
         }
         // An update that timed out owes its events if this read shows it, and they come before the marker's.
         // The read may fail, since an adapter need answer reads only if the store compacts.
-        session.call(To::Any, group, Call::Read { keys: KEYS_AND_MARKER }).await?;
+        let read = session.call(To::Any, group, Call::Read { keys: KEYS_AND_MARKER }).await?;
+        self.state_reads.are_answered.fetch_or(read.ok().is_some(), Relaxed);
         for _ in 0..session.tries() {
             let update = Update { value: session.fresh_value(), puts: vec![MARKER_KEY], deletes: Vec::new() };
             match session.call(To::Any, group, Call::Update(update.clone())).await? {
@@ -124,12 +135,13 @@ async fn replay_all(
     group: Key,
     mut replays: Vec<Replay>,
     marker: &Marker,
+    state_reads: &StateReads,
 ) -> Result<Vec<Replay>> {
     let (mut finished, mut last_delivery) = (Vec::new(), Instant::now());
     while !replays.is_empty() && (session.is_healed() || last_delivery.elapsed() < MAX_SILENCE) {
         let began = Instant::now();
         for mut replay in std::mem::take(&mut replays) {
-            match replay.step(session, group, marker).await? {
+            match replay.step(session, group, marker, state_reads).await? {
                 Step::Delivered => {
                     last_delivery = Instant::now();
                     replays.push(replay);
@@ -193,9 +205,15 @@ impl Replay {
         Ok(is_open.then_some(Replay { node, cursor, was_compacted, has_marker: false, reads: 0 }))
     }
 
-    async fn step(&mut self, session: &mut WatchSession, group: Key, marker: &Marker) -> Result<Step> {
+    async fn step(
+        &mut self,
+        session: &mut WatchSession,
+        group: Key,
+        marker: &Marker,
+        state_reads: &StateReads,
+    ) -> Result<Step> {
         if self.cursor.has_passed(marker.revision) {
-            return self.finish(session, group, marker).await;
+            return self.finish(session, group, marker, state_reads).await;
         }
         let Some(batch) = poll(session, &mut self.cursor, self.node, false).await? else {
             return Ok(Step::Failed);
@@ -206,11 +224,17 @@ impl Replay {
     }
 
     /// The read after the last heal is the one that a pass rests on, so only that one is strict.
-    async fn finish(&mut self, session: &mut WatchSession, group: Key, marker: &Marker) -> Result<Step> {
+    async fn finish(
+        &mut self,
+        session: &mut WatchSession,
+        group: Key,
+        marker: &Marker,
+        state_reads: &StateReads,
+    ) -> Result<Step> {
         if session.is_healed() && !self.has_marker {
             return Ok(Step::Failed);
         }
-        if !self.was_compacted {
+        if !(self.was_compacted || session.is_healed() && state_reads.are_answered.load(Relaxed)) {
             return Ok(Step::Finished);
         }
         let answer = session.read_at(Some(self.node), group, Call::Read { keys: KEYS_AND_MARKER }).await?;
@@ -219,8 +243,12 @@ impl Replay {
         Ok(match answer.ok() {
             _ if !session.is_healed() => Step::Finished,
             Some(Reply::Entries(entries)) if shows_marker(&entries) => Step::Finished,
-            Some(_) if self.reads < MARKER_READS => Step::Silent,
-            _ => Step::Failed,
+            Some(_) if self.reads < MARKER_READS.max(2 * state_reads.in_vain.load(Relaxed)) => Step::Silent,
+            Some(_) => {
+                state_reads.in_vain.fetch_max(self.reads, Relaxed);
+                Step::Failed
+            }
+            None => Step::Failed,
         })
     }
 }

@@ -25,7 +25,7 @@ use tokio::time::Instant;
 
 pub use self::compaction::Compactions;
 use self::cursor::Cursor;
-use self::final_read::Marker;
+use self::final_read::{Marker, StateReads};
 use self::group::{ALL_KEYS, Group, draw_keys};
 use crate::session::{ActiveGroups, Member, Part, Session, SessionWorkload, To};
 
@@ -51,6 +51,7 @@ pub(super) struct Watches {
     compactions: Arc<Mutex<Compactions>>,
     /// Whether a final read has had a progress notice.
     has_final_notice: AtomicBool,
+    state_reads: StateReads,
 }
 
 pub(super) struct Watcher {
@@ -79,6 +80,7 @@ impl Watches {
             markers: Mutex::default(),
             compactions,
             has_final_notice: AtomicBool::new(false),
+            state_reads: StateReads::default(),
         }
     }
 
