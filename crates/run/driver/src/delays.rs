@@ -19,8 +19,8 @@ use crate::activity::placing;
 use crate::lanes::LaneId;
 
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
-/// A node that resumes answers its backlog in any order, and is given this long for that.
-const REORDERING: Duration = Duration::from_millis(500);
+/// Calls end in any order, and every call has been noted this long after its timeout.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
 /// Refusals that were sent within 17 ms of each other may be logged with one time.
 const REFUSAL_TIME_BITS: u32 = 24;
 /// A lane's rate is its mean over at least the first of these times, and over not much more than the second.
@@ -33,6 +33,8 @@ pub struct Delays {
     /// `store.objectives.latency`.
     limit: Option<Duration>,
     timeout: Duration,
+    /// `workload.leader_share`, if every node serves.
+    leader_share: Option<f64>,
     lanes: Mutex<FxHashMap<LaneId, Lane>>,
 }
 
@@ -66,8 +68,8 @@ struct Stall {
 }
 
 impl Delays {
-    pub fn new(limit: Option<Duration>, timeout: Duration) -> Delays {
-        Delays { limit, timeout, lanes: Mutex::default() }
+    pub fn new(limit: Option<Duration>, timeout: Duration, leader_share: Option<f64>) -> Delays {
+        Delays { limit, timeout, leader_share, lanes: Mutex::default() }
     }
 
     /// Notes a call that has just ended.
@@ -100,26 +102,32 @@ impl Delays {
         // The run's time may not be known before the first call.
         let Some(place) = (!lanes.is_empty()).then(|| placing(now())) else { return };
         let mut refusals = BTreeMap::<bool, BTreeMap<i64, u32>>::new();
-        for (&LaneId { observes: of_reads, .. }, lane) in lanes.iter_mut() {
-            let mut stalls = Vec::new();
+        let mut stalls = Vec::new();
+        for (&id, lane) in lanes.iter_mut() {
             for (waited, fate) in
-                lane.take_settled(if is_over { Duration::ZERO } else { self.timeout + REORDERING })
+                lane.take_settled(if is_over { Duration::ZERO } else { self.timeout + TIMEOUT_MARGIN })
             {
                 if fate == Fate::RefusedSlowly {
                     let sent = place(waited.start).0 >> REFUSAL_TIME_BITS << REFUSAL_TIME_BITS;
-                    *refusals.entry(of_reads).or_default().entry(sent).or_default() += 1;
+                    *refusals.entry(id.observes).or_default().entry(sent).or_default() += 1;
                 }
-                stalls.extend(lane.follow(waited, fate));
+                stalls.extend(lane.follow(waited, fate).map(|stall| (id, stall)));
             }
-            for stall in stalls.into_iter().chain(lane.stall.take_if(|_| is_over)) {
-                let Stall { during: Range { start, end }, calls, was_answered, follows_failure, rate } =
-                    stall;
-                let overdue = (end - start).saturating_sub(self.limit.unwrap_or_default());
-                let unsent = ((rate * overdue.as_secs_f64()).round() as u32).saturating_sub(calls);
-                if calls >= MIN_WAITING && unsent >= MIN_UNSENT {
-                    let event = ServiceEvent::Stalled { of_reads, unsent, was_answered, follows_failure };
-                    log.append(Interval { from: place(start), until: place(end) }, RunEvent::Service(event));
-                }
+            stalls.extend(lane.stall.take_if(|_| is_over).map(|stall| (id, stall)));
+        }
+        for (id, stall) in stalls.into_iter().filter(|(_, stall)| stall.calls >= MIN_WAITING) {
+            let Stall { during: Range { start, end }, calls, was_answered, follows_failure, rate } = stall;
+            let overdue = (end - start).saturating_sub(self.limit.unwrap_or_default());
+            let rate = rate.max(self.even_share(
+                &lanes,
+                id,
+                f64::from(calls) / (end - start).max(RATE_WINDOW.start).as_secs_f64(),
+            ));
+            let unsent = ((rate * overdue.as_secs_f64()).round() as u32).saturating_sub(calls);
+            if unsent >= MIN_UNSENT {
+                let event =
+                    ServiceEvent::Stalled { of_reads: id.observes, unsent, was_answered, follows_failure };
+                log.append(Interval { from: place(start), until: place(end) }, RunEvent::Service(event));
             }
         }
         for (of_reads, sent) in refusals {
@@ -128,16 +136,35 @@ impl Delays {
             log.append(during, RunEvent::Service(ServiceEvent::RefusedSlowly { of_reads, sent }));
         }
     }
+
+    /// The fewest calls a second that were due at a lane which got `rate`, by those of the shard's other nodes. A lane that is
+    /// always slow has no earlier rate of its own. The leader gets more than the others, so the least busy one stands for all.
+    fn even_share(&self, lanes: &FxHashMap<LaneId, Lane>, id: LaneId, rate: f64) -> f64 {
+        let of_the_shard = lanes.iter().filter(|(other, _)| LaneId { node: id.node, ..**other } == id);
+        let others = Vec::from_iter(
+            of_the_shard.clone().filter(|(other, _)| **other != id).filter_map(|(_, lane)| lane.rate()),
+        );
+        let Some((least, leader_share)) = others.iter().copied().reduce(f64::min).zip(self.leader_share)
+        else {
+            return 0.0;
+        };
+        let share = (rate + least * others.len() as f64) / of_the_shard.count() as f64;
+        if others.len() == 1 { share * (1.0 - leader_share) } else { share }
+    }
 }
 
 impl Lane {
-    /// In the order of their sending, the calls up to one that is of this `age` or that shows that no stall is under way.
+    /// The calls that were sent this `age` ago or more, in that order.
     fn take_settled(&mut self, age: Duration) -> Vec<(Range<Instant>, Fate)> {
         self.recent.sort_by_key(|(waited, _)| waited.start);
-        let last = self.recent.iter().rposition(|(waited, fate)| {
-            waited.start.elapsed() >= age || *fate == Fate::Prompt && waited.end.elapsed() >= REORDERING
-        });
-        self.recent.drain(..last.map_or(0, |last| last + 1)).collect()
+        let settled = self.recent.partition_point(|(waited, _)| waited.start.elapsed() >= age);
+        self.recent.drain(..settled).collect()
+    }
+
+    /// Its calls a second while it is prompt, once that has been seen for long enough.
+    fn rate(&self) -> Option<f64> {
+        let (calls, length) = self.flow;
+        (length >= RATE_WINDOW.start).then(|| f64::from(calls) / length.as_secs_f64())
     }
 
     /// Takes the next call that was sent, and returns the stall that it shows to be over.
@@ -181,18 +208,26 @@ mod tests {
     /// Two shards of one node are each due a write every 10 ms for 4 s. `of_first` gives the end and the answer of the first
     /// shard's call at each time in milliseconds, or `None` if it is not sent. The limit is 100 ms.
     async fn events(of_first: impl Fn(u64) -> Option<(u64, Answer)>) -> Vec<(u128, u128, ServiceEvent)> {
+        events_beside(&[(0, 1)], of_first).await
+    }
+
+    /// With these prompt lanes, each a node and a shard, in place of the second shard.
+    async fn events_beside(
+        prompt: &[(u16, usize)],
+        of_first: impl Fn(u64) -> Option<(u64, Answer)>,
+    ) -> Vec<(u128, u128, ServiceEvent)> {
         let (all, start, millis) = (MemoryLog::default(), Instant::now(), Duration::from_millis);
         let (log, now) = (all.open("driver-0"), || Time(0) + start.elapsed());
-        let delays = Delays::new(Some(millis(100)), millis(2000));
+        let delays = Delays::new(Some(millis(100)), millis(2000), Some(0.5));
         let mut calls = Vec::new();
         for sent in (0..4000).step_by(10) {
-            calls.extend(of_first(sent).map(|(end, answer)| (end, sent, 0, answer)));
-            calls.push((sent + 1, sent, 1, Answer::Ok(Reply::Done)));
+            calls.extend(of_first(sent).map(|(end, answer)| (end, sent, (0, 0), answer)));
+            calls.extend(prompt.iter().map(|&lane| (sent + 1, sent, lane, Answer::Ok(Reply::Done))));
         }
         calls.sort_by_key(|&(end, sent, ..)| (end, std::cmp::Reverse(sent)));
-        for (end, sent, shard, answer) in calls {
+        for (end, sent, (node, shard), answer) in calls {
             tokio::time::sleep_until(start + millis(end)).await;
-            delays.note(LaneId { node: NodeId(0), observes: false, shard }, start + millis(sent), &answer);
+            delays.note(LaneId { node: NodeId(node), observes: false, shard }, start + millis(sent), &answer);
             delays.log(&log, now, false);
         }
         delays.log(&log, now, true);
@@ -246,6 +281,22 @@ mod tests {
         };
         assert_eq!(events(alone).await, []);
         assert_eq!(events(|sent| done(sent + if sent / 1000 == 2 { 200 } else { 1 })).await, []);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_calls_with_prompt_ones_between_them_are_no_stall() {
+        assert_eq!(events(|sent| done(sent + if sent % 200 == 0 { 1900 } else { 1 })).await, []);
+    }
+
+    /// The node gets 40 calls and each other 400, so 280 were due there in the 4 s.
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_is_always_slow_was_due_its_share_of_the_shards_calls() {
+        let logged =
+            events_beside(&[(1, 0), (2, 0)], |sent| done(sent + 200).filter(|_| sent % 100 == 0)).await;
+        assert!(
+            matches!(&logged[..], [(0, 4100, ServiceEvent::Stalled { unsent: 235..=240, .. })]),
+            "{logged:?}"
+        );
     }
 
     #[tokio::test(start_paused = true)]

@@ -251,7 +251,11 @@ impl Driver {
             records_ahead: !plan.record_ahead().is_zero(),
             activity: Activity::default(),
             outstanding: Outstanding::new(),
-            delays: Delays::new(plan.store.objectives.latency, plan.workload.timeout),
+            delays: Delays::new(
+                plan.store.objectives.latency,
+                plan.workload.timeout,
+                (plan.serves() == plan::Serves::All).then_some(plan.workload.leader_share),
+            ),
             unacknowledged: Unacknowledged::default(),
             served: parking_lot::Mutex::default(),
             waits: parking_lot::Mutex::new(Waits::new(plan, Instant::now())),
