@@ -144,9 +144,10 @@ impl Run {
             }
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
         }
-        if saves_disks && let Err(error) = self.save_final_disks(&facts).await {
+        if saves_disks && let Err(error) = self.save_final_disks(&mut facts).await {
             facts.problems.push(format!("the disks were not saved for tester.save_disks: {error:#}"));
             result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
+            self.gather_failed_nodes(result.failures_to_attach()).await;
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
             result = self.whole_result(result, &facts).await;
             blocking(|| self.run_dir.save_facts(&facts))?;

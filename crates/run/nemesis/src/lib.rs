@@ -73,6 +73,7 @@ use rpc::Router;
 pub use cluster::Cluster;
 pub use cluster::world::{StartNodes, World};
 pub use deadlines::{finish_timeout, outage_timeout, schedule_timeout};
+pub use executor::stop_timeout;
 pub use journal::{HARM, SURVIVORS_HEALED, read_journal};
 pub use nemesis::Nemesis;
 pub use requests::FailureSummary;

@@ -1,6 +1,7 @@
 //! A run that starts from saved disks does not blame the store for what the tester did to them.
 
 use e2e::{Outcome, Setup};
+use verdict::Verdict;
 
 const STORE: &str =
     "faultline-refstore --node={{ node.number }} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data/store";
@@ -41,4 +42,29 @@ fn a_store_may_find_the_damage_that_an_earlier_run_left_on_its_disk() {
     new.assert_pass();
     let log = std::fs::read_to_string(new.folder().join("logs/n1.log")).unwrap();
     assert!(log.contains("with exit code 3"), "{log}");
+}
+
+fn saving_disks(at_sigterm: &str, changes: &str) -> Outcome {
+    let command = format!(r#"trap "{at_sigterm}" TERM; {STORE} & wait"#);
+    run(&command, &format!("tester.save_disks = true\n{changes}"))
+}
+
+#[test]
+fn a_crash_at_the_stop_for_the_disks_is_a_failure_of_the_store() {
+    let outcome = saving_disks(r"kill -SEGV \$\$", "");
+    outcome.assert_because(Verdict::StoreFailure, &["SIGSEGV"]);
+    assert_eq!(e2e::check(&outcome.folder()).verdict(), Verdict::StoreFailure);
+    assert!(!outcome.folder().join("disks/final/keys.json").exists());
+}
+
+#[test]
+fn a_store_has_as_long_to_stop_for_its_disks_as_in_a_rolling_restart() {
+    let old = saving_disks(r"sleep 12; touch flushed; kill \$!; exit 0", "store.ready.heal = '2m'");
+    run(&format!("test -e flushed || exit; exec {STORE}"), &start_from(&old)).assert_pass();
+}
+
+#[test]
+fn the_disks_of_a_store_that_does_not_stop_are_not_saved() {
+    let outcome = saving_disks("sleep 600", "store.ready.heal = '15s'");
+    outcome.assert_because(Verdict::Invalid, &["still ran", "after SIGTERM"]);
 }

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use self::operations::Stopped;
+pub use self::operations::stop_timeout;
 use self::relay_lags::RelayLags;
 use self::running::RunningEpisodes;
 pub(crate) use self::running::{RunningEpisode, StepContext};

@@ -42,6 +42,11 @@ pub(crate) enum Stopped {
     KilledAfter(Duration),
 }
 
+/// How long a store has to stop. The time counts from its server's own SIGTERM.
+pub fn stop_timeout(plan: &plan::Plan, status: &Status) -> Duration {
+    STOP_TIMEOUT.max(plan.store.ready.heal) + status.stop_delay.min(MAX_STOP_DELAY)
+}
+
 /// How long a node that was first `started` then has run without an exit.
 fn uptime(status: &Status, started: Instant) -> Duration {
     if status.state != State::Running || status.has_pending_exit {
@@ -203,7 +208,7 @@ impl Executor {
         Stalls::during(async |stalls| {
             while !evidence_at(&nodes, self.cluster.probe(&nodes, Condition::Dead).await).confirmed {
                 if stalls.running_time(began) > limit {
-                    limit = self.stop_timeout(&self.cluster.status(node).await?);
+                    limit = stop_timeout(&self.plan, &self.cluster.status(node).await?);
                 }
                 if stalls.running_time(began) > limit {
                     return self.force_stop(node).await.map(|()| Stopped::KilledAfter(limit));
@@ -213,11 +218,6 @@ impl Executor {
             Ok(Stopped::After(began.elapsed()))
         })
         .await
-    }
-
-    /// How long a store has to stop. The time counts from its server's own SIGTERM.
-    fn stop_timeout(&self, status: &Status) -> Duration {
-        STOP_TIMEOUT.max(self.plan.store.ready.heal) + status.stop_delay.min(MAX_STOP_DELAY)
     }
 
     /// The node may stop by itself meanwhile, and then there is nothing to kill.
@@ -235,7 +235,7 @@ impl Executor {
                 if !status.is_terminating {
                     return Ok(status);
                 }
-                if stalls.running_time(began) > self.stop_timeout(&status) {
+                if stalls.running_time(began) > stop_timeout(&self.plan, &status) {
                     self.force_stop(node).await?;
                     return self.cluster.status(node).await;
                 }
