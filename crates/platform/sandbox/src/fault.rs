@@ -112,6 +112,8 @@ pub enum NodeCommand {
     Restore(Vec<String>),
     /// A stopped node's next start runs this command first, and then the store if the command succeeds.
     Repair(Vec<String>),
+    /// Confirmed unless a restore or a repair has yet to succeed.
+    ProbePrelude,
 }
 
 /// The most that [`Action::SetClockRate`] can change a clock's rate by, either way.

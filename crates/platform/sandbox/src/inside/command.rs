@@ -49,7 +49,7 @@ pub fn add_shared_folder(sandbox_folder: &Path, root: &Root) -> Result<()> {
     root::bind(sandbox_folder, &root.path(SANDBOX_FOLDER))
 }
 
-/// As [`mount_shared_folder`], for a restore or a repair. Other nodes' actions don't wait for those to end.
+/// As [`mount_shared_folder`], for a restore or a repair. One may begin during another node's action.
 pub fn reveal_shared_folder() -> Result<()> {
     SharedFolder::in_sandbox(Path::new(SANDBOX_FOLDER)).pin()?;
     mount_shared_folder()

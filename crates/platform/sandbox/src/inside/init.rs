@@ -35,6 +35,7 @@ use super::mappings::Mappings;
 use super::pause::Freezer;
 use super::processes::list_processes;
 use super::root::Root;
+use super::saved_preparation::{SavedPreparation, Unfinished};
 use super::store::{Stage, Store};
 use super::throttle::Throttle;
 use super::tracer::Tracer;
@@ -127,6 +128,7 @@ impl Init {
         let mappings = node.persistent.as_deref().zip(disk.fuse());
         let mappings =
             mappings.map(|(folder, fuse)| Mappings::open(folder, fuse.daemon.clone())).transpose()?;
+        let saved_preparation = SavedPreparation::open(node.persistent.as_deref())?;
         root.enter()?;
         disk.prepare()?;
         crate::vsock::advice_on_rings().into_iter().for_each(log::note);
@@ -135,13 +137,14 @@ impl Init {
             .transpose()?;
 
         let child_ended = SignalFd::with_flags(&children, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
-        let preparation = if disk.is_new() { Preparation::Due } else { Preparation::Done };
+        let (preparation, prelude) = Preparation::resume(saved_preparation, disk.is_new())?;
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
         let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone(), next_survey: None };
         let meets_processes = node.port.is_some() && deliveries.is_none();
         let mut store = Store::new(node, exits, freezer.clone(), daemon.clone(), deliveries)?;
         store.choose_image(next_image);
         let new_processes = meets_processes.then(|| NewProcesses::new(store.needs_tracing()));
+        store.prelude = prelude;
         let traps = Traps::new(clock, daemon, disk.space_watch().cloned(), new_processes, tracer);
         Ok(Init {
             preparation,
@@ -385,7 +388,8 @@ impl Init {
                 let wiped = self.while_dead(NodeDisk::wipe)?;
                 if wiped.confirmed {
                     self.boot.again()?;
-                    (self.preparation, self.store.prelude) = (Preparation::Due, None);
+                    self.store.prelude = None;
+                    self.preparation.enter(Progress::Due, &self.store)?;
                 }
                 Ok(wiped)
             }
@@ -453,14 +457,21 @@ impl Init {
                 side_command.into_iter().for_each(SideCommand::cancel);
                 return Ok(Evidence::confirmed("the command was killed"));
             }
+            NodeCommand::ProbePrelude if self.store.prelude.is_some() => {
+                return Ok(Evidence::unconfirmed("a restore or a repair has yet to succeed"));
+            }
+            NodeCommand::ProbePrelude => return Ok(Evidence::confirmed("no restore or repair is due")),
             NodeCommand::Restore(command) => (self.act(Action::Wipe)?, command),
-            NodeCommand::Repair(_) if matches!(self.preparation, Preparation::Due | Preparation::Begun) => {
+            NodeCommand::Repair(_)
+                if matches!(self.preparation.progress, Progress::Due | Progress::Begun) =>
+            {
                 return Ok(Evidence::unconfirmed("the disk has yet to be prepared"));
             }
             NodeCommand::Repair(command) => (self.store.probe_dead()?, command),
         };
         if evidence.confirmed {
             self.store.prelude = Some(prelude);
+            self.preparation.enter(self.preparation.progress, &self.store)?;
         }
         Ok(evidence)
     }
@@ -564,8 +575,13 @@ fn unless_served_from_outside(observation: Observation) -> Result<Observation> {
 /// writes are synced before the store starts, and if it is interrupted it starts again on an empty disk. So a
 /// store never starts on a half-initialised disk. A restore works in the same way. So does a repair, but on the disk as it is.
 /// The store starts even if such a repetition fails, and gets a new repair if it still refuses the disk.
+pub struct Preparation {
+    progress: Progress,
+    saved: SavedPreparation,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Preparation {
+enum Progress {
     Due,
     Begun,
     Done,
@@ -574,21 +590,43 @@ pub enum Preparation {
 }
 
 impl Preparation {
+    /// Continues from where the node's last incarnation stopped, and returns the restore or the repair that is due.
+    fn resume(mut saved: SavedPreparation, is_new_disk: bool) -> Result<(Preparation, Option<Vec<String>>)> {
+        let (progress, prelude) = match saved.unfinished() {
+            _ if is_new_disk => {
+                saved.write(Some(Unfinished::NewDisk(None))).map(|()| (Progress::Due, None))?
+            }
+            None => (Progress::Done, None),
+            Some(Unfinished::NewDisk(restore)) => (Progress::Begun, restore),
+            Some(Unfinished::Repair(command)) => (Progress::Repairing, Some(command)),
+        };
+        Ok((Preparation { progress, saved }, prelude))
+    }
+
+    /// Call it before the store or the command is started, and whenever the store's `prelude` has changed.
+    fn enter(&mut self, progress: Progress, store: &Store) -> Result<()> {
+        self.progress = progress;
+        self.saved.write(match progress {
+            Progress::Due | Progress::Begun => Some(Unfinished::NewDisk(store.prelude.clone())),
+            Progress::Done | Progress::Repairing => store.prelude.clone().map(Unfinished::Repair),
+        })
+    }
+
     pub fn start(&mut self, store: &mut Store, disk: &mut NodeDisk, traps: &mut Traps) -> Result<Evidence> {
-        if store.prelude.is_none() && (*self == Preparation::Done || !store.has_init()) {
-            *self = Preparation::Done;
+        if store.prelude.is_none() && (self.progress == Progress::Done || !store.has_init()) {
+            self.enter(Progress::Done, store)?;
             return store.start(Stage::Store, traps);
         }
-        if *self == Preparation::Begun && !store.is_alive() {
+        if self.progress == Progress::Begun && !store.is_alive() {
             drop(disk.wipe()?);
         }
         if !store.is_alive() {
             store.may_fail_prelude =
-                *self == Preparation::Repairing && store.state() == crate::State::Stopped;
+                self.progress == Progress::Repairing && store.state() == crate::State::Stopped;
         }
-        *self = match *self {
-            Preparation::Due | Preparation::Begun => Preparation::Begun,
-            Preparation::Done | Preparation::Repairing => Preparation::Repairing,
+        self.progress = match self.progress {
+            Progress::Due | Progress::Begun => Progress::Begun,
+            Progress::Done | Progress::Repairing => Progress::Repairing,
         };
         let started = store.start(Stage::Init, traps)?;
         self.advance(store, disk, traps).map(|()| started)
@@ -598,7 +636,8 @@ impl Preparation {
     pub fn advance(&mut self, store: &mut Store, disk: &mut NodeDisk, traps: &mut Traps) -> Result<()> {
         if store.has_finished_init() {
             disk.flush()?;
-            (*self, store.prelude) = (Preparation::Done, None);
+            store.prelude = None;
+            self.enter(Progress::Done, store)?;
             if let Err(error) = store.start(Stage::Store, traps) {
                 store.fail(format!("{error:#}"));
             }

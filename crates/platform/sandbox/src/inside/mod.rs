@@ -37,6 +37,7 @@ mod pause;
 mod processes;
 mod root;
 mod saved_disk;
+mod saved_preparation;
 pub(crate) mod seccomp;
 mod shared_state;
 #[cfg(target_arch = "x86_64")]

@@ -533,6 +533,35 @@ fn a_node_that_is_created_again_remembers_its_crashes() {
     assert_eq!(seen[0], seen[1]);
 }
 
+#[test]
+fn a_node_that_is_created_again_repeats_a_preparation_only_if_that_was_cut_short() {
+    for is_restore in [false, true] {
+        let (mut folder, kept) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        for (incarnation, prepare) in
+            ["touch half; echo begun; sleep 600", "touch whole", "false"].into_iter().enumerate()
+        {
+            let store = format!("test -e whole && test ! -e half && echo ready {incarnation}; sleep 600");
+            let mut node = NodeSpec { persistent: Some(kept.path().join("disk")), ..script(&store) };
+            let command = |script: &str| ["sh", "-c", script].map(String::from).to_vec();
+            match is_restore {
+                true => _ = node.program.env.insert("PREPARE".into(), prepare.into()),
+                false => node.program.init = command(prepare),
+            }
+            let rig = Rig::in_folder(folder, 1, None);
+            rig.sandbox.add_node(node).unwrap();
+            if is_restore && incarnation == 0 {
+                rig.act(&[N1], Action::Command(sandbox::NodeCommand::Restore(command("eval $PREPARE"))));
+            }
+            let is_clear = || rig.attempt(Action::Command(sandbox::NodeCommand::ProbePrelude)).confirmed;
+            assert_eq!(is_clear(), !is_restore || incarnation == 2);
+            rig.act(&[N1], Action::Start);
+            let line = if incarnation == 0 { "begun".into() } else { format!("ready {incarnation}") };
+            assert!(eventually(|| rig.output(N1).contains(&line)), "{is_restore}: {:?}", rig.output(N1));
+            folder = rig.into_folder();
+        }
+    }
+}
+
 /// The node is probed without a pause, so some of these commands end between a reap and a probe.
 #[test]
 fn an_init_command_that_ends_at_once_is_no_failed_start() {

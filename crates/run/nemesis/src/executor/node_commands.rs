@@ -42,6 +42,7 @@ impl Executor {
     ) -> Result<String> {
         // Each command's folder replaces the other machines', so two at once could lose one's files.
         let _alone = self.shared_folder.lock().await;
+        self.await_preludes(limit).await?;
         let deadline = Instant::now() + limit;
         let passes = async {
             let probe = self.renderer(node).action_probe(action, "")?;
@@ -66,6 +67,21 @@ impl Executor {
             self.store.put(&LAST_BACKUP, &Some(Backup { node, began })).await?;
         }
         Ok(seen)
+    }
+
+    /// A restore or a repair reads the shared folder, and begins again if a fault interrupts it. So no action may change
+    /// the folder until each has succeeded.
+    async fn await_preludes(&self, limit: Duration) -> Result<()> {
+        let (store, began) = (&self.plan.store, Instant::now());
+        if !store.has_restore() && store.groups().iter().all(|group| store.spec(group).repair.is_empty()) {
+            return Ok(());
+        }
+        let probe = Action::Command(NodeCommand::ProbePrelude);
+        while !self.cluster.act(&self.all(), &probe).await?.iter().all(|seen| seen.confirmed) {
+            ensure!(began.elapsed() < limit, "a node's restore or repair did not end in {limit:?}");
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     async fn attempt(&self, action: &str, node: NodeId, deadline: Instant) -> Result<String> {

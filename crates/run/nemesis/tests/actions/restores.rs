@@ -75,3 +75,16 @@ async fn a_restore_waits_for_no_reads_while_another_step_is_in_force() {
         assert_eq!(run.store.wait_for(&RESTORE_NOTICE).await.unwrap().is_urgent, has_other_step);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_command_begins_inside_a_node_while_another_is_being_restored() {
+    let run = with_a_driver().await;
+    run.model.facts().restoring = Some(history::NodeId(2));
+    let _nemesis = run.start_nemesis().await;
+    let backup = Action::Command(sandbox::NodeCommand::Begin(vec!["save".into()]));
+    sleep(run.plan.store.ready.heal / 2).await;
+    assert_eq!(run.model.facts().victims_of(&backup), []);
+    run.model.facts().restoring = None;
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(run.model.facts().victims_of(&backup).len(), 1);
+}

@@ -97,6 +97,8 @@ pub struct Facts {
     /// Whether it is only the adapter that waits until then.
     pub adapter_backs_off: bool,
     pub action_probe_takes: Duration,
+    /// This node's restore has yet to end.
+    pub restoring: Option<NodeId>,
     /// A node goes on running after SIGTERM, and does not serve.
     pub lingers: bool,
     pub terminating: Nodes,
@@ -231,6 +233,7 @@ impl Facts {
         let unchanged = (self.states[&node].clone(), self.states[&node].clone());
         let (before, after) = match action {
             Action::Flush => unreachable!("only the controller asks for it"),
+            Action::Command(sandbox::NodeCommand::ProbePrelude) => return self.restoring != Some(node),
             Action::Configure(_) | Action::Command(_) => return true,
             Action::SetClockRate { percent } => {
                 self.clock_rates.insert(node, *percent);
