@@ -76,10 +76,18 @@ impl Corpus {
 
     /// Has `plan` replay each earlier failure that it allows and has time for, before it draws any fault.
     pub fn replay_in(&self, plan: &mut Plan) {
-        // A plan's own scripts are not held to the targets of its power losses.
-        let is_allowed = plan.faults.named_targets(FaultKind::PowerLoss).is_empty();
+        // A plan's own scripts are not held to the targets of its power losses, nor their crash points to those of its kills.
+        let (limits_power, limits_kills) = (
+            !plan.faults.named_targets(FaultKind::PowerLoss).is_empty(),
+            plan.faults.limits_crash_points_as_kills(),
+        );
+        let is_allowed = |failure: &Failure| {
+            let mut steps = failure.scripts.iter().flat_map(|script| &script.steps);
+            !(limits_power || limits_kills && steps.any(|step| step.fault.kind() == FaultKind::CrashPoint))
+        };
         let limits = limits(plan);
-        for failure in self.contents.failures.iter().filter(|failure| is_allowed && failure.limits == limits)
+        for failure in
+            self.contents.failures.iter().filter(|failure| is_allowed(failure) && failure.limits == limits)
         {
             let once = |script: &Script| Script { repeat: false, optional: true, ..script.clone() };
             let mut replaying = plan.clone();

@@ -211,6 +211,13 @@ impl Faults {
             && (is_shrunk || !self.scripts.contains(script))
     }
 
+    /// Whether the crash points of `script` keep to the targets of `kill` and of `power-loss`. As those of a drawn script
+    /// do, so do those of a shrunk plan's.
+    pub fn limits_crash_points_of(&self, script: &Script) -> bool {
+        let is_shrunk = script.optional && self.kinds.is_empty() && !script.ignores_power_limit;
+        is_shrunk || !self.scripts.contains(script)
+    }
+
     /// The shapes that the plan names for `kind`. Only a partition has any.
     pub fn named_shapes(&self, kind: FaultKind) -> &[Shape] {
         self.shapes.as_deref().filter(|_| kind == FaultKind::Partition).unwrap_or_default()

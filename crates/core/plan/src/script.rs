@@ -46,7 +46,7 @@ pub struct Script {
     // every run. See journal/overlapping-faults.md and journal/bugs/N-24-one-node-confirms-all.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub optional: bool,
-    /// Whether an optional script may cut the power of more nodes than `tune.power-loss.targets` allows.
+    /// Whether an optional script may cut the power of more nodes than `tune.power-loss.targets` allows, or crash more than `tune.kill.targets`.
     // On, the script cuts power as written. Off, since a store that does not sync may then lose data correctly. `shrink`
     // turns it on for what is left of a plan's own scripts. See journal/bugs/D-763-shrink-drops-the-limit-beside-a-script.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -88,23 +88,29 @@ impl Schedule {
 
     /// `original` with only these faults, repeated for a load of `duration` or for as long as they take once.
     pub fn plan(&self, original: &Plan, duration: Duration) -> Plan {
-        let limit = power_limit(original);
+        let faults = &original.faults;
+        let power_limit = limit(original, FaultKind::PowerLoss);
+        let kill_limit = limit(original, FaultKind::Kill).filter(|_| faults.limits_crash_points_as_kills());
         // A script of the plan's own may exceed the limit, and the failure may need that.
         let script = |Episode { script, source, .. }: &Episode| Script {
-            ignores_power_limit: limit.is_some() && !original.faults.limits_power_cuts_of(source),
+            ignores_power_limit: match power_limit {
+                Some(_) => !faults.limits_power_cuts_of(source),
+                None => kill_limit.is_some() && !faults.limits_crash_points_of(source),
+            },
             ..script.clone()
         };
         let mut plan = original.with_scripts(self.0.iter().map(script).collect());
-        plan.faults.tune.extend(limit.map(|limit| (FaultKind::PowerLoss, limit)));
+        plan.faults.tune.extend(power_limit.map(|limit| (FaultKind::PowerLoss, limit)));
+        plan.faults.tune.extend(kill_limit.map(|limit| (FaultKind::Kill, limit)));
         let duration = duration.max(plan.faults.least_duration());
         plan.workload.duration = Duration::from_secs(duration.as_secs_f64().ceil() as u64);
         plan
     }
 }
 
-/// A drawn script may arm more power cuts than the plan allows at once, and relies on this limit to keep them apart.
-fn power_limit(original: &Plan) -> Option<Tuning> {
-    let targets = original.faults.tune.get(&FaultKind::PowerLoss)?.targets.clone()?;
+/// A drawn script may arm more power cuts or crash points than the plan allows, and relies on this limit to hold them back.
+fn limit(original: &Plan, kind: FaultKind) -> Option<Tuning> {
+    let targets = original.faults.tune.get(&kind)?.targets.clone()?;
     Some(Tuning { targets: Some(targets), ..Tuning::default() })
 }
 

@@ -53,7 +53,7 @@ impl Executor {
         fault: &mut Fault<Nodes>,
     ) -> Result<(), String> {
         let Fault::CrashPoint { nodes, effect, .. } = fault else { return Ok(()) };
-        if self.plan.faults.scripts.contains(script) {
+        if !self.plan.faults.limits_crash_points_of(script) {
             return Ok(());
         }
         // Another step could move the leadership before the trigger fires.
@@ -94,8 +94,9 @@ impl Executor {
             power: with(fault.cuts_power(), &losses.power),
             memory: with(fault.kind().kills(), &losses.memory),
         };
-        let is_drawn_kill =
-            fault.kind() == FaultKind::CrashPoint && !fault.cuts_power() && !faults.scripts.contains(script);
+        let is_drawn_kill = fault.kind() == FaultKind::CrashPoint
+            && !fault.cuts_power()
+            && faults.limits_crash_points_of(script);
         let limits = [
             (FaultKind::PowerLoss, &after.power, fault.cuts_power() && faults.limits_power_cuts_of(script)),
             (FaultKind::Kill, &after.memory, is_drawn_kill && faults.limits_crash_points_as_kills()),

@@ -306,6 +306,17 @@ async fn the_optional_scripts_of_a_shrunk_plan_keep_to_its_limit_on_power_losses
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_crash_points_of_a_shrunk_plan_keep_to_the_targets_of_its_kills() {
+    for (nodes, optional, is_injected) in [("n1", true, true), ("all", true, false), ("all", false, true)] {
+        let crash = format!("crash-point = {{ nodes = '{nodes}', at = ['*'], effect = 'kill' }}");
+        let mut run =
+            Run::new(&format!("tune.kill.targets = ['one']\n{}", script("", &step(0, 500, &crash)))).await;
+        run.plan.faults.scripts[0].optional = optional;
+        assert_eq!(run.run_once().await.injections().any(Injection::is_confirmed), is_injected, "{nodes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_damage_to_a_current_leader_counts_against_the_node_that_had_it() {
     let cut = |at, role: &str| step(at, at + 1000, &format!("power-loss = '{role}'"));
     let roles = "A = 'leader', B = 'current-leader', C = 'current-leader'";

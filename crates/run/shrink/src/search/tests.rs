@@ -155,6 +155,22 @@ fn a_shrunk_plan_keeps_the_limit_on_power_losses_unless_a_script_of_the_original
 }
 
 #[test]
+fn a_shrunk_plan_keeps_the_targets_of_kills_for_the_crash_points_that_were_drawn() {
+    let kill = Step::new(Duration::ZERO, LEAST_HOLD, Fault::Kill("all".parse().unwrap()));
+    let script = Script { steps: vec![kill], ..Script::default() };
+    let text = format!("{PLAN}faults.kinds = ['kill', 'crash-point']\nfaults.tune.kill.targets = ['one']");
+    let mut original = Plan::parse(&text, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    let is_limited_when_shrunk = |plan: &Plan| {
+        let saved = Schedule::of([(0, &script)]).plan(plan, FIRST_LOAD).to_toml().unwrap();
+        let faults = Plan::parse(&saved, Path::new("shrunk.toml"), &Overrides::default()).unwrap().faults;
+        faults.limits_crash_points_as_kills() && faults.limits_crash_points_of(&faults.scripts[0])
+    };
+    assert!(is_limited_when_shrunk(&original));
+    original.faults.scripts.push(script.clone());
+    assert!(!is_limited_when_shrunk(&original));
+}
+
+#[test]
 fn a_drawn_script_keeps_its_limit_on_power_losses_beside_one_of_the_plans_own() {
     let cuts = |nodes: [&str; 2]| {
         let cut = |node: &str| Step::new(Duration::ZERO, LEAST_HOLD, Fault::PowerLoss(node.parse().unwrap()));
