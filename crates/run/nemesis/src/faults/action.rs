@@ -249,7 +249,14 @@ impl Mechanism for Action {
                 }
                 Err(why) if seen.is_empty() => return Outcome::NotReached(format!("{why:.400}")),
                 Err(_) => {
-                    seen.push(format!("the action was abandoned at {node}"));
+                    let why = format!("the action was abandoned at {node}");
+                    // A script of the plan's own counts only if it ran as written.
+                    let is_own =
+                        step.executor.plan.faults.scripts.contains(&step.running.episode.borrow().script);
+                    if is_own {
+                        step.note(|injection| injection.deviation = Some(why.clone()));
+                    }
+                    seen.push(why);
                     break;
                 }
             }

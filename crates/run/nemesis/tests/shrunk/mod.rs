@@ -72,3 +72,15 @@ async fn steps_that_overlap_as_written_can_confirm_a_fix() {
     let run = Run::new(&(script("", &steps) + AS_SHRUNK)).await;
     assert_eq!(run.run_once().await.missed_by_any_script(&run.plan), None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_action_that_was_abandoned_after_its_first_node_confirms_no_fix() {
+    let steps =
+        step(0, 20, "action = { name = 'restart', nodes = 'all' }") + &step(0, 20, "client-cut = 'n5'");
+    let run = Run::new(&(script("", &steps) + "optional = true\n[store.actions]\nrestart = {}")).await;
+    let nemesis = run.start_nemesis().await;
+    run.model.facts().never_ready = true;
+    sleep(run.plan.faults.scripts[0].steps[0].wait_limit() + Duration::from_secs(1)).await;
+    run.model.facts().never_ready = false;
+    assert_passes_and_misses(&run, &run.run_to_end(nemesis).await.journal, "abandoned at n2");
+}
