@@ -162,6 +162,9 @@ pub struct Injection {
     /// For an operator action, how many times it has stopped a node and started it again.
     #[serde(default)]
     pub restarts: u32,
+    /// For an upgrade, the index of the build with which it started each node.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub builds: Vec<(NodeId, usize)>,
 }
 
 /// Which of the targets and shapes that the plan names a fault has.
@@ -296,6 +299,7 @@ impl Injection {
             deviation: None,
             covers,
             restarts: 0,
+            builds: Vec::new(),
         }
     }
 

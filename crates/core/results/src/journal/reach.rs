@@ -110,7 +110,22 @@ impl Journal {
             let missed = owed.filter(|group| !confirmed.iter().any(|each| each.has_reached(group)));
             reasons.extend(missed.map(|group| format!("{missing} in the group {}", group.name)));
         }
+        reasons.extend(self.last_builds_never_run(plan).filter(|_| is_drawn));
         reasons
+    }
+
+    /// An upgrade goes one build on, and the last build is the release under test. Earlier versions recorded no builds.
+    fn last_builds_never_run(&self, plan: &Plan) -> impl Iterator<Item = String> {
+        let started = Vec::from_iter(self.injections().flat_map(|each| &each.builds));
+        plan.store.groups().into_iter().filter_map(move |group| {
+            let builds = plan.store.spec(&group).builds;
+            let newest =
+                started.iter().filter(|(node, _)| group.contains(*node)).map(|(_, build)| *build).max()?;
+            let last = builds.last().filter(|_| newest + 1 < builds.len())?;
+            Some(format!(
+                "no node was upgraded as far as the build {last}; lengthen the run, or script the upgrades"
+            ))
+        })
     }
 
     pub(super) fn missing_groups(&self, plan: &Plan) -> Vec<String> {

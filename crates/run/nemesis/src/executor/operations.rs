@@ -104,6 +104,16 @@ impl Executor {
             attempt_timeout *= if outcome.is_err() { 2 } else { 1 };
             match outcome.with_context(|| format!("no answer{}", last_refusal.lock())).flatten() {
                 Err(_) if began.elapsed() < limit => sleep(RETRY_PAUSE).await,
+                // Each attempt that was cut short had to begin anew, so a slow one has yet to have the whole limit.
+                Err(_)
+                    if !is_state
+                        && limit >= self.plan.store.ready.heal
+                        && (2 * FIRST_TIMEOUT..2 * limit).contains(&attempt_timeout)
+                        && began.elapsed() < 2 * limit =>
+                {
+                    attempt_timeout = limit;
+                    sleep(RETRY_PAUSE).await;
+                }
                 outcome => {
                     return outcome
                         .with_context(|| format!("{action} of {node} did not succeed in {limit:?}"));

@@ -198,7 +198,10 @@ async fn restart(step: &StepContext<'_>, node: NodeId, builds_on: isize) -> Resu
         ),
     };
     ensure!(started.confirmed, "{stopped}, and did not start: {}", started.detail);
-    step.note(|injection| injection.restarts += 1);
+    step.note(|injection| {
+        injection.restarts += 1;
+        injection.builds.extend((builds_on > 0).then_some((node, build)));
+    });
     Ok(format!(
         "{stopped} and was started{}",
         builds.get(build).map_or(String::new(), |name| format!(" as {name}"))

@@ -93,6 +93,31 @@ async fn a_successor_finishes_a_change_of_membership_and_then_undoes_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_action_may_take_nearly_all_of_its_limit_in_one_attempt() {
+    let compact = script("", &step(0, 20, "action = { name = 'compact', nodes = 'n1' }"));
+    for (percent, is_confirmed) in [(90, true), (110, false)] {
+        let mut run =
+            Run::new(&format!("{compact}[store.actions]\ncompact = {{ run = ['a'], probe = ['b'] }}")).await;
+        run.plan.store.ready.heal = Duration::from_secs(5);
+        run.model.facts().action_probe_takes = run.plan.store.ready.heal * percent / 100;
+        assert_eq!(run.run_once().await.injections().any(|each| each.is_confirmed()), is_confirmed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_run_that_draws_upgrades_must_reach_the_last_build() {
+    let upgrade = script("", &step(0, 20, "action = { name = 'upgrade', nodes = 'n1' }"));
+    let store = "builds = ['v1', 'v2', 'v3']\nenv.BUILD = '{{ node.build }}'";
+    for (upgrades, is_missed) in [(1, true), (2, false)] {
+        let mut run = Run::with_store(store, &upgrade.repeat(upgrades)).await;
+        let journal = run.run_once().await;
+        run.plan.faults.kinds = Run::with_store(store, "kinds = ['action']").await.plan.faults.kinds;
+        let reasons = journal.invalid_reasons(&run.plan).join("; ");
+        assert_eq!(reasons.contains("as far as the build v3"), is_missed, "{reasons}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_restart_of_a_rolling_action_is_counted() {
     let journal = with_action("restart", "all", "20ms").await.run_once().await;
     assert_eq!(results::journal::Coverage::of(&journal, Duration::from_secs(1)).restarts, 5);
