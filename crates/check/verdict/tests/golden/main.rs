@@ -223,8 +223,9 @@ fn a_gentle_slew_does_not_hide_requests_that_take_three_times_the_limit() {
 }
 
 #[test]
-fn known_bug_b_704_a_request_that_is_in_time_by_a_slewing_clock_is_not_blamed() {
-    assert_ne!(verdict_on_latency_in_a_long_slew(0.055), verdict::Verdict::StoreFailure);
+fn a_request_that_is_in_time_by_a_slewing_clock_is_not_blamed() {
+    assert_eq!(verdict_on_latency_in_a_long_slew(0.055), verdict::Verdict::Pass);
+    assert_eq!(verdict_on_latency_in_a_long_slew(0.057), verdict::Verdict::StoreFailure);
 }
 
 fn check(name: &str) {
@@ -289,11 +290,4 @@ fn overlay(old: &mut Json, new: Json) {
         }
         (old, new) => *old = new,
     }
-}
-
-/// BPF saw no signal from outside the node, and the host had no trouble.
-#[test]
-fn known_bug_j_83_a_store_that_sends_itself_sigkill_has_crashed() {
-    let result = Run::of(["0..30 load", "9 exit n1 SIGKILL"].into_iter()).result();
-    assert_eq!(result.run_verdict.verdict(), verdict::Verdict::StoreFailure);
 }

@@ -96,6 +96,7 @@ pub struct Facts {
     pub holds_checks_until: Option<Instant>,
     /// Whether it is only the adapter that waits until then.
     pub adapter_backs_off: bool,
+    pub action_takes: Duration,
     pub action_probe_takes: Duration,
     /// This node's restore has yet to end.
     pub restoring: Option<NodeId>,
@@ -173,6 +174,7 @@ impl Facts {
         let exit = Exit {
             uptime: self.booted.get(&node).map_or(Duration::ZERO, Instant::elapsed),
             io_error: had_io_error.then_some(results::IoError { age, is_its_own: true }),
+            unread_damage: if self.diskless.contains(&node) { Duration::MAX } else { Duration::ZERO },
             ..Exit::new(rand::random(), status)
         };
         self.exits.entry(node).or_default().push((exit, Instant::now()));
@@ -490,6 +492,10 @@ impl Cluster for Model {
     }
 
     async fn perform_action(&self, action: &str, node: NodeId) -> Result<String> {
+        let takes = self.facts().action_takes;
+        if !takes.is_zero() {
+            sleep(takes).await;
+        }
         let mut facts = self.facts();
         facts.actions.push(format!("{action} {node}"));
         match action {
@@ -502,7 +508,7 @@ impl Cluster for Model {
         Ok(String::new())
     }
 
-    async fn pass_readiness(&self) -> Result<()> {
+    async fn ready_afresh(&self) -> Result<()> {
         if self.facts().adapter_backs_off { Ok(()) } else { self.ready().await }
     }
 
