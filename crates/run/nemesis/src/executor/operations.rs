@@ -44,6 +44,11 @@ pub(crate) enum Stopped {
     KilledAfter(Duration),
 }
 
+/// How long a store has to stop. The time counts from its server's own SIGTERM.
+pub fn stop_timeout(plan: &plan::Plan, status: &Status) -> Duration {
+    STOP_TIMEOUT.max(plan.store.ready.heal) + status.stop_delay.min(MAX_STOP_DELAY)
+}
+
 /// How long a node that was first `started` then has run without an exit.
 fn uptime(status: &Status, started: Instant) -> Duration {
     if status.state != State::Running || status.has_pending_exit {
@@ -112,6 +117,16 @@ impl Executor {
             }
             match outcome.with_context(|| format!("no answer{}", last_refusal.lock())).flatten() {
                 Err(_) if began.elapsed() < limit => sleep(RETRY_PAUSE).await,
+                // Each attempt that was cut short had to begin anew, so a slow one has yet to have the whole limit.
+                Err(_)
+                    if !is_state
+                        && limit >= self.plan.store.ready.heal
+                        && (2 * FIRST_TIMEOUT..2 * limit).contains(&attempt_timeout)
+                        && began.elapsed() < 2 * limit =>
+                {
+                    attempt_timeout = limit;
+                    sleep(RETRY_PAUSE).await;
+                }
                 outcome => {
                     return outcome
                         .with_context(|| format!("{action} of {node} did not succeed in {limit:?}"));
@@ -216,7 +231,7 @@ impl Executor {
         Stalls::during(async |stalls| {
             while !evidence_at(&nodes, self.cluster.probe(&nodes, Condition::Dead).await).confirmed {
                 if stalls.running_time(began) > limit {
-                    limit = self.stop_timeout(&self.cluster.status(node).await?);
+                    limit = stop_timeout(&self.plan, &self.cluster.status(node).await?);
                 }
                 if stalls.running_time(began) > limit {
                     return self.force_stop(node).await.map(|()| Stopped::KilledAfter(limit));
@@ -226,11 +241,6 @@ impl Executor {
             Ok(Stopped::After(began.elapsed()))
         })
         .await
-    }
-
-    /// How long a store has to stop. The time counts from its server's own SIGTERM.
-    fn stop_timeout(&self, status: &Status) -> Duration {
-        STOP_TIMEOUT.max(self.plan.store.ready.heal) + status.stop_delay.min(MAX_STOP_DELAY)
     }
 
     /// The node may stop by itself meanwhile, and then there is nothing to kill.
@@ -248,7 +258,7 @@ impl Executor {
                 if !status.is_terminating {
                     return Ok(status);
                 }
-                if stalls.running_time(began) > self.stop_timeout(&status) {
+                if stalls.running_time(began) > stop_timeout(&self.plan, &status) {
                     self.force_stop(node).await?;
                     return self.cluster.status(node).await;
                 }

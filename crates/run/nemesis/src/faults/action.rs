@@ -198,7 +198,10 @@ async fn restart(step: &StepContext<'_>, node: NodeId, builds_on: isize) -> Resu
         ),
     };
     ensure!(started.confirmed, "{stopped}, and did not start: {}", started.detail);
-    step.note(|injection| injection.restarts += 1);
+    step.note(|injection| {
+        injection.restarts += 1;
+        injection.builds.extend((builds_on > 0).then_some((node, build)));
+    });
     Ok(format!(
         "{stopped} and was started{}",
         builds.get(build).map_or(String::new(), |name| format!(" as {name}"))
@@ -249,7 +252,14 @@ impl Mechanism for Action {
                 }
                 Err(why) if seen.is_empty() => return Outcome::NotReached(format!("{why:.400}")),
                 Err(_) => {
-                    seen.push(format!("the action was abandoned at {node}"));
+                    let why = format!("the action was abandoned at {node}");
+                    // A script of the plan's own counts only if it ran as written.
+                    let is_own =
+                        step.executor.plan.faults.scripts.contains(&step.running.episode.borrow().script);
+                    if is_own {
+                        step.note(|injection| injection.deviation = Some(why.clone()));
+                    }
+                    seen.push(why);
                     break;
                 }
             }
