@@ -1,6 +1,6 @@
 # J-5 A helper process could abort, and the run passed
 
-Status: open.
+Status: fixed.
 
 A review of the journal found it (also W-8). Only SIGSEGV and SIGFPE counted in a process that was neither the first nor the server. An engine behind a proxy could abort, as a JVM does after a segmentation fault, and so could a supervised server before it listened.
 
@@ -17,6 +17,8 @@ A helper's exit with an error code is not judged, and can't be: `grep` exits wit
 
 The tests are in `sandbox/tests/faults/helpers.rs`. Four failed before the fix, and `as_root_a_helper_may_abort_as_a_kill_takes_its_peer` is their control.
 
-**Left open:** an abort is not counted while an operator's command runs in the node ([G-206](G-206-abort-of-the-plans-probe-is-a-crash.md)). `known_bug_j_5_a_helpers_abort_is_reported_while_an_operators_command_runs` shows that. Counters of the command's own, to subtract, have not been tried.
+**A second fix** covers the time in which an operator's command runs in the node. No abort was counted then, since it might be the command's ([G-206](G-206-abort-of-the-plans-probe-is-a-crash.md)).
+The command now waits until it has counters of its own, which init subtracts. Without root, a process is the command's if it or an ancestor is in the command's process group.
+The test is `a_helpers_abort_is_reported_while_an_operators_command_runs_and_the_commands_own_is_not`, which failed before.
 
-Cost: three more counters for each node. A store whose helper aborts by design must declare that.
+Cost: three more counters for each node, and five for each command while it runs. A store whose helper aborts by design must declare that.

@@ -19,8 +19,13 @@ pub struct Counters {
 impl Counters {
     /// Takes each tracepoint's name, and a filter on its fields.
     pub fn open<const N: usize>(tracepoints: [(&str, String); N]) -> nix::Result<Counters> {
+        Counters::of_thread(Pid::from_raw(0), tracepoints)
+    }
+
+    /// As [`open`](Self::open), for this `thread` and all that it starts later.
+    pub fn of_thread<const N: usize>(thread: Pid, tracepoints: [(&str, String); N]) -> nix::Result<Counters> {
         let tracefs = mount_tracefs()?;
-        let open = |(name, filter): (&str, String)| open(&tracefs, name, &filter, Pid::from_raw(0));
+        let open = |(name, filter): (&str, String)| open(&tracefs, name, &filter, thread);
         Ok(Counters { counters: tracepoints.into_iter().filter_map(open).collect(), earlier: 0 })
     }
 

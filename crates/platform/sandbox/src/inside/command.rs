@@ -11,10 +11,10 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::sched::{CloneFlags, unshare};
-use nix::sys::signal::{Signal, killpg};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::{Pid, dup2_stderr, dup2_stdout, setpgid};
 
-use super::processes::Event;
+use super::processes::{Event, has_begun_to_exit};
 use super::root::{self, Root};
 use super::{launch, log};
 use crate::{COMMAND_IS_RUNNING, Evidence, ExitStatus, Program, SHARED, SharedFolder};
@@ -67,21 +67,35 @@ impl SideCommand {
         self.status.is_none()
     }
 
-    /// `confine` is called in the new process, while that still has its privileges.
-    pub fn begin(program: &Program, confine: impl FnOnce() -> Result<()>) -> Result<SideCommand> {
+    /// `confine` is called in the new process, while that still has its privileges. `watch` is called in init with
+    /// that process, which waits for it.
+    pub fn begin(
+        program: &Program,
+        confine: impl FnOnce() -> Result<()>,
+        watch: impl FnOnce(Pid) -> Result<()>,
+    ) -> Result<SideCommand> {
         let ((stdout, to_stdout), (stderr, to_stderr)) = (io::pipe()?, io::pipe()?);
         // A shell opens `/dev/stdout` anew.
         [&to_stdout, &to_stderr].into_iter().try_for_each(launch::hand_over_descriptor)?;
+        let (mut gate, gatekeeper) = io::pipe()?;
+        let mut gatekeeper = Some(gatekeeper);
         let become_command = || -> Result<Infallible> {
+            drop(gatekeeper.take());
+            io::copy(&mut gate, &mut io::sink())?;
             dup2_stdout(&to_stdout).and(dup2_stderr(&to_stderr))?;
-            setpgid(Pid::from_raw(0), Pid::from_raw(0))?;
             confine().and_then(|()| mount_shared_folder())?;
             launch::drop_privilege(program)?;
             launch::exec(program, None)
         };
         let pid = launch::fork(become_command, |why| _ = nix::unistd::write(io::stderr(), why.as_bytes()))?;
-        // Both set the group, so that it exists whichever runs first. This fails only if the command came first.
-        let _ = setpgid(pid, pid);
+        // A command that a trigger has killed already can't be watched.
+        if let Err(error) = setpgid(pid, pid).map_err(Into::into).and_then(|()| watch(pid))
+            && !has_begun_to_exit(pid)
+        {
+            kill(pid, Signal::SIGKILL)?;
+            return Err(error);
+        }
+        drop(gatekeeper);
         log::note(format_args!("started the command `{:.200}`", program.command.join(" ")));
         Ok(SideCommand { pid, streams: [Tail::of(stdout)?, Tail::of(stderr)?], status: None })
     }

@@ -7,19 +7,23 @@
 //!
 //! A count does not say which process it was. The crashes of the first process and of the server are reported with their
 //! exits, so what is left over is a helper's. A correct helper may abort when it loses another process, so only a hardware
-//! exception counts if it comes with a kill or with one of those exits. The same holds while an operator's command runs.
+//! exception counts if it comes with a kill or with one of those exits.
+//!
+//! An operator's command may say no by an abort. So it has counters of its own, which are subtracted. Without root, its
+//! processes are told by their process groups.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result};
 use libc::sock_filter;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::ptrace;
 use nix::sys::signal::Signal::{self, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, getpgid};
 
 use super::alerts::DiskKill;
 use super::processes::{self, Event};
@@ -43,6 +47,8 @@ pub const FIRST_CALLS: &[i64] = &[];
 thread_local! {
     /// For each of [`SIGNALS`], whether a traced thread has ended by it since the last look.
     static TRACED: Cell<[bool; SIGNALS.len()]> = const { Cell::new([false; _]) };
+    /// The process group of the operator's command that runs in the node.
+    static COMMAND: Cell<Option<Pid>> = const { Cell::new(None) };
 }
 
 /// The tracepoints' counts of each of [`SIGNALS`].
@@ -63,10 +69,19 @@ pub struct Exceptions {
     due: Option<Instant>,
     /// From the beginning of a kill until the store has been reaped.
     is_killed: bool,
-    /// Whether an operator's command runs in the node.
-    has_command: bool,
+    commands: Commands,
     /// When the server's or the first process's end was last reported.
     reported_at: Option<Instant>,
+}
+
+/// The share of the operator's commands in what the [`Source`] shows.
+#[derive(Default)]
+struct Commands {
+    running: Option<Deliveries>,
+    /// The counts of those that have ended.
+    ended: [u64; SIGNALS.len()],
+    /// Those among the watched processes.
+    processes: BTreeSet<Pid>,
 }
 
 enum Source {
@@ -87,11 +102,23 @@ pub struct NewProcesses {
 impl Deliveries {
     /// Covers all that init starts later. `None` without root, or without tracepoints.
     pub fn open() -> Option<Arc<Deliveries>> {
+        Deliveries::of_thread(Pid::from_raw(0)).map(Arc::new)
+    }
+
+    fn of_thread(thread: Pid) -> Option<Deliveries> {
         let count = |signal: Signal| {
             let filter = format!("sig == {} && sa_handler == {}", signal as i32, libc::SIG_DFL);
-            Counters::open([("signal/signal_deliver", filter)]).ok().filter(|counters| !counters.is_empty())
+            Counters::of_thread(thread, [("signal/signal_deliver", filter)])
+                .ok()
+                .filter(|counters| !counters.is_empty())
         };
-        SIGNALS.into_iter().map(count).collect::<Option<_>>().map(|all| Arc::new(Deliveries(all)))
+        SIGNALS.into_iter().map(count).collect::<Option<_>>().map(Deliveries)
+    }
+}
+
+impl Commands {
+    fn count(&self, index: usize) -> u64 {
+        self.ended[index] + self.running.as_ref().map_or(0, |running| running.0[index].count())
     }
 }
 
@@ -144,11 +171,32 @@ impl NewProcesses {
 
 /// Call it when a traced thread has stopped at its exit.
 pub fn note_exit(thread: Pid) {
-    if let Some(index) = ptrace::getevent(thread).ok().and_then(|status| index_of(status as i32)) {
+    if let Some(index) = ptrace::getevent(thread).ok().and_then(|status| index_of(status as i32))
+        && counts_for_store(index, may_be_of_command(thread))
+    {
         let mut traced = TRACED.get();
         traced[index] = true;
         TRACED.set(traced);
     }
+}
+
+/// Whether the process or an ancestor is in the group of the command that runs, or has gone before that is known.
+fn may_be_of_command(mut process: Pid) -> bool {
+    let Some(group) = COMMAND.get() else { return false };
+    while process != Pid::this() {
+        match processes::parent_of(process) {
+            Some(parent) if getpgid(Some(process)).is_ok_and(|it| it != group) && parent.as_raw() != 0 => {
+                process = parent
+            }
+            _ => return true,
+        }
+    }
+    false
+}
+
+/// No correct program has a hardware exception, and a command's program may be the store's.
+fn counts_for_store(index: usize, is_of_command: bool) -> bool {
+    !is_of_command || status_of(index).is_hardware_exception()
 }
 
 impl Exceptions {
@@ -162,7 +210,7 @@ impl Exceptions {
             unreported: [None; _],
             due: None,
             is_killed: false,
-            has_command: false,
+            commands: Commands::default(),
             reported_at: None,
         }
     }
@@ -206,18 +254,27 @@ impl Exceptions {
         match &mut self.source {
             Source::Tracepoints(_, earlier) => {
                 for (index, (count, earlier)) in counts.into_iter().zip(earlier).enumerate() {
+                    let of_commands =
+                        if counts_for_store(index, true) { 0 } else { self.commands.count(index) };
+                    let count = count.saturating_sub(of_commands);
                     seen.extend((count > *earlier).then_some(index));
                     *earlier = count.max(*earlier);
                 }
             }
             Source::Pidfds(watched) => {
                 seen.extend((0..SIGNALS.len()).filter(|&index| traced[index]));
-                for (_, pidfd) in watched.extract_if(.., |pid, _| !unreaped.contains(pid)) {
-                    seen.extend(pidfd.as_ref().and_then(wait_status).and_then(index_of));
+                for (pid, pidfd) in watched.extract_if(.., |pid, _| !unreaped.contains(pid)) {
+                    let is_of_command = self.commands.processes.remove(&pid);
+                    let crash = pidfd.as_ref().and_then(wait_status).and_then(index_of);
+                    seen.extend(crash.filter(|&index| counts_for_store(index, is_of_command)));
                 }
                 for pid in unreaped {
-                    if watched.len() < MAX_WATCHED && !watched.contains_key(&pid) {
-                        watched.extend(open_pidfd(pid).ok().map(|pidfd| (pid, Some(pidfd))));
+                    if watched.len() < MAX_WATCHED
+                        && !watched.contains_key(&pid)
+                        && let Ok(pidfd) = open_pidfd(pid)
+                    {
+                        watched.insert(pid, Some(pidfd));
+                        self.commands.processes.extend(may_be_of_command(pid).then_some(pid));
                     }
                 }
             }
@@ -234,7 +291,10 @@ impl Exceptions {
             };
             for (&pid, pidfd) in watched.iter_mut().filter(|(_, pidfd)| pidfd.as_ref().is_some_and(has_ended))
             {
-                seen.extend(zombie_status(pid).inspect(|_| *pidfd = None).and_then(index_of));
+                let crash = zombie_status(pid).inspect(|_| *pidfd = None).and_then(index_of);
+                seen.extend(
+                    crash.filter(|&index| counts_for_store(index, self.commands.processes.contains(&pid))),
+                );
             }
         }
         self.look();
@@ -247,11 +307,25 @@ impl Exceptions {
         self.is_killed = true;
     }
 
-    /// Call it before an operator's command begins, and after it has ended.
-    pub fn set_has_command(&mut self, has_command: bool) {
-        if has_command != self.has_command {
+    /// Call it before the first process of an operator's command has loaded its program.
+    pub fn begin_command(&mut self, first_process: Pid) -> Result<()> {
+        self.end_command();
+        if let Source::Tracepoints(..) = self.source {
+            let counters =
+                Deliveries::of_thread(first_process).context("cannot count the command's crashes")?;
+            self.commands.running = Some(counters);
+        }
+        COMMAND.set(Some(first_process));
+        Ok(())
+    }
+
+    /// Whatever outlives the command is the store's from now on.
+    pub fn end_command(&mut self) {
+        if COMMAND.get().is_some() {
             self.look_closely();
-            self.has_command = has_command;
+            self.commands.ended = std::array::from_fn(|index| self.commands.count(index));
+            self.commands.running = None;
+            COMMAND.set(None);
         }
     }
 
@@ -261,10 +335,15 @@ impl Exceptions {
 
     /// Init has reaped this process, and so knows its status on any kernel.
     pub fn note_reaped(&mut self, end: Event) {
-        if let Source::Pidfds(watched) = &mut self.source
-            && !matches!(watched.remove(&end.pid), Some(None))
-        {
-            index_of(end.status).into_iter().for_each(|index| self.note(index));
+        let Source::Pidfds(watched) = &mut self.source else { return };
+        let was_of_command = self.commands.processes.remove(&end.pid);
+        let is_of_command = match watched.remove(&end.pid) {
+            Some(None) => return,
+            Some(Some(_)) => was_of_command,
+            None => COMMAND.get().is_some(),
+        };
+        if let Some(index) = index_of(end.status).filter(|&index| counts_for_store(index, is_of_command)) {
+            self.note(index);
         }
     }
 
@@ -310,9 +389,7 @@ impl Exceptions {
     }
 
     fn note(&mut self, index: usize) {
-        if status_of(index).is_hardware_exception()
-            || !(self.is_killed || self.has_command || self.reported_at.is_some())
-        {
+        if status_of(index).is_hardware_exception() || !(self.is_killed || self.reported_at.is_some()) {
             self.due = self.due().or(Some(Instant::now() + SETTLING_TIME));
             self.unreported[index].get_or_insert_with(Instant::now);
         }

@@ -138,8 +138,7 @@ pub fn listening_on(port: u16) -> Result<Option<(Pid, Vec<u64>)>> {
     };
     let holders: Vec<Pid> =
         list_processes()?.into_iter().filter(listens).map(|process| process.pid).collect();
-    let parent = |pid| status_field(&read(pid, "status")?, "PPid")?.parse().ok().map(Pid::from_raw);
-    let server = holders.iter().find(|&&pid| parent(pid).is_some_and(|parent| !holders.contains(&parent)));
+    let server = holders.iter().find(|&&pid| parent_of(pid).is_some_and(|parent| !holders.contains(&parent)));
     Ok(server.map(|&pid| (pid, inodes)))
 }
 
@@ -221,6 +220,11 @@ fn listeners_in_proc() -> Result<Vec<Listener>> {
 /// The process that a thread belongs to.
 pub fn process_of(thread: Pid) -> Option<Pid> {
     status_field(&read(thread, "status")?, "Tgid")?.parse().ok().map(Pid::from_raw)
+}
+
+/// 0 for a parent outside the node.
+pub fn parent_of(process: Pid) -> Option<Pid> {
+    status_field(&read(process, "status")?, "PPid")?.parse().ok().map(Pid::from_raw)
 }
 
 /// A line of `/proc/PID/status`.

@@ -177,9 +177,10 @@ impl Store {
         if self.supervisor().is_none() {
             return Ok(Evidence::unconfirmed("the store is not running"));
         }
-        self.exceptions.set_has_command(true);
         let confine = || self.freezer.fit().and_then(|()| self.limiter.pin_this_process());
-        self.side_command = Some(SideCommand::begin(&Program { command, ..self.program.clone() }, confine)?);
+        let watch = |first_process| self.exceptions.begin_command(first_process);
+        self.side_command =
+            Some(SideCommand::begin(&Program { command, ..self.program.clone() }, confine, watch)?);
         Ok(Evidence::confirmed("the command has begun"))
     }
 
@@ -513,7 +514,9 @@ impl Store {
     /// Reports the exceptions that are not those of the first process or of the server, once that is certain.
     fn watch_helpers(&mut self) {
         self.exceptions.look_if_due();
-        self.exceptions.set_has_command(self.side_command.as_ref().is_some_and(SideCommand::is_running));
+        if !self.side_command.as_ref().is_some_and(SideCommand::is_running) {
+            self.exceptions.end_command();
+        }
         if self.exceptions.due().is_none_or(|due| due > Instant::now()) {
             return;
         }

@@ -126,10 +126,21 @@ fn the_abort_of_an_operators_command_is_not_the_stores() {
     assert_eq!(exits_when_over(&rig), ["SIGBUS"]);
 }
 
+/// The command's second process has a group of its own, and lives through a poll before it aborts.
 #[test]
-fn known_bug_j_5_a_helpers_abort_is_reported_while_an_operators_command_runs() {
-    let rig =
-        Rig::running(1, serving(&format!("until [ -e go ]; do sleep 0.01; done; {}; {OVER}", crash("ABRT"))));
-    rig.act(&[N1], Action::Command(NodeCommand::Begin(program("> go; sleep 1000").command)));
-    assert_eq!(exits_when_over(&rig), ["SIGABRT"]);
+fn a_helpers_abort_is_reported_while_an_operators_command_runs_and_the_commands_own_is_not() {
+    let wait = |file| format!("until [ -e {file} ]; do sleep 0.01; done");
+    let store = format!("{}; {}; {OVER}", wait("go"), crash("ABRT"));
+    let aborts = format!("timeout 1000 sh -c '> up; {}; kill -BUS $$'", wait("polled"));
+    let check = |rig: Rig| {
+        let command = program(&format!("{aborts}; {}; > go; sleep 1000", crash("ILL"))).command;
+        rig.act(&[N1], Action::Command(NodeCommand::Begin(command)));
+        assert!(eventually(|| rig.inside(N1, "/data/up").exists()));
+        assert_eq!(exits(&rig), []);
+        std::fs::write(rig.inside(N1, "/data/polled"), "").unwrap();
+        assert_eq!(exits_when_over(&rig), ["SIGABRT"]);
+    };
+    check(Rig::running(1, serving(&store)));
+    let (rig, _programs) = on_an_old_kernel(&store, "-DNO_PERF");
+    check(rig);
 }
