@@ -506,14 +506,16 @@ impl Init {
             Condition::Running => {
                 self.throttle.lift().and_then(|()| self.store.probe_running()).map(Observation::from)
             }
-            Condition::CpuStarved => unless_served_from_outside(self.throttle.probe(&self.store.state())),
+            Condition::CpuStarved => {
+                self.store.unless_served_from_outside(self.throttle.probe(&self.store.state()))
+            }
             Condition::Dead => self.store.probe_dead().map(Observation::from),
-            Condition::Paused => unless_served_from_outside(self.store.probe_paused()?.into()),
+            Condition::Paused => self.store.unless_served_from_outside(self.store.probe_paused()?.into()),
             Condition::DiskFaultMet(kind) => {
                 let fuse = self.disk.fuse().context("only a FUSE disk can misbehave")?;
                 // A fault that has not been met is probed every few milliseconds.
                 match fuse.daemon.ask::<Evidence>(Command::WasMet(kind))? {
-                    met if met.confirmed => unless_served_from_outside(met.into()),
+                    met if met.confirmed => self.store.unless_served_from_outside(met.into()),
                     unmet => Ok(unmet.into()),
                 }
             }
@@ -527,13 +529,13 @@ impl Init {
                 let clock = self.traps.clock.as_ref().context("the node's clock was not made settable")?;
                 match clock.probe_rate(percent, self.store.state())? {
                     waiting if !waiting.settled => self.unless_stalled(waiting, percent == 0),
-                    observation => unless_served_from_outside(observation),
+                    observation => self.store.unless_served_from_outside(observation),
                 }
             }
             Condition::Clock(setting) => {
                 let clock = self.traps.clock.as_mut().context("the node's clock was not made settable")?;
                 let seen = clock.probe(setting, self.store.state())?;
-                unless_served_from_outside(self.unless_stalled(seen, setting == Clock::True)?)
+                self.store.unless_served_from_outside(self.unless_stalled(seen, setting == Clock::True)?)
             }
         }
     }
@@ -549,13 +551,6 @@ impl Init {
         let evidence = Evidence { confirmed: is_heal, detail: WAITS_FOR_DISK.into() };
         Ok(Observation { evidence, settled: is_heal && threads == 1 })
     }
-}
-
-/// A fault on the node's processes is unconfirmed if a process outside the node serves its clients.
-fn unless_served_from_outside(observation: Observation) -> Result<Observation> {
-    let refuted =
-        |port| Evidence::unconfirmed(format!("a process outside the node listens on its port {port}"));
-    Ok(super::processes::foreign_port()?.map(refuted).map_or(observation, Observation::from))
 }
 
 /// Prepares a new disk with the plan's `init` command, before the store first runs on it.

@@ -27,6 +27,8 @@ use crate::network::{SocketTable, States};
 const TICK: Duration = Duration::from_millis(10);
 /// Among the flags in `/proc/PID/stat`.
 const PF_EXITING: u32 = 4;
+/// A state in `/proc/net/tcp`.
+const TCP_LISTEN: &str = "0A";
 
 pub struct Process {
     pub pid: Pid,
@@ -90,14 +92,14 @@ pub fn describe<'a>(processes: impl IntoIterator<Item = &'a Process>) -> String 
     format!("{count} {} ({})", if count == 1 { "process" } else { "processes" }, names.join(", "))
 }
 
-/// A TCP port on which something listens in the node's network namespace, whichever process it is.
-pub fn open_port() -> Result<Option<u16>> {
-    Ok(listeners()?.first().map(|listener| listener.port))
+/// A port on which something serves in the node's network namespace, whichever process it is.
+pub fn open_port(store_port: Option<u16>) -> Result<Option<u16>> {
+    Ok(servers(store_port)?.first().map(|listener| listener.port))
 }
 
 /// As [`open_port`], for a port that no process of the node holds, so that no fault reaches its server.
-pub fn foreign_port() -> Result<Option<u16>> {
-    let mut suspects = listeners()?;
+pub fn foreign_port(store_port: Option<u16>) -> Result<Option<u16>> {
+    let mut suspects = servers(store_port)?;
     // A socket may be missed while it passes from one process to another, or may have been closed since.
     for _ in 0..3 {
         if suspects.is_empty() {
@@ -114,7 +116,7 @@ pub fn foreign_port() -> Result<Option<u16>> {
                 return Ok(None);
             }
         }
-        let still = listeners()?;
+        let still = servers(store_port)?;
         suspects.retain(|suspect| still.contains(suspect));
     }
     Ok(suspects.first().map(|listener| listener.port))
@@ -187,29 +189,40 @@ impl Listener {
     }
 }
 
+/// The TCP listeners, and the UDP sockets on the store's port. The tester's probes have UDP sockets on other ports.
+fn servers(store_port: Option<u16>) -> Result<Vec<Listener>> {
+    let mut servers = listeners()?;
+    if let Some(port) = store_port {
+        servers.extend(sockets_in_proc("udp", |_| true)?.into_iter().filter(|socket| socket.port == port));
+    }
+    Ok(servers)
+}
+
 fn listeners() -> Result<Vec<Listener>> {
     match SocketTable::open().and_then(|mut table| table.list(States::Listening)) {
         Ok(sockets) => {
             Ok(sockets.iter().map(|it| Listener { port: it.ports().0, inode: it.inode.into() }).collect())
         }
-        Err(_) => listeners_in_proc(),
+        // A kill must not need `CONFIG_INET_DIAG`. This takes tens of milliseconds. Listeners come first in the table.
+        Err(_) => sockets_in_proc("tcp", |state| state == TCP_LISTEN),
     }
 }
 
-/// For a kernel without `CONFIG_INET_DIAG`, which a kill must not need. It takes tens of milliseconds.
-fn listeners_in_proc() -> Result<Vec<Listener>> {
-    const LISTEN: &str = "0A";
+/// Reads each of the `protocol`'s two tables for as long as a socket's state `is_wanted`.
+fn sockets_in_proc(protocol: &str, is_wanted: fn(&str) -> bool) -> Result<Vec<Listener>> {
     let mut listeners = Vec::new();
-    for table in ["/proc/self/net/tcp", "/proc/self/net/tcp6"] {
+    for table in ["", "6"].map(|version| format!("/proc/self/net/{protocol}{version}")) {
         let table = match File::open(table) {
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             table => BufReader::new(table?),
         };
-        // Listeners come first, after the heading.
         for line in table.lines().skip(1) {
             let line = line?;
             let fields: Vec<&str> = line.split_whitespace().collect();
-            let [_, local, _, LISTEN, _, _, _, _, _, inode, ..] = fields[..] else { break };
+            let [_, local, _, state, _, _, _, _, _, inode, ..] = fields[..] else { break };
+            if !is_wanted(state) {
+                break;
+            }
             let port = u16::from_str_radix(local.rsplit(':').next().unwrap_or_default(), 16)?;
             listeners.push(Listener { port, inode: inode.parse()? });
         }

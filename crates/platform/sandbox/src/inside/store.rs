@@ -35,6 +35,7 @@ use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
 use super::traps::Traps;
 use super::{deviations, image, launch, processes, tracer};
+use crate::channel::Observation;
 use crate::daemon::protocol::{Command, SlowedSyncs};
 use crate::{Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, wait};
 
@@ -719,11 +720,18 @@ impl Store {
         }
     }
 
+    /// A fault on the node's processes is unconfirmed if a process outside the node serves its clients.
+    pub fn unless_served_from_outside(&self, observation: Observation) -> Result<Observation> {
+        let refuted =
+            |port| Evidence::unconfirmed(format!("a process outside the node listens on its port {port}"));
+        Ok(processes::foreign_port(self.supervised.port)?.map(refuted).map_or(observation, Observation::from))
+    }
+
     pub fn probe_dead(&self) -> Result<Evidence> {
         let processes = processes::list_processes()?;
         Ok(if !processes.is_empty() {
             Evidence::unconfirmed(format!("{} still alive", processes::describe(&processes)))
-        } else if let Some(port) = processes::open_port()? {
+        } else if let Some(port) = processes::open_port(self.supervised.port)? {
             Evidence::unconfirmed(format!("a process outside the node still listens on its port {port}"))
         } else {
             Evidence::confirmed("no process is left and no port is open")

@@ -689,10 +689,25 @@ fn as_root_a_sighup_that_the_store_survived_does_not_account_for_its_exit() {
 }
 
 #[test]
-fn known_bug_w_29_a_pause_is_unconfirmed_if_the_stores_udp_port_is_served_from_outside() {
-    let rig = Rig::running(1, serving(IDLE));
-    let _server = within(&rig.network_of(N1), || std::net::UdpSocket::bind("0.0.0.0:7000").unwrap());
-    assert!(!rig.sandbox.act(&[N1], &Action::Pause).unwrap()[0].confirmed);
+fn no_pause_or_kill_is_confirmed_if_the_stores_udp_port_is_served_from_outside() {
+    for address in ["0.0.0.0:7000", "[::]:7000"] {
+        let rig = Rig::running(1, serving(IDLE));
+        let _server = within(&rig.network_of(N1), || std::net::UdpSocket::bind(address).unwrap());
+        drop(rig.attempt(Action::Pause));
+        assert_refuted(rig.probe(Condition::Paused), "port 7000");
+        assert_refuted(rig.attempt(Action::Kill), "port 7000");
+    }
+}
+
+#[test]
+fn a_store_may_serve_its_own_udp_port() {
+    let store = r"exec perl -MIO::Socket -e '$| = 1; $held = IO::Socket::INET->new(Proto => udp, LocalPort => 7000) or die;
+        print qq(up\n); sleep'";
+    let rig = Rig::running(1, serving(store));
+    assert_eq!(rig.await_lines(N1, 1), ["up"]);
+    rig.act(&[N1], Action::Pause);
+    assert_confirmed(rig.probe(Condition::Paused));
+    rig.act(&[N1], Action::Kill);
 }
 
 #[test]
