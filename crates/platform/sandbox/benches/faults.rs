@@ -28,7 +28,7 @@ const FUSE: Disk = Disk::Fuse(FuseSpec {
     persistence: Persistence::Strict,
     survival: Survival::PartialOrZeros,
     sync_latency: [Duration::ZERO; 2],
-    evicts_failed_syncs: true,
+    eviction: sandbox::Eviction::All,
     speed: 1,
 });
 const AHEAD: Action = Action::SetClock(Clock::Offset { millis: 3_600_000 });

@@ -210,7 +210,7 @@ fn trial(host: &Host, abilities: &[Ability]) -> Result<()> {
             persistence: Persistence::Journal,
             survival: Survival::Fragment,
             sync_latency: Default::default(),
-            evicts_failed_syncs: true,
+            eviction: crate::Eviction::All,
             speed: 1,
         };
         sandbox.add_node(NodeSpec { id: FUSE_NODE, disk: Disk::Fuse(spec), ..node })?;

@@ -81,8 +81,8 @@ pub use results::{Exit, ExitStatus};
 pub use sandbox::Sandbox;
 pub use shared_folder::SharedFolder;
 pub use spec::{
-    CONFIG, ClockSpeed, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED, NodeSpec, Overlay,
-    Peer, Persistence, Program, SHARED, SandboxSpec, Survival, UNPACK_DISK, User,
+    CONFIG, ClockSpeed, DATA, Disk, Eviction, FILES, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED,
+    NodeSpec, Overlay, Peer, Persistence, Program, SHARED, SandboxSpec, Survival, UNPACK_DISK, User,
 };
 pub use vsock::deny_unconfined_vsock;
 pub use watchdog::{FatalError, Watchdog, WatchdogErrors};

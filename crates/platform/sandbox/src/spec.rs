@@ -166,10 +166,19 @@ pub struct FuseSpec {
     pub survival: Survival,
     /// The least and the most time that a sync takes, if it has anything to save.
     pub sync_latency: [Duration; 2],
-    /// Whether pages whose sync failed are dropped when the store dies. If not, only a power loss drops them.
-    pub evicts_failed_syncs: bool,
+    pub eviction: Eviction,
     /// How many times as fast the node's clocks run. Unsynced changes age by those.
     pub speed: u8,
+}
+
+/// Which of the pages whose sync has failed are dropped when the store dies. A power loss drops them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Eviction {
+    None,
+    /// Those of a file that has been synced since. A store that stopped at the error finds its pages again, as it
+    /// usually does on Linux, and may build on them.
+    OnceSkipped,
+    All,
 }
 
 /// What a power loss may keep of the changes that were not synced.

@@ -15,8 +15,8 @@ pub use results::Usage;
 use rpc::{Credentials, Request};
 use sandbox::health::{Problem, Report};
 use sandbox::{
-    Action, Capabilities, ClientId, Condition, Configuration, Disk, Evidence, Firing, Limits, Peer, Rule,
-    Status, Traced,
+    Action, Capabilities, ClientId, Condition, Configuration, Disk, Eviction, Evidence, Firing, Limits, Peer,
+    Rule, Status, Traced,
 };
 use serde::{Deserialize, Serialize};
 
@@ -179,16 +179,27 @@ fn disk_of(plan: &Plan) -> Disk {
         true => sandbox::Survival::PartialOrZeros,
     };
     let sync_latency = [sync_latency.least, sync_latency.most];
-    // A store that acknowledges before it syncs would lose acknowledged writes, on more disks than its plan tolerates.
-    let evicts_failed_syncs = plan.store.syncs;
     Disk::Fuse(sandbox::FuseSpec {
         bytes: disk.as_u64(),
         persistence,
         survival,
         sync_latency,
-        evicts_failed_syncs,
+        eviction: eviction_of(plan),
         speed: plan.store.speed,
     })
+}
+
+fn eviction_of(plan: &Plan) -> Eviction {
+    let mut steps = plan.faults.scripts.iter().flat_map(|script| &script.steps);
+    let cuts_power =
+        plan.faults.kinds.contains(&plan::FaultKind::PowerLoss) || steps.any(|step| step.fault.cuts_power());
+    match (plan.store.syncs, cuts_power) {
+        // A store that acknowledges before it syncs would lose acknowledged writes, on more disks than its plan tolerates.
+        (false, _) => Eviction::None,
+        (true, true) => Eviction::OnceSkipped,
+        // Nothing else would show what the disk lacks.
+        (true, false) => Eviction::All,
+    }
 }
 
 /// What a machine still has of a store's node.
@@ -416,5 +427,32 @@ impl Bundle {
         }
         digests.remove(IMAGES);
         digests
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_syncs_pages_outlast_a_restart_if_a_power_loss_can_show_that_they_were_trusted() {
+        let script = |effect| {
+            let fault = format!("crash-point = {{ nodes = 'n1', at = ['fsync *'], effect = '{effect}' }}");
+            format!("scripts = [{{ name = 's', steps = [{{ at = '0s', until = '1s', fault.{fault} }}] }}]")
+        };
+        for (syncs, faults, expected) in [
+            (true, "kinds = ['disk-error', 'power-loss']".into(), Eviction::OnceSkipped),
+            (true, script("power-loss"), Eviction::OnceSkipped),
+            (true, script("kill"), Eviction::All),
+            (true, "kinds = ['disk-error', 'kill']".into(), Eviction::All),
+            (false, "kinds = ['disk-error', 'kill']".into(), Eviction::None),
+        ] {
+            let text = format!(
+                "store = {{ nodes = 3, port = 7000, command = ['store'], adapter.kind = 'refstore', syncs = {syncs} }}
+                faults.{faults}"
+            );
+            let plan = Plan::parse(&text, "plan.toml".as_ref(), &plan::Overrides::default()).unwrap();
+            assert_eq!(eviction_of(&plan), expected, "{text}");
+        }
     }
 }

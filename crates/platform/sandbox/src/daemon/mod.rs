@@ -81,7 +81,7 @@ fn obey(
     shared: &Arc<Shared>,
     session: &mut Option<JoinHandle<io::Result<()>>>,
 ) -> Result<()> {
-    if let Command::RestorePower { .. } | Command::EvictFailedSyncs = command {
+    if let Command::RestorePower { .. } | Command::EvictFailedSyncs(_) = command {
         // The thread may still be serving a request that it read before the unmount. Its result is
         // irrelevant.
         let _ = session.take().map(JoinHandle::join);
@@ -100,9 +100,9 @@ fn obey(
         Command::CutPower => disk.cut_power(),
         Command::HasPower => return init.send(&disk.has_power()),
         Command::RestorePower { seed } => return init.send(&disk.restore_power(seed)?),
-        Command::HasFailedSyncs => return init.send(&disk.fs.has_failed_syncs()),
+        Command::HasFailedSyncs(eviction) => return init.send(&disk.fs.has_failed_syncs(eviction)),
         Command::TakeIoError => return init.send(&disk.faults.last_io_error.take().map(|at| at.elapsed())),
-        Command::EvictFailedSyncs => disk.fs.evict_failed_syncs()?,
+        Command::EvictFailedSyncs(eviction) => disk.fs.evict_failed_syncs(eviction)?,
         Command::SyncAll => disk.sync_all()?,
         Command::FailsSyncfs => return init.send(&disk.fails_syncfs()),
         Command::NoteIoError => disk.note_io_error(),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::events::Hit;
-use crate::{DiskFault, DiskFaultKind, FuseSpec, Trigger};
+use crate::{DiskFault, DiskFaultKind, Eviction, FuseSpec, Trigger};
 
 /// Init's first message. It comes with the image, and then the socket for [`Alert`]s.
 #[derive(Serialize, Deserialize)]
@@ -29,11 +29,11 @@ pub enum Command {
         seed: u64,
     },
     /// Answered with a `bool`.
-    HasFailedSyncs,
+    HasFailedSyncs(Eviction),
     /// Answered with how long ago the store last had an injected `EIO`, if it has since this was last sent.
     TakeIoError,
     /// Drops the cached data whose sync failed. Sent after an unmount.
-    EvictFailedSyncs,
+    EvictFailedSyncs(Eviction),
     /// Makes everything durable.
     SyncAll,
     /// Fails the store's `syncfs` if a fault says so. Answered with whether it did.

@@ -11,6 +11,7 @@ use std::ops::Range;
 use super::Seq;
 use super::image::{BLOCK, Block, Image};
 use super::loss::{Loss, Point};
+use crate::Eviction;
 
 /// A file's failed syncs are remembered for this many pages. Further pages are saved despite the failure.
 const MAX_UNSAVED_PAGES: usize = 4096;
@@ -128,6 +129,14 @@ impl Contents {
 
     pub fn has_failed_sync(&self) -> bool {
         self.failed_until.is_some() || !self.unsaved.is_empty()
+    }
+
+    pub fn is_due_for(&self, eviction: Eviction) -> bool {
+        match eviction {
+            Eviction::None => false,
+            Eviction::OnceSkipped => !self.unsaved.is_empty(),
+            Eviction::All => self.has_failed_sync(),
+        }
     }
 
     pub fn pending(&self) -> impl DoubleEndedIterator<Item = &Change> {

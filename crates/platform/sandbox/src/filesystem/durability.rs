@@ -8,7 +8,7 @@ use super::contents::{Change, Undo};
 use super::loss::Loss;
 use super::names::{self, NameChange};
 use super::{FileSystem, Ino, ROOT, Seq};
-use crate::Persistence;
+use crate::{Eviction, Persistence};
 
 /// Linux's `dirty_expire_centisecs`.
 const WRITE_BACK_AGE: Duration = Duration::from_secs(30);
@@ -77,8 +77,8 @@ impl FileSystem {
         files
     }
 
-    pub fn has_failed_syncs(&self) -> bool {
-        self.inodes.values().any(|inode| inode.contents.has_failed_sync())
+    pub fn has_failed_syncs(&self, eviction: Eviction) -> bool {
+        self.inodes.values().any(|inode| inode.contents.is_due_for(eviction))
     }
 
     /// Writes back old changes. Call it a few times a second.
@@ -152,9 +152,9 @@ impl FileSystem {
 
     /// Drops the data that failed syncs left only in the cache, as Linux may at any time. No inode may be
     /// held.
-    pub fn evict_failed_syncs(&mut self) -> io::Result<()> {
+    pub fn evict_failed_syncs(&mut self, eviction: Eviction) -> io::Result<()> {
         self.index.as_mut().map_or(Ok(()), |index| index.invalidate())?;
-        for (ino, inode) in self.inodes.iter_mut().filter(|(_, inode)| inode.contents.has_failed_sync()) {
+        for (ino, inode) in self.inodes.iter_mut().filter(|(_, inode)| inode.contents.is_due_for(eviction)) {
             self.synced_writes.forget(*ino);
             inode.contents.evict(&mut self.image)?;
         }

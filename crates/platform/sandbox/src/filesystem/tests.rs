@@ -318,7 +318,7 @@ fn a_lost_write_stays_within_its_file_whatever_has_happened_to_that() {
             match random.random_range(0..12) {
                 0 => drop(fs.lose_power(seed).unwrap()),
                 1 => drop(fs.fail_sync(ino, fs.last_seq())),
-                2 => fs.evict_failed_syncs().unwrap(),
+                2 => fs.evict_failed_syncs(crate::Eviction::All).unwrap(),
                 3 => fs.sync_all(fs.last_seq()).unwrap(),
                 4 => {}
                 _ => sync(&mut fs, ino),

@@ -28,7 +28,7 @@ use crate::daemon::PROBE;
 use crate::daemon::protocol::{Command, Setup, SlowedSyncs};
 use crate::filesystem::BLOCK;
 use crate::health::{ImageHealth, Report};
-use crate::{Beneath, DiskFault, DiskFaultKind, DiskOperation, Evidence, FuseSpec, wait};
+use crate::{Beneath, DiskFault, DiskFaultKind, DiskOperation, Eviction, Evidence, FuseSpec, wait};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -46,7 +46,7 @@ pub struct Fuse {
     device: File,
     /// What the canary holds on the disk.
     synced: u64,
-    evicts_failed_syncs: bool,
+    eviction: Eviction,
 }
 
 impl Daemon {
@@ -108,7 +108,7 @@ impl Fuse {
             next_check_at: Instant::now(),
             device,
             synced: 0,
-            evicts_failed_syncs: spec.evicts_failed_syncs,
+            eviction: spec.eviction,
         })
     }
 
@@ -171,11 +171,11 @@ impl Fuse {
     /// Drops the pages whose sync failed. Linux marks them clean and may drop them at any time. Doing so once
     /// the store is dead lets a store that exits on a failed sync recover from what the disk really has.
     pub fn evict_failed_syncs(&mut self, bind: impl FnOnce() -> Result<()>) -> Result<()> {
-        if !self.evicts_failed_syncs || !self.daemon.ask::<bool>(Command::HasFailedSyncs)? {
+        if !self.daemon.ask::<bool>(Command::HasFailedSyncs(self.eviction))? {
             return Ok(());
         }
         self.unmount()?;
-        self.daemon.ask::<()>(Command::EvictFailedSyncs)?;
+        self.daemon.ask::<()>(Command::EvictFailedSyncs(self.eviction))?;
         self.mount().and_then(|()| bind())
     }
 

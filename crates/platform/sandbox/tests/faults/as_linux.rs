@@ -1,7 +1,9 @@
 //! A node's disk does only what Linux may do. Real ext4 is the control, where it can be given the fault.
 
 use sandbox::health::{Cause, Monitor};
-use sandbox::{Action, Disk, DiskFault, DiskFaultKind, DiskOperation, FuseSpec, NodeSpec, Persistence};
+use sandbox::{
+    Action, Disk, DiskFault, DiskFaultKind, DiskOperation, Eviction, FuseSpec, NodeSpec, Persistence,
+};
 
 use crate::controls::{compile, shipping};
 use crate::fuse::{DROP_ALL, Shell, fuse};
@@ -146,7 +148,7 @@ fn as_root_a_kill_after_a_failed_sync_drops_only_the_pages_that_were_not_written
 
 #[test]
 fn as_root_a_disk_that_does_not_evict_keeps_a_failed_syncs_pages_until_the_power_is_lost() {
-    let shell = after_a_failed_sync(FuseSpec { evicts_failed_syncs: false, ..journal() });
+    let shell = after_a_failed_sync(FuseSpec { eviction: Eviction::None, ..journal() });
     shell.restart_after(Action::Kill);
     assert_eq!(shell.run(&format!("sync log; {PAGES}")), "0 a b c");
     shell.restart_after(POWER_LOSS);
@@ -398,10 +400,14 @@ fn as_root_msync_reports_a_failed_sync_of_a_mapped_page() {
 
 /// Linux keeps such pages unless it is short of memory, so a store may build on them and lose them later.
 #[test]
-fn as_root_known_bug_w_24_a_failed_syncs_pages_outlast_a_restart_by_default() {
-    let shell = after_a_failed_sync(journal());
-    shell.restart_after(Action::Kill);
-    assert_eq!(shell.run(PAGES), "0 a b c");
+fn as_root_a_failed_syncs_pages_outlast_restarts_until_their_file_is_synced_or_the_power_is_lost() {
+    for fault in [Action::Kill, POWER_LOSS] {
+        let shell = after_a_failed_sync(FuseSpec { eviction: Eviction::OnceSkipped, ..journal() });
+        shell.restart_after(Action::Kill);
+        assert_eq!(shell.run(&format!("sync log; {PAGES}")), "0 a b c");
+        shell.restart_after(fault);
+        assert_eq!(shell.run(PAGES), "0 a 0 0");
+    }
 }
 
 #[test]

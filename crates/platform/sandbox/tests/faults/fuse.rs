@@ -27,7 +27,7 @@ pub fn fuse(persistence: Persistence) -> Disk {
         persistence,
         survival: Survival::PartialOrZeros,
         sync_latency,
-        evicts_failed_syncs: true,
+        eviction: sandbox::Eviction::All,
         speed: 1,
     })
 }

@@ -61,7 +61,7 @@ fn as_root_a_kept_disk_is_never_used_as_another_kind() {
         persistence,
         survival,
         sync_latency,
-        evicts_failed_syncs: true,
+        eviction: sandbox::Eviction::All,
         speed: 1,
     });
     let folder = tempfile::tempdir().unwrap();
