@@ -57,5 +57,5 @@ PostgreSQL's backends use `setitimer`, so under `clock-rate` its later hangs wil
 
 ## What is left
 
-A lone ignored signal still cuts short `sendfile`, `splice` and a transfer with a timeout in a traced process, and another thread may take one as it changes its mask. Neither is recorded.
+A lone ignored signal still cuts short `sendfile`, `splice` and a transfer with a timeout in a traced process, and another thread may take one as it changes its mask. [Both are recorded](bugs/J-53-ignored-signal-cuts-a-transfer-short.md).
 A socket's timeout is forgotten when the process that set it closes the socket, although a child may have inherited it.

@@ -20,7 +20,7 @@ use results::DeviationKind;
 
 use super::deviations::{self, Scope};
 use super::processes::{self, Event, Process, Thread, status_field};
-use super::tracer::{ERESTARTNOHAND, call_number, signal_at};
+use super::tracer::{ERESTARTNOHAND, ERESTARTNOINTR, call_number, signal_at};
 use super::{short_write, tracee};
 
 /// Goes in the upper half of a restarted call's number, where it lasts exactly as long as the call does.
@@ -31,8 +31,8 @@ const SLEEPS_OF_A_RESTART: u64 = 2;
 thread_local! {
     static SLEEPERS: RefCell<HashMap<Pid, Sleeper>> = RefCell::default();
     static RESTARTS: RefCell<HashMap<Pid, Restart>> = RefCell::default();
-    /// Each traced thread's count of sleeps at its last stop.
-    static LAST_STOPS: RefCell<HashMap<Pid, u64>> = RefCell::default();
+    /// Each traced thread's count of sleeps at its last stop, and the signal that it was given there, or 0.
+    static LAST_STOPS: RefCell<HashMap<Pid, (u64, i32)>> = RefCell::default();
 }
 
 struct Sleeper {
@@ -108,6 +108,7 @@ pub fn note_sleepers(processes: &[Process]) {
 ///
 /// A signal for a whole process wakes one thread, but another that is leaving a stop may take it first. The woken thread then
 /// has nothing to stop for, so init can't restart its wait. The taker shows it by stopping again before it has slept.
+/// A thread also looks for the process's signals as it changes its mask.
 pub fn note_stop(stop: Event, stays_traced: bool) {
     let (thread, signal) = (stop.pid, signal_at(stop));
     let earlier = LAST_STOPS.with_borrow_mut(|all| all.remove(&thread));
@@ -119,17 +120,47 @@ pub fn note_stop(stop: Event, stays_traced: bool) {
     let Some(status) = processes::read(thread, "status") else { return };
     let number = |name| status_field(&status, name)?.parse::<u64>().ok();
     let Some(sleeps) = number("voluntary_ctxt_switches") else { return };
-    LAST_STOPS.with_borrow_mut(|all| all.extend(stays_traced.then_some((thread, sleeps))));
+    LAST_STOPS.with_borrow_mut(|all| all.extend(stays_traced.then_some((thread, (sleeps, signal)))));
     // Linux sends SIGPIPE to the thread that wrote.
     let is_for_process = signal != 0 && signal != libc::SIGPIPE && info.si_code != libc::SI_TKILL;
     if is_for_process
-        && earlier.is_some_and(|earlier| sleeps <= earlier + 1)
         && number("Threads") > Some(1)
         && short_write::ignores(thread, signal) == Some(true)
+        && (earlier.is_some_and(|(earlier, _)| sleeps <= earlier + 1)
+            || (has_changed_mask(thread, earlier.map_or(0, |(_, signal)| signal)) == Some(true)
+                && may_have_woken_another(thread, signal)))
         && let Some(process) = processes::process_of(thread)
     {
         deviations::record(DeviationKind::InterruptedWait, Scope::Process(process), Instant::now());
     }
+}
+
+/// Whether a thread has come to its stop from a call in which Linux gives it any signal that is pending for its process.
+fn has_changed_mask(thread: Pid, last_signal: i32) -> Option<bool> {
+    let user_regs_struct { orig_rax, rax, r10, r8, r9, .. } = ptrace::getregs(thread).ok()?;
+    // A wait that the signal has ended shows that this thread is the woken one.
+    let was_woken = [error(Errno::EINTR), ERESTARTNOHAND].contains(&rax.cast_signed());
+    Some(match call_number(orig_rax) {
+        libc::SYS_rt_sigprocmask => true,
+        libc::SYS_rt_sigtimedwait => !was_woken,
+        libc::SYS_ppoll => r10 != 0 && !was_woken,
+        libc::SYS_epoll_pwait | libc::SYS_epoll_pwait2 => r8 != 0 && !was_woken,
+        libc::SYS_pselect6 => !was_woken && r9 != 0 && tracee::read_words(thread, r9)?[0] != 0,
+        libc::SYS_clone | libc::SYS_clone3 | libc::SYS_fork | libc::SYS_vfork => {
+            rax.cast_signed() == ERESTARTNOINTR
+        }
+        // The return from a handler leaves no call's number.
+        -1 => !short_write::ignores(thread, last_signal)?,
+        _ => false,
+    })
+}
+
+/// Linux wakes no thread that blocks the signal.
+fn may_have_woken_another(taker: Pid, signal: i32) -> bool {
+    let blocked =
+        |thread| u64::from_str_radix(status_field(&processes::read(thread, "status")?, "SigBlk")?, 16).ok();
+    let mut threads = processes::numbered(&format!("/proc/{taker}/task")).unwrap_or_default().into_iter();
+    threads.any(|thread| thread != taker && blocked(thread).is_some_and(|set| set >> (signal - 1) & 1 == 0))
 }
 
 pub fn next_timeout() -> Option<Instant> {

@@ -292,21 +292,39 @@ fn as_root_a_transfer_that_an_ignored_signal_cuts_short_is_a_deviation() {
     assert_eq!(deviations_after("sendfile(*ends, file, 0, 100)"), []);
 }
 
-#[test]
-fn as_root_known_bug_j_53_a_signal_that_is_taken_at_a_change_of_mask_ends_no_wait_unreported() {
+/// Runs a traced process whose first thread waits, with a signal `mask`, while its second does `work` now and then. Returns
+/// the node once that thread has slept after its last round, and whether any wait has failed.
+fn beside_a_wait(mask: &str, work: &str) -> (Rig, bool) {
     // The second thread sleeps between signals, so it never stops twice in a row.
-    let source = r#"static void nothing(int signal) {}
-        static void *take(void *unused) { sigset_t one = {0}; sigaddset(&one, SIGUSR2);
-            for (;;) usleep(2000), kill(getpid(), SIGWINCH), sigprocmask(SIG_BLOCK, &one, 0), sigprocmask(SIG_UNBLOCK, &one, 0); }
-        int main(void) { pthread_t taker; int poller = epoll_create1(0), failed = 0;
-            sigaction(SIGUSR1, &(struct sigaction){.sa_handler = nothing}, 0), pthread_create(&taker, 0, take, 0);
-            for (int i = 0; i < 50; i++) failed |= epoll_wait(poller, &(struct epoll_event){0}, 1, 10) < 0;
+    let source = r#"static void nothing(int signal) {} static sigset_t one; static volatile int is_over;
+        static void *take(void *unused) { for (int i = 0; i < ROUNDS; i++) usleep(2000), WORK;
+            usleep(2000), is_over = 1, pause(); }
+        int main(void) { pthread_t taker; int poller = epoll_create1(0), failed = 0; sigaddset(&one, SIGWINCH);
+            sigaction(SIGUSR1, &(struct sigaction){.sa_handler = nothing}, 0), sigprocmask(MASK, &one, 0);
+            pthread_create(&taker, 0, take, 0);
+            while (!is_over) failed |= epoll_wait(poller, &(struct epoll_event){0}, 1, 10) < 0;
             dprintf(1, "%d\n", failed), pause(); }"#;
     let headers = ["unistd", "signal", "stdio", "pthread", "sys/epoll"].map(|it| format!(" -include {it}.h"));
-    let folder = compile("store", source, &format!("-w -pthread{}", headers.concat()));
+    let flags = format!("-w -pthread -DROUNDS=200 -DMASK={mask}{}", headers.concat());
+    let folder = compile("store", &source.replace("WORK", work), &flags);
     let rig = Rig::running(
         1,
         shipping(&folder, "store", NodeSpec { program: program("exec store"), ..trapping() }),
     );
-    assert!(rig.await_lines(N1, 1) == ["0"] || rig.deviations() == [DeviationKind::InterruptedWait]);
+    let has_failed = rig.await_lines(N1, 1) != ["0"];
+    (rig, has_failed)
+}
+
+#[test]
+fn as_root_a_signal_that_is_taken_at_a_change_of_mask_ends_no_wait_unreported() {
+    let work = "sigprocmask(SIG_BLOCK, &one, 0), kill(getpid(), SIGWINCH), sigprocmask(SIG_UNBLOCK, &one, 0)";
+    let (rig, has_failed) = beside_a_wait("SIG_UNBLOCK", work);
+    assert!(!has_failed || rig.deviations() == [DeviationKind::InterruptedWait]);
+}
+
+#[test]
+fn as_root_a_signal_that_every_other_thread_blocks_is_no_deviation() {
+    let work = "i < ROUNDS - 1 || (kill(getpid(), SIGWINCH), sigprocmask(SIG_UNBLOCK, &one, 0))";
+    let (rig, has_failed) = beside_a_wait("SIG_BLOCK", work);
+    assert_eq!((has_failed, rig.deviations()), (false, vec![]));
 }
