@@ -6,7 +6,7 @@ This is what [D-435's fix](D-435-sigterm-that-no-counter-sees.md) leaves, and it
 
 With root and no BPF, init falls back on [D-431](D-431-sigterm-from-the-host-handled.md)'s counters. They miss a SIGTERM that is taken by `sigwait` or a `signalfd`, or that ends a supervised server with no handler, and any SIGKILL of such a server.
 They also take [a parent-death signal](D-533-parent-death-signal.md) for the host's, which can make a crash `invalid`. Without root nothing is counted. No run passes by any of this.
-With BPF and no version 2 cgroup, a sender on the host that runs as `nobody` is taken for the store ([D-715](D-715-host-signal-from-nobody.md)).
+A node with over 16,384 tasks is in the same position with BPF ([J-50](J-50-host-signal-missed-with-bpf.md)).
 
 The attempt that fixed D-435 fails here, since Linux refuses the programs. Only the process that takes a signal is told who sent it, and a tracer is not told of one that is waited for.
 What is left is to stop the store at each `sigwait` and each `read`, which would change the timing of every store for the sake of a rare signal. That has not been tried.

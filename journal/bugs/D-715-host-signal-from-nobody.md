@@ -8,7 +8,7 @@ If the sender was the host's, and the store answered with a status of its own, t
 The program now tests the sender's cgroup in place of its user. Every process of the store is in the cgroup that freezes it, whatever its namespace, and has no right to leave.
 Looking the sender up in the set of the node's tasks was not possible: Linux gives the current task's address only to a program that declares the GPL.
 
-A node that has no version 2 cgroup keeps the test of the user, since a signal within a namespace of the store's would otherwise put a real crash in doubt. There the bug remains, with [D-620](D-620-host-signal-without-bpf.md).
+A node that has no version 2 cgroup kept the test of the user until [J-50](J-50-host-signal-missed-with-bpf.md).
 
 The test is `as_root_an_exit_tells_of_a_sigterm_from_a_process_of_the_host_that_runs_as_nobody` in `sandbox/tests/faults/exits.rs`.
 Its controls are `as_root_a_sigterm_that_is_ignored_or_for_another_node_or_within_a_nested_namespace_excuses_nothing` and `as_root_a_parent_death_signal_is_no_sigterm_from_the_host`, which now also runs in a nested namespace.

@@ -11,8 +11,10 @@ use nix::errno::Errno;
 pub enum Instruction<'a> {
     /// The value becomes this argument of the tracepoint.
     Argument(i16),
+    Constant(i32),
     /// The value becomes the helper's result.
     Call(Helper<'a>),
+    End,
     EndIf(i32),
     EndUnless(i32),
     /// Ends if the value is the address of something that is not on the stack of the tracepoint's callers. 0 and 1 are
@@ -29,6 +31,7 @@ pub enum Instruction<'a> {
 pub enum Helper<'a> {
     /// Gives a pointer to the entry, or 0.
     Find(&'a Map),
+    /// Gives 0 unless the map is full.
     Insert(&'a Map),
     Remove(&'a Map),
     /// Gives 0 if the current task's innermost PID namespace is this one.
@@ -38,8 +41,8 @@ pub enum Helper<'a> {
     },
     /// Gives 0 if the current task's version 2 cgroup has this id.
     IsInCgroup(u64),
-    /// Gives 0 if this is the current task's real user.
-    IsUser(u32),
+    /// Gives the host's id of the current task's process.
+    ProcessId,
 }
 
 pub struct Map(OwnedFd);
@@ -56,6 +59,13 @@ impl Map {
         const HASH: u32 = 1;
         // SAFETY: the attributes are the type, the sizes of a key and a value, and the capacity.
         unsafe { open(MAP_CREATE, &[pair(HASH, 8), pair(8, capacity)]).map(Map) }
+    }
+
+    /// As [`set`](Self::set), but a new key takes the place of one that has long been unused.
+    pub fn recent_set(capacity: u32) -> nix::Result<Map> {
+        const LRU_HASH: u32 = 9;
+        // SAFETY: as above.
+        unsafe { open(MAP_CREATE, &[pair(LRU_HASH, 8), pair(8, capacity)]).map(Map) }
     }
 
     pub fn counters(count: u32) -> nix::Result<Map> {
@@ -103,7 +113,8 @@ const ADD: u8 = 0x07;
 const SUBTRACT_REGISTER: u8 = 0x1f;
 const SET: u8 = 0xb7;
 const COPY: u8 = 0xbf;
-const COPY_LOW_HALF: u8 = 0xbc;
+const SHIFT_RIGHT: u8 = 0x77;
+const JUMP: u8 = 0x05;
 const JUMP_IF: u8 = 0x15;
 const JUMP_UNLESS: u8 = 0x55;
 const JUMP_IF_AT_MOST: u8 = 0xb5;
@@ -128,6 +139,8 @@ fn assemble(program: &[Instruction]) -> Vec<u64> {
         parts.push(match *instruction {
             Instruction::Argument(index) => vec![word(LOAD, 0, ARGUMENTS, 8 * index, 0)],
             Instruction::Call(helper) => helper.assemble(),
+            Instruction::Constant(value) => vec![word(SET, 0, 0, 0, value)],
+            Instruction::End => jump(JUMP, 0, rest.len()),
             Instruction::EndIf(value) => jump(JUMP_IF, value, rest.len()),
             Instruction::EndUnless(value) => jump(JUMP_UNLESS, value, rest.len()),
             // The arguments are on that stack, below their callers' frames.
@@ -171,9 +184,7 @@ impl Helper<'_> {
                 [wide(1, 0, device), wide(2, 0, inode), scratch(3), set(4, 8), call(120)].concat()
             }
             Helper::IsInCgroup(id) => [call(80), subtract(id)].concat(),
-            Helper::IsUser(id) => {
-                [call(15), vec![word(COPY_LOW_HALF, 0, 0, 0, 0)], subtract(id.into())].concat()
-            }
+            Helper::ProcessId => [call(14), vec![word(SHIFT_RIGHT, 0, 0, 0, 32)]].concat(),
         }
     }
 }

@@ -105,7 +105,7 @@ impl Sigterms {
             OutsideSignal::Seen
         } else if self.has_survived {
             OutsideSignal::Survived
-        } else if self.from_host.is_some() {
+        } else if self.from_host.as_ref().is_some_and(HostSignals::is_complete) {
             OutsideSignal::None
         } else {
             OutsideSignal::Unwatched

@@ -732,8 +732,7 @@ fn a_repair_that_was_interrupted_may_fail_when_it_is_repeated() {
     assert!(eventually(|| exits(&rig) == [ExitStatus::Code(3)]));
 }
 
-#[test]
-fn as_root_known_bug_j_50_without_a_cgroup_an_exit_tells_of_a_sigterm_from_nobody() {
+fn without_a_cgroup(node: NodeSpec) -> Rig {
     let folder = open_folder();
     let [draft, init] = ["draft", "init"].map(|name| folder.path().join(name));
     let hide = r#"mount -t tmpfs none /sys/fs/cgroup && exec "$0" "$@""#;
@@ -742,11 +741,26 @@ fn as_root_known_bug_j_50_without_a_cgroup_an_exit_tells_of_a_sigterm_from_nobod
     install(&draft, &init);
     let spec = SandboxSpec { host: Host { init, ..host() }, ..sandbox_spec(folder.path(), 1, None) };
     let rig = Rig::of(spec, folder);
-    rig.sandbox
-        .add_node(serving(r"exec perl -e '$| = 1; $SIG{TERM} = sub { exit 3 }; print qq(\n); sleep'"))
-        .unwrap();
+    rig.sandbox.add_node(node).unwrap();
     rig.act(&[N1], Action::Start);
+    assert_has_bpf(&rig);
+    rig
+}
+
+#[test]
+fn as_root_without_a_cgroup_an_exit_tells_of_a_sigterm_from_nobody() {
+    let rig = without_a_cgroup(serving(
+        r"exec perl -e '$| = 1; $SIG{TERM} = sub { exit 3 }; print qq(\n); sleep 1 while 1'",
+    ));
     rig.await_lines(N1, 1);
     shell(&format!("setpriv --reuid=65534 sh -c 'kill -TERM {}'", rig.store(N1)));
     assert!(had_outside_sigterm(&rig));
+}
+
+#[test]
+fn as_root_without_a_cgroup_a_sigterm_within_a_nested_namespace_excuses_nothing() {
+    let rig =
+        without_a_cgroup(serving("unshare --user --pid --fork sh -c 'timeout 0.01 sleep 1000'; exit $?"));
+    assert!(!had_outside_sigterm(&rig));
+    assert_eq!(exits(&rig), [ExitStatus::Code(124)]);
 }
