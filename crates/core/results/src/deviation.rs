@@ -28,6 +28,8 @@ pub enum DeviationKind {
     MixedFiles,
     /// A fault interrupted the plan's `repair`, and the store was started although the repetition had failed.
     UnfinishedRepair,
+    /// A closed socket outlived a power loss, and kept the store from binding its port at a start.
+    SurvivingSocket,
 }
 
 impl DeviationKind {
@@ -56,6 +58,10 @@ impl fmt::Display for DeviationKind {
                 "the server may have had a second SIGTERM, since its wrapper caught the first and did not wait for it"
             }
             Self::UnfinishedRepair => "a fault interrupted store.repair, which failed when it was run again; make it safe to repeat",
+            Self::SurvivingSocket => {
+                "this kernel kept a closed socket through a power loss, and the store's port could not be bound \
+                 again; use a kernel for which `faultline doctor` accepts the sockets, or bind with SO_REUSEADDR"
+            }
             Self::MixedFiles => {
                 "an upgrade replaced files of the old image that may be part of the store's data; add the store's \
                  data directory to store.volumes"

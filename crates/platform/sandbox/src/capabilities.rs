@@ -146,8 +146,7 @@ pub fn check_traps() -> Result<(), String> {
 
 /// Tries what a power loss does to a socket in `TIME_WAIT`, in a network namespace of its own.
 pub fn check_socket_removal() -> Result<(), String> {
-    let advice =
-        "A power loss then leaves them, so a server that binds without SO_REUSEADDR fails to start again";
+    let advice = "A power loss then leaves them, so a server that binds without SO_REUSEADDR fails to start again, and the run is invalid";
     match crate::network::can_destroy_closed_sockets() {
         Ok(true) => Ok(()),
         Ok(false) => Err(format!(

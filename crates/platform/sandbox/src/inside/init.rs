@@ -45,7 +45,7 @@ use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Report};
-use crate::network::{self, HalfOpen, Outage, Resetter};
+use crate::network::{self, HalfOpen, HeldPorts, Outage, Resetter};
 use crate::{
     Action, Clock, Condition, Configuration, DiskFaultKind, Evidence, NodeCommand, Reaction, State, Status,
     WAITS_FOR_DISK,
@@ -68,6 +68,7 @@ struct Init {
     /// From a power loss until the next start.
     outage: Option<Outage>,
     half_open: HalfOpen,
+    held_ports: HeldPorts,
     /// The pipes that are closed when a trigger next fires.
     firing_waiters: VecDeque<OwnedFd>,
     child_ended: SignalFd,
@@ -139,6 +140,7 @@ impl Init {
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
         let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone(), next_survey: None };
         let meets_processes = node.port.is_some() && deliveries.is_none();
+        let held_ports = HeldPorts::new(node.port);
         let mut store = Store::new(node, exits, freezer.clone(), daemon.clone(), deliveries)?;
         store.choose_image(next_image);
         let new_processes = meets_processes.then(|| NewProcesses::new(store.needs_tracing()));
@@ -155,6 +157,7 @@ impl Init {
             resetter: Resetter::default(),
             outage: None,
             half_open: HalfOpen::default(),
+            held_ports,
             firing_waiters: VecDeque::new(),
             child_ended,
             health_checked: Instant::now(),
@@ -362,6 +365,9 @@ impl Init {
                 self.outage.take().map_or(Ok(()), |outage| outage.end(&mut self.half_open))?;
                 if !self.store.is_alive() {
                     self.install_build()?;
+                    if self.held_ports.would_refuse_the_store() {
+                        deviations::record(DeviationKind::SurvivingSocket, Scope::Node, Instant::now());
+                    }
                     self.triggers.observe_start();
                 }
                 self.preparation.start(&mut self.store, &mut self.disk, &mut self.traps)
@@ -478,11 +484,14 @@ impl Init {
         let outage = Outage::begin(self.outage.take())?;
         let outage = self.outage.insert(outage);
         // A server outside the node has lost no power, and nothing would restart it if it lost its listener.
-        let surviving_sockets = if dead.confirmed { outage.destroy_sockets()? } else { 0 };
+        let surviving_sockets = if dead.confirmed { outage.destroy_sockets()? } else { Vec::new() };
+        self.held_ports.note(&surviving_sockets);
         let mut lost = self.disk.lose_power(seed)?;
-        if surviving_sockets > 0 {
-            lost.detail +=
-                &format!("; this kernel could not destroy {}", count(surviving_sockets, "closed socket"));
+        if !surviving_sockets.is_empty() {
+            lost.detail += &format!(
+                "; this kernel could not destroy {}",
+                count(surviving_sockets.len() as u64, "closed socket")
+            );
         }
         Ok(if dead.confirmed { lost } else { dead })
     }

@@ -9,6 +9,7 @@ mod echo;
 mod effect;
 mod firewall;
 mod heartbeat;
+mod held_ports;
 mod holds;
 mod links;
 mod netlink;
@@ -39,6 +40,7 @@ use crate::health::ProblemLog;
 use crate::namespace::NetworkNamespace;
 use crate::{Overlay, Peer, Rule};
 
+pub use self::held_ports::HeldPorts;
 pub use self::holds::probe_hold;
 pub use self::outage::{HalfOpen, Outage, can_destroy_closed_sockets, silence};
 pub use self::probe::probe_rules;

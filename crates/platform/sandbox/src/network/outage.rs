@@ -102,7 +102,7 @@ pub fn can_destroy_closed_sockets() -> Result<bool> {
         // The end that closed first is left in TIME_WAIT.
         client.read_to_end(&mut Vec::new())?;
         drop(client);
-        Ok(reset::destroy_all()?.1 == 0)
+        Ok(reset::destroy_all()?.1.is_empty())
     })
 }
 
@@ -118,8 +118,8 @@ impl Outage {
         Ok(Outage { raw: raw_socket()?, owed, with_nodes })
     }
 
-    /// Call it once the store is dead. Returns how many sockets the kernel would not destroy.
-    pub fn destroy_sockets(&mut self) -> Result<u64> {
+    /// Call it once the store is dead. Returns the local port of each socket that the kernel would not destroy.
+    pub fn destroy_sockets(&mut self) -> Result<Vec<u16>> {
         let (connections, surviving_sockets) = reset::destroy_all()?;
         let is_of_client =
             |it: &Connection| matches!(Endpoint::at(it.remote.ip().octets()), Some(Endpoint::Client(_)));

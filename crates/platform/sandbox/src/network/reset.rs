@@ -93,10 +93,11 @@ impl Resetter {
 }
 
 /// Destroys every TCP socket in the calling thread's namespace, whatever its state. Returns the connections that there were,
-/// and how many sockets are left. A kernel without `CONFIG_INET_DIAG_DESTROY` leaves them all.
-pub fn destroy_all() -> Result<(Vec<Connection>, u64)> {
+/// and the local port of each socket that is left. A kernel without `CONFIG_INET_DIAG_DESTROY` leaves them all.
+pub fn destroy_all() -> Result<(Vec<Connection>, Vec<u16>)> {
     let mut table = SocketTable::open()?;
     let sockets = table.list(States::Any)?;
-    let left = sockets.iter().filter(|socket| table.abort(socket).is_err()).count();
-    Ok((sockets.iter().filter_map(Socket::connection).collect(), left as u64))
+    let left =
+        sockets.iter().filter(|socket| table.abort(socket).is_err()).map(|socket| socket.ports().0).collect();
+    Ok((sockets.iter().filter_map(Socket::connection).collect(), left))
 }

@@ -26,14 +26,27 @@ pub fn on_an_old_kernel(command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
 }
 
 fn serving_on_an_old_kernel(source: &str, command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
+    let program = compile("server", source, "-pthread");
+    let (rig, init) = started_on_an_old_kernel(shipping(&program, "server", serving(command)), flags);
+    (rig, [init, program])
+}
+
+/// Starts a `node` whose init has loaded the library that is compiled from `source`.
+pub fn started_with_library(node: NodeSpec, source: &str) -> (Rig, [TempDir; 2]) {
+    let library = compile("library.so", source, "-w -shared -fPIC -ldl");
+    let (rig, init) =
+        started_on_an_old_kernel(node, &format!("'-DPRELOAD={:?}'", library.path().join("library.so")));
+    (rig, [init, library])
+}
+
+fn started_on_an_old_kernel(node: NodeSpec, flags: &str) -> (Rig, TempDir) {
     let flags = format!("'-DINIT={:?}' {flags}", fixture());
     let init = compile("init", include_str!("old_kernel.c"), &flags);
-    let program = compile("server", source, "-pthread");
     let (folder, host) = (tempfile::tempdir().unwrap(), Host { init: init.path().join("init"), ..host() });
     let rig = Rig::of(SandboxSpec { host, ..sandbox_spec(folder.path(), 1, None) }, folder);
-    rig.sandbox.add_node(shipping(&program, "server", serving(command))).unwrap();
+    rig.sandbox.add_node(node).unwrap();
     rig.act(&[N1], Action::Start);
-    (rig, [init, program])
+    (rig, init)
 }
 
 /// Waits until init has found the server that has printed the last of these lines. Init then has a pidfd for it.

@@ -5,8 +5,10 @@ use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use results::DeviationKind;
 use sandbox::{Action, ClientId, Disk, NodeSpec, Persistence, Reaction, Trigger, When, node_address};
 
+use crate::exits::started_with_library;
 use crate::fuse::fuse;
 use crate::rig::*;
 
@@ -136,5 +138,43 @@ fn as_root_a_crash_point_is_silent_only_if_it_cuts_the_power() {
         busy.write_all(b"f").unwrap();
         assert!(eventually(|| rig.sandbox.await_firing(N1, 1, BRIEF).unwrap().is_some()));
         assert_eq!(hears(&mut idle, BRIEF), heard);
+    }
+}
+
+/// Gives each `SOCK_DESTROY` a type that the kernel refuses.
+const NO_DESTROY: &str = r"#include <linux/netlink.h>
+    #include <sys/socket.h>
+    ssize_t send(int socket, const void *bytes, size_t length, int flags) { int protocol = 0; socklen_t size = 4;
+        getsockopt(socket, SOL_SOCKET, SO_PROTOCOL, &protocol, &size);
+        struct nlmsghdr *header = (void *)bytes;
+        if (protocol == NETLINK_SOCK_DIAG && header->nlmsg_type == 21) header->nlmsg_type = 99;
+        return sendto(socket, bytes, length, flags, 0, 0); }";
+
+#[test]
+fn as_root_a_socket_that_outlives_a_power_loss_is_a_deviation_only_if_it_keeps_the_server_from_its_port() {
+    let reusing = SERVER
+        .replace("server.bind", "server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1), server.bind");
+    for (server, is_refused) in [(SERVER, true), (&reusing, false)] {
+        let (rig, _programs) = started_with_library(NodeSpec { disk: EXT4, ..script(server) }, NO_DESTROY);
+        assert_eq!(rig.await_lines(N1, 1), ["listening"]);
+        let mut closed = connect(&rig.sandbox.add_client(ClientId(0)).unwrap());
+        // The server closes first, and so is left in TIME_WAIT.
+        closed.write_all(b"c").unwrap();
+        assert_eq!(closed.read(&mut [0]).unwrap(), 0);
+        drop(closed);
+        drop(rig.attempt(Action::PowerLoss { seed: 0 }));
+
+        if is_refused {
+            for start in 0..2 {
+                drop(rig.attempt(Action::Start));
+                let exits = || rig.sandbox.status(N1).unwrap().recent_exits;
+                assert!(eventually(|| exits().len() > start));
+                assert_eq!(exits()[start].deviation, Some(DeviationKind::SurvivingSocket));
+            }
+        } else {
+            rig.act(&[N1], Action::Start);
+            assert_eq!(rig.await_lines(N1, 2), ["listening"; 2]);
+            assert_eq!(rig.deviations(), []);
+        }
     }
 }
