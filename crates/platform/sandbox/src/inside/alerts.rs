@@ -1,7 +1,7 @@
 //! Init's second thread, which kills or freezes the store when the disk's daemon asks.
 //!
 //! The daemon serves nothing until this has answered, and init's first thread may itself be waiting for the disk, or for
-//! a process that is. So this thread waits for nothing but the daemon.
+//! a process that is. So this thread waits for nothing but the daemon, and briefly for the [`Inspector`].
 
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
@@ -18,6 +18,7 @@ use nix::unistd::Pid;
 
 use super::core_dump::CoreDumps;
 use super::exceptions::{Deliveries, Snapshot};
+use super::inspector::Inspector;
 use super::pause::{Freezer, signal_all};
 use super::processes;
 use crate::channel::Channel;
@@ -85,13 +86,18 @@ impl DiskKill {
         }
     }
 
-    fn begin(&self) {
+    fn begin(self: &Arc<Self>, inspector: &Inspector) {
         if !self.has_begun.load(SeqCst) {
             let server = self.server.load(SeqCst);
-            let is_exiting = server != 0 && processes::is_ending(Pid::from_raw(server));
+            let (known, shared) = (|pid| (pid != 0).then(|| Pid::from_raw(pid)), self.clone());
+            let look = move || {
+                let is_exiting = known(server).is_some_and(processes::is_ending);
+                shared.dumps.note(known(shared.first_process.load(SeqCst)), known(server));
+                is_exiting
+            };
+            // Only a process that has ended leaves its memory to the look.
+            let is_exiting = inspector.run(look).unwrap_or(true);
             self.exiting_server.store(if is_exiting { server } else { 0 }, SeqCst);
-            let known = |pid| (pid != 0).then(|| Pid::from_raw(pid));
-            self.dumps.note(known(self.first_process.load(SeqCst)), known(server));
             *lock(&self.before_kill) = Some(Snapshot::take(self.deliveries.get()));
             self.has_begun.store(true, SeqCst);
         }
@@ -102,6 +108,7 @@ struct Responder {
     daemon: Channel,
     freezer: Arc<Freezer>,
     disk_kill: Arc<DiskKill>,
+    inspector: Inspector,
     hits: Sender<Option<Hit>>,
     /// The FUSE device. While it is open, the store's requests hang if the daemon dies. So the store is
     /// killed before it sees an error that no fault explains.
@@ -112,8 +119,14 @@ impl Alerts {
     /// SIGCHLD must be blocked already, and nothing on the disk may be open.
     pub fn start(socket: UnixStream, freezer: Arc<Freezer>, disk_kill: Arc<DiskKill>) -> Result<Alerts> {
         let ((hits, receiver), (ready, is_ready)) = (mpsc::channel(), mpsc::channel());
-        let mut responder =
-            Responder { daemon: Channel::new(socket), freezer, disk_kill, hits, device: None };
+        let mut responder = Responder {
+            daemon: Channel::new(socket),
+            freezer,
+            disk_kill,
+            inspector: Inspector::start()?,
+            hits,
+            device: None,
+        };
         thread::Builder::new().spawn(move || {
             // Unshare the descriptor table. If a thread that waits for a dead daemon shared the device, not
             // even SIGKILL would close it and end that wait. From here on, this thread can use only the
@@ -167,7 +180,7 @@ impl Responder {
     }
 
     fn kill(&self) -> Result<()> {
-        self.disk_kill.begin();
+        self.disk_kill.begin(&self.inspector);
         signal_all(Signal::SIGKILL)
     }
 }

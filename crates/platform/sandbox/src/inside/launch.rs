@@ -27,11 +27,11 @@ const SYSTEM_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sb
 /// Runs `child` in a new process. It ends in `exec`, or else in an error, which `report` is given.
 pub fn fork(child: impl FnOnce() -> Result<Infallible>, report: impl FnOnce(String)) -> Result<Pid> {
     ensure!(
-        fs::read_dir("/proc/self/task")?.count() <= 2,
+        fs::read_dir("/proc/self/task")?.count() <= 3,
         "`faultline node` must not have started a runtime"
     );
-    // SAFETY: the only other thread is that of `alerts`. It takes no lock but the allocator's, which the C library
-    // makes safe across a fork.
+    // SAFETY: the only other threads are those of `alerts` and `inspector`. The child needs none of their locks but the
+    // allocator's, which the C library makes safe across a fork.
     match unsafe { unistd::fork() }? {
         ForkResult::Parent { child } => Ok(child),
         ForkResult::Child => {
@@ -92,7 +92,8 @@ pub fn close_descriptors_but(kept: Option<RawFd>) -> Result<()> {
         _ => vec![(3, u32::MAX)],
     };
     for (first, last) in ranges.into_iter().filter(|(first, last)| first <= last) {
-        // SAFETY: the callers own no descriptor yet, or are a fork that ends in `exec` or `_exit`.
+        // SAFETY: the callers own no descriptor yet, or are a thread with a table of its own, or a fork that ends in
+        // `exec` or `_exit`.
         Errno::result(unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) })?;
     }
     Ok(())

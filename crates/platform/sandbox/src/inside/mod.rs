@@ -23,6 +23,7 @@ mod hold;
 mod host_signals;
 mod image;
 mod init;
+mod inspector;
 mod installed;
 #[cfg(target_arch = "x86_64")]
 mod interruption;

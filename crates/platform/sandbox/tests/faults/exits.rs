@@ -777,3 +777,28 @@ fn as_root_without_a_cgroup_a_sigterm_within_a_nested_namespace_excuses_nothing(
     assert!(!had_outside_sigterm(&rig));
     assert_eq!(exits(&rig), [ExitStatus::Code(124)]);
 }
+
+/// No test can end a process within a read of its `status`, so the library makes every such read wait for the disk, as the
+/// write-back of its mappings would. Init's first thread is left alone.
+#[test]
+fn as_root_a_crash_point_fires_although_the_look_at_the_store_waits_for_the_disk() {
+    let library = r#"#define _GNU_SOURCE
+        #include <fcntl.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int open64(const char *path, int flags, ...) { __builtin_va_list rest; __builtin_va_start(rest, flags);
+            if (getpid() == 1 && gettid() != 1 && strstr(path, "/status")) access("/data/absent", F_OK);
+            return syscall(SYS_openat, AT_FDCWD, path, flags, __builtin_va_arg(rest, int)); }"#;
+    let store = "mkdir folder; until [ -e /tmp/go ]; do sleep 0.01; done; > folder/last; sleep 1000";
+    let node = NodeSpec { disk: fuse(Persistence::Journal), ..serving(store) };
+    let (rig, _programs) = started_with_library(node, library);
+    let any_of = vec!["create folder/last".into()];
+    let trigger =
+        Trigger { any_of, except: Vec::new(), nth: 1, when: When::Before, reaction: Reaction::Kill };
+    rig.act(&[N1], Action::Arm { id: 1, trigger });
+    fs::write(rig.inside(N1, "/tmp/go"), "").unwrap();
+    let log = rig.spec.logs.join("n1.log");
+    assert!(eventually(|| fs::read_to_string(&log).unwrap().contains("killed the store")));
+    assert_eq!(exits(&rig), []);
+}
