@@ -16,4 +16,4 @@ so a thread's pending SIGKILL now counts too, also at a plain kill. `as_root_a_f
 
 Cost: such a kill comes later by one read of `/proc` for each thread of a supervised server. That read holds the server's memory for a moment. If the server ends in just that moment with a mapped file still to write back,
 the thread could wait for the disk that waits for it, and the node would be lost. [J-74](J-74-look-before-a-kill-waits-for-the-disk.md) fixed that.
-After a crash point fires, a supervised server runs on for 2 ms with no extra threads, 11 ms with 200 and 62 ms with 2,000, as measured with a debug build.
+Until [J-98](J-98-kill-waits-for-every-thread.md), a supervised server ran on after a crash point for 2 ms with no extra threads, 11 ms with 200 and 62 ms with 2,000, as measured with a debug build.

@@ -27,6 +27,8 @@ use crate::network::{SocketTable, States};
 const TICK: Duration = Duration::from_millis(10);
 /// Among the flags in `/proc/PID/stat`.
 const PF_EXITING: u32 = 4;
+/// A process's end wakes all its threads. Few sleep again before they leave its memory, as one that has an `io_uring` may.
+const SLEEPERS_OF_A_LIVE_PROCESS: usize = 4;
 /// A state in `/proc/net/tcp`.
 const TCP_LISTEN: &str = "0A";
 
@@ -51,27 +53,59 @@ pub fn list_processes() -> Result<Vec<Process>> {
     Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).filter_map(Process::read).collect())
 }
 
+/// The name of each of [those processes](list_processes), at the cost of one thread's `status` each.
+pub fn list_names() -> Result<Vec<String>> {
+    let name = |pid| live_threads(pid).next().and_then(|_| name_of(pid));
+    Ok(numbered("/proc")?.into_iter().filter(|pid| pid.as_raw() != 1).filter_map(name).collect())
+}
+
 /// Whether the process is being ended, or every thread of it has ended or is in the kernel's `exit`.
 pub fn has_begun_to_exit(pid: Pid) -> bool {
-    is_ending(pid) || Process::read(pid).is_none_or(|process| process.threads.iter().all(Thread::is_exiting))
+    is_ending(pid) || live_threads(pid).all(|thread| thread.is_exiting())
 }
 
 /// Whether a thread has yet to take the SIGKILL by which Linux ends a process's threads, or all have left its memory.
 /// Reads no `stat`, since that waits for an `exec`, which may wait for the disk.
 pub fn is_ending(pid: Pid) -> bool {
-    let threads = numbered(&format!("/proc/{pid}/task")).unwrap_or_default();
-    let statuses: Vec<String> =
-        threads.iter().filter_map(|id| read(pid, &format!("task/{id}/status"))).collect();
-    let pending = |status: &String| u64::from_str_radix(status_field(status, "SigPnd")?, 16).ok();
-    statuses.iter().filter_map(pending).any(|set| set & (1 << (libc::SIGKILL - 1)) != 0)
-        || statuses.iter().all(|status| status_field(status, "VmSize").is_none())
+    shows_an_end(thread_ids(pid).filter_map(|id| read(pid, &format!("task/{id}/status"))))
+}
+
+/// A kill waits for this, so it reads no more of the threads' `statuses` than it must.
+fn shows_an_end(statuses: impl Iterator<Item = String>) -> bool {
+    let (mut has_memory, mut sleepers) = (false, 0);
+    for status in statuses {
+        let pending = status_field(&status, "SigPnd").and_then(|set| u64::from_str_radix(set, 16).ok());
+        if pending.is_some_and(|set| set & (1 << (libc::SIGKILL - 1)) != 0) {
+            return true;
+        }
+        if status_field(&status, "VmSize").is_some() {
+            has_memory = true;
+            sleepers += usize::from(status_field(&status, "State").is_some_and(|it| it.starts_with('S')));
+        }
+        if sleepers == SLEEPERS_OF_A_LIVE_PROCESS {
+            break;
+        }
+    }
+    !has_memory
+}
+
+fn thread_ids(pid: Pid) -> impl Iterator<Item = Pid> {
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flat_map(ids_in)
+}
+
+fn live_threads(pid: Pid) -> impl Iterator<Item = Thread> {
+    thread_ids(pid).filter_map(move |id| Thread::read(pid, id))
+}
+
+fn name_of(pid: Pid) -> Option<String> {
+    Some(read(pid, "comm")?.trim().to_owned())
 }
 
 /// The raw status of a process that is dumping core, which a SIGKILL would replace. It is 0 if Linux does not show it.
 pub fn dump_status(pid: Pid) -> Option<i32> {
     let is_dumping = |thread| Some(status_field(&read(thread, "status")?, "CoreDumping")? == "1");
     // A thread that has ended does not tell.
-    let ask_others = || numbered(&format!("/proc/{pid}/task")).ok()?.into_iter().find_map(is_dumping);
+    let ask_others = || thread_ids(pid).find_map(is_dumping);
     // No `exec` can be under way in such a process, so its `stat` waits for none.
     is_dumping(pid).or_else(ask_others)?.then(|| raw_status(pid).unwrap_or(0))
 }
@@ -84,7 +118,11 @@ pub fn raw_status(pid: Pid) -> Option<i32> {
 
 /// Describes processes for evidence: "2 processes (etcd, sh)".
 pub fn describe<'a>(processes: impl IntoIterator<Item = &'a Process>) -> String {
-    let mut names: Vec<&str> = processes.into_iter().map(|process| process.name.as_str()).collect();
+    describe_names(processes.into_iter().map(|process| process.name.clone()).collect())
+}
+
+/// As [`describe`], for the processes with these `names`.
+pub fn describe_names(mut names: Vec<String>) -> String {
     let count = names.len();
     names.sort_unstable();
     names.dedup();
@@ -252,9 +290,8 @@ pub fn read(pid: Pid, file: &str) -> Option<String> {
 
 impl Process {
     pub fn read(pid: Pid) -> Option<Process> {
-        let ids = numbered(&format!("/proc/{pid}/task")).ok()?;
-        let threads: Vec<Thread> = ids.into_iter().filter_map(|id| Thread::read(pid, id)).collect();
-        let name = read(pid, "comm")?.trim().to_owned();
+        let threads: Vec<Thread> = live_threads(pid).collect();
+        let name = name_of(pid)?;
         (!threads.is_empty()).then_some(Process { pid, name, threads })
     }
 
@@ -329,8 +366,11 @@ impl Thread {
 }
 
 pub fn numbered(directory: &str) -> Result<Vec<Pid>> {
-    let names = fs::read_dir(directory)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok());
-    Ok(names.filter_map(|name| name.parse().ok()).map(Pid::from_raw).collect())
+    Ok(ids_in(fs::read_dir(directory)?).collect())
+}
+
+fn ids_in(directory: fs::ReadDir) -> impl Iterator<Item = Pid> {
+    directory.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).map(Pid::from_raw)
 }
 
 /// Results of `waitpid` in init. The store's supervisor and the clock's tracer both wait, and each may
@@ -366,5 +406,33 @@ impl Event {
         let name =
             Signal::try_from(number).map_or_else(|_| format!("SIG{number}"), |signal| signal.to_string());
         ExitStatus::Signal(name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ASLEEP: &str = "State:\tS (sleeping)\nVmSize:\t1 kB\nSigPnd:\t0000000000000000\n";
+    const RUNNING: &str = "State:\tR (running)\nVmSize:\t1 kB\nSigPnd:\t0000000000000000\n";
+    const KILLED_AT_THE_DISK: &str = "State:\tD (disk sleep)\nVmSize:\t1 kB\nSigPnd:\t0000000000000100\n";
+    const ENDED: &str = "State:\tZ (zombie)\nSigPnd:\t0000000000000000\n";
+
+    /// The answer, and how many threads were read for it.
+    fn look(threads: &[&str]) -> (bool, usize) {
+        let mut reads = 0;
+        (shows_an_end(threads.iter().map(|it| it.to_string()).inspect(|_| reads += 1)), reads)
+    }
+
+    #[test]
+    fn a_look_at_a_live_process_reads_few_of_its_threads() {
+        assert_eq!(look(&[ASLEEP; 2000]), (false, 4));
+        assert_eq!(look(&[ENDED, RUNNING]), (false, 2));
+    }
+
+    #[test]
+    fn an_end_shows_in_the_last_thread() {
+        assert!(look(&[[RUNNING; 100].as_slice(), &[ASLEEP, ENDED, KILLED_AT_THE_DISK]].concat()).0);
+        assert!(look(&[ENDED; 3]).0 && look(&[]).0);
     }
 }

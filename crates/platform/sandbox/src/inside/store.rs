@@ -310,7 +310,7 @@ impl Store {
     }
 
     pub fn kill(&mut self) -> Result<Evidence> {
-        let (victims, began) = (processes::list_processes()?, Instant::now());
+        let (victims, began) = (processes::list_names()?, Instant::now());
         let already = self.main_process().is_none().then(|| self.state().describe());
         self.stop_as_fault()?;
         log::note("killed the store");
@@ -321,7 +321,7 @@ impl Store {
             None if victims.is_empty() => Evidence::confirmed(format!("killed at once; {}", dead.detail)),
             None => Evidence::confirmed(format!(
                 "{} reaped in {took:.1?}; {}",
-                processes::describe(&victims),
+                processes::describe_names(victims),
                 dead.detail
             )),
         })
