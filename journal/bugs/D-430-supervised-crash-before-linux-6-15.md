@@ -4,7 +4,7 @@ Status: fixed.
 
 A review of the limits found it. Init read a supervised server's exit status from a pidfd, which keeps it only since Linux 6.15. On an older kernel, such as Debian 12's, it dropped the exit and left no note. Before 6.9 it did not even see the exit, since it waited for a hang-up that a pidfd never gave.
 
-Init now tries a pidfd on a child of its own. If that keeps no status, init traces the server, and reads the status at the stop that each thread makes as it exits. Other processes are still ignored, so helpers may fail and a supervisor may restart its server in good order. If the server can't be traced, or ends within 200 ms of an `exec`, its status is unknown. That makes the run `invalid`, and is no store failure.
+Init now tries a pidfd on a child of its own. If that keeps no status, init traces the server, and reads the status at the stop that each thread makes as it exits. Other processes are still ignored, so helpers may fail and a supervisor may restart its server in good order. If the server can't be traced, its status is unknown. That makes the run `invalid`, and is no store failure.
 
 | Rejected option | Why |
 | --- | --- |

@@ -117,7 +117,7 @@ impl SupervisedServer {
         let is_wanted = match self.server {
             Server::Unknown => self.port.is_some(),
             Server::FirstProcess => false,
-            // An `exec` ends the tracing.
+            // The store's own tracer may have had the server.
             Server::Supervised(..) => self.needs_tracing,
         };
         is_wanted.then_some(self.search_at)
@@ -199,6 +199,11 @@ pub fn observe(event: &Event) {
         None
     };
     TRACED.set(Some((server, status.or(known))));
+}
+
+/// Whether init needs to trace this process until its end.
+pub fn is_traced_server(process: Pid) -> bool {
+    TRACED.get().is_some_and(|(server, _)| server == process)
 }
 
 fn traced_status() -> Option<i32> {

@@ -133,7 +133,7 @@ impl<'a> Tracee<'a> {
                 let _ = tracer::request(libc::PTRACE_CONT, event.pid, 0);
             } else if event.pid == self.thread || (is_exec && event.pid == self.process) {
                 (self.thread, self.stop) = (event.pid, Some(event));
-                self.is_kept &= !is_exec;
+                self.is_kept &= !is_exec || super::supervised::is_traced_server(event.pid);
                 #[cfg(target_arch = "x86_64")]
                 super::short_write::give_up(event);
                 let at_syscall = libc::WSTOPSIG(event.status) == AT_SYSCALL;

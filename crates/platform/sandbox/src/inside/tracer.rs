@@ -105,8 +105,8 @@ pub fn is_at_exit(event: Event) -> bool {
 /// Lets a stopped thread go on as if it were not traced.
 pub fn resume(stop: Event) {
     match stop.status >> 16 {
-        // The new program has no handlers yet.
-        libc::PTRACE_EVENT_EXEC => detach(stop),
+        // The new program has no handlers yet, but a server's may end at once.
+        libc::PTRACE_EVENT_EXEC if !super::supervised::is_traced_server(stop.pid) => detach(stop),
         // Or else its pidfd would be ready before its parent could reap it.
         libc::PTRACE_EVENT_EXIT => {
             super::deviations::note_exit(stop.pid);

@@ -356,6 +356,19 @@ fn before_linux_6_15_a_server_is_watched_through_an_exec_and_a_pause() {
     assert_eq!(all_exits(&rig), [ExitStatus::Code(3)]);
 }
 
+/// With a settable clock, init also stops the server at its `exec` to prepare the new program.
+#[test]
+fn before_linux_6_15_the_status_of_a_server_that_ends_just_after_an_exec_is_known() {
+    let source = include_str!("server.c").replace(r#""server", "server", "3""#, r#""false", "false""#);
+    let program = compile("server", &source, "-pthread");
+    for settable_clock in [false, true] {
+        let node = NodeSpec { settable_clock, ..serving("server exec; echo; sleep 1000") };
+        let (rig, _init) = started_on_an_old_kernel(shipping(&program, "server", node), "");
+        end_server(&rig, 1);
+        assert_eq!(all_exits(&rig), [ExitStatus::Code(1)], "{settable_clock}");
+    }
+}
+
 #[test]
 fn before_linux_6_15_the_testers_own_stops_are_no_exits() {
     let (rig, _programs) = on_an_old_kernel("trap 'kill $!; wait; exit 0' TERM; server 2 & wait", "");
