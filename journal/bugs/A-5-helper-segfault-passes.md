@@ -14,4 +14,9 @@ The tests are `a_hardware_exception_is_reported_in_any_process_that_does_not_han
 Three of the last failed without root before the traps. The older kernel is an imitation.
 
 Cost: without root every store has the seccomp filter, and the tracing that goes with it, which only the FUSE disk, clock faults and older kernels needed. The traps need x86-64 and Linux 5.19.
-Without root and without those, or for a raw `clone` that loads no program, only the polls remain. `known_bug_a_5_the_crash_of_a_raw_clone_is_reported_without_tracepoints` shows that.
+
+A raw `fork` or `clone` that loads no program makes none of those calls. So init also traps a fork that is not glibc's and shares no memory, and traces the thread that makes it, whose child is then traced from its start.
+The test is `the_crash_of_a_raw_clone_is_reported_without_tracepoints`. Cost, without root: one more trap for each thread that `clone3` makes, and a program that forks with musl is traced.
+
+**Left open:** without root and without the traps, only the polls remain, as `known_bug_a_5_a_short_lived_helpers_crash_is_reported_without_tracepoints_or_traps` shows. So do they for a child that shares its parent's memory and crashes before it loads a program.
+Tracing every process was tried, and broke stores that trace their own children.

@@ -3,7 +3,7 @@
 //! Linux tells only a parent how a process ended. With root, a tracepoint counts each of the [`SIGNALS`] that is delivered
 //! with no handler, so a runtime that handles its own faults, as the JVM does, is not counted. Without root, init traps a
 //! call with which each process begins, and takes a pidfd for it, which gives the status on Linux 6.15 or later. On an older
-//! kernel it traces the process instead.
+//! kernel it traces the process instead. On any kernel it traces a thread that forks without a C library.
 //!
 //! A count does not say which process it was. The crashes of the first process and of the server are reported with their
 //! exits, so what is left over is a helper's. A correct helper may abort when it loses another process, so only a hardware
@@ -29,6 +29,7 @@ use super::alerts::DiskKill;
 use super::processes::{self, Event};
 use super::seccomp::{Call, Test, compile};
 use super::supervised::{open_pidfd, wait_status, zombie_status};
+use super::tracee;
 use super::tracer::{self, Tracer};
 use crate::health::Counters;
 use crate::{ExitStatus, WRAPPER_DELAY};
@@ -43,6 +44,13 @@ const MAX_WATCHED: usize = 256;
 pub const FIRST_CALLS: &[i64] = &[libc::SYS_set_robust_list, libc::SYS_set_tid_address, libc::SYS_arch_prctl];
 #[cfg(not(target_arch = "x86_64"))]
 pub const FIRST_CALLS: &[i64] = &[];
+/// A child that no C library has made may make none of the [`FIRST_CALLS`].
+#[cfg(target_arch = "x86_64")]
+pub const FORKS: &[i64] = &[libc::SYS_fork, libc::SYS_clone, libc::SYS_clone3];
+#[cfg(not(target_arch = "x86_64"))]
+pub const FORKS: &[i64] = &[];
+/// The flags of a thread, of a child that is about to load a program, and of glibc's `fork`.
+const MET_LATER: u32 = (libc::CLONE_VM | libc::CLONE_CHILD_SETTID) as u32;
 
 thread_local! {
     /// For each of [`SIGNALS`], whether a traced thread has ended by it since the last look.
@@ -142,11 +150,26 @@ impl NewProcesses {
 
     pub fn filter(&self) -> Vec<sock_filter> {
         let trap = |call: &i64| compile(&[Test::Is(0, *call as u32)], libc::SECCOMP_RET_USER_NOTIF);
-        FIRST_CALLS.iter().flat_map(trap).collect()
+        let is_met_later = [Test::Is(0, libc::SYS_clone as u32), Test::HasBit(16, MET_LATER)];
+        let mut filter = compile(&is_met_later, libc::SECCOMP_RET_ALLOW);
+        filter.extend(FIRST_CALLS.iter().chain(FORKS).flat_map(trap));
+        filter
     }
 
     /// Returns the call if it is none of those in the [filter](Self::filter).
     pub fn serve<'a>(&mut self, call: Call<'a>, tracer: &mut Tracer) -> Option<Call<'a>> {
+        if FORKS.contains(&call.data.nr.into()) {
+            // The flags are the first word of a `clone_args`.
+            let is_met_later = i64::from(call.data.nr) == libc::SYS_clone3
+                && tracee::read_words(call.thread, call.data.args[0])
+                    .is_some_and(|[flags, _]| flags as u32 & MET_LATER != 0);
+            if !is_met_later {
+                // Only its parent's tracer meets such a child before it runs.
+                tracer::attach_thread(call.thread, tracer);
+            }
+            call.proceed();
+            return None;
+        }
         if !FIRST_CALLS.contains(&call.data.nr.into()) {
             return Some(call);
         }

@@ -60,6 +60,7 @@ fn was_withdrawn(thread: Pid, registers: &user_regs_struct) -> bool {
         && (ONLY_BY_A_TRAP.contains(&call)
             || space::FREEING.contains(&call)
             || exceptions::FIRST_CALLS.contains(&call)
+            || exceptions::FORKS.contains(&call)
             || locks_with_priority(registers)
             || truncates_a_file(thread, registers)
             || polls_for_a_child(call, registers))

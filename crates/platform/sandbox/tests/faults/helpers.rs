@@ -111,9 +111,19 @@ fn as_root_a_helpers_abort_tells_of_its_disk_error_and_so_does_the_next_exit() {
 
 /// The child makes none of the calls at which init meets a process.
 #[test]
-fn known_bug_a_5_the_crash_of_a_raw_clone_is_reported_without_tracepoints() {
-    let command = format!("exec perl -e 'syscall 57 or kill SEGV, syscall 39; wait; exec q({OVER})'");
-    assert_eq!(exits_when_over(&on_an_old_kernel(&command, "-DNO_PERF").0), ["SIGSEGV"]);
+fn the_crash_of_a_raw_clone_is_reported_without_tracepoints() {
+    // `fork`, `clone` and `clone3`, each with no flag but SIGCHLD.
+    for call in ["57", "56, 17, 0, 0, 0, 0", "435, $words = pack(q(Q8), 0, 0, 0, 0, 17), 64"] {
+        let command = format!("exec perl -e 'syscall {call} or kill SEGV, syscall 39; wait; exec q({OVER})'");
+        assert_eq!(exits_when_over(&Rig::running(1, serving(&command))), ["SIGSEGV"], "{call}");
+        assert_eq!(exits_when_over(&on_an_old_kernel(&command, "-DNO_PERF").0), ["SIGSEGV"], "{call}");
+    }
+}
+
+#[test]
+fn known_bug_a_5_a_short_lived_helpers_crash_is_reported_without_tracepoints_or_traps() {
+    let command = format!("{}; {OVER}", crash("SEGV"));
+    assert_eq!(exits_when_over(&on_an_old_kernel(&command, "-DNO_PERF -DLINUX_5_15").0), ["SIGSEGV"]);
 }
 
 #[test]
