@@ -8,6 +8,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use nix::errno::Errno;
 use nix::sched::{CloneFlags, unshare};
 
 use super::root::{self, Root};
@@ -20,8 +21,8 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const KEPT: &str = "boot-id";
 /// In a persistent folder, a file that is empty unless the node has System V memory.
 const HAS_MEMORY: &str = "has-shared-memory";
-/// A segment up to this size is taken for a lock. PostgreSQL's has 56 bytes.
-const MAX_LOCK_BYTES: u64 = 64;
+/// The size and the first word of the segment that PostgreSQL has only as a lock.
+const POSTGRESQL_LOCK: (usize, i32) = (56, 679_834_894);
 /// Where any other node's file is made.
 const DRAFT: &str = "/dev/.faultline-boot";
 /// A store may mount a `/proc` for a container of its own only while the node has one of which no part is covered.
@@ -30,6 +31,8 @@ const WHOLE_PROC: &str = "/dev/.faultline-proc/whole";
 pub struct Boot {
     id: File,
     has_memory: Option<File>,
+    /// The id of the last segment that was found to be PostgreSQL's lock. It counts who is attached, so init looks once.
+    lock: Option<i32>,
 }
 
 impl Boot {
@@ -40,6 +43,7 @@ impl Boot {
         let boot = Boot {
             id: File::options().write(true).create(true).truncate(false).mode(0o644).open(&path)?,
             has_memory: persistent.map(|folder| File::create(folder.join(HAS_MEMORY))).transpose()?,
+            lock: None,
         };
         if boot.id.metadata()?.len() == 0 {
             boot.draw_id()?;
@@ -55,21 +59,28 @@ impl Boot {
     }
 
     /// The store must be dead. The caller empties the [`memory_directories`].
-    pub fn again(&self) -> Result<()> {
+    pub fn again(&mut self) -> Result<()> {
+        self.lock = None;
         unshare(CloneFlags::CLONE_NEWIPC).context("cannot replace the node's IPC namespace")?;
         self.draw_id()
     }
 
     /// Notes whether a kill would leave the store any System V memory, which init's end does not.
-    pub fn note_shared_memory(&self) -> Result<()> {
+    pub fn note_shared_memory(&mut self) -> Result<()> {
         const IS_REMOVED: u32 = 0o1000;
         let Some(file) = &self.has_memory else { return Ok(()) };
+        let mut is_lock = |id| {
+            if self.lock != Some(id) && first_word(id) == Some(POSTGRESQL_LOCK.1) {
+                self.lock = Some(id);
+            }
+            self.lock == Some(id)
+        };
         let outlives_a_kill = |segment: &str| {
-            let [_, _, mode, bytes, ..] = segment.split_whitespace().collect::<Vec<_>>()[..] else {
+            let [_, id, mode, bytes, ..] = segment.split_whitespace().collect::<Vec<_>>()[..] else {
                 return false;
             };
             u32::from_str_radix(mode, 8).is_ok_and(|mode| mode & IS_REMOVED == 0)
-                && bytes.parse().is_ok_and(|bytes: u64| bytes > MAX_LOCK_BYTES)
+                && !(bytes.parse() == Ok(POSTGRESQL_LOCK.0) && id.parse().is_ok_and(&mut is_lock))
         };
         let segments = fs::read_to_string("/proc/sysvipc/shm").unwrap_or_default();
         let length = u64::from(segments.lines().any(outlives_a_kill));
@@ -85,6 +96,16 @@ impl Boot {
         let id =
             format!("{}-{}-4{}-a{}-{}\n", &hex[..8], &hex[8..12], &hex[13..16], &hex[17..20], &hex[20..]);
         Ok(self.id.write_all_at(id.as_bytes(), 0)?)
+    }
+}
+
+fn first_word(segment: i32) -> Option<i32> {
+    // SAFETY: the kernel maps at least a page, at an address of its choice, and nothing uses that once it is detached.
+    unsafe {
+        let address = Errno::result(libc::shmat(segment, std::ptr::null(), libc::SHM_RDONLY)).ok()?;
+        let word = address.cast::<i32>().read_volatile();
+        libc::shmdt(address);
+        Some(word)
     }
 }
 

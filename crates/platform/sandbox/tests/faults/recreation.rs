@@ -29,7 +29,10 @@ fn after_recreation(node: NodeSpec, write: &str, harm: impl FnOnce(&Rig), read: 
 fn a_node_that_has_lost_system_v_memory_counts_as_a_lost_disk() {
     let is_kept = |write| after_recreation(script(""), write, |_| (), "true").is_some();
     assert!(!is_kept("ipcmk --shmem 4096 >/dev/null"));
-    assert!(is_kept("ipcmk --shmem 56 >/dev/null"), "PostgreSQL has such a segment");
+    assert!(
+        is_kept("perl -e 'shmwrite shmget(7, 56, 01600), pack(l, 679834894), 0, 4 or die'"),
+        "PostgreSQL has such a segment"
+    );
     assert!(is_kept("true"));
 }
 
@@ -96,7 +99,20 @@ fn as_root_a_node_that_dies_with_its_daemon_has_its_mapped_pages_or_is_not_intac
 }
 
 #[test]
-fn known_bug_j_59_a_node_that_has_lost_a_small_segment_of_data_counts_as_a_lost_disk() {
-    let write = "perl -e 'shmwrite shmget(7, 8, 01600), q(term=7), 0, 8 or die'";
-    assert_eq!(after_recreation(script(""), write, |_| (), "true"), None);
+fn a_node_that_has_lost_a_small_segment_of_data_counts_as_a_lost_disk() {
+    for bytes in [8, 56] {
+        let write = format!("perl -e 'shmwrite shmget(7, {bytes}, 01600), q(term=7), 0, 8 or die'");
+        assert_eq!(after_recreation(script(""), &write, |_| (), "true"), None);
+    }
+}
+
+#[test]
+fn known_bug_j_59_a_segment_that_is_made_after_the_last_poll_is_not_lost_unnoticed_with_init() {
+    let harm = |rig: &Rig| {
+        std::fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        assert!(eventually(|| rig.inside(N1, "/data/made").exists()));
+        signal(rig.init(N1), "KILL");
+    };
+    let write = "(until [ -e go ]; do sleep 0.01; done; ipcmk --shmem 4096 > draft; mv draft made) >/dev/null 2>&1 & true";
+    assert_eq!(after_recreation(script(""), write, harm, "true"), None);
 }
