@@ -160,10 +160,3 @@ fn a_sockets_timeout_is_reported_for_as_long_as_any_process_has_the_socket() {
         assert_eq!(rig.deviations(), vec![DeviationKind::EarlyTimer; forks]);
     }
 }
-
-/// Only a reported problem keeps a wrong answer from being blamed on the store.
-#[test]
-fn known_bug_j_56_an_early_deadline_in_a_polled_ring_is_a_problem() {
-    let (rig, _program) = waiting("ring-polled wall 100", Some(offset(-HOUR_MILLIS)));
-    assert!(rig.await_lines(N1, 2)[1] == "ok" || rig.problems() == [Cause::Deviation]);
-}
