@@ -28,9 +28,16 @@ pub struct Exit {
     pub was_terminating: bool,
     #[serde(default)]
     pub outside_signal: OutsideSignal,
+    /// Whether a SIGKILL or a SIGTERM ended the process, and BPF shows that only the store can have sent it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_self_inflicted: bool,
     /// Whether the store had just held over half of its memory limit, or much of a machine that had little left.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_memory_tight: bool,
+    /// The node can't have read any corruption that its disk was given within this time before the exit. The maximum
+    /// covers what came with a saved disk too.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub unread_damage: Duration,
     /// What the process had met that Linux rules out.
     #[serde(default)]
     pub deviation: Option<DeviationKind>,
@@ -97,7 +104,9 @@ impl Exit {
             io_error: None,
             was_terminating: false,
             outside_signal: OutsideSignal::None,
+            is_self_inflicted: false,
             was_memory_tight: false,
+            unread_damage: Duration::ZERO,
             deviation: None,
         }
     }

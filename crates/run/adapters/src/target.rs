@@ -30,6 +30,8 @@ pub struct Target {
     pub revisions: bool,
     /// How long the driver waits for an answer.
     pub timeout: Duration,
+    /// How long an operator action may take.
+    pub action_timeout: Duration,
     /// How soon a delivery that nobody acknowledged must be offered again.
     pub redelivery: Duration,
     /// How many times as fast the store's clocks run.
@@ -61,9 +63,16 @@ impl Target {
             keys: plan.key_bound(),
             revisions: plan.checks_revisions(),
             timeout: workload.timeout,
+            action_timeout: store.ready.heal.max(workload.timeout),
             redelivery: workload.redelivery,
             speed: store.speed.into(),
         }
+    }
+
+    /// For an adapter whose `prepare` is held to the store's limits. It leaves out the
+    /// [extra registers](crate::prepare_extra_registers).
+    pub fn with_own_keys(self, plan: &Plan) -> Target {
+        Target { keys: plan.own_keys(), ..self }
     }
 
     pub(crate) fn log_settings(&self) -> anyhow::Result<log::Settings> {

@@ -7,7 +7,7 @@ mod relay_lags;
 mod running;
 mod shared_folder;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ pub(crate) struct Executor {
     pub watchdog: Watchdog,
     pub failures: Arc<Failures>,
     pub failed_checks: FailedChecks,
+    /// The names of the checks that this nemesis has seen pass.
+    pub passed_checks: Mutex<BTreeSet<String>>,
     pub open_checks: OpenChecks,
     pub desired: Arc<Desired>,
     pub machine_monitor: MachineMonitor,
@@ -106,7 +108,8 @@ impl Executor {
             Some(Ending::Recovered(at)) => Some(at),
             _ => None,
         });
-        let last_seen = last_seen.unwrap_or(Time(i64::MIN));
+        let sightings = last_seen.into_iter().chain(store.value(&crate::journal::NODES_SEEN).await?);
+        let last_seen = sightings.max_by_key(|time| time.0).unwrap_or(Time(i64::MIN));
         Ok(Executor {
             harm: SetOnce::new_with(store.value(&crate::HARM).await?),
             watchdog: Watchdog::new(
@@ -134,6 +137,7 @@ impl Executor {
             relay_lags: RelayLags::default(),
             invalid_reason: SetOnce::new(),
             failed_checks: FailedChecks::default(),
+            passed_checks: Mutex::default(),
             traffic: Traffic::default(),
             shared_folder: Default::default(),
             given_up: SetOnce::new_with(given_up.clone()),
