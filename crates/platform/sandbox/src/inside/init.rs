@@ -47,7 +47,7 @@ use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Report};
-use crate::network::{self, HalfOpen, Outage, Resetter};
+use crate::network::{self, HalfOpen, HeldPorts, Outage, Resetter};
 use crate::{
     Action, Clock, Condition, Configuration, DiskFaultKind, Evidence, NodeCommand, Reaction, State, Status,
     WAITS_FOR_DISK,
@@ -70,6 +70,7 @@ struct Init {
     /// From a power loss until the next start.
     outage: Option<Outage>,
     half_open: HalfOpen,
+    held_ports: HeldPorts,
     /// The pipes that are closed when a trigger next fires.
     firing_waiters: VecDeque<OwnedFd>,
     child_ended: SignalFd,
@@ -142,6 +143,7 @@ impl Init {
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
         let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone(), next_survey: None };
         let meets_processes = node.port.is_some() && deliveries.is_none();
+        let held_ports = HeldPorts::new(node.port);
         let mut store = Store::new(node, exits, freezer.clone(), daemon.clone(), deliveries)?;
         store.choose_image(next_image);
         store.unread_damage = UnreadDamage::new(disk.is_new());
@@ -160,6 +162,7 @@ impl Init {
             resetter: Resetter::default(),
             outage: None,
             half_open: HalfOpen::default(),
+            held_ports,
             firing_waiters: VecDeque::new(),
             child_ended,
             health_checked: Instant::now(),
@@ -370,6 +373,9 @@ impl Init {
                 self.outage.take().map_or(Ok(()), |outage| outage.end(&mut self.half_open))?;
                 if !self.store.is_alive() {
                     self.install_build()?;
+                    if self.held_ports.would_refuse_the_store() {
+                        deviations::record(DeviationKind::SurvivingSocket, Scope::Node, Instant::now());
+                    }
                     self.triggers.observe_start();
                 }
                 self.preparation.start(&mut self.store, &mut self.disk, &mut self.traps)
@@ -496,11 +502,14 @@ impl Init {
         let outage = Outage::begin(self.outage.take())?;
         let outage = self.outage.insert(outage);
         // A server outside the node has lost no power, and nothing would restart it if it lost its listener.
-        let surviving_sockets = if dead.confirmed { outage.destroy_sockets()? } else { 0 };
+        let surviving_sockets = if dead.confirmed { outage.destroy_sockets()? } else { Vec::new() };
+        self.held_ports.note(&surviving_sockets);
         let mut lost = self.disk.lose_power(seed)?;
-        if surviving_sockets > 0 {
-            lost.detail +=
-                &format!("; this kernel could not destroy {}", count(surviving_sockets, "closed socket"));
+        if !surviving_sockets.is_empty() {
+            lost.detail += &format!(
+                "; this kernel could not destroy {}",
+                count(surviving_sockets.len() as u64, "closed socket")
+            );
         }
         Ok(if dead.confirmed { lost } else { dead })
     }
@@ -527,14 +536,16 @@ impl Init {
             Condition::Running => {
                 self.throttle.lift().and_then(|()| self.store.probe_running()).map(Observation::from)
             }
-            Condition::CpuStarved => unless_served_from_outside(self.throttle.probe(&self.store.state())),
+            Condition::CpuStarved => {
+                self.store.unless_served_from_outside(self.throttle.probe(&self.store.state()))
+            }
             Condition::Dead => self.store.probe_dead().map(Observation::from),
-            Condition::Paused => unless_served_from_outside(self.store.probe_paused()?.into()),
+            Condition::Paused => self.store.unless_served_from_outside(self.store.probe_paused()?.into()),
             Condition::DiskFaultMet(kind) => {
                 let fuse = self.disk.fuse().context("only a FUSE disk can misbehave")?;
                 // A fault that has not been met is probed every few milliseconds.
                 match fuse.daemon.ask::<Evidence>(Command::WasMet(kind))? {
-                    met if met.confirmed => unless_served_from_outside(met.into()),
+                    met if met.confirmed => self.store.unless_served_from_outside(met.into()),
                     unmet => Ok(unmet.into()),
                 }
             }
@@ -548,13 +559,13 @@ impl Init {
                 let clock = self.traps.clock.as_ref().context("the node's clock was not made settable")?;
                 match clock.probe_rate(percent, self.store.state())? {
                     waiting if !waiting.settled => self.unless_stalled(waiting, percent == 0),
-                    observation => unless_served_from_outside(observation),
+                    observation => self.store.unless_served_from_outside(observation),
                 }
             }
             Condition::Clock(setting) => {
                 let clock = self.traps.clock.as_mut().context("the node's clock was not made settable")?;
                 let seen = clock.probe(setting, self.store.state())?;
-                unless_served_from_outside(self.unless_stalled(seen, setting == Clock::True)?)
+                self.store.unless_served_from_outside(self.unless_stalled(seen, setting == Clock::True)?)
             }
         }
     }
@@ -570,13 +581,6 @@ impl Init {
         let evidence = Evidence { confirmed: is_heal, detail: WAITS_FOR_DISK.into() };
         Ok(Observation { evidence, settled: is_heal && threads == 1 })
     }
-}
-
-/// A fault on the node's processes is unconfirmed if a process outside the node serves its clients.
-fn unless_served_from_outside(observation: Observation) -> Result<Observation> {
-    let refuted =
-        |port| Evidence::unconfirmed(format!("a process outside the node listens on its port {port}"));
-    Ok(super::processes::foreign_port()?.map(refuted).map_or(observation, Observation::from))
 }
 
 /// Prepares a new disk with the plan's `init` command, before the store first runs on it.
