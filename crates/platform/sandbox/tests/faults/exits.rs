@@ -370,6 +370,23 @@ fn before_linux_6_15_the_status_of_a_server_that_ends_just_after_an_exec_is_know
 }
 
 #[test]
+fn as_root_known_bug_j_84_before_linux_6_15_a_child_that_ended_well_passes_no_deviation_on() {
+    let source = r#"static void await(char *file) { while (access(file, F_OK)) time(0), usleep(1000); }
+        int main(void) { await("slow");
+            if (!fork()) signal(SIGALRM, SIG_IGN), ualarm(1000, 0), await("go"), _exit(0);
+            wait(0); return 2; }"#;
+    let program = compile("store", source, "-w -include unistd.h -include signal.h -include time.h");
+    let node = NodeSpec { variable_clock_rate: true, ..serving("exec store") };
+    let (rig, _init) = started_on_an_old_kernel(shipping(&program, "store", node), "");
+    drop(rig.attempt(Action::SetClockRate { percent: -50 }));
+    fs::write(rig.inside(N1, "/data/slow"), "").unwrap();
+    assert!(eventually(|| !rig.deviations().is_empty()));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| !exits(&rig).is_empty()));
+    assert_eq!(rig.sandbox.status(N1).unwrap().recent_exits[0].deviation, None);
+}
+
+#[test]
 fn before_linux_6_15_the_testers_own_stops_are_no_exits() {
     let (rig, _programs) = on_an_old_kernel("trap 'kill $!; wait; exit 0' TERM; server 2 & wait", "");
     await_server(&rig, 1);
