@@ -190,6 +190,7 @@ async fn restart(step: &StepContext<'_>, node: NodeId, builds_on: isize) -> Resu
     executor.watchdog.hold(step.index, Hold::Down, &Nodes::from([node])).await;
     let stopped = executor.stop_for_build(node, build).await?;
     let started = executor.watchdog.release(step.index).await.context("another fault holds the node down")?;
+    executor.failures.note_restart_by_action();
     let stopped = match stopped {
         Stopped::After(time) => format!("{node} stopped {time:.0?} after SIGTERM"),
         Stopped::KilledAfter(limit) => bail!(
@@ -219,6 +220,7 @@ async fn restore(step: &StepContext<'_>) -> Result<String> {
     executor.restore(backup, unhealed > 1).await?;
     let started =
         executor.watchdog.release(step.index).await.context("another fault holds the nodes down")?;
+    executor.failures.note_restart_by_action();
     ensure!(started.confirmed, "the nodes were wiped, and did not start: {}", started.detail);
     step.note(|injection| injection.restarts += u32::from(store.nodes));
     let age = step.cluster().now().latest.since(backup.began);

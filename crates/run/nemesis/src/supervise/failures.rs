@@ -41,6 +41,8 @@ pub(crate) struct Failures {
     starts: Mutex<Starts>,
     /// When a node that was found paused or stopped was last made to run, unless the store has been ready since.
     revived: Mutex<Option<Instant>>,
+    /// The same for a node that an operator action has restarted.
+    restarted: Mutex<Option<Instant>>,
 }
 
 /// The times that this nemesis was about to start a node, or saw an exit, after which a supervisor may start the server.
@@ -72,6 +74,7 @@ impl Failures {
                 by_supervisors: BTreeMap::new(),
             }),
             revived: Mutex::new(None),
+            restarted: Mutex::new(None),
             plan: plan.clone(),
             cluster,
             log,
@@ -175,6 +178,7 @@ impl Failures {
         }
         self.append(during, ProcessEvent::StoreReady { is_changing });
         self.revived.lock().take_if(|at| *at <= asked);
+        self.restarted.lock().take_if(|at| *at <= asked);
         if is_awaited {
             self.flush_or_warn().await;
         }
@@ -357,9 +361,15 @@ impl Failures {
         self.timeline.lock().unrecovered_host_kills(now).any(is_recent)
     }
 
-    /// Whether a node has been asked to leave or to join since the store was last ready.
+    /// Call it once an operator action has started a node again.
+    pub fn note_restart_by_action(&self) {
+        *self.restarted.lock() = Some(Instant::now());
+    }
+
+    /// Whether an action has restarted a node, or asked one to leave or to join, since the store was last ready.
     pub fn is_membership_unsettled(&self) -> bool {
-        !self.nodes_with(|hazard| hazard == Hazard::MembershipChange).is_empty()
+        self.restarted.lock().is_some()
+            || !self.nodes_with(|hazard| hazard == Hazard::MembershipChange).is_empty()
     }
 
     pub fn damaged(&self) -> Nodes {

@@ -111,6 +111,21 @@ async fn each_restart_of_a_rolling_action_is_counted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restart_waits_until_the_store_is_ready_after_that_of_an_earlier_step() {
+    let restart = |at, node| step(at, at + 20, &format!("action = {{ name = 'restart', nodes = '{node}' }}"));
+    let mut run = with_steps(&(restart(0, "n1") + &restart(50, "n2"))).await;
+    run.plan.store.ready.heal = Duration::from_secs(30);
+    let nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.victims_of(&Action::Terminate).is_empty()).await;
+    run.model.facts().never_ready = true;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(run.model.facts().victims_of(&Action::Terminate).len(), 1);
+    run.model.facts().never_ready = false;
+    assert_eq!(run.run_to_end(nemesis).await.invalid_reasons(&run.plan), [""; 0]);
+    assert_eq!(run.model.facts().victims_of(&Action::Terminate).len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rolling_restart_goes_no_further_than_a_node_that_does_not_come_back() {
     for (never_ready, restarted) in [(false, 5), (true, 1)] {
         let run = with_action("restart", "all", "20ms").await;
