@@ -39,7 +39,7 @@ impl Checks {
             checks.inconclusive.extend(lost_ending(facts, name, &attempts).map(Reason::suspicion));
             attempts.retain(|(_, event)| event.ending != CheckEnding::Cancelled);
             attempts.sort_by_key(|(during, _)| during.until.0);
-            match first_trouble(facts, &timeline.excuses(), check, &attempts) {
+            match first_trouble(facts, timeline, check, &attempts) {
                 Some(Ok(failure)) => checks.failures.push(failure),
                 Some(Err(why)) => checks.inconclusive.push(why),
                 None => checks.unfinished.extend(missing_pass(facts, name, &attempts)),
@@ -74,11 +74,11 @@ pub fn failed_check(
 /// The first failure that is the store's, or else the first reason that the check shows nothing.
 fn first_trouble(
     facts: &Facts,
-    excuses: &[Excuse],
+    timeline: &Timeline,
     check: &Check,
     attempts: &[Attempt],
 ) -> Option<Result<StoreFailure, Reason>> {
-    let (mut has_passed, mut failing_since) = (false, None);
+    let (mut has_passed, mut failing_since, excuses) = (false, None, &timeline.excuses());
     // A failure that can't be blamed on the store counts for nothing only if the check passes before the next fault.
     let mut doubt: Option<(Time, Reason)> = None;
     let (mut unattended, mut unmeasured) = (None, None);
@@ -114,6 +114,10 @@ fn first_trouble(
                 true => doubt = Some((during.until, Reason::suspicion(why))),
                 false => _ = unattended.get_or_insert(Reason::suspicion(why)),
             }
+        } else if let Some(crash) = timeline.crash_during(during).filter(|_| !is_wrong_value) {
+            // The crash is reported as such, and the node's absence is no second failure.
+            let why = format!("{}, and {evidence} before the store had recovered{printed}", crash.describe());
+            doubt = Some((during.until, Reason::suspicion(why)));
         } else if event.is_inherited || event.was_stalled {
             // The command may have stalled with its nemesis, or have failed to print to it.
             let when =

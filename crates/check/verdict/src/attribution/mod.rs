@@ -230,6 +230,15 @@ impl Timeline {
         self.exits.last().is_none_or(is_over) && self.kills.unrecovered_since().is_none()
     }
 
+    /// A crash that came before the end of a `request`, and since which the store had not been found ready by its start.
+    pub(crate) fn crash_during(&self, request: Interval) -> Option<&JudgedExit> {
+        self.exits.iter().filter(|exit| exit.answer == Answer::Crash).find(|exit| {
+            let is_between =
+                |check: &Interval| (exit.during.until.0..=request.from.0).contains(&check.from.0);
+            excuse::overlap(self.recovery_from(exit.during), request) && !self.ready.iter().any(is_between)
+        })
+    }
+
     /// From an unplanned `event` until the store was found ready again, or else until its limit had ended.
     pub(crate) fn recovery_from(&self, event: Interval) -> Interval {
         let next = self.ready.get(self.ready.partition_point(|check| check.from.0 < event.until.0));

@@ -14,6 +14,7 @@ use crate::stalls::Stalls;
 /// A failing command is run this many times more within its `settle`.
 const RETRIES: u32 = 16;
 const MAX_STALLED_RUNS: u32 = 3;
+const MAX_RUNS_WITH_AN_EXIT: u32 = 3;
 
 impl Executor {
     /// Whether no fault has begun, and some check has yet to pass or to fail.
@@ -32,8 +33,9 @@ impl Executor {
     }
 
     async fn run_until_settled(&self, name: &str, check: &Check) {
-        let (mut failing_since, mut stalled_runs) = (None, 0);
+        let (mut failing_since, mut stalled_runs, mut runs_with_an_exit) = (None, 0, 0);
         let (during, event) = loop {
+            let starts = self.failures.has_recovered().then(|| self.failures.starts());
             let (during, event) = match self.run_once(name, check).await {
                 Ok(ended) => ended,
                 Err(error) => {
@@ -48,6 +50,11 @@ impl Executor {
                 }
                 _ if event.was_stalled && stalled_runs < MAX_STALLED_RUNS => {
                     (failing_since, stalled_runs) = (None, stalled_runs + 1)
+                }
+                _ if runs_with_an_exit < MAX_RUNS_WITH_AN_EXIT
+                    && self.recovers_from_an_exit(starts).await =>
+                {
+                    (failing_since, runs_with_an_exit) = (None, runs_with_an_exit + 1)
                 }
                 ending if ending.is_failure() => {
                     if during.from.since(*failing_since.get_or_insert(during.from)) >= check.settle {
@@ -70,6 +77,14 @@ impl Executor {
             self.invalid_reason.set(failure.evidence.clone()).ok();
         }
         self.failed_checks.0.lock().insert(name.to_owned(), is_the_stores.then_some(failure));
+    }
+
+    /// Whether a node has exited since there had been so many `starts`, and the store is ready again. `None` stands for an
+    /// earlier exit from which the store had not recovered.
+    async fn recovers_from_an_exit(&self, starts: Option<u64>) -> bool {
+        self.watchdog.inspect(&self.all()).await;
+        starts != Some(self.failures.starts())
+            && self.await_ready_within(self.plan.store.ready.heal).await.confirmed
     }
 
     async fn run_once(&self, name: &str, check: &Check) -> Result<(Interval, CheckEvent), LogError> {

@@ -84,3 +84,15 @@ async fn a_check_runs_as_the_load_begins_if_no_fault_is_due_soon() {
         assert_eq!(nemesis.nemesis.poll_exits().await.count, 1, "{faults}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_check_that_fails_as_a_node_exits_is_run_again() {
+    let store = "checks.hashes.run = ['compare']\nexpected_exits = [{ code = 7 }]";
+    let run = Run::with_store(store, &script("", &step(0, 20, "pause = 'n2'"))).await;
+    run.model.facts().failing_check = Some(2);
+    run.model.facts().exit_at_failing_check = Some(sandbox::ExitStatus::Code(7));
+    let nemesis = run.start_nemesis().await;
+    nemesis.until(|progress| progress.done).await;
+    assert_eq!(nemesis.nemesis.poll_exits().await.count, 0);
+    assert!(run.model.facts().checks_run > 2);
+}

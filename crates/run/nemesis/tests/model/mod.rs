@@ -87,6 +87,8 @@ pub struct Facts {
     pub checks_run: u32,
     /// The one run of a check command that fails, counted from 1.
     pub failing_check: Option<u32>,
+    /// How n1 exits during that run.
+    pub exit_at_failing_check: Option<ExitStatus>,
     pub never_ready: bool,
     pub own_restarts: u32,
     pub ping_takes: Duration,
@@ -454,6 +456,9 @@ impl Cluster for Model {
         let mut facts = self.facts();
         facts.checks_run += 1;
         let code = (facts.failing_check == Some(facts.checks_run)).into();
+        if let Some(status) = facts.exit_at_failing_check.take_if(|_| code != 0) {
+            facts.exit(NodeId(0), status);
+        }
         facts.exit_codes.push((id, code));
         Ok((code, String::new()))
     }
