@@ -33,6 +33,7 @@ pub(super) fn recoveries(
     let services = &Services::new(facts, windows, answers);
     let relay_lags: Spans = relay_lags(facts).collect();
     let slews = &Slews::of(facts);
+    let crashes = Vec::from_iter(facts.timeline().unaccounted().map(|exit| exit.during));
     let healed = &windows.all[..windows.all.partition_point(|window| window.owes != Owes::Keys)];
     let recoveries = healed.chunk_by(|window, _| matches!(window.end, End::Restart { .. }));
     // A restart continues the recovery before it, and a store that had recovered must recover from the restart too.
@@ -40,6 +41,10 @@ pub(super) fn recoveries(
         recoveries.flat_map(|parts| (0..parts.len()).map(|first| &parts[first..])).filter_map(|parts| {
             let healed = parts[0].during.from;
             let fault = facts.journal.faults_before(healed)?;
+            // A crash is reported as such, and the recovery that it has delayed is no second failure.
+            if crashes.iter().any(|crash| healed.0 <= crash.until.0 && crash.from.0 <= (healed + limit).0) {
+                return None;
+            }
             let recovery = Recovery { facts, windows, answers, services, slews, parts, healed, limit };
             let delays = [recovery.first_write(), recovery.readiness()].into_iter().flatten();
             let overdue = delays.filter(|delay| recovery.is_late(delay.until));
