@@ -63,14 +63,15 @@ pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
         arguments.etcd.into(),
     )?;
     let store = Coordinator::etcd(cluster.endpoints(), Dialer::new(&authority.issue(&Identity::Agent)?)?);
-    store
-        .list(&Machine::ALL)
+    // Agents that were killed are listed until their leases end.
+    let earlier = store
+        .values(&Machine::ALL)
         .await
         .with_context(|| format!("etcd did not start; see {}/etcd", folder.display()))?;
 
     let mut agents = Vec::new();
     let serve = async {
-        let machines = start_all(arguments.machines, folder, &cluster, &store, &mut agents).await;
+        let machines = start_all(arguments.machines, folder, &cluster, &store, &earlier, &mut agents).await;
         let machines = machines
             .with_context(|| format!("the fleet did not start; see the logs in {}", folder.display()))?;
         let credentials: Vec<_> = teams.map(|team| certs::place_of(&certs, &team)).collect();
@@ -85,7 +86,7 @@ pub async fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
     served
 }
 
-/// etcd starts afresh, since its members' ports change. Archives and certificates stay.
+/// Everything stays, but the etcd of an earlier version, which did not keep its members' ports.
 fn prepare(folder: &Path) -> anyhow::Result<Claim> {
     let has_etcd = std::process::Command::new("etcd").arg("--version").output().is_ok();
     anyhow::ensure!(has_etcd, "etcd is not installed; on Debian, `apt-get install etcd-server`");
@@ -93,8 +94,10 @@ fn prepare(folder: &Path) -> anyhow::Result<Claim> {
     // This folder has a marker of its own, since `rm -r fleet/*` leaves the one above for whatever comes next.
     let etcd = folder.join("etcd");
     drop(Claim::of(&etcd, Purpose::Fleet)?);
-    fs::remove_dir_all(&etcd)?;
-    drop(Claim::of(&etcd, Purpose::Fleet)?);
+    if !etcd.join(EtcdCluster::PEER_PORTS_FILE).exists() {
+        fs::remove_dir_all(&etcd)?;
+        drop(Claim::of(&etcd, Purpose::Fleet)?);
+    }
     Ok(claim)
 }
 
@@ -103,6 +106,7 @@ async fn start_all(
     folder: &Path,
     cluster: &EtcdCluster,
     store: &Coordinator,
+    earlier: &[Machine],
     agents: &mut Vec<Child>,
 ) -> anyhow::Result<Vec<Machine>> {
     let (numbers, mut joined): (Vec<u16>, _) = ((1..=count).collect(), Vec::new());
@@ -111,7 +115,7 @@ async fn start_all(
         for &number in wave {
             agents.push(start_agent(folder, number, cores, cluster)?);
         }
-        joined = all_joined(store, agents).await?;
+        joined = all_joined(store, earlier, agents).await?;
     }
     Ok(joined)
 }
@@ -130,12 +134,17 @@ fn start_agent(folder: &Path, number: u16, cores: usize, cluster: &EtcdCluster) 
     Ok(command.kill_on_drop(true).spawn()?)
 }
 
-async fn all_joined(store: &Coordinator, agents: &mut [Child]) -> anyhow::Result<Vec<Machine>> {
+async fn all_joined(
+    store: &Coordinator,
+    earlier: &[Machine],
+    agents: &mut [Child],
+) -> anyhow::Result<Vec<Machine>> {
     let expected = agents.len();
     let joined = async {
         loop {
             let machines = store.values(&Machine::ALL).await?;
-            if machines.len() == expected && store.list(&Health::ALL).await?.len() == expected {
+            let are_new = machines.iter().all(|machine| !earlier.contains(machine));
+            if are_new && machines.len() == expected && store.list(&Health::ALL).await?.len() == expected {
                 return Ok(machines);
             }
             sleep(Duration::from_millis(100)).await;

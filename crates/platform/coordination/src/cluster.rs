@@ -1,6 +1,6 @@
 //! An etcd cluster on this machine, for a small fleet and for tests.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::process::CommandExt;
@@ -27,13 +27,18 @@ struct Member {
 }
 
 impl EtcdCluster {
-    /// Starts a new cluster in `folder`, and does not wait for it to elect a leader.
+    /// In a cluster's folder: the ports at which its members know one another.
+    pub const PEER_PORTS_FILE: &str = "peer-ports.json";
+
+    /// Starts the cluster that `folder` has, or else a new one, and does not wait for it to elect a leader.
     pub fn start(authority: &Authority, folder: &Path, host: IpAddr, size: usize) -> anyhow::Result<Self> {
         let expiry = SystemTime::now() + Duration::from_secs(365 * 24 * 3600);
         authority.issue_until(&Identity::Store, expiry, &[host])?.save(folder)?;
-        let reserved: Vec<_> = (0..size * 2).map(|_| reserve_port(host)).collect::<Result<_, _>>()?;
+        let mut reserved = reserve_peer_ports(folder, host, size)?;
+        reserved.extend((0..size).map(|_| reserve_port(host, 0)).collect::<Result<Vec<_>, _>>()?);
         let ports: Vec<_> = reserved.iter().map(TcpSocket::local_addr).collect::<Result<_, _>>()?;
-        let members = ports.chunks(2).map(|pair| Member { client: pair[0], peer: pair[1], process: None });
+        let members =
+            (0..size).map(|index| Member { client: ports[size + index], peer: ports[index], process: None });
         let mut cluster = Self { folder: folder.into(), members: members.collect(), _reserved: reserved };
         (0..size).try_for_each(|member| cluster.restart(member))?;
         Ok(cluster)
@@ -110,12 +115,38 @@ impl Drop for EtcdCluster {
     }
 }
 
+/// The members' data names their peer ports, so those can't change. Nobody dials that of an only member.
+fn reserve_peer_ports(folder: &Path, host: IpAddr, size: usize) -> anyhow::Result<Vec<TcpSocket>> {
+    let (file, afresh) = (folder.join(EtcdCluster::PEER_PORTS_FILE), folder.display());
+    let ports: Vec<u16> = match fs::read(&file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => vec![0; size],
+        json => serde_json::from_slice(&json?).with_context(|| format!("{} is damaged", file.display()))?,
+    };
+    let had = ports.len();
+    anyhow::ensure!(
+        had == size,
+        "this etcd has {had} members; ask for as many, or remove {afresh} and all that it knows"
+    );
+    let reserve = |port| {
+        reserve_port(host, if size == 1 { 0 } else { port }).with_context(|| {
+            format!("can't use etcd's port {port}; try again later, or remove {afresh} and all that it knows")
+        })
+    };
+    let reserved: Vec<_> = ports.into_iter().map(reserve).collect::<Result<_, _>>()?;
+    if !file.exists() {
+        let ports: Vec<_> =
+            reserved.iter().map(|it| Ok(it.local_addr()?.port())).collect::<io::Result<_>>()?;
+        fs::write(&file, serde_json::to_vec(&ports)?)?;
+    }
+    Ok(reserved)
+}
+
 /// A socket that is bound and never listens. etcd can still listen on its port, but the kernel won't hand
 /// that out to anyone else while a member is starting or is down.
-fn reserve_port(host: IpAddr) -> io::Result<TcpSocket> {
+fn reserve_port(host: IpAddr, port: u16) -> io::Result<TcpSocket> {
     let socket = if host.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
-    socket.bind((host, 0).into())?;
+    socket.bind((host, port).into())?;
     Ok(socket)
 }
 

@@ -53,15 +53,26 @@ impl Fleet {
     /// `variables` are for the agents.
     fn up_with(machines: usize, etcd_members: usize, variables: &[(&str, &str)]) -> Fleet {
         let folder = Scratch::default();
+        let (up, endpoints, etcd) = Fleet::start(folder.root(), machines, etcd_members, variables);
+        Fleet { up, endpoints, etcd, folder }
+    }
+
+    /// Returns the command, and the addresses of the agents and of etcd.
+    fn start(
+        folder: &Path,
+        machines: usize,
+        etcd_members: usize,
+        variables: &[(&str, &str)],
+    ) -> (Child, String, String) {
         let mut up = coordination::command_tied_to_thread(&program("faultline"));
-        up.args(["--json", "fleet", "up", "--team=red", "--team=blue"]).arg(folder.root());
+        up.args(["--json", "fleet", "up", "--team=red", "--team=blue"]).arg(folder);
         up.args([format!("--machines={machines}"), format!("--etcd={etcd_members}")])
             .env("FAULTLINE_KEEP", "2s");
         let mut up = up.envs(variables.iter().copied()).stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(up.stdout.take().unwrap()).lines().next().unwrap().unwrap();
         let said: serde_json::Value = serde_json::from_str(&line).unwrap();
         let [endpoints, etcd] = ["fleet", "etcd"].map(|field| said[field].as_str().expect(&line).into());
-        Fleet { up, endpoints, etcd, folder }
+        (up, endpoints, etcd)
     }
 
     fn credentials(&self, holder: &str) -> PathBuf {

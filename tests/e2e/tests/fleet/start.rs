@@ -143,3 +143,14 @@ async fn an_agent_deletes_only_its_own_files_from_a_folder_that_it_has_taken() {
     })
     .await;
 }
+
+/// It has one member of etcd, since another test could take the ports that three must get back.
+#[tokio::test]
+async fn a_fleet_that_is_brought_up_again_remembers_what_its_etcd_held() {
+    let (mut fleet, key) = (Fleet::up(1, 1), coordination::Key::new("hunt"));
+    fleet.access("team-red").team().unwrap().put(&key, &7).await.unwrap();
+    e2e::Process::find(fleet.up.id().cast_signed()).unwrap().signal(nix::sys::signal::Signal::SIGINT);
+    fleet.up.wait().unwrap();
+    (fleet.up, fleet.endpoints, fleet.etcd) = Fleet::start(fleet.folder.root(), 1, 1, &[]);
+    assert_eq!(fleet.access("team-red").team().unwrap().value(&key).await.unwrap(), Some(7));
+}
