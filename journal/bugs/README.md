@@ -120,7 +120,7 @@ The letter of an id names the review that found the bug.
 | [D-736](D-736-example-sql-clients-hide-damage.md) | Fixed | The example clients for Patroni and Galera called every damaged reply unknown |
 | [D-737](D-737-stale-pass-around-a-check.md) | Fixed | A refused check left an earlier pass, an index left out a failed check, and a run killed in its check could not be exported |
 | [D-761](D-761-late-incident-excuses-a-wait.md) | Fixed | An incident late in the final reads can excuse a read that had missed its limit before it |
-| [A-5](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
+| [A-5](A-5-helper-segfault-passes.md) | Open | A segmentation fault in a process that does not listen passed |
 | [A-6](A-6-key-field-ignored.md) | Fixed | `check` ignored a `:key` field, and merged all keys |
 | [A-7](A-7-data-group-meets-no-fault.md) | Fixed | The group that holds the data met almost no fault, and the run passed |
 | [A-8](A-8-saturated-adapter-passes.md) | Fixed | A saturated adapter sent a fraction of the load, and the run passed |
@@ -271,7 +271,7 @@ The letter of an id names the review that found the bug.
 | [D-610](D-610-final-read-misses-bursts.md) | Fixed | A store that serves in bursts can be blamed for a final read that misses them all |
 | [D-611](D-611-excuse-lost-with-etcd.md) | Fixed | An excuse that is committed just before etcd is lost is lost too, while its violation is kept |
 | [D-612](D-612-earlier-copy-hides-an-excuse.md) | Fixed | An earlier copy of a run's facts could hide an excuse that a later one had |
-| [D-620](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [D-620](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [D-662](D-662-follower-kill-and-a-node-in-no-shard.md) | Fixed | A kill of followers stood for the restart of a node that is in no shard, and a correct store was blamed |
 | [D-613](D-613-planned-kill-after-host-kill.md) | Fixed | A planned kill that closely follows a kill from the host makes a correct store lose data |
 | [D-614](D-614-crash-after-excess-kill.md) | Fixed | A crash that follows a kill which the plan does not cover is a store failure |
@@ -497,7 +497,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-105](B-105-any-fault-explains-a-hang.md) | Fixed | Any long episode explained a hung client |
 | [B-106](B-106-corrupt-delivery-withdrawn.md) | Fixed | A later kill withdrew a corrupt delivery |
 | [B-107](B-107-notes-of-the-last-segment.md) | Fixed | A pass had only its last segment's notes |
-| [B-108](B-108-fail-fast-ignores-a-corrupt-delivery.md) | Open | `--fail-fast` does not stop at a corrupt delivery from an at-least-once queue |
+| [B-108](B-108-fail-fast-ignores-a-corrupt-delivery.md) | Fixed | `--fail-fast` does not stop at a corrupt delivery from an at-least-once queue |
 | [B-109](B-109-lost-driver-hides-a-slow-recovery.md) | Fixed | A lost driver hid a slow recovery |
 | [B-201](B-201-supervised-server-kills-itself.md) | Fixed | A supervisor hid a SIGKILL from inside the node |
 | [B-202](B-202-expected-exit-long-after-its-fault.md) | Fixed | An expected exit was excused long after its fault |
@@ -516,8 +516,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-301](B-301-unknown-write-excuses-later-losses.md) | Fixed | Under `eventual`, one unknown write excused every later loss of its key |
 | [B-302](B-302-bank-money-from-nowhere.md) | Fixed | A bank could hold money from nowhere |
 | [B-303](B-303-restart-during-converges-within.md) | Fixed | A node that restarted during `converges_within` was read too soon |
-| [B-304](B-304-stale-read-called-lost.md) | Open | A stale read of a set or a counter can be called a lost write |
-| [B-305](B-305-witness-lacks-the-write.md) | Open | Witnesses of `set`, `eventual` and `ttl` lack the writes of the values that they saw |
+| [B-304](B-304-stale-read-called-lost.md) | Fixed | A stale read of a set or a counter can be called a lost write |
+| [B-305](B-305-witness-lacks-the-write.md) | Fixed | Witnesses of `set`, `eventual` and `ttl` lack the writes of the values that they saw |
 | [B-306](B-306-refused-final-reads.md) | Fixed | A correct store that refused some requests could not pass `eventual` |
 | [B-307](B-307-own-retries-pile-up-unknown-writes.md) | Fixed | Retries added unknown writes to an own model's key, until a correct store was `unknown` |
 | [B-308 = B-801 = E-8](B-308-lua-call-outlasts-its-limits.md) | Fixed | A model's Lua could loop in C, past every limit |
@@ -562,7 +562,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-701](B-701-damage-misses-the-named-file.md) | Fixed | A bit flip whose `files` matched nothing damaged another file |
 | [B-702](B-702-event-nodes-exceed-tolerance.md) | Fixed | A step on an event's nodes failed more disks than the store tolerates |
 | [B-703](B-703-crash-point-cuts-the-leaders-power.md) | Fixed | Drawn crash points cut the power of a leader that the plan spared |
-| [B-704](B-704-slew-after-the-heal-is-blamed.md) | Open | A clock that was still slow after its heal got a store blamed |
+| [B-704](B-704-slew-after-the-heal-is-blamed.md) | Fixed | A clock that was still slow after its heal got a store blamed |
 | [B-705](B-705-clock-fault-during-a-stalled-sync.md) | Fixed | A clock fault during a stalled sync was never confirmed |
 | [B-706](B-706-pause-of-dead-nodes-counts.md) | Fixed | A pause counted on nodes that were dead throughout |
 | [B-707](B-707-crash-point-after-24-names.md) | Fixed | A trigger never saw a directory's 25th name |
@@ -572,8 +572,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [B-711](B-711-file-event-without-a-disk-fault.md) | Fixed | A script that waited for a file operation got a disk that sees none |
 | [B-712](B-712-syncfs-ends-a-stall.md) | Fixed | A `syncfs` ended the stall of a slow disk |
 | [B-713](B-713-pattern-beyond-240-bytes.md) | Fixed | A trigger saw only the first 240 bytes of a line |
-| [B-805](B-805-kv-appends-exhaust-memory.md) | Open | Reading Porcupine's appends ignores `--memory`: a file of 2.8 MB takes 3.5 GB |
-| [B-806](B-806-bad-number-in-a-folder-aborts-check.md) | Open | One huge number in a run's folder makes `check` or `report` abort or spin |
+| [B-805](B-805-kv-appends-exhaust-memory.md) | Fixed | Reading Porcupine's appends ignores `--memory`: a file of 2.8 MB takes 3.5 GB |
+| [B-806](B-806-bad-number-in-a-folder-aborts-check.md) | Fixed | One huge number in a run's folder makes `check` or `report` abort or spin |
 | [B-807](B-807-violation-printed-before-it-was-saved.md) | Fixed | A violation was printed before it was saved |
 | [B-808](B-808-summaries-quote-whole-values.md) | Fixed | Summaries quoted whole values, and could have many megabytes |
 | [B-809](B-809-unread-message-is-known.md) | Fixed | A new panic got the signature of a known silent abort |
@@ -601,7 +601,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-2](G-2-watch-misses-timed-out-updates.md) | Fixed | A watch need not deliver an update that had timed out |
 | [G-3](G-3-timed-out-commit-excuses-later-losses.md) | Fixed | A commit that timed out excused the loss of every later commit |
 | [G-4](G-4-offsets-read-at-one-node.md) | Fixed | The final read of a group's offsets asked one node |
-| [G-5](G-5-group-models-count-no-unobserved-write.md) | Open | `writes.unobserved` is 0 for locks and blind transactions |
+| [G-5](G-5-group-models-count-no-unobserved-write.md) | Fixed | `writes.unobserved` is 0 for locks and blind transactions |
 | [G-6](G-6-keep-payloads-ignored-by-group-models.md) | Fixed | `keep_payloads` recorded nothing for a group model |
 | [G-7](G-7-marker-repairs-a-lost-register.md) | Fixed | The marker of `weak-reads` repaired a replica that had come back empty |
 | [G-9](G-9-lost-driver-takes-its-unreadable-reply.md) | Fixed | An unreadable reply waited a second to be logged, and was lost with its driver |
@@ -673,8 +673,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-125](G-125-damaged-spill-file-is-a-violation.md) | Fixed | A flipped bit in a checker's temporary file was a violation |
 | [G-126](G-126-keys-retire-within-the-bound.md) | Fixed | Under `eventual`, keys that retired within `max_loss` let a total loss pass |
 | [G-127](G-127-refusing-follower-hides-a-stall.md) | Fixed | Followers that refuse hid a stall of their leader |
-| [G-128](G-128-refusal-restarts-a-final-read.md) | Open | One refusal began a group's final read again |
-| [G-129](G-129-check-never-runs-first.md) | Open | With no faults, a store that breaks its check command is only `invalid` |
+| [G-128](G-128-refusal-restarts-a-final-read.md) | Fixed | One refusal began a group's final read again |
+| [G-129](G-129-check-never-runs-first.md) | Fixed | With no faults, a store that breaks its check command is only `invalid` |
 | [G-130](G-130-survived-sigint-excuses-an-exit.md) | Fixed | A SIGINT that the store survived excused a later exit |
 | [G-140](G-140-fifo-redelivery-after-a-failed-ack.md) | Fixed | A FIFO queue was blamed for delivering a message again whose `ack` had failed |
 | [G-141](G-141-prepare-is-told-too-few-keys.md) | Fixed | `prepare` was told of 100 keys, and the load used thousands |
@@ -684,9 +684,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-145](G-145-nats-empty-reply-is-unknown.md) | Fixed | `nats-kv` took an empty reply for a status |
 | [G-146](G-146-kafka-drops-garbage.md) | Fixed | The Kafka adapter ignored bytes on an idle connection, and a success with no offset |
 | [G-147](G-147-rabbitmq-drops-protocol-errors.md) | Fixed | The RabbitMQ adapter ignored frames that parse and break the protocol |
-| [G-148](G-148-long-action-is-killed.md) | Open | An adapter's action of 13 s is taken for a hang |
-| [G-149](G-149-deep-reply-ends-the-controllers.md) | Open | An own model's reply that is nested 126 deep ends both controllers |
-| [G-150](G-150-nats-log-across-regions.md) | Open | A healthy NATS across regions is `invalid` under `nats-log` |
+| [G-148](G-148-long-action-is-killed.md) | Fixed | An adapter's action of 13 s is taken for a hang |
+| [G-149](G-149-deep-reply-ends-the-controllers.md) | Fixed | An own model's reply that is nested 126 deep ends both controllers |
+| [G-150](G-150-nats-log-across-regions.md) | Fixed | A healthy NATS across regions is `invalid` under `nats-log` |
 | [G-151](G-151-hello-does-not-come-first.md) | Fixed | Some copies of an adapter program got calls and no `hello` |
 | [G-160](G-160-retention-trims-old-runs-that-died.md) | Fixed | Retention trimmed a run that had died under an earlier version |
 | [G-161](G-161-retention-trims-an-undecided-run.md) | Fixed | Retention deleted the record of an `unknown` run |
@@ -717,7 +717,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-193](G-193-one-topic-never-retires.md) | Fixed | With `topics = 1`, a log that lost its last commits still passed |
 | [G-194](G-194-restore-comes-after-its-fault.md) | Fixed | The reads before a restore put it off until the fault that it was to meet had been healed |
 | [G-195](G-195-unread-losses-of-a-counted-fault.md) | Fixed | A fault over a backup counted although the reads before the restore had not reached its losses |
-| [G-196](G-196-unanswered-calls-hide-late-replies.md) | Open | Unanswered calls keep a built-in adapter from reading a late wrong reply |
+| [G-196](G-196-unanswered-calls-hide-late-replies.md) | Fixed | Unanswered calls keep a built-in adapter from reading a late wrong reply |
 | [G-200](G-200-harmless-damage-excuses-any-later-abort.md) | Fixed | A bit flip that the store had mended excused any later abort |
 | [G-201](G-201-gentle-slew-hides-slow-requests.md) | Fixed | A gentle slew hid slow requests |
 | [G-202](G-202-syncfs-of-another-file-system.md) | Fixed | A `syncfs` of another file system saved the node's disk |
@@ -728,13 +728,13 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-207](G-207-adapters-backoff-is-a-slow-recovery.md) | Fixed | An adapter's own backoff was taken for a slow recovery |
 | [G-208](G-208-pending-repairs-wipe-every-node.md) | Fixed | Repairs that were pending on every node wiped them all |
 | [G-210](G-210-refused-ack-hides-a-duplicate.md) | Open | A FIFO queue's second delivery passes if its `ack` is refused |
-| [G-211](G-211-prepare-outlasts-the-start.md) | Open | A client that creates each key slowly is never ready |
+| [G-211](G-211-prepare-outlasts-the-start.md) | Fixed | A client that creates each key slowly is never ready |
 | [G-212](G-212-saved-plan-takes-its-runs-own-folder.md) | Fixed | A saved plan took its run's own `disks` folder for its saved disks |
-| [G-213](G-213-saved-flip-excuses-the-next-run.md) | Open | A saved disk's bit flip excuses any exit of that node in the later run |
+| [G-213](G-213-saved-flip-excuses-the-next-run.md) | Fixed | A saved disk's bit flip excuses any exit of that node in the later run |
 | [G-214](G-214-drivers-abort-lost-with-its-agent.md) | Fixed | A driver's abort is lost if its agent restarts during a cut |
 | [G-220](G-220-long-messages-share-a-key.md) | Fixed | Long messages that began alike got a correct unordered queue a violation |
 | [G-221](G-221-webhook-303-is-repeated.md) | Fixed | A webhook that accepted a notice with 303 got it three times |
-| [G-222](G-222-waiting-prepare-hides-a-slow-recovery.md) | Open | A store that holds an adapter's `prepare` meets any recovery objective |
+| [G-222](G-222-waiting-prepare-hides-a-slow-recovery.md) | Fixed | A store that holds an adapter's `prepare` meets any recovery objective |
 | [G-223](G-223-long-decimal-ids-are-duplicates.md) | Fixed | Two long decimal ids were rounded to one, and called duplicates |
 | [G-224](G-224-log-skips-plain-rows.md) | Fixed | A log's operations that had no prefix were skipped |
 | [G-225](G-225-vectors-of-accounts-from-1.md) | Fixed | A correct bank whose vectors began at account 1 was blamed |
@@ -753,12 +753,12 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-351](G-351-rabbitmq-queues-have-three-replicas.md) | Fixed | The RabbitMQ adapter left a queue's replicas to the broker's default |
 | [G-365](G-365-fleet-hunt-from-saved-disks.md) | Fixed | A fleet's hunt blamed a correct store that started from saved disks |
 | [G-366](G-366-saved-keys-allow-a-rollback.md) | Fixed | `keys.json` allowed a value that had been read and overwritten |
-| [G-367](G-367-old-key-changes-unseen.md) | Open | An old key of a saved disk could change unseen, and a lost one was called corrupt |
+| [G-367](G-367-old-key-changes-unseen.md) | Fixed | An old key of a saved disk could change unseen, and a lost one was called corrupt |
 | [J-1 = W-1](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
 | [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Cannot be fixed | A hunt can pass although a machine that is out of reach holds a failure |
 | [J-4 = W-7](A-5-helper-segfault-passes.md) | Open | A segmentation fault in a process that does not listen passed |
-| [J-5 = W-8](J-5-helper-abort-passes.md) | Open | A helper process could abort, and the run passed |
+| [J-5 = W-8](J-5-helper-abort-passes.md) | Fixed | A helper process could abort, and the run passed |
 | [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
 | [J-7](J-7-built-in-adapters-read-nothing-after-the-timeout.md) | Fixed | A built-in adapter read nothing after its timeout |
 | [J-8](J-8-adapter-calls-damage-unknown.md) | Fixed | Nothing stopped an adapter from calling a damaged reply `unknown` |
@@ -780,7 +780,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-24](J-24-trusted-action.md) | Cannot be fixed | An operator action that does nothing useful is confirmed |
 | [J-25](J-25-deposed-current-leader.md) | Cannot be fixed | A step for `current-leader` may be late, or fall on a deposed leader |
 | [J-26](J-26-failed-fetch-leaves-a-pass.md) | Fixed | A fetch that found a damaged file failed, but left a pass in its folder |
-| [J-27 = W-35](J-27-early-folders-show-a-pass.md) | Open | A folder of an early build can show a pass that it should not |
+| [J-27 = W-35](J-27-early-folders-show-a-pass.md) | Fixed | A folder of an early build can show a pass that it should not |
 | [J-29 = W-41](J-29-record-without-a-manifest.md) | Open | A record with no manifest is not checked at all |
 | [J-30 = W-38](J-30-finished-copy-loses-its-manifest.md) | Fixed | A finished copy that lost its manifest before a keeper listed it was removed |
 | [J-31](J-31-fetch-misses-a-finished-attempt.md) | Fixed | A fetch lacked the result of another finished attempt, and said nothing |
@@ -796,13 +796,13 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-47](J-47-consistent-forgeries.md) | Cannot be fixed | A folder that is forged consistently is believed |
 | [J-48 = W-66](J-48-zookeeper-repair-is-a-violation.md) | Disproved | `zookeeper-repair.toml` gave a violation where a pass was expected |
 | [J-49 = W-59](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
-| [J-50](J-50-host-signal-missed-with-bpf.md) | Open | With BPF, a signal from the host can still be missed |
+| [J-50](J-50-host-signal-missed-with-bpf.md) | Fixed | With BPF, a signal from the host can still be missed |
 | [J-51](J-51-death-in-an-outage-that-outlasts-the-run.md) | Fixed | A violation stood although a node may have died in an outage that outlasted the run |
-| [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Open | A kept violation loses its excuse if etcd and the record are both lost |
-| [J-53 = W-63](J-53-ignored-signal-cuts-a-transfer-short.md) | Open | A lone ignored signal cut a traced store's transfer short, with no deviation recorded |
+| [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Fixed | A kept violation loses its excuse if etcd and the record are both lost |
+| [J-53 = W-63](J-53-ignored-signal-cuts-a-transfer-short.md) | Fixed | A lone ignored signal cut a traced store's transfer short, with no deviation recorded |
 | [J-54](J-54-deviation-excuses-no-loss.md) | Fixed | A violation stood although the sandbox had departed from Linux |
 | [J-55](J-55-inherited-socket-timeout.md) | Fixed | A socket's timeout was forgotten when the process that set it closed the socket |
-| [J-56](J-56-deadline-in-an-unread-ring.md) | Open | A wrong answer after an early deadline in a ring that init can't read is blamed |
+| [J-56](J-56-deadline-in-an-unread-ring.md) | Fixed | A wrong answer after an early deadline in a ring that init can't read is blamed |
 | [J-57 = W-60](J-57-watermark-above-40-percent.md) | Cannot be fixed | A store that stops writing with over 40% of its disk free is blamed |
 | [J-59 = W-45](J-59-memory-lost-with-the-agent.md) | Open | Memory that a kill would keep can be lost with the agent, while the node counts as only killed |
 | [J-60](J-60-message-hidden-beyond-the-drain.md) | Cannot be fixed | A queue that hides a message for longer than the drain waits is blamed |
@@ -815,11 +815,11 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-71](J-71-restores-excuse-a-short-segment.md) | Disproved | A short segment that its restores excuse made the run invalid |
 | [J-76](J-76-run-is-not-set-up-again.md) | Open | A run that loses both clocks, or never gets a controller, is not set up again |
 | [J-80](J-80-rare-writes-make-a-run-invalid.md) | Fixed | A plan whose mix seldom gave a write was `invalid` on a healthy store |
-| [J-83 = W-78](J-83-failure-after-an-excess-kill.md) | Open | A real failure is only invalid after an unplanned kill, and so is a store that kills itself |
+| [J-83 = W-78](J-83-failure-after-an-excess-kill.md) | Fixed | A real failure is only invalid after an unplanned kill, and so is a store that kills itself |
 | [J-94](J-94-loss-called-a-stale-read.md) | Cannot be fixed | A loss whose order the history does not show is called a stale read |
 | [J-100](J-100-var-on-an-older-saved-plan.md) | Cannot be fixed | `--var` on a plan from before C-5 changes only its templates |
 | [J-104](J-104-valkey-replicas-showed-no-lost-write.md) | Disproved | `valkey-replicas` showed no lost write |
-| [J-108](J-108-lost-drivers-free-lock.md) | Open | A free lock that a lost driver was refused is not retried |
+| [J-108](J-108-lost-drivers-free-lock.md) | Fixed | A free lock that a lost driver was refused is not retried |
 | [J-110](J-110-test-passes-without-its-rule.md) | Fixed | No whole run tested that a fault must overlap a request |
 | [J-112](J-112-writes-use-up-idle-readers.md) | Disproved | Writes that time out can use up all but one of a driver's idle readers |
 | [V-1 = B-101](V-1-fresh-cluster-erases-a-loss.md) | Fixed | A fresh cluster erased a lost transaction |
@@ -840,19 +840,19 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [V-17](V-17-lead-lacks-its-message.md) | Fixed | A crash's lead never matched its replay |
 | [W-3](W-3-unknown-dequeues-excuse-losses.md) | Fixed | An unknown dequeue excused the loss of any later message of a shared FIFO queue |
 | [W-6](W-6-cut-off-driver-drops-its-keys.md) | Fixed | A driver that was cut off from the store dropped its failing keys |
-| [W-9](W-9-unread-damage-excuses-a-crash.md) | Open | A damaged disk excuses an abort that it did not cause |
+| [W-9](W-9-unread-damage-excuses-a-crash.md) | Fixed | A damaged disk excuses an abort that it did not cause |
 | [W-12](W-12-planned-faults-owed-only-in-part.md) | Fixed | A run passed with only a part of the faults that its plan named |
 | [W-13](W-13-faults-under-a-wide-skew-count.md) | Fixed | Faults counted although the skew was above its limit during each |
 | [W-14](W-14-verifier-ignores-coverage.md) | Open | The verifier confirms a forged pass of a run that was invalid for its coverage |
 | [W-17](W-17-unwritten-shard.md) | Open | A shard that gets no write after a fault is not tested |
 | [W-18](W-18-bank-file-with-a-lost-transfer.md) | Fixed | A Jepsen bank file with a lost transfer passed |
 | [W-23](W-23-slow-refusals-meet-the-percentile.md) | Fixed | A store that refused its slow requests met its limit on latency |
-| [W-24](W-24-disks-lose-too-little.md) | Open | The disks lost less than real ones |
+| [W-24](W-24-disks-lose-too-little.md) | Fixed | The disks lost less than real ones |
 | [W-25](W-25-host-sync-saves-ext4.md) | Fixed | On ext4, a power loss counted although a sync on the host had saved the node's writes |
 | [W-26](W-26-first-start-is-saved.md) | Fixed | A store that never synced its first start passed by default |
 | [W-27 = J-62 = W-57](W-27-restart-that-is-a-kill.md) | Fixed | A `restart` that ended in a kill was confirmed, and its losses were blamed |
 | [W-28](W-28-sampled-network-probes.md) | Disproved | A sampled probe, or none between faults, might miss a rule that was undone |
-| [W-29](W-29-served-from-outside-over-udp.md) | Open | A store that is served from outside its node over UDP passes the pause probe |
+| [W-29](W-29-served-from-outside-over-udp.md) | Fixed | A store that is served from outside its node over UDP passes the pause probe |
 | [W-30](W-30-one-revision-for-two-keys.md) | Disproved | Two keys that get one store revision, or one id, pass |
 | [W-31](W-31-restore-hides-other-losses.md) | Fixed | A restore hid what other faults had lost since its backup |
 | [W-31](W-31-convergence-only-at-the-end.md) | Open | `eventual` checks convergence only after the last heal |
@@ -862,7 +862,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-44](W-44-hunt-deletes-failed-runs.md) | Fixed | A hunt deleted the record and the logs of all but three runs with each failure |
 | [W-46](W-46-local-store-reaches-vsock.md) | Fixed | Before Linux 7.0, a store in a local run could open a vsock socket |
 | [W-56](W-56-starved-host.md) | Open | A store that its host starved of CPU time was blamed |
-| [W-58](W-58-dead-driver-holds-deliveries.md) | Open | A queue that holds a dead driver's deliveries is said to have lost them |
+| [W-58](W-58-dead-driver-holds-deliveries.md) | Fixed | A queue that holds a dead driver's deliveries is said to have lost them |
 | [W-67](W-67-wall-clock-store-under-clock-jumps.md) | Disproved | A store that goes by its wall clock gets a violation under clock jumps |
 | [W-68](W-68-rewritten-call-crashes-go.md) | Fixed | At speed, a rewritten call could crash a Go store |
 | [W-71](W-71-final-reads-swamp-a-slow-node.md) | Fixed | The final reads swamped a slow node |
@@ -875,4 +875,44 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-48](W-48-anyone-can-inject-frames.md) | Fixed | Anyone who reached a machine's UDP port could put frames on a run's network |
 | [W-49](W-49-team-certificate-opens-etcd.md) | Fixed | Only two flags of etcd kept teams out of it |
 | [W-54](W-54-role-keeps-the-agents-capabilities.md) | Fixed | A role of an agent without root could read the agent's credentials |
-| J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-64 = W-65, J-67 = W-70, J-68 = W-69, J-72 = W-74, J-73, J-74, J-75 = W-75, J-77, J-78 = W-86, J-79, J-81, J-82, J-84 = W-79, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-91, J-92, J-95, J-96 = W-94, J-97, J-98, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| [G-400](G-400-lag-hides-slow-requests.md) | Fixed | A driver's short lags hid a store's long stalls |
+| [G-401](G-401-unknown-dequeue-with-no-spare-queue.md) | Open | An unknown dequeue excuses a loss in a FIFO queue that has no spare left |
+| [G-402](G-402-later-commit-hides-a-lost-one.md) | Open | A log's later commit hides a lost one |
+| [G-600](G-600-watch-keys-never-read.md) | Fixed | A `watch` run passed although a node had lost its keys |
+| [G-604](G-604-log-node-never-polled.md) | Fixed | A log's node that returned no message passed |
+| [G-608](G-608-cas-never-false.md) | Fixed | A store whose `cas` never compared passed a load with no contention |
+| [G-610](G-610-always-slow-node-is-avoided.md) | Fixed | A node that was always slow met the limit on latency |
+| [G-611](G-611-held-requests-hide-a-slow-recovery.md) | Open | A store that holds its requests past `objectives.recovery` is only `invalid` |
+| [G-613](G-613-slow-tail-taken-for-a-stall.md) | Fixed | A tail of slow requests was taken for a stall |
+| [G-630](G-630-returned-false-is-ok.md) | Fixed | The Python library took a returned `False` for success |
+| [G-634](G-634-conform-never-swaps-an-absent-key.md) | Fixed | `conform` never swapped an absent key |
+| [G-635](G-635-conform-asks-for-no-refusal.md) | Fixed | `conform` asked a group model's client for no refusal and no expiry |
+| [G-636](G-636-conform-accepts-an-early-ack.md) | Fixed | `conform` accepted a dequeue that acknowledges |
+| [G-637](G-637-conform-accepts-a-prepare-that-resets.md) | Fixed | `conform` accepted a `prepare` that clears the store |
+| [G-638](G-638-library-holds-a-delivery.md) | Fixed | The libraries held an unacknowledged delivery for 30 s |
+| [G-639](G-639-garage-example-fails.md) | Fixed | `examples/garage.toml` did not always pass |
+| [G-640](G-640-late-delivery-blames-the-store.md) | Fixed | A late delivery that a library held got a correct queue blamed |
+| [G-642](G-642-pool-holds-every-connection.md) | Fixed | A program's idle clients held every connection that the store allows |
+| [G-660](G-660-store-starts-on-a-half-restored-disk.md) | Fixed | A node whose agent restarted during its restore started the store on the half-restored disk |
+| [G-661](G-661-crash-at-the-stop-for-saved-disks.md) | Fixed | A crash at the SIGTERM of `tester.save_disks` passed |
+| [G-662](G-662-saved-disks-kill-a-slow-store.md) | Fixed | `tester.save_disks` killed a store that needed over 10 s to stop, and the next run blamed it |
+| [G-663](G-663-abandoned-action-confirms-a-fix.md) | Fixed | `hunt --confirm` counted runs whose action reached only its first node |
+| [G-664](G-664-backup-under-a-running-restore.md) | Fixed | A backup changed `/shared` under another node's restore |
+| [G-666](G-666-shrink-drops-the-targets-of-kills.md) | Fixed | `shrink` dropped `tune.kill.targets`, and reproduced a failure on a correct store |
+| [G-667](G-667-last-build-never-ran.md) | Fixed | A plan with three builds passed although the last never ran |
+| [G-668](G-668-slow-action-never-finishes.md) | Fixed | An action that needed over half of `ready.heal` was killed again and again |
+| [G-669](G-669-exit-during-a-check.md) | Fixed | An exit during a check command made the check fail too |
+| [G-671](G-671-fleet-up-forgets-its-hunts.md) | Fixed | A restart of `fleet up` deleted etcd, and with it the fleet's hunts and baselines |
+| [G-672](G-672-known-crash-makes-a-slow-recovery.md) | Fixed | A known crash during a restart made a new `slow-recovery` |
+| [G-673](G-673-next-restart-does-not-wait.md) | Fixed | A restart did not wait for the node that an earlier step had restarted |
+| [G-720](G-720-export-of-an-invalid-run-passes.md) | Fixed | The export of an invalid run passes `check` |
+| [G-740](G-740-helpers-abort-excuses-the-servers.md) | Fixed | Declaring a helper's abort excused the server's too |
+| [G-741](G-741-polled-ring-looks-like-a-full-disk.md) | Fixed | A tracepoint's counter counted every hit until it had its filter |
+| [J-64](J-64-socket-outlives-a-power-loss.md) | Fixed | On a kernel that can't destroy closed sockets, a server that could not bind after a power loss was blamed |
+| [J-72](J-72-export-refuses-segments-with-restores.md) | Fixed | `faultline export` refuses a run whose segments have different restores |
+| [J-74](J-74-look-before-a-kill-waits-for-the-disk.md) | Fixed | Init's look at the store before a kill could deadlock with the FUSE disk |
+| [J-78](J-78-upgrade-spent-on-a-failed-attempt.md) | Open | One unconfirmed fault over an upgrade makes the run invalid |
+| [J-84](J-84-deviation-outlasts-its-cause.md) | Open | A deviation can make a later, real crash or hang invalid |
+| [J-91](J-91-server-ends-just-after-an-exec.md) | Fixed | Before Linux 6.15, a supervised server that ended just after an `exec` made the run invalid |
+| [J-98](J-98-kill-waits-for-every-thread.md) | Fixed | A kill at a crash point came later the more threads the server had |
+| J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-97, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -27,7 +27,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | Id | What may happen |
 | --- | --- |
 | J-58 | A store that outgrows ext4 is blamed if the refusal goes unseen: through a mapping or `io_submit` beside a polled ring, a direct write before Linux 6.4, or space that is freed within 100 ms before Linux 5.19 or off x86-64. |
-| J-64 = W-65 | On a kernel that can't destroy closed sockets, a server without `SO_REUSEADDR` fails to start after a power loss. Only `faultline doctor` warns. |
 
 ## A crash, a hang or no verdict
 
@@ -35,23 +34,18 @@ These come from reading the code and the documents, or were seen once. Each is s
 | --- | --- |
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
 | J-68 = W-69 | `examples/nightly.toml` overloads five one-core tester machines, and is `invalid`. `multiplex = true` in its adapter held the rate, and the example still lacks it. |
-| J-72 = W-74 | `faultline export` exits with 2 for a run whose segments have different restores. Its message wrongly names clock faults. |
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
-| J-74 | Before a kill, init reads the server's `/proc`. If the server ends just then with a mapped file to write back, init could deadlock with the FUSE disk, and the node is lost. |
 | J-75 = W-75 | One loss in the tester can cost the pass: the nemesis's machine during a check command, the nemesis during a check with `reads`, a node's machine after its last final read, or the controller during a restart that is owed in the final reads. |
 | J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
-| J-78 = W-86 | On a shared host about 1 fault in 100 is unconfirmed. If it was to overlap an upgrade, no retry is possible and the run is `invalid`. |
 | J-79 | A correct store is `invalid` if it exits as expected in all three passes of the final reads, needs over `ready.heal` after an outage, shows a read-only shard only episodes after its disk error, or keeps a lost driver's transaction open for over the limit. |
 | J-81 | A correct lock store with writes of up to 1.2 s and a limit of 4 s was `invalid` in 1 run of 8. |
 | J-82 | Correct replies can count as unreadable: a Go client's bare `io.EOF`, a Python client that reads in another thread, a lost connection that libpq words differently, a Kafka `fetch.max.bytes` under 256 KiB, an etcd response over 64 MiB, or any reply still over 6 MiB in the record. |
-| J-84 = W-79 | A deviation holds until the store stops, so later real crashes and hangs are `invalid`. That probably covers PostgreSQL under `clock-rate`. Before Linux 6.15 a child that ended well passes its deviation on. |
 | J-85 = W-80 | A dead key or store is `invalid`, and no `store-failure`, if the window had an outage of over 30% of the limit, if the limit ended in a failover, or on a small ext4 disk that is a tenth full. |
 | J-86 = W-87 | A key can be `unknown` although it is illegal: after one clock contradiction if it is over `key_memory` or stale by under 0.2 s, or if its witness needs over 100,000 operations. A tangled history at snapshot isolation can time out, legal or not. |
 | J-87 | On a fleet, the disks of the store's machines are not watched for room, so they can fill without the orderly early end. |
 | J-88 | A Jepsen set, counter or bank file is held in memory whole. So is an export to Jepsen's format if a suspect clock went 65 s without an exchange, and in the verifier a register whose excerpt excuses its witness. A night's data could exhaust memory. |
 | J-89 | A run is not archived over a link under 0.53 MB/s, with over about 400,000 files, if two slow machines in a row fail, or if its only copy of a file is damaged. Fetches can exit with 70 for good once a keeper or a disk is gone. |
 | J-90 | A template that fits the command's stack and not a role's ends that role. A very deep tree with a file at each level can outlast a request to its node. |
-| J-91 | On old kernels a correct store can be `invalid`: before 6.15 if a supervised server can't be traced or ends within 200 ms of an `exec`, and on 5.12 and 5.13 without root if it is not dumpable. |
 | J-92 | Under `clock-rate` three RabbitMQ nodes take 78 s to start, not 40 to 50, and may miss `ready.start`. On a fleet that does not confine vsock, a store that needs `io_uring` can't start. |
 | W-72 | With 24 runs, all reported that etcd did not answer for 39 s, although it went on committing. The cause is unknown. Thirty runs, and six hours, have never been tried. |
 | W-77 | The run ends without a pass if only the store's network is down past `ready.heal`, after 10 segments or 3 false starts, or if a node restarts in each of three passes of final reads. |
@@ -69,7 +63,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-95 | `writes.unobserved` is too low in a run with violations. So are the tolerated reorderings and early nulls of a queue with over a million operations. A long run may have fewer enqueues than its mix says. |
 | J-96 = W-94 | One ZooKeeper crash has two signatures, one seeded bug can have several, and a fatal line 1.8 to 2 s before an exit may be left out of its signature. |
 | J-97 | `faultline-verify` does not check that a witness is minimal if a clock broke the drift limit, although a minimal witness is promised. |
-| J-98 | After a crash point fires, a supervised server runs on for 2 to 62 ms, by its number of threads, so the kill is later than reported. `log: *` may fire after its `nth` event. |
 | J-99 | `--fail-fast` does not stop for a log's loss that looks like retention under clock jumps. |
 | J-101 | The index counts the folder of a refused run, or of a fetch of a wrong id, as not passed. An interrupted withdrawal stays listed as `unarchived`, and a killed export leaves a `.draft-*` file. |
 | J-102 = W-90 | The README's known issues name two remainders and `open.md`, and the index of bugs marks all others as fixed, although most rows of this page come from those entries. |
