@@ -4,7 +4,7 @@ Status: open.
 
 A review of the journal found it (also W-45). It is what [D-437](D-437-recreated-node-lacks-shared-memory.md) and [D-438](D-438-mapped-pages-die-with-the-daemon.md) left.
 
-**Small segments are settled.** One of up to 64 bytes was taken for a lock, since PostgreSQL has one. Now only PostgreSQL's own is, by its size and its first word (`sandbox/src/inside/boot.rs`).
+**Small segments are settled.** One of up to 64 bytes was taken for a lock, since PostgreSQL has one. Now only PostgreSQL's own is, by its size and its first word, as read from PostgreSQL 15 (`sandbox/src/inside/boot.rs`).
 The test is `a_node_that_has_lost_a_small_segment_of_data_counts_as_a_lost_disk` in `sandbox/tests/faults/recreation.rs`. Cost: if PostgreSQL changes that header, a restart of its agent counts as a lost disk.
 
 **Left open:** init looks once more when its agent alone ends, but a segment or mapping that is made after the last poll is missed if init or the disk's daemon dies too.
