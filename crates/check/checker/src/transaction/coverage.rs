@@ -5,7 +5,7 @@
 
 use history::transaction::{self, Settings, Step, StepResult, Writes};
 use history::{Counts, InvalidReason, Moment, Value};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Transaction;
 use crate::group::Coverage;
@@ -103,7 +103,7 @@ fn final_reads<'t, 'a>(
     FxHashMap::from_iter(by_start.iter().filter_map(with_marker)).into_values().chain(last).collect()
 }
 
-/// The writes that were acknowledged before `due`, and come after what `last` read.
+/// The writes that were acknowledged or read before `due`, and come after what `last` read.
 fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) -> u64 {
     let Some(reply) = last.reply else { return 0 };
     let mut lists: FxHashMap<&Value, &[Value]> = FxHashMap::default();
@@ -113,14 +113,19 @@ fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) ->
         }
     }
 
+    let unanswered = by_start.iter().filter(|txn| txn.reply.is_none()).flat_map(|txn| txn.steps);
+    let unknown: FxHashSet<&Value> = unanswered.filter_map(|step| Some(step.written()?.1)).collect();
     // A transaction has committed by the first read of any of its values, even if its outcome is unknown.
     let mut first_reads = FxHashMap::<(Value, &Value), Moment>::default();
     for txn in by_start {
         let results = txn.reply.iter().flat_map(|reply| txn.steps.iter().zip(&reply.results));
         let versions = results.flat_map(|(step, result)| versions_read(step, result));
-        for version in versions.filter_map(|(key, list)| Some((key, list.last()?))) {
-            let first = first_reads.entry(version).or_insert(txn.latest);
-            *first = txn.latest.min(*first);
+        for (key, list) in versions {
+            let Some((last, earlier)) = list.split_last() else { continue };
+            for value in earlier.iter().filter(|value| unknown.contains(value)).chain([last]) {
+                let first = first_reads.entry((key.clone(), value)).or_insert(txn.latest);
+                *first = txn.latest.min(*first);
+            }
         }
     }
     let committed_by = |txn: &Transaction| {
@@ -148,7 +153,7 @@ fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) ->
     let mut missing = 0;
     let mut replacements: FxHashMap<Version, Vec<(&Value, bool)>> = FxHashMap::default();
     for txn in by_start.iter().filter(|txn| txn.may_have_committed) {
-        let is_due = txn.latest < due;
+        let is_due = committed_by(txn) < due;
         for step in txn.steps {
             match step {
                 Step::Append { key, value } => {

@@ -161,6 +161,19 @@ fn an_unknown_blind_write_that_was_read_excuses_no_later_loss() {
 }
 
 #[test]
+fn an_unknown_transaction_that_was_read_owes_all_its_writes() {
+    let is_missing = |seen: &str, last: &str| {
+        let (seen, last) = (format!(":ok [:r 1 {seen}]"), format!(":ok [:r 1 [1 2]] [:r 2 {last}]"));
+        let ops = in_sequence(&[":info [:append 1 1] [:append 2 1]", ":info [:append 1 2]", &seen, &last]);
+        invalid_reasons(Isolation::ReadCommitted, &[ops]).contains("final reads did not show 1 ")
+    };
+    assert!(is_missing("[1]", "[]") && is_missing("[1 2]", "[]"));
+    assert!(!is_missing("[1]", "[1]"));
+    // It may have committed between the two steps of the last read.
+    assert!(!is_missing("[]", "[]"));
+}
+
+#[test]
 fn a_write_that_one_nodes_final_read_lacks_is_missing() {
     let marker = Settings::default().marker_key();
     let is_missing = |reads_at_n1: &[&str]| {
