@@ -41,6 +41,7 @@ pub struct GroupShard<W> {
     /// What every check of a whole group has counted, and what of that a later check has replaced.
     counted: Counted,
     replaced: Counted,
+    first_expiry: Moment,
     spill: Spill,
     evidence: evidence::Writer<W>,
 }
@@ -88,6 +89,7 @@ impl<W: Write> GroupShard<W> {
             watermark: Moment::BEGINNING,
             counted,
             replaced,
+            first_expiry: Moment::NEVER,
             spill: Spill::new(spill.to_owned()),
             evidence: evidence::Writer::new(evidence),
         }
@@ -202,6 +204,7 @@ impl<W: Write> GroupShard<W> {
         };
         let mut counted = Counted { unobserved: checker::unobserved_writes(history), ..Counted::default() };
         checker::count(history, &mut counted.counts);
+        self.first_expiry = checker::first_expiry(history).unwrap_or(Moment::NEVER).min(self.first_expiry);
         let key_verdict = KeyVerdict::on(history, &self.check_config.limits());
         if self.check_config.keep_certificates && matches!(key_verdict, KeyVerdict::Passed { .. }) {
             if spilled > 0 {
@@ -255,7 +258,10 @@ impl<W: Write> GroupShard<W> {
             self.groups.values().filter(is_owed).filter(|group| group.is_unread(questions.healed)).count()
                 as u64;
         let mut analysis = Analysis { unread, ..Analysis::none(&self.check_config, questions) };
-        for (name, number) in self.counted.counts.iter() {
+        // Values also expire while the final reads wait, and a pass needs one that did so before.
+        let expired_late = questions.healed.is_some_and(|healed| healed.exact() < self.first_expiry);
+        let is_kept = |(name, _): &(&str, u64)| !(expired_late && *name == checker::READS_AFTER_EXPIRY);
+        for (name, number) in self.counted.counts.iter().filter(is_kept) {
             analysis.counts.add(name.to_owned(), number - self.replaced.counts.get(name));
         }
         analysis.writes.lost = self.counted.lost - self.replaced.lost;
@@ -332,7 +338,7 @@ mod tests {
     use std::time::Duration;
 
     use history::log::{Call, Poll, Reply, Send, Settings};
-    use history::{Model, OpId, Outcome, Skew, lock, set};
+    use history::{Model, OpId, Outcome, Skew, eventual, lock, set, ttl};
 
     use super::*;
 
@@ -457,6 +463,28 @@ mod tests {
         take(&mut shard, &lock_read(40, Some(3)));
         take(&mut shard, &lock_read(60, Some(3)));
         assert_eq!(shard.conclude(&Questions::default()).unwrap().0.writes.unobserved, 1);
+    }
+
+    #[test]
+    fn an_expiry_counts_only_if_one_was_seen_before_the_last_heal() {
+        let ttl_op = |second: i64, call, reply| {
+            let outcome = Outcome::Ok { end: Time(second * SECOND), reply: ttl::Reply(reply).into() };
+            Timed {
+                op: Op { call: ttl::Call(call).into(), outcome, ..send(second, 0).op },
+                ..send(second, 0)
+            }
+        };
+        for (healed, counted) in [(99, 0), (101, 1)] {
+            let mut shard = shard(ttl::Settings::default().into());
+            take(&mut shard, &ttl_op(0, eventual::Call::Write { value: 7.into() }, eventual::Reply::Done));
+            take(&mut shard, &ttl_op(100, eventual::Call::Read, eventual::Reply::Value(None)));
+            shard.advance(Frontier { watermark: Moment::NEVER, gap: Moment::NEVER }, [].into_iter()).unwrap();
+            let questions = Questions { healed: Some(Time(healed * SECOND)), ..Questions::default() };
+            assert_eq!(
+                shard.conclude(&questions).unwrap().0.counts.get(checker::READS_AFTER_EXPIRY),
+                counted
+            );
+        }
     }
 
     /// The last history has 100 operations, which alone take 13 kB, and 100,000 messages.

@@ -16,6 +16,7 @@ use std::ops::Deref;
 
 use history::{Anomaly, Counts, InvalidReason, KeyHistory, Listed, Model, Moment, Op, Outcome};
 
+pub use self::blind_writes::ttl::{READS_AFTER_EXPIRY, first_expiry};
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::{Diagnosis, Named};
 use crate::group::{Coverage, GroupRules};

@@ -6,7 +6,7 @@
 mod eventual;
 mod expiries;
 mod restores;
-mod ttl;
+pub(super) mod ttl;
 
 use std::time::Duration;
 

@@ -1,16 +1,16 @@
 //! Expiry, neither early nor late. `docs/models/ttl.md` has the rules.
 
 use history::ttl::Settings;
-use history::{Anomaly, Counts, Moment};
+use history::{Anomaly, Counts, GroupModel, KeyHistory, Moment};
 
 use super::expiries::Expiries;
 use super::{Effect, Read, Register, Successors, after, between};
 use crate::budget::Budget;
 use crate::diagnosis::Held;
-use crate::promises::{Promise, Stop, Typed, flaw};
+use crate::promises::{Promise, Stop, Typed, flaw, typed};
 use crate::rules::Effort;
 
-const READS_AFTER_EXPIRY: &str = "reads_after_expiry";
+pub const READS_AFTER_EXPIRY: &str = "reads_after_expiry";
 
 impl Promise for Settings {
     fn judge(&self, ops: &[Typed<Self>], _: Effort, budget: Budget) -> Result<Vec<u32>, Stop> {
@@ -29,16 +29,26 @@ impl Promise for Settings {
     fn measure(&self, ops: &[Typed<Self>], counts: &mut Counts) {
         let Ok(register) = register(ops) else { return };
         counts.add_excused_writes(Expiries::of(self, &register).excused());
-        let written = register.applied.iter().map(|write| write.end).min().unwrap_or(Moment::NEVER);
-        let is_expiry =
-            |read: &&Read| !read.is_settled && read.value.is_none() && written < read.at.earliest();
-        counts.add(READS_AFTER_EXPIRY, register.reads.iter().filter(is_expiry).count() as u64);
+        counts.add(READS_AFTER_EXPIRY, reads_after_expiry(&register).count() as u64);
     }
 
     fn shortfall(&self, counts: &Counts) -> Option<&'static str> {
         (counts.get(READS_AFTER_EXPIRY) == 0)
             .then_some("no value was seen to expire during the load; run for several times the `ttl`")
     }
+}
+
+/// When the first read that found the key's value expired began. `None` for any other model.
+pub fn first_expiry(KeyHistory { model, ops, .. }: KeyHistory) -> Option<Moment> {
+    matches!(model.group()?, GroupModel::Ttl(_)).then_some(())?;
+    reads_after_expiry(&register(&typed(ops, |_| true)).ok()?).min()
+}
+
+/// When each began.
+fn reads_after_expiry(register: &Register) -> impl Iterator<Item = Moment> {
+    let written = register.applied.iter().map(|write| write.end).min().unwrap_or(Moment::NEVER);
+    let absences = register.reads.iter().filter(|read| !read.is_settled && read.value.is_none());
+    absences.map(|read| read.at.earliest()).filter(move |&began| written < began)
 }
 
 fn register<'a>(ops: &[Typed<'a, Settings>]) -> Result<Register<'a>, Stop> {
