@@ -46,7 +46,15 @@ fn never_written(reader: &Op, value: &Value, history: &[Op]) -> Diagnosis {
         ),
         None if value.is_a_lost_saved_value() => Diagnosis::new(
             Anomaly::LostWrite,
-            format!("{reader} saw {value}, although nothing had deleted the earlier run's write."),
+            format!(
+                "{reader} saw {value}, although nothing had deleted or replaced the earlier run's write."
+            ),
+        ),
+        None if value.is_a_stale_saved_value() => Diagnosis::new(
+            Anomaly::StaleRead,
+            format!(
+                "{reader} saw {value}, although each write of the earlier run can take effect only once."
+            ),
         ),
         None => Diagnosis::new(
             Anomaly::CorruptValue,

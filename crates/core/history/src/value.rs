@@ -30,10 +30,24 @@ impl Value {
     /// A wrong answer for a key of saved disks is recorded as text: what was found or `nothing`, these words, and the key.
     pub const IN_PLACE_OF_SAVED: &str = "in place of the saved value";
 
-    /// Whether this stands for the absence of a value that saved disks held.
+    /// These words take the place of those if the disks allow the answer, and the key had since held another.
+    pub const AFTER_A_LATER_VALUE: &str = "after a later value";
+    /// Comes before what was found, if that is a whole payload and so no damage.
+    pub const EARLIER_PAYLOAD: &str = "the earlier payload";
+
+    /// Whether this stands for the absence of a value that saved disks held, or for an earlier value in its place.
     pub fn is_a_lost_saved_value(&self) -> bool {
         let Value::Text(text) = self else { return false };
-        text.strip_prefix("nothing ").is_some_and(|rest| rest.starts_with(Value::IN_PLACE_OF_SAVED))
+        let payload =
+            text.strip_prefix(Value::EARLIER_PAYLOAD).and_then(|rest| rest.trim_start().split_once(' '));
+        let rest = text.strip_prefix("nothing ").or(payload.map(|(_, rest)| rest));
+        rest.is_some_and(|rest| rest.starts_with(Value::IN_PLACE_OF_SAVED))
+    }
+
+    /// Whether this stands for a value of saved disks that came back after it had been replaced.
+    pub fn is_a_stale_saved_value(&self) -> bool {
+        let Value::Text(text) = self else { return false };
+        text.rsplit_once(" of ").is_some_and(|(answer, _)| answer.ends_with(Value::AFTER_A_LATER_VALUE))
     }
 
     /// What a store returned, with any byte that is not printable ASCII escaped. A payload has none.

@@ -49,18 +49,29 @@ impl OldKeys {
     }
 
     /// What to record of a `read` that `found` this, or `None` if `key` is not an old one.
-    pub fn seen(&self, key: Key, found: Option<&[u8]>, read: Range<Local>) -> Option<Option<Value>> {
+    pub fn seen(
+        &self,
+        key: Key,
+        found: Option<&[u8]>,
+        payloads: results::Payloads,
+        read: Range<Local>,
+    ) -> Option<Option<Value>> {
         let (allowed, name) = (self.allowed(key)?, Key(SavedKeys::in_the_store(key.0)?));
         let digest = found.map(results::payload_digest);
         let wrong = if !allowed.contains(&digest) {
             Value::IN_PLACE_OF_SAVED
         } else if self.changes.lock().get_mut(&name.0).is_some_and(|changes| !changes.admits(digest, read)) {
-            "after a later value"
+            Value::AFTER_A_LATER_VALUE
         } else {
             return Some(None);
         };
-        let found =
-            found.map_or("nothing".into(), |bytes| bytes[..bytes.len().min(64)].escape_ascii().to_string());
+        let found = found.map_or("nothing".into(), |bytes| {
+            let start = bytes[..bytes.len().min(64)].escape_ascii();
+            match payloads.read(bytes) {
+                Value::Int(_) => format!("{} {start}", Value::EARLIER_PAYLOAD),
+                Value::Text(_) => start.to_string(),
+            }
+        });
         Some(Some(record::damaged(format!("{found} {wrong} of {name}").as_bytes())))
     }
 
@@ -139,5 +150,25 @@ impl OldKeySample {
 
     fn draw(&mut self, keys: &OldKeys) -> Option<Key> {
         keys.allowed.choose(&mut self.rng).map(|(key, _)| Key(*key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use results::Payloads;
+
+    use super::*;
+
+    #[test]
+    fn an_earlier_payload_in_place_of_the_saved_one_is_a_loss_and_a_damaged_one_is_not() {
+        let (payloads, mut earlier) = (Payloads::of_size(100), Vec::new());
+        payloads.write(1, &mut earlier);
+        let allowed = AllowedValues::from_iter([Some(results::payload_digest(b"saved"))]);
+        let keys = OldKeys { allowed: vec![(SavedKeys::FIRST_IN_A_RUN, allowed)], ..OldKeys::default() };
+        let is_lost = |found: &[u8]| {
+            let seen = keys.seen(Key(SavedKeys::FIRST_IN_A_RUN), Some(found), payloads, Local(0)..Local(1));
+            seen.unwrap().unwrap().is_a_lost_saved_value()
+        };
+        assert_eq!([&earlier[..], &earlier[..99], b"other"].map(is_lost), [true, false, false]);
     }
 }

@@ -438,7 +438,7 @@ impl WorkerContext {
             (Write | Delete | Append | Enqueue | EnqueueFiller, Response::Done) => Reply::Done,
             (Read | Dequeue, Response::Value(value)) => Reply::Saw(
                 self.old_keys
-                    .seen(key, value.as_deref(), during)
+                    .seen(key, value.as_deref(), self.payloads, during)
                     .unwrap_or_else(|| value.as_deref().map(read)),
             ),
             (Dequeue, Response::Delivered(value)) => Reply::Saw(Some(read(value))),
