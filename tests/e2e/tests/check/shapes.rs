@@ -285,12 +285,34 @@ fn kafkas_polls_are_checked_against_its_sends() {
         in_turn(&operations.iter().map(String::as_str).collect::<Vec<_>>())
     };
     let (assign, all) = ("assign; [9]", "[[2 1] [4 2] [6 3]]");
-    expect(&history(&[assign, "[[2 1]]", "[]", "[[4 2] [6 3]]", assign, all]), &[], "pass");
+    let rewind = "assign; [9] :seek-to-beginning? true; [9]";
+    expect(&history(&[assign, "[[2 1]]", "[]", "[[4 2] [6 3]]", rewind, all]), &[], "pass");
+    expect(&history(&[assign, all, "assign; [8]", assign, all]), &[], "pass");
+    expect(&history(&[assign, all, "assign; [8 9]", all]), &[], "reordered");
+    expect(&history(&[all, assign, "[[2 1]]", "assign; [8 9]", "[[6 3]]"]), &[], "skipped-message");
+    let two_polls = "poll; [[:poll] [:poll]]; [[:poll {9 [[2 1]]}] [:poll {9 [[6 3]]}]]";
+    expect(&history(&[all, two_polls]), &[], "unknown");
+    let unknown_send =
+        in_turn(&["send; [[:send 8 7]]"]).replace(":ok", ":info").replace(":process 0", ":process 1");
+    expect(&(unknown_send + &history(&[all, "poll; [[:poll]]; [[:poll {8 [[0 7]]}]]"])), &[], "pass");
     expect(&history(&["subscribe; [9]", "[[6 3]]", "[[2 1] [4 2]]"]), &[], "pass");
     expect(&history(&[assign, "[[2 1]]"]), &[], "invalid");
     expect(&history(&[assign, "[[4 2] [6 3]]"]), &[], "lost-write");
     expect(&history(&[all, assign, "[[2 1]]", "[[6 3]]"]), &[], "skipped-message");
     expect(&history(&[assign, all, "[[4 2]]"]), &[], "reordered");
+}
+
+#[test]
+fn a_table_does_not_say_whether_a_counter_may_be_stale_before_its_last_reads() {
+    let table = |counts: [i64; 2]| {
+        let reads = counts.map(|count| format!("0\t:invoke\t:read\tnil\n0\t:ok\t:read\t{count}\n"));
+        format!("0\t:invoke\t:add\t3\n0\t:ok\t:add\t3\n{}", reads.concat())
+    };
+    for (counts, expected) in
+        [([3, 3], "pass"), ([0, 3], "unknown"), ([0, 0], "lost-write"), ([4, 3], "wrong-sum")]
+    {
+        expect(&table(counts), &["--model", "counter"], expected);
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@
 mod commits;
 mod messages;
 mod operations;
+mod skips;
 pub(crate) mod table;
 mod tally;
 mod transactions;
@@ -35,6 +36,8 @@ const MAX_EXCUSED_PERCENT: u64 = 10;
 const MAX_EXPOSED_PERCENT: u64 = 50;
 /// Consumer groups must receive this percentage of the acknowledged messages.
 const LEAST_CONSUMED_PERCENT: u64 = 10;
+
+const UNEXPLAINED_SKIPS: &str = "unexplained_skips";
 
 struct Violation {
     kind: Anomaly,
@@ -186,6 +189,9 @@ impl GroupRules for Settings {
             let steady = Log::new(Settings { clock_jumps: Default::default(), ..log.settings }, ops);
             totals.add(counts::EXCUSED_BY_JUMPS, Tally::of(&steady).missing.saturating_sub(tally.missing));
         }
+        if let skips @ 1.. = skips::unexplained(&log) {
+            totals.add(UNEXPLAINED_SKIPS, skips);
+        }
         totals.add(counts::UNREAD, tally.unread);
         totals.add(counts::MISSING, tally.missing);
         totals.add(Counts::LOST_WRITES, tally.lost);
@@ -229,6 +235,15 @@ impl GroupRules for Settings {
                     "{excused} of {all} were gone before `retention` had passed, and clock jumps could hide the loss \
                      of {exposed}; a pass allows {MAX_EXCUSED_PERCENT}% and {MAX_EXPOSED_PERCENT}%, so make the jumps \
                      shorter than `retention`"
+                ),
+            ),
+            (
+                total(UNEXPLAINED_SKIPS) > 0,
+                Suspicion,
+                format!(
+                    "{} skipped messages as if retention had removed them, and final polls then returned those or older \
+                     ones; to have a loss proved, keep every message and leave out `retention`",
+                    count(total(UNEXPLAINED_SKIPS), "poll")
                 ),
             ),
             (

@@ -76,11 +76,20 @@ impl Tally {
                     && !is_back
                     && message.read_finally.is_none_or(|read| Some(read) < message.gone)
             }),
-            is_complete: if partitions.is_empty() { log.fetches.is_empty() } else { !read.is_empty() },
+            is_complete: if partitions.is_empty() {
+                log.fetches.is_empty() || owes_no_marker(log)
+            } else {
+                !read.is_empty()
+            },
             has_shrunk: has_shrunk(log, &read),
             stalled: stalled(log, &partitions),
         }
     }
+}
+
+/// A topic of another tool's file is opened by its reader, as a worker below 0, and has no marker.
+fn owes_no_marker(log: &Log) -> bool {
+    log.ops.iter().any(|op| op.id.worker < 0 && matches!(op.call_of::<Settings>(), Some(Call::Open { .. })))
 }
 
 fn sort_and_mark_overwritten(log: &Log, messages: &mut [Message]) {
@@ -134,7 +143,7 @@ fn stalled(log: &Log, partitions: &BTreeMap<Partition, Vec<Message>>) -> u64 {
     stalled.count() as u64
 }
 
-fn final_reader(log: &Log, fetch: &Fetch) -> Option<Reader> {
+pub(super) fn final_reader(log: &Log, fetch: &Fetch) -> Option<Reader> {
     match log.ops[fetch.op as usize].call_of::<Settings>()? {
         Call::Poll(poll) if poll.is_final => Some(poll.replica),
         _ => None,

@@ -182,3 +182,18 @@ fn a_replica_may_move_but_is_missed_if_none_takes_its_place() {
     };
     assert_eq!([shrunken(&[REPLICA]), shrunken(&[NodeId(2)]), shrunken(&[])], [0, 0, 1]);
 }
+
+#[test]
+fn retention_by_size_explains_only_the_loss_of_a_prefix() {
+    let by_size = Settings { retention: Some(Duration::ZERO), ..Settings::default() };
+    let is_in_doubt = |topic: Topic| topic.verdict(by_size).contains("as if retention had removed them");
+    let (sent, replica) = (|| Topic::opened().send(0, 0..100), Some(REPLICA));
+    let with_a_hole = |topic: Topic, reader| topic.poll(reader, 0, 0..30).poll(reader, 30, 60..100);
+    assert!(is_in_doubt(with_a_hole(with_a_hole(sent(), None), replica)));
+    assert!(is_in_doubt(sent().poll(None, 0, 99..100).poll(None, 0, 0..100).poll(replica, 0, 0..100)));
+
+    // Retention ran during one reader's polls, or at one replica before the other.
+    assert!(!is_in_doubt(with_a_hole(sent(), None).poll(replica, 0, 0..100)));
+    assert!(!is_in_doubt(with_a_hole(sent(), None).poll(replica, 0, 60..100)));
+    assert!(!is_in_doubt(sent().poll(None, 0, 60..100).poll(replica, 0, 30..100)));
+}

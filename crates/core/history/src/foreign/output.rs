@@ -93,6 +93,11 @@ impl<'a> Output<'a> {
         self.last_observation = self.last_observation.max(Some(end.0));
     }
 
+    /// Whether the file has every field of its entries. Jepsen's table has only the process, type, function and value.
+    pub fn has_all_fields(&self) -> bool {
+        self.format != Format::JepsenText
+    }
+
     /// Says how the file's operations were expressed in the model's.
     pub fn note(&mut self, note: &str) {
         self.caveats.notes.insert(note.to_owned());

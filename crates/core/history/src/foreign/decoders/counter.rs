@@ -46,27 +46,43 @@ impl Decoder for Counters {
     fn finish(self, output: &mut Output) -> Model {
         let rule = "a count must be within the bounds that the acknowledged and the attempted adds give, or if some reads \
                     are marked as final, only those must";
-        self.0.finish(rule, |ops| choose(ops), output);
+        let may_lack_marks = !output.has_all_fields();
+        self.0.finish(rule, |ops| choose(ops, may_lack_marks), output);
         Settings::default().into()
     }
 }
 
 /// The first read that is out of bounds, or else one that shows just the adds that had been acknowledged. Final reads must
 /// also be sums of whole adds, which only the checker's search can tell.
-fn choose(ops: &[Held<Settings>]) -> Chosen {
+fn choose(ops: &[Held<Settings>], may_lack_marks: bool) -> Chosen {
+    const UNMARKED: &str = "a count was stale, which is legal if only final reads must be right, and Jepsen's table does \
+                            not mark those; check the run's history.edn";
     const UNDECIDED: &str = "its reads are within Jepsen's bounds, and not linearizable";
     let begun = running_sums(ops, |add| (!add.has_failed).then_some(add.origin.start.0));
     let acknowledged = running_sums(ops, |add| add.reply.map(|_| add.origin.end.0));
     let has_final_reads = ops.iter().any(|op| op.is_final && op.call == Call::Read);
-    let (mut reads, mut exact) = (Vec::new(), None);
+    let (mut reads, mut exact, mut stale) = (Vec::new(), None, None);
+    let last_read = ops.iter().rposition(|op| op.call == Call::Read && op.reply.is_some());
+    let adds = ops.iter().filter(|op| op.call != Call::Read);
+    let last_add = adds.map(|add| add.origin.start.0).max();
+    // A test that marks its final reads ends with them.
+    let may_lack_marks =
+        may_lack_marks && !has_final_reads && last_read.map(|at| ops[at].origin.start.0) > last_add;
     for (index, op) in ops.iter().enumerate().filter(|(_, op)| op.is_final == has_final_reads) {
         let Some(Reply::Count(count)) = op.reply else { continue };
         let ([least, most], [falls, rises]) = (begun(op.origin.end.0), acknowledged(op.origin.start.0));
         if !(least + rises..=most + falls).contains(&i128::from(count)) {
-            return Chosen::Decisive(vec![index]);
+            let may_be_stale = (least..=most).contains(&i128::from(count)) && Some(index) != last_read;
+            if !(may_lack_marks && may_be_stale) {
+                return Chosen::Decisive(vec![index]);
+            }
+            stale.get_or_insert(index);
         }
         exact = exact.or((i128::from(count) == falls + rises).then_some(index));
         reads.push(index);
+    }
+    if let Some(stale) = stale {
+        return Chosen::Sufficient(vec![stale], UNMARKED);
     }
     match exact {
         _ if has_final_reads => Chosen::Sufficient(reads, UNDECIDED),

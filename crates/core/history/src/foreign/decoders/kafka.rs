@@ -21,7 +21,7 @@ use crate::{Model, Outcome, Place, Value};
 #[derive(Default)]
 pub(in crate::foreign) struct Kafka {
     topics: BTreeMap<String, Topic>,
-    /// For each process that was assigned its keys, the next offset of each that it has polled since.
+    /// For each process that was assigned its keys, the next offset of each that it has polled since it got that key.
     positions: FxHashMap<i64, FxHashMap<String, Offset>>,
 }
 
@@ -39,15 +39,21 @@ struct Polled {
 
 #[derive(PartialEq)]
 pub(in crate::foreign) enum KafkaCall {
-    Steps {
-        steps: Vec<Step>,
-        is_transaction: bool,
-    },
-    Assign,
+    Steps(Vec<Step>),
+    Assign(SeeksToBeginning),
     /// Leaves the consumer's position to the store.
     Reposition,
     /// Neither sends nor moves the consumer.
     Inspect,
+}
+
+pub(in crate::foreign) struct SeeksToBeginning(bool);
+
+/// A completion need not repeat it.
+impl PartialEq for SeeksToBeginning {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 #[derive(PartialEq)]
@@ -61,13 +67,15 @@ impl Decoder for Kafka {
 
     const FIELDS: &[&str] = &["seek-to-beginning?", "poll-ms", "rebalance-log"];
 
-    fn call(&self, Parts { f, value, .. }: &Parts) -> Result<KafkaCall, String> {
+    fn call(&self, Parts { f, value, event, .. }: &Parts) -> Result<KafkaCall, String> {
         Ok(match *f {
             "send" | "poll" | "txn" => {
                 let steps = value.items().ok_or(NOT_A_STEP)?.iter().map(step).collect::<Result<_, _>>()?;
-                KafkaCall::Steps { steps, is_transaction: *f == "txn" }
+                KafkaCall::Steps(steps)
             }
-            "assign" => KafkaCall::Assign,
+            "assign" => {
+                KafkaCall::Assign(SeeksToBeginning(*event.fields.field("seek-to-beginning?") == Edn::True))
+            }
             "subscribe" | "crash" => KafkaCall::Reposition,
             "debug-topic-partitions" => KafkaCall::Inspect,
             _ => return Err(misfit(f, "Kafka", ":send, :poll, :txn, :assign, :subscribe and :crash")),
@@ -82,12 +90,15 @@ impl Decoder for Kafka {
     ) -> Result<(), String> {
         match (call, &completion) {
             (KafkaCall::Inspect, _) => {}
-            (KafkaCall::Assign, Completion::Ok(_)) => {
-                _ = self.positions.insert(origin.process, <_>::default())
+            (KafkaCall::Assign(SeeksToBeginning(seeks)), Completion::Ok(parts)) => {
+                let may_seek = seeks || !output.has_all_fields();
+                let keys = parts.value.items().filter(|_| !may_seek).unwrap_or_default();
+                let kept: BTreeSet<String> = keys.iter().filter_map(|key| topic(key).ok()).collect();
+                self.positions.entry(origin.process).or_default().retain(|key, _| kept.contains(key));
             }
-            (KafkaCall::Assign | KafkaCall::Reposition, _) => _ = self.positions.remove(&origin.process),
-            (KafkaCall::Steps { steps, is_transaction }, Completion::Ok(parts)) => {
-                if is_transaction && steps.len() > 1 {
+            (KafkaCall::Assign(_) | KafkaCall::Reposition, _) => _ = self.positions.remove(&origin.process),
+            (KafkaCall::Steps(steps), Completion::Ok(parts)) => {
+                if steps.len() > 1 {
                     output.leave_unchecked(
                         "the isolation of Kafka's transactions from each other is not checked",
                     );
@@ -100,7 +111,7 @@ impl Decoder for Kafka {
                     }
                 }
             }
-            (KafkaCall::Steps { steps, .. }, _) => {
+            (KafkaCall::Steps(steps), _) => {
                 let is_failed = matches!(completion, Completion::Failed(_));
                 if !is_failed && steps.len() > 1 {
                     output.leave_unchecked(
@@ -125,7 +136,7 @@ impl Decoder for Kafka {
     fn finish(self, output: &mut Output) -> Model {
         output.note("Each key is checked as a topic with one partition, which worker -1 opens.");
         for (key, Topic { is_tested, polls }) in self.topics {
-            if is_tested {
+            if is_tested || !polls.is_empty() {
                 let (start, end) = (BEFORE_THE_FILE, BEFORE_THE_FILE);
                 let origin = Origin { process: IMPLIED_WORKER, place: Place::default(), start, end };
                 let opened = origin.ok(Reply::Opened { replicas: vec![Vec::new()] });
