@@ -80,6 +80,7 @@ impl OldKeys {
         &self,
         key: Key,
         found: Option<&[u8]>,
+        payloads: results::Payloads,
         read: Range<Local>,
         log: impl Fn(ReplyEvent),
     ) -> Option<Option<Value>> {
@@ -94,12 +95,17 @@ impl OldKeys {
             .get_mut(&name.0)
             .is_some_and(|changes| !changes.admits(digest, read, log))
         {
-            "after a later value"
+            Value::AFTER_A_LATER_VALUE
         } else {
             return Some(None);
         };
-        let found =
-            found.map_or("nothing".into(), |bytes| bytes[..bytes.len().min(64)].escape_ascii().to_string());
+        let found = found.map_or("nothing".into(), |bytes| {
+            let start = bytes[..bytes.len().min(64)].escape_ascii();
+            match payloads.read(bytes) {
+                Value::Int(_) => format!("{} {start}", Value::EARLIER_PAYLOAD),
+                Value::Text(_) => start.to_string(),
+            }
+        });
         Some(Some(record::damaged(format!("{found} {wrong} of {name}").as_bytes())))
     }
 
@@ -215,5 +221,26 @@ impl OldKeySample {
 
     fn draw(&mut self, keys: &OldKeys) -> Option<Key> {
         keys.sampled.choose(&mut self.rng).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use results::Payloads;
+
+    use super::*;
+
+    #[test]
+    fn an_earlier_payload_in_place_of_the_saved_one_is_a_loss_and_a_damaged_one_is_not() {
+        let (payloads, mut earlier) = (Payloads::of_size(100), Vec::new());
+        payloads.write(1, &mut earlier);
+        let allowed = AllowedValues::from_iter([Some(results::payload_digest(b"saved"))]);
+        let keys = OldKeys { allowed: vec![(SavedKeys::FIRST_IN_A_RUN, allowed)], ..OldKeys::default() };
+        let is_lost = |found: &[u8]| {
+            let seen =
+                keys.seen(Key(SavedKeys::FIRST_IN_A_RUN), Some(found), payloads, Local(0)..Local(1), drop);
+            seen.unwrap().unwrap().is_a_lost_saved_value()
+        };
+        assert_eq!([&earlier[..], &earlier[..99], b"other"].map(is_lost), [true, false, false]);
     }
 }

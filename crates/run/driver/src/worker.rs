@@ -454,7 +454,7 @@ impl WorkerContext {
             (Write | Delete | Append | Enqueue | EnqueueFiller, Response::Done) => Reply::Done,
             (Read | Dequeue, Response::Value(value)) => Reply::Saw(
                 self.old_keys
-                    .seen(key, value.as_deref(), during, |change| self.log_now(change))
+                    .seen(key, value.as_deref(), self.payloads, during, |change| self.log_now(change))
                     .unwrap_or_else(|| value.as_deref().map(read)),
             ),
             (Dequeue, Response::Delivered(value)) => Reply::Saw(Some(read(value))),
