@@ -2,8 +2,8 @@
 
 Status: open.
 
-A review of the design found it. Starvation is measured. The report's other parts are open, and no fix has been tried for them: Faultline does not see a network failure of under 3 s, a host's disk that is full for under 100 ms,
-silent corruption, or brief I/O errors on a file system other than ext4. `as_root_known_bug_w_56_a_hosts_disk_that_is_full_for_a_moment_is_noticed` shows the second.
+A review of the design found it. Starvation is measured. Faultline still does not see a network failure of under 3 s, silent corruption, or brief I/O errors on a file system other than ext4, and no fix has been tried for those.
+Its samples also miss a host's disk that is full for under 100 ms, as `as_root_known_bug_w_56_a_hosts_disk_that_is_full_for_a_moment_is_noticed` shows. That matters only without root: see [the last section](#a-disk-that-is-full-for-a-moment).
 
 Each agent times a thread that sleeps for 100 ms (`sandbox/src/health/cpu.rs`). If 20 sleeps in a row end over 5 ms late on average, the host is short of CPU time. That withdraws missed limits and failed checks, and no crash or violation.
 A sleep counts for 25 ms at most, so one freeze is no shortage.
@@ -29,3 +29,11 @@ Whole runs on one core reported the shortage beside 3 to 25 busy loops, each in 
 A shortage below the line is not seen, so a limit with little slack can still be missed.
 
 Cost: a store that hangs while it spins in about 20 threads a core, or beyond a quota that it shares with its agent, may be `invalid` and no store failure.
+
+## A disk that is full for a moment
+
+An ext4 or FUSE disk reserves its room, so only a directory is exposed. As root, such a node's init counts the store's system calls that fail with `ENOSPC`, and reports a full disk if there was one.
+The test is `as_root_a_directory_whose_host_was_full_for_a_moment_reports_that`. The first attempt reported a full disk in every run, which was [G-741](G-741-polled-ring-looks-like-a-full-disk.md).
+
+Cost: while such a node exists, every system call on the machine passes a tracepoint. On a busy machine `getppid` took 114 ns before a run, 137 ns during it, and about 200 ns inside the node, with one or two samples of each.
+A store that writes to `/dev/full` has its failures withdrawn.

@@ -18,7 +18,7 @@ use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::stat::{Mode, umask};
-use nix::unistd::{dup2_stdin, setsid};
+use nix::unistd::{Pid, dup2_stdin, setsid};
 use results::DeviationKind;
 use serde::Serialize;
 
@@ -45,11 +45,11 @@ use super::{damage, deviations, launch, log};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
-use crate::health::{Cause, Problem, Report};
+use crate::health::{Cause, Problem, Refusals, Report};
 use crate::network::{self, HalfOpen, Outage, Resetter};
 use crate::{
-    Action, Clock, Condition, Configuration, DiskFaultKind, Evidence, NodeCommand, Reaction, State, Status,
-    WAITS_FOR_DISK,
+    Action, Clock, Condition, Configuration, Disk, DiskFaultKind, Evidence, NodeCommand, Reaction, State,
+    Status, WAITS_FOR_DISK,
 };
 
 /// A waiter that is dropped early asks again.
@@ -73,6 +73,8 @@ struct Init {
     firing_waiters: VecDeque<OwnedFd>,
     child_ended: SignalFd,
     health_checked: Instant,
+    /// Counts only if the disk is a directory, whose room the host can take for less time than any sample would show.
+    refusals: Refusals,
 }
 
 #[derive(PartialEq)]
@@ -123,6 +125,11 @@ impl Init {
         command::add_shared_folder(&sandbox.folder, &root)?;
         // Tracepoints are slow to close, so a node that serves nobody does without.
         let deliveries = node.port.and_then(|_| Deliveries::open());
+        let mut refusals = Refusals::default();
+        if node.port.is_some() && node.disk == Disk::Directory {
+            // Without root, only the host's samples are left.
+            refusals.count_calls(&[Pid::from_raw(0)]).ok();
+        }
         let mut disk = NodeDisk::create(&node, installed, &sandbox.folder, &root, daemon, freezer.clone())?;
         let boot = Boot::open(node.persistent.as_deref(), &root)?;
         let mappings = node.persistent.as_deref().zip(disk.fuse());
@@ -160,6 +167,7 @@ impl Init {
             firing_waiters: VecDeque::new(),
             child_ended,
             health_checked: Instant::now(),
+            refusals,
         })
     }
 
@@ -352,7 +360,9 @@ impl Init {
     fn check_health(&mut self) -> Vec<Report> {
         let absent_ago = std::mem::replace(&mut self.health_checked, Instant::now()).elapsed();
         let unlogged = log::error().map(|error| Problem::new(Cause::Log, error));
-        let problems = unlogged.into_iter().chain(deviations::take_problems());
+        let refused =
+            self.refusals.take().then(|| Problem::new(Cause::DiskFull, "a call of the store's did not fit"));
+        let problems = unlogged.into_iter().chain(refused).chain(deviations::take_problems());
         let reports = problems.map(|problem| Report { problem, absent_ago, seen_ago: Duration::ZERO });
         self.disk.check_health().into_iter().chain(reports).collect()
     }

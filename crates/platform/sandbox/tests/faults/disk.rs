@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use nix::sched::{CloneFlags, unshare};
+use sandbox::health::{Cause, Monitor};
 use sandbox::{Action, Condition, Disk, Incarnation, NodeSpec, Persistence, State, seems_intact};
 
 use crate::fuse::fuse;
@@ -115,6 +116,30 @@ fn as_root_a_file_whose_path_is_too_long_for_the_kernel_is_saved_and_meets_every
         rig.act(&[N1], Action::Truncate { bytes: 1, files: Vec::new(), seed: 0 });
         rig.act(&[N1], Action::Wipe);
     }
+}
+
+#[test]
+fn as_root_a_directory_whose_host_was_full_for_a_moment_reports_that() {
+    let store = "echo; until [ -e /tmp/go ]; do sleep 0.01; done
+        cat /dev/zero 2>/dev/null > big; rm big; echo; exec sleep 1000";
+    unshare(CloneFlags::CLONE_NEWNS).unwrap();
+    let host = tempfile::tempdir().unwrap();
+    shell(&format!("mount --make-rprivate /; mount -t tmpfs -o size=20m host {}", host.path().display()));
+    let rig = Rig::in_folder(tempfile::tempdir_in(&host).unwrap(), 1, None);
+    rig.sandbox.add_node(NodeSpec { port: Some(7000), ..script(store) }).unwrap();
+    rig.act(&[N1], Action::Start);
+    let was_full = || {
+        let monitor = Monitor::start(&[]).unwrap();
+        rig.sandbox.check_health(&monitor);
+        monitor.check().iter().any(|report| report.problem.cause == Cause::DiskFull)
+    };
+    rig.await_lines(N1, 1);
+    assert!(!was_full());
+    fs::write(rig.inside(N1, "/tmp/go"), "").unwrap();
+    rig.await_lines(N1, 2);
+    assert_eq!([was_full(), was_full()], [true, false]);
+    drop(rig);
+    shell(&format!("umount --lazy {}", host.path().display()));
 }
 
 #[test]
