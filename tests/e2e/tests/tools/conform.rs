@@ -368,6 +368,19 @@ fn a_time_to_live_in_the_wrong_unit() {
 }
 
 #[test]
+fn a_connection_that_idles_until_an_expiry_may_be_closed() {
+    let idles = r#"        now = __import__("time").monotonic()
+        if now - getattr(self, "written", now) > 12:
+            raise ConnectionResetError()
+        value = self.call("GETEX", key)"#;
+    let client = hex_client("ttl", "value", "raise")
+        .replace(r#"        value = self.call("GET", key)"#, idles)
+        .replace(r#"args["value"]"#, r#"args["value"]; self.written = __import__("time").monotonic()"#)
+        .replace("self.write(key, ", "self.call('PSETEX', key, str(settings['ttl_ms']), ");
+    findings_under("{ name = 'ttl', ttl = '12s' }", &client, 0);
+}
+
+#[test]
 fn a_cas_of_a_group_model_that_ignores_its_condition() {
     let weak_reads = r#"    models = ["weak-reads"]
 

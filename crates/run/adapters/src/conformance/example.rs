@@ -193,21 +193,24 @@ impl Example {
     }
 
     async fn play(&mut self, lost: Option<LostReply>) -> Result<Play> {
-        self.play_with(lost, async |_| Ok(())).await
+        self.play_with(lost, async |_| Ok(false)).await
     }
 
-    /// Runs the example on a new group. `before_call` is told how many calls have been made.
+    /// Runs the example on a new group. `before_call` is told how many calls have been made, and says whether the next
+    /// needs a new client.
     pub(super) async fn play_with(
         &mut self,
         lost: Option<LostReply>,
-        before_call: impl AsyncFn(usize) -> Result<()>,
+        before_call: impl AsyncFn(usize) -> Result<bool>,
     ) -> Result<Play> {
         let (group, began) = (self.new_group(), Instant::now());
         let now = || Time(began.elapsed().as_nanos() as i64);
         let (mut ops, mut was_lost, mut client) = (Vec::new(), false, self.connect().await?);
         let mut copies_sent = Vec::new();
         while let Some(call) = self.next_call(&ops)? {
-            before_call(ops.len()).await?;
+            if before_call(ops.len()).await? {
+                client = self.connect().await?;
+            }
             let (start, mut request) = (now(), call.clone());
             request.visit_values(&mut |value| self.values.encode(value));
             self.relay.take_requests();

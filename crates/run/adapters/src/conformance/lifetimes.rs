@@ -40,7 +40,12 @@ impl Example {
         calls: usize,
         event: impl AsyncFn() -> Result<()>,
     ) -> Result<Option<String>> {
-        let before_call = async |made: usize| if made + 1 == calls { event().await } else { Ok(()) };
+        // The store may close a connection that idles until an expiry. Other models' sessions may have state.
+        let reconnects = matches!(self.model, GroupModel::Ttl(_));
+        let before_call = async |made: usize| match made + 1 == calls {
+            true => event().await.map(|()| reconnects),
+            false => Ok(false),
+        };
         let ops = self.play_with(None, before_call).await?.ops;
         self.objection(&ops)
     }
