@@ -140,11 +140,19 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
         facts.earlier.iter().for_each(|segment| sum += segment.report.latencies);
         own.total() >= needed || shows_it_met(sum, sum.total() >= needed)
     };
-    if shows_it_met(all, completes_a_sample(all) || !owes_sample)
+    // What the stalls held up is estimated from the drivers' rates, and a driver that lags finds those too low. So for a pass,
+    // that estimate grows by the share of the operations that lags touched.
+    let lagged = 1.0 - counted.latencies.total() as f64 / counted.all_latencies.total().max(1) as f64;
+    let at_most = |sample: Latencies, recorded: Latencies| Latencies {
+        unknown: sample.unknown + ((sample.total() - recorded.total()) as f64 * lagged) as u64,
+        ..sample
+    };
+    let is_enough = completes_a_sample(all) || !owes_sample;
+    if shows_it_met(at_most(all, counted.all_latencies), is_enough)
         || shows_it_met(
             timed,
             has_timed_sample && timed.total() as f64 >= MIN_TIMED_SHARE * all.total() as f64,
-        ) && shows_it_met(unexplained, true)
+        ) && shows_it_met(at_most(unexplained, counted.unexplained_latencies), true)
     {
         return None;
     }
@@ -160,7 +168,7 @@ fn latency(facts: &Facts, excuses: &[Excuse], limit: Duration, counted: &Coverag
             thousands(needed)
         ))));
     }
-    if excess <= 0.0 {
+    if excess <= 0.0 || shows_it_met(all, is_enough) {
         let has_lagged = facts.log.iter().any(|it| it.event == RunEvent::Health(HealthEvent::DriverLagged));
         let advice = match sample == timed || !(has_lagged || relay_lags(facts).next().is_some()) {
             true => "If they met the end of a fault, raise faults.quiet",
