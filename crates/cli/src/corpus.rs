@@ -213,6 +213,22 @@ mod tests {
     }
 
     #[test]
+    fn a_crash_point_is_not_replayed_where_it_would_escape_the_targets_of_kills() {
+        let crash =
+            SCRIPT.replace("kill = 'all'", "crash-point = { nodes = 'all', at = ['*'], effect = 'kill' }");
+        for (tune, replays) in [("", REPLAYS), ("tune.kill.targets = ['one']", 0)] {
+            let folder = tempfile::tempdir().unwrap();
+            let shrunk = folder.path().join("shrunk.toml");
+            fs::write(&shrunk, format!("{STORE}\n[faults]\n{crash}")).unwrap();
+            let mut plan = plan(&format!("kinds = ['kill', 'crash-point']\n{tune}"));
+            let mut corpus = Corpus::open(&folder.path().join("corpus")).unwrap();
+            corpus.add_failure(&plan, &["one".into()], &shrunk);
+            corpus.replay_in(&mut plan);
+            assert_eq!(plan.faults.scripts.len(), replays, "{tune}");
+        }
+    }
+
+    #[test]
     fn a_file_that_is_not_a_corpus_is_refused_and_never_replaced() {
         let folder = tempfile::tempdir().unwrap();
         let (mut opened_before, file) = (Corpus::open(folder.path()).unwrap(), folder.path().join(FILE));
