@@ -38,8 +38,8 @@ type Action struct {
 	Probe func(ctx context.Context, node string, members []string, output string) error
 }
 
-// Client is given one request at a time, and is closed after any error. For each operation in the plan's mix it
-// implements one more of the interfaces below.
+// Client is given one request at a time, and is closed after any error but a read's prompt [Failed]. For each operation
+// in the plan's mix it implements one more of the interfaces below.
 type Client interface {
 	// Ready returns nil if the node is fit to serve.
 	Ready(ctx context.Context) error

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"time"
 )
@@ -11,16 +12,11 @@ import (
 // defaultRedelivery stands for the plan's redelivery in a copy of the program that gets no prepare.
 const defaultRedelivery = 2 * time.Second
 
-// deadPoolFailures is how many of a node's idle clients in a row may fail, without waiting for their timeout, before the
-// rest are closed untried. A restart of the node leaves them all dead, and each would cost a request its outcome.
-const deadPoolFailures = 2
-
 // pool holds the clients that are not serving a request.
 type pool struct {
 	Adapter
 	lock           sync.Mutex
-	idle           map[string][]Client
-	failures       map[string]int
+	idle           map[string]*idleClients
 	unacknowledged map[string]delivery
 	// nextReceipt starts from the time, so that a receipt from before a restart of this program matches nothing.
 	nextReceipt int64
@@ -37,8 +33,7 @@ type delivery struct {
 func newPool(a Adapter) *pool {
 	return &pool{
 		Adapter:        a,
-		idle:           map[string][]Client{},
-		failures:       map[string]int{},
+		idle:           map[string]*idleClients{},
 		unacknowledged: map[string]delivery{},
 		nextReceipt:    time.Now().UnixNano(),
 		redelivery:     defaultRedelivery,
@@ -53,56 +48,71 @@ func (p *pool) connect(ctx context.Context, node string) (Client, error) {
 	return client, nil
 }
 
-func (p *pool) key(node string) string {
+// idleAt needs the lock.
+func (p *pool) idleAt(node string) *idleClients {
 	if p.Routes {
-		return ""
+		node = ""
 	}
-	return node
+	if p.idle[node] == nil {
+		p.idle[node] = &idleClients{}
+	}
+	return p.idle[node]
 }
 
-// take also returns a function to which the caller reports the outcome of its request.
-func (p *pool) take(ctx context.Context, node string) (Client, func(error), error) {
-	p.lock.Lock()
-	idle := p.idle[p.key(node)]
-	if len(idle) == 0 {
-		p.lock.Unlock()
-		client, err := p.connect(ctx, node)
-		return client, func(error) {}, err
-	}
-	defer p.lock.Unlock()
-	p.idle[p.key(node)] = idle[:len(idle)-1]
+// loan is a client that is serving a request.
+type loan struct {
+	pooled
+	node            string
+	isRead, wasIdle bool
+	// A request that ends after halfway may have waited for a timeout.
+	halfway time.Time
+}
+
+func (p *pool) take(ctx context.Context, node string, isRead bool) (l loan, err error) {
 	deadline, _ := ctx.Deadline()
-	halfway := deadline.Add(-time.Until(deadline) / 2)
-	return idle[len(idle)-1], func(outcome error) {
-		// Timeouts leave the pool alone, since a node that is cut off may serve reads only to the clients that it has.
-		if outcome == nil || time.Now().Before(halfway) {
-			p.noteReuse(p.key(node), outcome)
-		}
-	}, nil
+	l = loan{node: node, isRead: isRead, halfway: deadline.Add(-time.Until(deadline) / 2)}
+	p.lock.Lock()
+	l.pooled, l.wasIdle = p.idleAt(node).take(isRead)
+	p.lock.Unlock()
+	if !l.wasIdle {
+		l.client, err = p.connect(ctx, node)
+	}
+	return l, err
 }
 
-func (p *pool) noteReuse(key string, outcome error) {
-	p.lock.Lock()
-	defer p.lock.Unlock()
-	if outcome == nil {
-		delete(p.failures, key)
-	} else if p.failures[key]++; p.failures[key] >= deadPoolFailures {
-		for _, untried := range p.idle[key] {
-			go untried.Close()
-		}
-		delete(p.idle, key)
+// report notes the outcome of a request. Timeouts leave the pool alone, since a node that is cut off may serve reads only
+// to the clients that it has.
+func (p *pool) report(l loan, outcome error) {
+	if l.wasIdle && (outcome == nil || time.Now().Before(l.halfway)) {
+		p.lock.Lock()
+		defer p.lock.Unlock()
+		discard(p.idleAt(l.node).noteReuse(outcome)...)
 	}
 }
 
-// release keeps only a client that succeeded, so a late reply is never taken for another's.
-func (p *pool) release(node string, client Client, outcome error) {
-	if outcome != nil {
-		go client.Close()
-		return
-	}
+// release keeps only a client that owes no reply, so a late reply is never taken for another's.
+func (p *pool) release(l loan, outcome error) {
 	p.lock.Lock()
 	defer p.lock.Unlock()
-	p.idle[p.key(node)] = append(p.idle[p.key(node)], client)
+	switch now := time.Now(); {
+	case outcome == nil:
+		discard(p.idleAt(l.node).put(l.pooled, l.isRead)...)
+	case l.isRead && now.Before(l.halfway) && isRefusal(outcome):
+		discard(p.idleAt(l.node).putRefused(l.pooled, now)...)
+	default:
+		discard(l.pooled)
+	}
+}
+
+// isRefusal says whether the store said no. A read that was lost had no effect either, but its reply may still come.
+func isRefusal(err error) bool {
+	return isCertain(err) && !isExplained(err) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+func discard(unwanted ...pooled) {
+	for _, each := range unwanted {
+		go each.client.Close()
+	}
 }
 
 func (p *pool) setRedelivery(redelivery time.Duration) {
@@ -139,7 +149,7 @@ func (p *pool) ack(ctx context.Context, node, receipt string) error {
 	}
 	found.expiry.Stop()
 	err := found.message.Ack(ctx)
-	p.release(node, found.client, err)
+	p.release(loan{pooled: pooled{client: found.client}, node: node}, err)
 	return err
 }
 
@@ -147,12 +157,12 @@ func (p *pool) closeAll() {
 	p.lock.Lock()
 	var clients []Client
 	for _, idle := range p.idle {
-		clients = append(clients, idle...)
+		clients = append(clients, idle.all()...)
 	}
 	for _, waiting := range p.unacknowledged {
 		clients = append(clients, waiting.client)
 	}
-	p.idle, p.unacknowledged = map[string][]Client{}, map[string]delivery{}
+	p.idle, p.unacknowledged = map[string]*idleClients{}, map[string]delivery{}
 	p.lock.Unlock()
 
 	var closing sync.WaitGroup

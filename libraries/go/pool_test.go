@@ -15,7 +15,7 @@ func (*dead) Enqueue(context.Context, string, string) error { return Unknown(io.
 func TestAPoolOfDeadClientsCostsTwoRequestsAndTimeoutsCloseNoOtherClient(t *testing.T) {
 	r, enqueue := newRig(), request{F: "enqueue", Node: "a"}
 	for i := 0; i < 20; i++ {
-		r.release("a", &dead{}, nil)
+		r.release(loan{pooled: pooled{client: &dead{}}, node: "a"}, nil)
 	}
 	for i := 0; i < 5; i++ {
 		// With no time at all, each failure is a timeout.

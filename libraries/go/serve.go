@@ -164,13 +164,14 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 		p.closeAll()
 		return nil, nil
 	}
-	client, report, err := p.take(ctx, r.Node)
+	loan, err := p.take(ctx, r.Node, r.F == "read" || r.F == "read-list")
 	if err != nil {
 		return nil, err
 	}
+	client := loan.client
 	if queue, ok := client.(Queue); ok && r.F == "dequeue" {
 		message, err := queue.Dequeue(ctx, r.Key)
-		report(err)
+		p.report(loan, err)
 		if err == nil && message != nil && message.Ack != nil {
 			return fields{"value": message.Value, "receipt": p.awaitAck(client, message)}, nil
 		}
@@ -178,11 +179,11 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 		if message != nil {
 			found["value"] = message.Value
 		}
-		p.release(r.Node, client, err)
+		p.release(loan, err)
 		return found, err
 	}
 	found, err := operate(ctx, client, r)
-	report(err)
+	p.report(loan, err)
 	if c, ok := client.(Revisioner); ok && err == nil {
 		if found == nil {
 			found = fields{}
@@ -192,7 +193,7 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 	if err == nil {
 		err = detach(found)
 	}
-	p.release(r.Node, client, err)
+	p.release(loan, err)
 	return found, err
 }
 
@@ -311,16 +312,16 @@ func (p *pool) leaders(ctx context.Context, r request) []*string {
 }
 
 func (p *pool) leadersKnownTo(ctx context.Context, node string, nodes []string) (names []string) {
-	client, report, err := p.take(ctx, node)
+	loan, err := p.take(ctx, node, false)
 	if err != nil {
 		return nil
 	}
-	if finder, ok := client.(LeaderFinder); ok {
+	if finder, ok := loan.client.(LeaderFinder); ok {
 		names, err = finder.Leaders(ctx, nodes)
-		report(err)
+		p.report(loan, err)
 		names = append([]string{}, names...)
 	}
-	p.release(node, client, err)
+	p.release(loan, err)
 	if err != nil {
 		return nil
 	}

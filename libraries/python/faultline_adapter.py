@@ -33,6 +33,7 @@ from pathlib import Path
 from typing import Any
 
 OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue", "dequeue")
+READS = ("read", "read_list")
 # The models whose sessions have state, such as a consumer, and so keep their client after an error.
 STATEFUL_MODELS = ("lock_", "log_", "watch_", "weak_reads_")
 # A client whose delivery is not acknowledged within the plan's `redelivery` is closed, so that the store redelivers. A copy
@@ -43,8 +44,12 @@ TIMEOUTS = (asyncio.TimeoutError, concurrent.futures.TimeoutError, subprocess.Ti
 IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError, *TIMEOUTS)
 # A client library may cancel its requests when their connection closes.
 CANCELLATIONS = (asyncio.CancelledError, concurrent.futures.CancelledError)
-# A pool is emptied once so many of its clients in a row have failed without waiting for their timeout.
+# A pool's shared clients are closed once so many in a row have failed without waiting for their timeout.
 DEAD_POOL_FAILURES = 2
+# So many of a node's idle clients serve only reads. Each driver has its own, and a store may limit its connections.
+RESERVED_READERS = 2
+# A reader that has raised nothing but Failed for so many seconds is closed, since its connection may be dead.
+MAX_REFUSING = 60
 IMMUTABLE = frozenset((str, bytes, int, bool, type(None)))
 ENCODER = json.JSONEncoder(default=lambda data: data.decode("latin-1"))
 # Above this many requests a second, the threads share one core.
@@ -234,23 +239,85 @@ class Session:
         self.is_closed = False
 
 
-class Pool(list):
-    """One node's idle clients. A restart of the node leaves them all dead, and each would cost a request its outcome."""
+class Pooled:
+    """A client, and how its requests have ended."""
 
-    failures = 0
+    has_served = False
+    refusing_since: float | None = None
 
-    def take_all(self) -> list[Any]:
-        """Other threads may be taking clients too."""
-        taken = []
-        with contextlib.suppress(IndexError):
-            while self:
-                taken.append(self.pop())
-        return taken
+    def __init__(self, client: Any) -> None:
+        self.client = client
 
-    def note_failure(self) -> list[Any]:
-        """Returns the clients that are to be closed untried."""
-        self.failures += 1
-        return self.take_all() if self.failures >= DEAD_POOL_FAILURES else []
+
+class Pool:
+    """One node's idle clients. The methods that return a list return the clients that are to be closed.
+
+    A node that is cut off may let no new client in, and serve stale reads to those that it has. So the latest readers get
+    no write, which would lose them to a timeout, and they outlive a refusal.
+    """
+
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.shared: list[Pooled] = []
+        self.readers: list[Pooled] = []
+        self.refused: list[Pooled] = []
+        self.failures = 0
+        self.is_turn_of_refused = False
+
+    def take(self, is_read: bool) -> Pooled | None:
+        """A refused reader may be dead, so such readers take turns with new clients."""
+        with self.lock:
+            if self.shared:
+                return self.shared.pop()
+            if is_read and self.readers:
+                return self.readers.pop()
+            if is_read and self.refused:
+                self.is_turn_of_refused = not self.is_turn_of_refused
+                return self.refused.pop(0) if self.is_turn_of_refused else None
+            return None
+
+    def put(self, pooled: Pooled, is_read: bool) -> list[Pooled]:
+        """Takes back a client that succeeded. A new client's read shows that the refused readers can be replaced."""
+        is_new = not pooled.has_served and pooled.refusing_since is None
+        pooled.has_served, pooled.refusing_since = True, None
+        with self.lock:
+            if not is_read:
+                self.shared.append(pooled)
+                return []
+            self.readers.append(pooled)
+            if len(self.readers) > RESERVED_READERS:
+                self.shared.append(self.readers.pop(0))
+            return self.trim_refused(0 if is_new else RESERVED_READERS - len(self.readers))
+
+    def put_refused(self, pooled: Pooled) -> list[Pooled]:
+        """Those that have served come first, since a node may refuse every client that it has not yet let in."""
+        if pooled.refusing_since is None:
+            pooled.refusing_since = time.monotonic()
+        if time.monotonic() - pooled.refusing_since >= MAX_REFUSING:
+            return [pooled]
+        with self.lock:
+            self.refused.append(pooled)
+            self.refused.sort(key=lambda it: not it.has_served)
+            return self.trim_refused(RESERVED_READERS - len(self.readers))
+
+    def trim_refused(self, room: int) -> list[Pooled]:
+        self.refused, excess = self.refused[:room], self.refused[room:]
+        return excess
+
+    def note_failure(self) -> list[Pooled]:
+        """A restart of the node leaves every client dead, and each would cost a request its outcome."""
+        with self.lock:
+            self.failures += 1
+            if self.failures < DEAD_POOL_FAILURES:
+                return []
+            untried, self.shared = self.shared, []
+            return untried
+
+    def take_all(self) -> list[Pooled]:
+        with self.lock:
+            taken = self.shared + self.readers + self.refused
+            self.shared, self.readers, self.refused = [], [], []
+            return taken
 
 
 class Adapter:
@@ -426,37 +493,36 @@ class Adapter:
         except BaseException:
             self.discard(client)
             raise
-        self.pool(node).append(client)
+        self.pool(node).put(Pooled(client), is_read=False)
 
     async def close(self, timeout):
         closing = [self.abandon(receipt) for receipt in list(self.unacknowledged)]
         for pool in list(self.idle.values()):
-            closing.extend(map(self.discard, pool.take_all()))
+            closing.extend(self.discard_all(pool.take_all()))
         await self.runtime.wait(set(closing) - {None}, timeout=timeout)
 
     async def call(self, method, node, timeout, **fields):
-        """Only a client that succeeded is used again, so a late reply is never taken for another's."""
-        pool, began = self.pool(node), time.monotonic()
-        try:
-            client, was_idle = pool.pop(), True
-        except IndexError:
-            client, was_idle = await self.connect(node, timeout), False
+        """A client is used again only if it owes no reply, so a late reply is never taken for another's."""
+        pool, began, is_read = self.pool(node), time.monotonic(), method in READS
+        idle = pool.take(is_read)
+        pooled = idle or Pooled(await self.connect(node, timeout))
+        client = pooled.client
         try:
             answer = await self.answer_of(method, getattr(client, method)(**fields))
             receipt = answer.get("receipt") if method == "dequeue" else None
             answer = detach(answer if receipt is None else {**answer, "receipt": None})
-        except BaseException:
-            self.discard(client)
+        except BaseException as error:
+            is_prompt = time.monotonic() - began < timeout / 2
+            self.discard_all(pool.put_refused(pooled) if is_read and is_prompt and is_refusal(error) else [pooled])
             # Timeouts leave the pool alone, since a node that is cut off may serve reads only to the clients that it has.
-            if was_idle and time.monotonic() - began < timeout / 2:
-                for untried in pool.note_failure():
-                    self.discard(untried)
+            if idle and is_prompt:
+                self.discard_all(pool.note_failure())
             raise
-        if was_idle:
+        if idle:
             pool.failures = 0
         if receipt is not None:
             return {**answer, "receipt": self.await_ack(client, receipt)}
-        pool.append(client)
+        self.discard_all(pool.put(pooled, is_read))
         return answer
 
     def await_ack(self, client, own_receipt):
@@ -472,6 +538,9 @@ class Adapter:
 
     def discard(self, client: Any) -> Any:
         return self.runtime.spawn(self.close_client(client))
+
+    def discard_all(self, unwanted: list[Pooled]) -> list[Any]:
+        return [self.discard(it.client) for it in unwanted]
 
     async def close_client(self, client: Any) -> None:
         with contextlib.suppress(BaseException):
@@ -516,12 +585,27 @@ def is_explained(error, unknown_errors):
     """
     if type(error) is RuntimeError or isinstance(error, (json.JSONDecodeError, *CANCELLATIONS)):
         return True
-    causes = [error]
-    while len(causes) < 10 and (cause := causes[-1].__cause__ or causes[-1].__context__):
-        causes.append(cause)
+    # A reader may have raised Failed at a status, and left the body unread.
+    if isinstance(error, http.client.ResponseNotReady):
+        return True
+    causes = causes_of(error)
     if any(isinstance(cause, (Unknown, unknown_errors)) for cause in causes):
         return True
     return any(map(is_io_error, causes)) and not any(map(is_malformed, causes))
+
+
+def causes_of(error: BaseException) -> list[BaseException]:
+    """Begins with `error` itself."""
+    causes = [error]
+    while len(causes) < 10 and (cause := causes[-1].__cause__ or causes[-1].__context__):
+        causes.append(cause)
+    return causes
+
+
+def is_refusal(error: BaseException) -> bool:
+    """Whether the store said no. A read that was lost had no effect either, but its reply may still come."""
+    is_lost = current.get().is_lost or any(isinstance(it, (Unknown, *IO_ERRORS)) for it in causes_of(error))
+    return isinstance(error, Failed) and not is_lost
 
 
 def is_malformed(error):

@@ -92,7 +92,8 @@ class Test(unittest.TestCase):
         return json.loads(self.adapter.answer(self.adapter.admit({"id": 1, "f": f, "timeout_ms": 60_000, **fields})))
 
     def test_only_failed_is_certain_and_a_client_that_raised_is_not_used_again(self):
-        outcomes = [self.ask("read", node="a:1", key=key)["outcome"] for key in ("refused", "slow")]
+        self.adapter.client_class.delete = self.adapter.client_class.read
+        outcomes = [self.ask("delete", node="a:1", key=key)["outcome"] for key in ("refused", "slow")]
         self.assertEqual((outcomes, len(self.clients)), (["failed", "unknown"], 2))
 
     def test_a_returned_false_is_a_no_and_a_returned_true_is_a_yes(self):
@@ -388,7 +389,8 @@ class Test(unittest.TestCase):
             __enter__ = __exit__ = append
 
         self.adapter.client_class.read = self.adapter.client_class.lock_read = fill
-        self.adapter.idle["a:1"] = self.adapter.sessions[1].lock = Reusing()
+        self.adapter.sessions[1].lock = Reusing()
+        self.adapter.idle["a:1"].put = lambda *_: Reusing().append() or []
         self.assertEqual(self.ask("read", node="a:1", key="k")["value"], "ours")
         answer = self.ask("lock-read", node="a:1", key="k", session=1, args={}, settings={})
         self.assertEqual(answer["reply"], {"value": "ours"})

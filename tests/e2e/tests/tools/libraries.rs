@@ -13,7 +13,8 @@ fn user_dir() -> UserDir {
 #[test]
 fn the_python_library_passes_its_tests_and_its_example_conforms() {
     let user_dir = user_dir();
-    user_dir.run("cd libraries/python; python3 -m unittest test_adapter test_examples test_serving", 0);
+    user_dir
+        .run("cd libraries/python; python3 -m unittest test_adapter test_examples test_pool test_serving", 0);
     assert_eq!(user_dir.json("faultline conform examples/etcd-program.toml", 0)["conforms"], true);
 }
 
