@@ -21,6 +21,7 @@ Options that were not taken:
 | Closing it once a new client is `ready` | A node may serve reads before it is ready, and dead readers would be charged to its recovery |
 
 With the fix the finder's script got a violation in 12 runs of 12, on 18 to 139 keys. On the same 2 cores the old library passed 4 runs of 4, and 1 of 4 when two runs shared them.
+Through Go the fix caught 8 runs of 8, against 1 of 8. A Go client that calls the refusals `Unknown` still loses its readers to them, as a built-in adapter would: it caught 3 of 4, against 0 of 4.
 
 Tests: `libraries/python/test_pool.py` and `libraries/go/idle_test.go`.
 
