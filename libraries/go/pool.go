@@ -5,12 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
 )
 
-// defaultRedelivery stands for the plan's redelivery in a copy of the program that gets no prepare.
-const defaultRedelivery = 2 * time.Second
+// planRedelivery is the plan's redelivery, or 30 s if Faultline did not start the program.
+func planRedelivery() time.Duration {
+	if redelivery, err := time.ParseDuration(os.Getenv("FAULTLINE_REDELIVERY_MS") + "ms"); err == nil {
+		return redelivery
+	}
+	return 30 * time.Second
+}
 
 // pool holds the clients that are not serving a request.
 type pool struct {
@@ -36,7 +42,7 @@ func newPool(a Adapter) *pool {
 		idle:           map[string]*idleClients{},
 		unacknowledged: map[string]delivery{},
 		nextReceipt:    time.Now().UnixNano(),
-		redelivery:     defaultRedelivery,
+		redelivery:     planRedelivery(),
 	}
 }
 
@@ -113,12 +119,6 @@ func discard(unwanted ...pooled) {
 	for _, each := range unwanted {
 		go each.client.Close()
 	}
-}
-
-func (p *pool) setRedelivery(redelivery time.Duration) {
-	p.lock.Lock()
-	defer p.lock.Unlock()
-	p.redelivery = redelivery
 }
 
 func (p *pool) awaitAck(client Client, message *Message) (receipt string) {

@@ -240,7 +240,6 @@ func operate(ctx context.Context, client Client, r request) (fields, error) {
 
 // prepare asks the first node, and then all the others at once, since each may take the whole timeout.
 func (p *pool) prepare(r request) error {
-	p.setRedelivery(time.Duration(r.RedeliveryMs) * time.Millisecond)
 	errs := make([]error, len(r.Nodes))
 	var asked sync.WaitGroup
 	for index, node := range r.Nodes {

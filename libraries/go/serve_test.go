@@ -86,12 +86,11 @@ type closing struct {
 func (c *closing) Close() error { c.closed <- true; return nil }
 
 func TestADeliveryThatGetsNoAckIsHeldForThePlansRedelivery(t *testing.T) {
+	t.Setenv("FAULTLINE_REDELIVERY_MS", "7")
 	closed := make(chan bool, 1)
 	r := &rig{pool: newPool(Adapter{Connect: func(context.Context, string) (Client, error) {
 		return &closing{closed: closed}, nil
 	}})}
-	r.ask(request{F: "prepare", Nodes: []string{"a"}, Workload: Workload{RedeliveryMs: 7}})
-	<-closed
 	delivery := r.ask(request{F: "dequeue"})
 	<-closed
 	ack := r.ask(request{F: "ack", Receipt: delivery["receipt"].(string)})

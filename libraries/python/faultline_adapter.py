@@ -36,9 +36,6 @@ OPERATIONS = ("read", "write", "delete", "cas", "read-list", "append", "enqueue"
 READS = ("read", "read_list")
 # The models whose sessions have state, such as a consumer, and so keep their client after an error.
 STATEFUL_MODELS = ("lock_", "log_", "watch_", "weak_reads_")
-# A client whose delivery is not acknowledged within the plan's `redelivery` is closed, so that the store redelivers. A copy
-# of the program that gets no `prepare` takes that to be this many seconds.
-DEFAULT_REDELIVERY = 2
 # The first two are an OSError only since Python 3.11.
 TIMEOUTS = (asyncio.TimeoutError, concurrent.futures.TimeoutError, subprocess.TimeoutExpired)
 IO_ERRORS = (OSError, http.client.IncompleteRead, asyncio.IncompleteReadError, *TIMEOUTS)
@@ -326,7 +323,8 @@ class Adapter:
         self.runtime = Tasks() if inspect.iscoroutinefunction(getattr(client_class, "ready", None)) else Threads()
         self.idle = collections.defaultdict(Pool)
         self.unacknowledged = {}
-        self.redelivery: float = DEFAULT_REDELIVERY
+        # A client whose delivery has had no `ack` for so many seconds is closed, so that the store redelivers.
+        self.redelivery: float = int(os.environ.get("FAULTLINE_REDELIVERY_MS", "30000")) / 1000
         self.sessions = collections.defaultdict(lambda: Session(self.runtime.Lock()))
         # The kinds of request that read to the end of a connection even when they succeed, as in HTTP/1.0.
         self.read_to_the_end = set()
@@ -452,8 +450,6 @@ class Adapter:
                 return error
             return None
 
-        if "redelivery_ms" in workload:
-            self.redelivery = workload["redelivery_ms"] / 1000
         if hasattr(self.client_class, "prepare"):
             if not takes(self.client_class.prepare, "settings"):
                 workload.pop("settings", None)

@@ -345,8 +345,8 @@ class Test(unittest.TestCase):
         self.assertEqual([client.events for client in self.clients], [[7, "closed"], ["closed"]])
 
     def test_a_delivery_that_gets_no_ack_is_held_for_the_plans_redelivery(self):
-        self.adapter.client_class.ready = lambda _: None
-        self.ask("prepare", nodes=["b:1"], redelivery_ms=700)
+        with mock.patch.dict("os.environ", FAULTLINE_REDELIVERY_MS="700"):
+            self.adapter = Adapter(self.adapter.client_class)
         with mock.patch.object(self.adapter.runtime, "call_later") as call_later:
             receipt = self.ask("dequeue", node="a:1", key="k")["receipt"]
         seconds, abandon, argument = call_later.call_args.args

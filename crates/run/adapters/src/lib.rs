@@ -76,7 +76,9 @@ pub fn open(
         plan::Adapter::Postgres { isolation, user, database } => {
             Arc::new(postgres::Postgres { target, isolation, user, database })
         }
-        plan::Adapter::Program { command, env, .. } => {
+        plan::Adapter::Program { command, mut env, .. } => {
+            // Most copies of a program get no `prepare`, which also has it.
+            env.insert("FAULTLINE_REDELIVERY_MS".into(), target.redelivery.as_millis().to_string());
             let launcher = launcher.context("an adapter that is a program needs a launcher")?;
             Arc::new(Program::new(target, move || launcher.launch_with(&command, &env)))
         }
