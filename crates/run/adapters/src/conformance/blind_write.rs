@@ -65,6 +65,26 @@ impl Watcher {
 }
 
 impl Example {
+    /// For a model under which a read may lag, so that no history shows the loss: a write must show again within that `lag`
+    /// of the `event`.
+    pub(super) async fn blind_write_lost_at(
+        &mut self,
+        event: impl AsyncFn() -> Result<()>,
+        lag: Duration,
+    ) -> Result<Option<String>> {
+        let Some([mut write, _, read]) = calls(self.model) else { return Ok(None) };
+        write.visit_values(&mut |value| self.values.encode(value));
+        let mut watcher =
+            Watcher { client: self.connect().await?, group: self.new_group(), read: read.clone() };
+        let unwritten = watcher.ask(&read).await?;
+        watcher.ask(&write).await?;
+        let shows = |seen: &GroupReply| *seen != unwritten;
+        watcher.read_until(lag, shows).await?.context("a write was not seen within `converges_within`")?;
+        event().await?;
+        let is_lost = watcher.read_until(lag, shows).await?.is_none();
+        Ok(is_lost.then(|| "A value that had been written was gone.".into()))
+    }
+
     /// Finds no mistake if the write does not show within a quarter of the timeout.
     pub(super) async fn lose_reply_to_a_blind_write(&mut self, loss: Loss) -> Result<Option<String>> {
         let Some(mut calls) = calls(self.model) else { return Ok(None) };

@@ -19,7 +19,13 @@ impl Example {
     /// Each check comes before the last of the example's `calls`, which shows what the earlier ones left.
     pub(super) async fn check_lifetimes(&mut self, calls: usize) -> Vec<Check> {
         let (direct, limit) = (self.direct.clone(), self.ready_limit);
-        let reset = self.objection_after(calls, async || await_ready(direct.as_ref(), limit).await).await;
+        let prepare = async || await_ready(direct.as_ref(), limit).await;
+        let reset = match self.model {
+            GroupModel::Eventual(settings) => {
+                self.blind_write_lost_at(prepare, settings.converges_within).await
+            }
+            _ => self.objection_after(calls, prepare).await,
+        };
         let mut checks = vec![check_of(PREPARE_RULE, reset.map(|why| why.map(|why| was_reset(&why))))];
         if let GroupModel::Ttl(settings) = self.model
             && settings.max_ttl() <= MAX_EXPIRY_WAIT
