@@ -915,4 +915,19 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-84](J-84-deviation-outlasts-its-cause.md) | Open | A deviation can make a later, real crash or hang invalid |
 | [J-91](J-91-server-ends-just-after-an-exec.md) | Fixed | Before Linux 6.15, a supervised server that ended just after an `exec` made the run invalid |
 | [J-98](J-98-kill-waits-for-every-thread.md) | Fixed | A kill at a crash point came later the more threads the server had |
+| [G-601](G-601-retention-by-size-excuses-a-hole.md) | Fixed | Retention by size excuses a hole in the middle of a log |
+| [G-605](G-605-expiry-after-the-load-counts.md) | Fixed | A `ttl` run passes although no value expired during its load |
+| [G-607](G-607-torn-unknown-transaction-passes.md) | Fixed | A transaction that a crash left half applied passes at `read-committed` |
+| [G-617](G-617-check-gives-other-figures.md) | Open | `faultline check RUN` gives other figures than the run did |
+| [G-618](G-618-large-values-are-never-stored.md) | Open | A run passes although the store refused every large value |
+| [G-631](G-631-polled-unknown-send-spoils-a-file.md) | Fixed | A Kafka file is `invalid` if a key's only sends were unknown and were polled |
+| [G-632](G-632-assign-forgets-positions.md) | Fixed | A Kafka file passes although a consumer skips or rewinds after an `:assign` |
+| [G-633](G-633-table-lacks-final-marks.md) | Fixed | A correct counter is blamed in Jepsen's table, which does not mark final reads |
+| [G-643](G-643-libraries-lose-their-readers.md) | Fixed | The libraries lost the clients through which a cut-off node served stale reads |
+| [G-665](G-665-saved-key-rolled-back-is-called-corrupt.md) | Fixed | A saved key that goes back to an earlier value is called corrupt |
+| [G-674](G-674-compare-misses-settings.md) | Open | `faultline compare` misses most of the settings that differ |
+| [G-675](G-675-corpus-replays-a-forbidden-crash-point.md) | Fixed | A corpus replayed crash points that `tune.kill.targets` rules out |
+| [G-750](G-750-conform-idles-until-an-expiry.md) | Fixed | `conform` read an expired value on a connection that had idled |
+| [G-751](G-751-redelivery-known-only-from-prepare.md) | Fixed | Most copies of a program did not know the plan's `redelivery` |
+| [G-754](G-754-conform-misses-a-reset-under-eventual.md) | Fixed | `conform` accepted a `prepare` that resets an eventually consistent store |
 | J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-97, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
