@@ -92,8 +92,20 @@ class Test(unittest.TestCase):
         return json.loads(self.adapter.answer(self.adapter.admit({"id": 1, "f": f, "timeout_ms": 60_000, **fields})))
 
     def test_only_failed_is_certain_and_a_client_that_raised_is_not_used_again(self):
-        outcomes = [self.ask("read", node="a:1", key=key)["outcome"] for key in ("refused", "slow")]
+        self.adapter.client_class.delete = self.adapter.client_class.read
+        outcomes = [self.ask("delete", node="a:1", key=key)["outcome"] for key in ("refused", "slow")]
         self.assertEqual((outcomes, len(self.clients)), (["failed", "unknown"], 2))
+
+    def test_a_returned_false_is_a_no_and_a_returned_true_is_a_yes(self):
+        client = self.adapter.client_class
+        for returned, outcome in (False, "unknown"), (True, "ok"), (None, "ok"):
+            client.ready = client.write = client.probe = lambda *_, answer=returned, **__: answer
+            answers = [
+                self.ask("prepare", nodes=["a:1"]),
+                self.ask("write", node="a:1", key="k", value="v"),
+                self.ask("probe", name="flush", node="a:1", nodes=["a:1"], output=None),
+            ]
+            self.assertEqual([answer["outcome"] for answer in answers], [outcome] * 3)
 
     def test_every_request_is_answered_whatever_its_client_raises(self):
         class Unprintable(Exception):
@@ -332,6 +344,16 @@ class Test(unittest.TestCase):
         self.assertEqual(self.ask("ack", node="a:1", key="k", receipt=second["receipt"])["outcome"], "failed")
         self.assertEqual([client.events for client in self.clients], [[7, "closed"], ["closed"]])
 
+    def test_a_delivery_that_gets_no_ack_is_held_for_the_plans_redelivery(self):
+        self.adapter.client_class.ready = lambda _: None
+        self.ask("prepare", nodes=["b:1"], redelivery_ms=700)
+        with mock.patch.object(self.adapter.runtime, "call_later") as call_later:
+            receipt = self.ask("dequeue", node="a:1", key="k")["receipt"]
+        seconds, abandon, argument = call_later.call_args.args
+        abandon(argument).result()
+        self.assertEqual((seconds, self.clients[-1].events), (0.7, ["closed"]))
+        self.assertEqual(self.ask("ack", node="a:1", key="k", receipt=receipt)["outcome"], "failed")
+
     def test_a_session_keeps_one_client_through_a_certain_failure_until_it_is_disconnected(self):
         for session, token, reply in ((1, 7, "done"), (2, 8, "done"), (1, 0, None), (1, 9, "done")):
             answer = self.ask("lock-renew", node="a:1", key="k", session=session, args={"token": token}, settings={})
@@ -367,7 +389,8 @@ class Test(unittest.TestCase):
             __enter__ = __exit__ = append
 
         self.adapter.client_class.read = self.adapter.client_class.lock_read = fill
-        self.adapter.idle["a:1"] = self.adapter.sessions[1].lock = Reusing()
+        self.adapter.sessions[1].lock = Reusing()
+        self.adapter.idle["a:1"].put = lambda *_: Reusing().append() or []
         self.assertEqual(self.ask("read", node="a:1", key="k")["value"], "ours")
         answer = self.ask("lock-read", node="a:1", key="k", session=1, args={}, settings={})
         self.assertEqual(answer["reply"], {"value": "ours"})

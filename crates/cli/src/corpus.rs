@@ -76,10 +76,18 @@ impl Corpus {
 
     /// Has `plan` replay each earlier failure that it allows and has time for, before it draws any fault.
     pub fn replay_in(&self, plan: &mut Plan) {
-        // A plan's own scripts are not held to the targets of its power losses.
-        let is_allowed = plan.faults.named_targets(FaultKind::PowerLoss).is_empty();
+        // A plan's own scripts are not held to the targets of its power losses, nor their crash points to those of its kills.
+        let (limits_power, limits_kills) = (
+            !plan.faults.named_targets(FaultKind::PowerLoss).is_empty(),
+            plan.faults.limits_crash_points_as_kills(),
+        );
+        let is_allowed = |failure: &Failure| {
+            let mut steps = failure.scripts.iter().flat_map(|script| &script.steps);
+            !(limits_power || limits_kills && steps.any(|step| step.fault.kind() == FaultKind::CrashPoint))
+        };
         let limits = limits(plan);
-        for failure in self.contents.failures.iter().filter(|failure| is_allowed && failure.limits == limits)
+        for failure in
+            self.contents.failures.iter().filter(|failure| is_allowed(failure) && failure.limits == limits)
         {
             let once = |script: &Script| Script { repeat: false, optional: true, ..script.clone() };
             let mut replaying = plan.clone();
@@ -202,6 +210,22 @@ mod tests {
         assert_eq!(replays(kills), 2 * REPLAYS);
         assert_eq!(replays("kinds = ['pause']"), 0);
         assert_eq!(replays("kinds = ['kill']\ntune.kill.targets = ['one']"), 0);
+    }
+
+    #[test]
+    fn a_crash_point_is_not_replayed_where_it_would_escape_the_targets_of_kills() {
+        let crash =
+            SCRIPT.replace("kill = 'all'", "crash-point = { nodes = 'all', at = ['*'], effect = 'kill' }");
+        for (tune, replays) in [("", REPLAYS), ("tune.kill.targets = ['one']", 0)] {
+            let folder = tempfile::tempdir().unwrap();
+            let shrunk = folder.path().join("shrunk.toml");
+            fs::write(&shrunk, format!("{STORE}\n[faults]\n{crash}")).unwrap();
+            let mut plan = plan(&format!("kinds = ['kill', 'crash-point']\n{tune}"));
+            let mut corpus = Corpus::open(&folder.path().join("corpus")).unwrap();
+            corpus.add_failure(&plan, &["one".into()], &shrunk);
+            corpus.replay_in(&mut plan);
+            assert_eq!(plan.faults.scripts.len(), replays, "{tune}");
+        }
     }
 
     #[test]

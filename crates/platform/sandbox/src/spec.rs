@@ -52,9 +52,9 @@ pub struct Host {
 /// This machine's end of the tunnel that joins a run's sandboxes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Overlay {
-    /// The same at each of the run's sandboxes, and different from other runs'. The low 24 bits count, and 0 is
-    /// reserved for [`TunnelProbe`](crate::TunnelProbe).
-    pub id: u32,
+    /// A secret that the run's sandboxes share, and that each frame between them must show. The low 48 bits count. The
+    /// low 24 are VXLAN's id, of which 0 is reserved for [`TunnelProbe`](crate::TunnelProbe).
+    pub id: u64,
     /// The UDP port to listen on. Two sandboxes of one run on one machine need different ones.
     pub port: u16,
 }
@@ -166,10 +166,19 @@ pub struct FuseSpec {
     pub survival: Survival,
     /// The least and the most time that a sync takes, if it has anything to save.
     pub sync_latency: [Duration; 2],
-    /// Whether pages whose sync failed are dropped when the store dies. If not, only a power loss drops them.
-    pub evicts_failed_syncs: bool,
+    pub eviction: Eviction,
     /// How many times as fast the node's clocks run. Unsynced changes age by those.
     pub speed: u8,
+}
+
+/// Which of the pages whose sync has failed are dropped when the store dies. A power loss drops them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Eviction {
+    None,
+    /// Those of a file that has been synced since. A store that stopped at the error finds its pages again, as it
+    /// usually does on Linux, and may build on them.
+    OnceSkipped,
+    All,
 }
 
 /// What a power loss may keep of the changes that were not synced.

@@ -11,7 +11,7 @@ use crate::waits::Part;
 use crate::{Drained, Progress, RecentActivity, Searched};
 
 /// Creates what the workload needs in the store, and waits until the store has settled. Ask one
-/// driver, before the load.
+/// driver, before the load. The extra registers may then take as long again, and [`adapters::extra_registers_timeout`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Prepare {
     pub within: Duration,
@@ -70,6 +70,12 @@ pub struct Undelivered {
 /// adds the driver's own replacements.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RetiredQueues(pub BTreeMap<u64, u64>);
+
+/// For FIFO queues, from another driver. The reply is by when this one had taken the message for good, if it remembers that.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WhenTaken {
+    pub value: i64,
+}
 
 /// Ends the load, waits for the operations in flight and for late replies, and closes every connection to the store.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -178,6 +184,7 @@ rpc::requests! {
     Publish => ();
     Undelivered => Option<u64>;
     RetiredQueues => BTreeMap<u64, u64>;
+    WhenTaken => Option<Time>;
     Stop => Progress, within Duration::from_secs(120);
     RetryUnserved => bool, within LONG_CALL_TIMEOUT;
     RetryWrites => bool, within LONG_CALL_TIMEOUT;

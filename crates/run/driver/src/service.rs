@@ -34,6 +34,7 @@ use crate::pause::Pause;
 use crate::progress::Scoreboard;
 use crate::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::replies::Replies;
+use crate::requests::WhenTaken;
 use crate::restores::Restores;
 use crate::saved_keys::OldKeys;
 use crate::served::Served;
@@ -76,7 +77,7 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
         }
     };
     tokio::select! {
-        failed = serve_as_given(context, adapters::past_saved_keys(adapters::open(&plan.store.adapter, target, launcher.clone())?, &plan.store), launcher) => failed,
+        failed = serve_as_given(context, adapters::past_saved_keys(adapters::open(&plan.store.adapter, target.with_own_keys(&plan), launcher.clone())?, &plan.store), launcher) => failed,
         never = follow_membership => never,
     }
 }
@@ -94,7 +95,7 @@ async fn serve_as_given(
 ) -> anyhow::Result<()> {
     allow_many_connections()?;
     let (fatal, mut errors) = mpsc::channel(1);
-    let driver = Arc::new(Driver::new(&context, adapter, fatal).await?);
+    let driver = Arc::new(Driver::new(&context, adapter, launcher.clone(), fatal).await?);
     let router = Router::new(driver.clone())
         .on(Driver::prepare)
         .on(Driver::begin)
@@ -105,6 +106,7 @@ async fn serve_as_given(
         .on(Driver::publish)
         .on(Driver::undelivered)
         .on(Driver::retire_queues)
+        .on(Driver::when_taken)
         .on(Driver::stop)
         .on(Driver::retry_unserved)
         .on(Driver::retry_writes)
@@ -117,7 +119,8 @@ async fn serve_as_given(
         .on(Driver::has_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { replies, follower, outstanding, delays, log, .. } = &*driver.worker_context;
+    let WorkerContext { replies, follower, outstanding, delays, log, taken, .. } = &*driver.worker_context;
+    let is_fifo = driver.settings.plan.workload.model == history::Model::FifoQueue;
     let check_readiness = async {
         if let Some(launcher) = launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
             let (plan, worker_context) = (&driver.settings.plan, &*driver.worker_context);
@@ -137,6 +140,7 @@ async fn serve_as_given(
             never = driver.wait_log.run(&driver.worker_context) => never,
             never = driver.keep_renewing_clients() => never,
             never = check_readiness => never,
+            never = taken.follow_drivers(&context), if is_fifo => never,
             never = driver.restores.follow(&driver.settings.plan, &context) => never,
             Some(error) = errors.recv() => Err(error),
         };
@@ -166,6 +170,7 @@ fn allow_many_connections() -> anyhow::Result<()> {
 struct Driver {
     settings: Settings,
     store: Coordinator,
+    launcher: Option<Arc<sandbox::Launcher>>,
     /// As [`Lanes::lost`].
     lost_nodes: Arc<parking_lot::Mutex<BTreeSet<NodeId>>>,
     worker_context: Arc<WorkerContext>,
@@ -203,6 +208,7 @@ impl Driver {
     async fn new(
         context: &RoleContext,
         adapter: Arc<dyn Adapter>,
+        launcher: Option<Arc<sandbox::Launcher>>,
         fatal: mpsc::Sender<anyhow::Error>,
     ) -> anyhow::Result<Driver> {
         let settings: Settings = context.settings()?;
@@ -231,7 +237,11 @@ impl Driver {
             )?,
             clock,
             payloads,
-            old_keys: OldKeys::of(plan.store.saved_keys(&context.folder)?),
+            old_keys: OldKeys::of(
+                plan.store.saved_keys(&context.folder)?,
+                settings.slot(),
+                plan.role_counts().drivers,
+            ),
             checks_revisions: plan.checks_revisions(),
             keep_payloads: plan.tester.keep_payloads,
             settling: Default::default(),
@@ -241,7 +251,11 @@ impl Driver {
             records_ahead: !plan.record_ahead().is_zero(),
             activity: Activity::default(),
             outstanding: Outstanding::new(),
-            delays: Delays::new(plan.store.objectives.latency, plan.workload.timeout),
+            delays: Delays::new(
+                plan.store.objectives.latency,
+                plan.workload.timeout,
+                (plan.serves() == plan::Serves::All).then_some(plan.workload.leader_share),
+            ),
             unacknowledged: Unacknowledged::default(),
             served: parking_lot::Mutex::default(),
             waits: parking_lot::Mutex::new(Waits::new(plan, Instant::now())),
@@ -278,6 +292,7 @@ impl Driver {
         Ok(Driver {
             wait_log: WaitLog::new(&settings),
             store: context.store.clone(),
+            launcher,
             lost_nodes,
             settings,
             worker_context,
@@ -374,6 +389,8 @@ impl Driver {
         let WorkerContext { pause, adapter, .. } = &*self.worker_context;
         if is_paused && pause.since().is_none() && !self.stopping.is_cancelled() {
             adapter.renew();
+            let adapter = adapter.clone();
+            tokio::spawn(async move { adapter.close_idle_connections().await });
         }
         pause.set(is_paused, Instant::now());
         self.paced.notify_one();
@@ -408,7 +425,12 @@ impl Driver {
                 outcome => outcome.map(|()| Prepared::Yes),
             }
         };
-        let prepared = PREPARE_RETRIES.run(within, attempt).await;
+        let mut prepared = PREPARE_RETRIES.run(within, attempt).await;
+        if let Ok(Prepared::Yes) = prepared {
+            let Settings { plan, target, .. } = &self.settings;
+            prepared =
+                adapters::prepare_extra_registers(plan, target, self.launcher.clone()).await.and(prepared);
+        }
         Ok(prepared.unwrap_or_else(|error| Prepared::No { why: format!("{error:#}") }))
     }
 
@@ -438,6 +460,7 @@ impl Driver {
 
     async fn load(&self, since: Time) -> anyhow::Result<()> {
         self.barrier().await?;
+        self.worker_context.catch_up_on_old_keys().await?;
         while let Some(over) = self.suspension.turn_of_the_load().await {
             let Some(workload) = &mut *self.workload.lock().await else { return Ok(()) };
             workload.load(since, over).await?;
@@ -560,6 +583,7 @@ impl Driver {
         self.note_lost_nodes().await?;
         let mut idle = self.stop_load().await;
         let workload = idle.as_mut().context("the stream is closed")?;
+        self.worker_context.catch_up_on_old_keys().await?;
         let silent = self.or_die(workload.read_finally(keys, silent).await)?;
         self.flush().await?;
         Ok(silent)
@@ -571,6 +595,10 @@ impl Driver {
     ) -> anyhow::Result<BTreeMap<u64, u64>> {
         let queues = self.worker_context.shared_queues.as_ref().context("the plan has no spare queues")?;
         Ok(queues.lock().merge(retired))
+    }
+
+    async fn when_taken(self: Arc<Self>, WhenTaken { value }: WhenTaken) -> anyhow::Result<Option<Time>> {
+        Ok(self.worker_context.taken.when(value).map(|(_, latest)| latest))
     }
 
     async fn note_disturbances(self: Arc<Self>, report: Disturbances) -> anyhow::Result<()> {

@@ -126,13 +126,20 @@ fn the_latencies_of_all_segments_make_one_sample() {
 
 /// The record and the coordination store are lost, so nobody can tell whether the host's disk had failed.
 #[test]
-fn known_bug_j_52_a_kept_violation_needs_a_report_of_its_hosts_health() {
-    let script = "0..30 load; facts hosts.m1.checked = '@19'; \
-                  facts confirmed = [{ key = 'k', kind = 'lost-write', explanation = '', witness = [{ start = '@20', end = '@20' }] }]";
-    let facts = Run::of(script.split("; ")).facts;
-    let nothing =
-        verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(&facts));
-    assert_eq!(verdict::conclude(&facts, None, &nothing).run_verdict.violations(), []);
+fn a_kept_violation_needs_a_later_report_of_the_hosts_health() {
+    let listed = |checked: &str| {
+        let script = format!(
+            "0..30 load; facts hosts.m1.checked = '{checked}'; \
+             facts confirmed = [{{ key = 'k', kind = 'lost-write', explanation = '', witness = [{{ start = '@20', end = '@20' }}] }}]"
+        );
+        let facts = Run::of(script.split("; ")).facts;
+        let nothing =
+            verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(&facts));
+        let run_verdict = verdict::conclude(&facts, None, &nothing).run_verdict;
+        let is_counted = run_verdict.reasons().iter().any(|reason| reason.why.contains("1 key was illegal"));
+        (run_verdict.violations().len(), is_counted)
+    };
+    assert_eq!(["@19", "@20"].map(listed), [(0, true), (1, false)]);
 }
 
 #[test]
@@ -216,8 +223,17 @@ fn a_gentle_slew_does_not_hide_requests_that_take_three_times_the_limit() {
 }
 
 #[test]
-fn known_bug_b_704_a_request_that_is_in_time_by_a_slewing_clock_is_not_blamed() {
-    assert_ne!(verdict_on_latency_in_a_long_slew(0.055), verdict::Verdict::StoreFailure);
+fn a_request_that_is_in_time_by_a_slewing_clock_is_not_blamed() {
+    assert_eq!(verdict_on_latency_in_a_long_slew(0.055), verdict::Verdict::Pass);
+    assert_eq!(verdict_on_latency_in_a_long_slew(0.057), verdict::Verdict::StoreFailure);
+}
+
+/// Every worker waits for a request that it sent after the heal.
+#[test]
+fn known_bug_g_611_a_store_that_holds_every_request_misses_the_limit_on_recovery() {
+    let script = "plan store.objectives.recovery = '1s'; plan workload.timeout = '5s'; 0..30 load; \
+                  2..3 fault pause = ['n3']; 3 healed; 3 ready; 3..7 wait; 3.4..7 unsent";
+    assert_eq!(Run::of(script.split("; ")).result().run_verdict.verdict(), verdict::Verdict::StoreFailure);
 }
 
 fn check(name: &str) {

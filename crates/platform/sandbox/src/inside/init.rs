@@ -35,6 +35,7 @@ use super::mappings::Mappings;
 use super::pause::Freezer;
 use super::processes::list_processes;
 use super::root::Root;
+use super::saved_preparation::{SavedPreparation, Unfinished};
 use super::store::{Stage, Store};
 use super::throttle::Throttle;
 use super::tracer::Tracer;
@@ -46,7 +47,7 @@ use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Refusals, Report};
-use crate::network::{self, HalfOpen, Outage, Resetter};
+use crate::network::{self, HalfOpen, HeldPorts, Outage, Resetter};
 use crate::{
     Action, Clock, Condition, Configuration, Disk, DiskFaultKind, Evidence, NodeCommand, Reaction, State,
     Status, WAITS_FOR_DISK,
@@ -69,6 +70,7 @@ struct Init {
     /// From a power loss until the next start.
     outage: Option<Outage>,
     half_open: HalfOpen,
+    held_ports: HeldPorts,
     /// The pipes that are closed when a trigger next fires.
     firing_waiters: VecDeque<OwnedFd>,
     child_ended: SignalFd,
@@ -135,6 +137,7 @@ impl Init {
         let mappings = node.persistent.as_deref().zip(disk.fuse());
         let mappings =
             mappings.map(|(folder, fuse)| Mappings::open(folder, fuse.daemon.clone())).transpose()?;
+        let saved_preparation = SavedPreparation::open(node.persistent.as_deref())?;
         root.enter()?;
         disk.prepare()?;
         crate::vsock::advice_on_rings().into_iter().for_each(log::note);
@@ -143,14 +146,16 @@ impl Init {
             .transpose()?;
 
         let child_ended = SignalFd::with_flags(&children, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?;
-        let preparation = if disk.is_new() { Preparation::Due } else { Preparation::Done };
+        let (preparation, prelude) = Preparation::resume(saved_preparation, disk.is_new())?;
         let daemon = disk.fuse().map(|fuse| fuse.daemon.clone());
         let tracer = Tracer { exits: Vec::new(), freezer: freezer.clone(), next_survey: None };
         let meets_processes = node.port.is_some() && deliveries.is_none();
+        let held_ports = HeldPorts::new(node.port);
         let mut store = Store::new(node, exits, freezer.clone(), daemon.clone(), deliveries)?;
         store.choose_image(next_image);
         store.unread_damage = UnreadDamage::new(disk.is_new());
         let new_processes = meets_processes.then(|| NewProcesses::new(store.needs_tracing()));
+        store.prelude = prelude;
         let traps = Traps::new(clock, daemon, disk.space_watch().cloned(), new_processes, tracer);
         Ok(Init {
             preparation,
@@ -164,6 +169,7 @@ impl Init {
             resetter: Resetter::default(),
             outage: None,
             half_open: HalfOpen::default(),
+            held_ports,
             firing_waiters: VecDeque::new(),
             child_ended,
             health_checked: Instant::now(),
@@ -377,6 +383,9 @@ impl Init {
                 self.outage.take().map_or(Ok(()), |outage| outage.end(&mut self.half_open))?;
                 if !self.store.is_alive() {
                     self.install_build()?;
+                    if self.held_ports.would_refuse_the_store() {
+                        deviations::record(DeviationKind::SurvivingSocket, Scope::Node, Instant::now());
+                    }
                     self.triggers.observe_start();
                 }
                 self.preparation.start(&mut self.store, &mut self.disk, &mut self.traps)
@@ -400,7 +409,8 @@ impl Init {
                 let wiped = self.while_dead(|disk, _| disk.wipe())?;
                 if wiped.confirmed {
                     self.boot.again()?;
-                    (self.preparation, self.store.prelude) = (Preparation::Due, None);
+                    self.store.prelude = None;
+                    self.preparation.enter(Progress::Due, &self.store)?;
                 }
                 Ok(wiped)
             }
@@ -470,14 +480,21 @@ impl Init {
                 side_command.into_iter().for_each(SideCommand::cancel);
                 return Ok(Evidence::confirmed("the command was killed"));
             }
+            NodeCommand::ProbePrelude if self.store.prelude.is_some() => {
+                return Ok(Evidence::unconfirmed("a restore or a repair has yet to succeed"));
+            }
+            NodeCommand::ProbePrelude => return Ok(Evidence::confirmed("no restore or repair is due")),
             NodeCommand::Restore(command) => (self.act(Action::Wipe)?, command),
-            NodeCommand::Repair(_) if matches!(self.preparation, Preparation::Due | Preparation::Begun) => {
+            NodeCommand::Repair(_)
+                if matches!(self.preparation.progress, Progress::Due | Progress::Begun) =>
+            {
                 return Ok(Evidence::unconfirmed("the disk has yet to be prepared"));
             }
             NodeCommand::Repair(command) => (self.store.probe_dead()?, command),
         };
         if evidence.confirmed {
             self.store.prelude = Some(prelude);
+            self.preparation.enter(self.preparation.progress, &self.store)?;
         }
         Ok(evidence)
     }
@@ -495,11 +512,14 @@ impl Init {
         let outage = Outage::begin(self.outage.take())?;
         let outage = self.outage.insert(outage);
         // A server outside the node has lost no power, and nothing would restart it if it lost its listener.
-        let surviving_sockets = if dead.confirmed { outage.destroy_sockets()? } else { 0 };
+        let surviving_sockets = if dead.confirmed { outage.destroy_sockets()? } else { Vec::new() };
+        self.held_ports.note(&surviving_sockets);
         let mut lost = self.disk.lose_power(seed)?;
-        if surviving_sockets > 0 {
-            lost.detail +=
-                &format!("; this kernel could not destroy {}", count(surviving_sockets, "closed socket"));
+        if !surviving_sockets.is_empty() {
+            lost.detail += &format!(
+                "; this kernel could not destroy {}",
+                count(surviving_sockets.len() as u64, "closed socket")
+            );
         }
         Ok(if dead.confirmed { lost } else { dead })
     }
@@ -526,14 +546,16 @@ impl Init {
             Condition::Running => {
                 self.throttle.lift().and_then(|()| self.store.probe_running()).map(Observation::from)
             }
-            Condition::CpuStarved => unless_served_from_outside(self.throttle.probe(&self.store.state())),
+            Condition::CpuStarved => {
+                self.store.unless_served_from_outside(self.throttle.probe(&self.store.state()))
+            }
             Condition::Dead => self.store.probe_dead().map(Observation::from),
-            Condition::Paused => unless_served_from_outside(self.store.probe_paused()?.into()),
+            Condition::Paused => self.store.unless_served_from_outside(self.store.probe_paused()?.into()),
             Condition::DiskFaultMet(kind) => {
                 let fuse = self.disk.fuse().context("only a FUSE disk can misbehave")?;
                 // A fault that has not been met is probed every few milliseconds.
                 match fuse.daemon.ask::<Evidence>(Command::WasMet(kind))? {
-                    met if met.confirmed => unless_served_from_outside(met.into()),
+                    met if met.confirmed => self.store.unless_served_from_outside(met.into()),
                     unmet => Ok(unmet.into()),
                 }
             }
@@ -547,13 +569,13 @@ impl Init {
                 let clock = self.traps.clock.as_ref().context("the node's clock was not made settable")?;
                 match clock.probe_rate(percent, self.store.state())? {
                     waiting if !waiting.settled => self.unless_stalled(waiting, percent == 0),
-                    observation => unless_served_from_outside(observation),
+                    observation => self.store.unless_served_from_outside(observation),
                 }
             }
             Condition::Clock(setting) => {
                 let clock = self.traps.clock.as_mut().context("the node's clock was not made settable")?;
                 let seen = clock.probe(setting, self.store.state())?;
-                unless_served_from_outside(self.unless_stalled(seen, setting == Clock::True)?)
+                self.store.unless_served_from_outside(self.unless_stalled(seen, setting == Clock::True)?)
             }
         }
     }
@@ -571,21 +593,19 @@ impl Init {
     }
 }
 
-/// A fault on the node's processes is unconfirmed if a process outside the node serves its clients.
-fn unless_served_from_outside(observation: Observation) -> Result<Observation> {
-    let refuted =
-        |port| Evidence::unconfirmed(format!("a process outside the node listens on its port {port}"));
-    Ok(super::processes::foreign_port()?.map(refuted).map_or(observation, Observation::from))
-}
-
 /// Prepares a new disk with the plan's `init` command, before the store first runs on it.
 ///
 /// The command takes the store's place meanwhile, so faults reach it and its failure is the node's exit. Its
 /// writes are synced before the store starts, and if it is interrupted it starts again on an empty disk. So a
 /// store never starts on a half-initialised disk. A restore works in the same way. So does a repair, but on the disk as it is.
 /// The store starts even if such a repetition fails, and gets a new repair if it still refuses the disk.
+pub struct Preparation {
+    progress: Progress,
+    saved: SavedPreparation,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Preparation {
+enum Progress {
     Due,
     Begun,
     Done,
@@ -594,21 +614,43 @@ pub enum Preparation {
 }
 
 impl Preparation {
+    /// Continues from where the node's last incarnation stopped, and returns the restore or the repair that is due.
+    fn resume(mut saved: SavedPreparation, is_new_disk: bool) -> Result<(Preparation, Option<Vec<String>>)> {
+        let (progress, prelude) = match saved.unfinished() {
+            _ if is_new_disk => {
+                saved.write(Some(Unfinished::NewDisk(None))).map(|()| (Progress::Due, None))?
+            }
+            None => (Progress::Done, None),
+            Some(Unfinished::NewDisk(restore)) => (Progress::Begun, restore),
+            Some(Unfinished::Repair(command)) => (Progress::Repairing, Some(command)),
+        };
+        Ok((Preparation { progress, saved }, prelude))
+    }
+
+    /// Call it before the store or the command is started, and whenever the store's `prelude` has changed.
+    fn enter(&mut self, progress: Progress, store: &Store) -> Result<()> {
+        self.progress = progress;
+        self.saved.write(match progress {
+            Progress::Due | Progress::Begun => Some(Unfinished::NewDisk(store.prelude.clone())),
+            Progress::Done | Progress::Repairing => store.prelude.clone().map(Unfinished::Repair),
+        })
+    }
+
     pub fn start(&mut self, store: &mut Store, disk: &mut NodeDisk, traps: &mut Traps) -> Result<Evidence> {
-        if store.prelude.is_none() && (*self == Preparation::Done || !store.has_init()) {
-            *self = Preparation::Done;
+        if store.prelude.is_none() && (self.progress == Progress::Done || !store.has_init()) {
+            self.enter(Progress::Done, store)?;
             return store.start(Stage::Store, traps);
         }
-        if *self == Preparation::Begun && !store.is_alive() {
+        if self.progress == Progress::Begun && !store.is_alive() {
             drop(disk.wipe()?);
         }
         if !store.is_alive() {
             store.may_fail_prelude =
-                *self == Preparation::Repairing && store.state() == crate::State::Stopped;
+                self.progress == Progress::Repairing && store.state() == crate::State::Stopped;
         }
-        *self = match *self {
-            Preparation::Due | Preparation::Begun => Preparation::Begun,
-            Preparation::Done | Preparation::Repairing => Preparation::Repairing,
+        self.progress = match self.progress {
+            Progress::Due | Progress::Begun => Progress::Begun,
+            Progress::Done | Progress::Repairing => Progress::Repairing,
         };
         let started = store.start(Stage::Init, traps)?;
         self.advance(store, disk, traps).map(|()| started)
@@ -621,7 +663,8 @@ impl Preparation {
                 store.unread_damage.take_list();
             }
             disk.flush()?;
-            (*self, store.prelude) = (Preparation::Done, None);
+            store.prelude = None;
+            self.enter(Progress::Done, store)?;
             if let Err(error) = store.start(Stage::Store, traps) {
                 store.fail(format!("{error:#}"));
             }

@@ -23,6 +23,7 @@ mod hold;
 mod host_signals;
 mod image;
 mod init;
+mod inspector;
 mod installed;
 #[cfg(target_arch = "x86_64")]
 mod interruption;
@@ -37,6 +38,7 @@ mod pause;
 mod processes;
 mod root;
 mod saved_disk;
+mod saved_preparation;
 pub(crate) mod seccomp;
 mod shared_state;
 #[cfg(target_arch = "x86_64")]

@@ -36,6 +36,7 @@ use super::tracer::Tracer;
 use super::traps::Traps;
 use super::unread_damage::UnreadDamage;
 use super::{deviations, image, launch, processes, tracer};
+use crate::channel::Observation;
 use crate::daemon::protocol::{Command, SlowedSyncs};
 use crate::{
     Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, UNPACK_DISK, wait,
@@ -182,9 +183,10 @@ impl Store {
         if self.supervisor().is_none() {
             return Ok(Evidence::unconfirmed("the store is not running"));
         }
-        self.exceptions.set_has_command(true);
         let confine = || self.freezer.fit().and_then(|()| self.limiter.pin_this_process());
-        self.side_command = Some(SideCommand::begin(&Program { command, ..self.program.clone() }, confine)?);
+        let watch = |first_process| self.exceptions.begin_command(first_process);
+        self.side_command =
+            Some(SideCommand::begin(&Program { command, ..self.program.clone() }, confine, watch)?);
         Ok(Evidence::confirmed("the command has begun"))
     }
 
@@ -319,7 +321,7 @@ impl Store {
     }
 
     pub fn kill(&mut self) -> Result<Evidence> {
-        let (victims, began) = (processes::list_processes()?, Instant::now());
+        let (victims, began) = (processes::list_names()?, Instant::now());
         let already = self.main_process().is_none().then(|| self.state().describe());
         self.stop_as_fault()?;
         log::note("killed the store");
@@ -330,7 +332,7 @@ impl Store {
             None if victims.is_empty() => Evidence::confirmed(format!("killed at once; {}", dead.detail)),
             None => Evidence::confirmed(format!(
                 "{} reaped in {took:.1?}; {}",
-                processes::describe(&victims),
+                processes::describe_names(victims),
                 dead.detail
             )),
         })
@@ -525,7 +527,9 @@ impl Store {
     /// Reports the exceptions that are not those of the first process or of the server, once that is certain.
     fn watch_helpers(&mut self) {
         self.exceptions.look_if_due();
-        self.exceptions.set_has_command(self.side_command.as_ref().is_some_and(SideCommand::is_running));
+        if !self.side_command.as_ref().is_some_and(SideCommand::is_running) {
+            self.exceptions.end_command();
+        }
         if self.exceptions.due().is_none_or(|due| due > Instant::now()) {
             return;
         }
@@ -732,11 +736,18 @@ impl Store {
         }
     }
 
+    /// A fault on the node's processes is unconfirmed if a process outside the node serves its clients.
+    pub fn unless_served_from_outside(&self, observation: Observation) -> Result<Observation> {
+        let refuted =
+            |port| Evidence::unconfirmed(format!("a process outside the node listens on its port {port}"));
+        Ok(processes::foreign_port(self.supervised.port)?.map(refuted).map_or(observation, Observation::from))
+    }
+
     pub fn probe_dead(&self) -> Result<Evidence> {
         let processes = processes::list_processes()?;
         Ok(if !processes.is_empty() {
             Evidence::unconfirmed(format!("{} still alive", processes::describe(&processes)))
-        } else if let Some(port) = processes::open_port()? {
+        } else if let Some(port) = processes::open_port(self.supervised.port)? {
             Evidence::unconfirmed(format!("a process outside the node still listens on its port {port}"))
         } else {
             Evidence::confirmed("no process is left and no port is open")

@@ -9,6 +9,7 @@ mod echo;
 mod effect;
 mod firewall;
 mod heartbeat;
+mod held_ports;
 mod holds;
 mod links;
 mod netlink;
@@ -21,6 +22,7 @@ mod sample;
 mod sockets;
 mod survey;
 mod tunnel_probe;
+mod tunnel_tag;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +41,7 @@ use crate::health::ProblemLog;
 use crate::namespace::NetworkNamespace;
 use crate::{Overlay, Peer, Rule};
 
+pub use self::held_ports::HeldPorts;
 pub use self::holds::probe_hold;
 pub use self::outage::{HalfOpen, Outage, can_destroy_closed_sockets, silence};
 pub use self::probe::probe_rules;
@@ -116,7 +119,7 @@ impl Network {
         if let Some(overlay) = overlay {
             network.open_tunnel(overlay).with_context(|| {
                 format!(
-                    "cannot join other machines, which needs root, VXLAN and a free UDP port (tried {})",
+                    "cannot join other machines, which needs root, VXLAN, nftables for bridges and a free UDP port (tried {})",
                     overlay.port
                 )
             })?;
@@ -255,6 +258,8 @@ impl Network {
 
     fn open_tunnel(&mut self, overlay: Overlay) -> Result<()> {
         Links::open()?.add_vxlan(TUNNEL, &self.hub, overlay)?;
+        let tunnel = self.links.bring_up(TUNNEL)?;
+        self.nftables.commit_for_good(tunnel_tag::rules(tunnel, overlay))?;
         self.tunnel = Some(self.plug_in(TUNNEL)?);
         Ok(())
     }

@@ -26,14 +26,27 @@ pub fn on_an_old_kernel(command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
 }
 
 fn serving_on_an_old_kernel(source: &str, command: &str, flags: &str) -> (Rig, [TempDir; 2]) {
+    let program = compile("server", source, "-pthread");
+    let (rig, init) = started_on_an_old_kernel(shipping(&program, "server", serving(command)), flags);
+    (rig, [init, program])
+}
+
+/// Starts a `node` whose init has loaded the library that is compiled from `source`.
+pub fn started_with_library(node: NodeSpec, source: &str) -> (Rig, [TempDir; 2]) {
+    let library = compile("library.so", source, "-w -shared -fPIC -ldl");
+    let (rig, init) =
+        started_on_an_old_kernel(node, &format!("'-DPRELOAD={:?}'", library.path().join("library.so")));
+    (rig, [init, library])
+}
+
+fn started_on_an_old_kernel(node: NodeSpec, flags: &str) -> (Rig, TempDir) {
     let flags = format!("'-DINIT={:?}' {flags}", fixture());
     let init = compile("init", include_str!("old_kernel.c"), &flags);
-    let program = compile("server", source, "-pthread");
     let (folder, host) = (tempfile::tempdir().unwrap(), Host { init: init.path().join("init"), ..host() });
     let rig = Rig::of(SandboxSpec { host, ..sandbox_spec(folder.path(), 1, None) }, folder);
-    rig.sandbox.add_node(shipping(&program, "server", serving(command))).unwrap();
+    rig.sandbox.add_node(node).unwrap();
     rig.act(&[N1], Action::Start);
-    (rig, [init, program])
+    (rig, init)
 }
 
 /// Waits until init has found the server that has printed the last of these lines. Init then has a pidfd for it.
@@ -341,6 +354,36 @@ fn before_linux_6_15_a_server_is_watched_through_an_exec_and_a_pause() {
     rig.act(&[N1], Action::Resume);
     end_server(&rig, 2);
     assert_eq!(all_exits(&rig), [ExitStatus::Code(3)]);
+}
+
+/// With a settable clock, init also stops the server at its `exec` to prepare the new program.
+#[test]
+fn before_linux_6_15_the_status_of_a_server_that_ends_just_after_an_exec_is_known() {
+    let source = include_str!("server.c").replace(r#""server", "server", "3""#, r#""false", "false""#);
+    let program = compile("server", &source, "-pthread");
+    for settable_clock in [false, true] {
+        let node = NodeSpec { settable_clock, ..serving("server exec; echo; sleep 1000") };
+        let (rig, _init) = started_on_an_old_kernel(shipping(&program, "server", node), "");
+        end_server(&rig, 1);
+        assert_eq!(all_exits(&rig), [ExitStatus::Code(1)], "{settable_clock}");
+    }
+}
+
+#[test]
+fn as_root_known_bug_j_84_before_linux_6_15_a_child_that_ended_well_passes_no_deviation_on() {
+    let source = r#"static void await(char *file) { while (access(file, F_OK)) time(0), usleep(1000); }
+        int main(void) { await("slow");
+            if (!fork()) signal(SIGALRM, SIG_IGN), ualarm(1000, 0), await("go"), _exit(0);
+            wait(0); return 2; }"#;
+    let program = compile("store", source, "-w -include unistd.h -include signal.h -include time.h");
+    let node = NodeSpec { variable_clock_rate: true, ..serving("exec store") };
+    let (rig, _init) = started_on_an_old_kernel(shipping(&program, "store", node), "");
+    drop(rig.attempt(Action::SetClockRate { percent: -50 }));
+    fs::write(rig.inside(N1, "/data/slow"), "").unwrap();
+    assert!(eventually(|| !rig.deviations().is_empty()));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    assert!(eventually(|| !exits(&rig).is_empty()));
+    assert_eq!(rig.sandbox.status(N1).unwrap().recent_exits[0].deviation, None);
 }
 
 #[test]
@@ -689,10 +732,25 @@ fn as_root_a_sighup_that_the_store_survived_does_not_account_for_its_exit() {
 }
 
 #[test]
-fn known_bug_w_29_a_pause_is_unconfirmed_if_the_stores_udp_port_is_served_from_outside() {
-    let rig = Rig::running(1, serving(IDLE));
-    let _server = within(&rig.network_of(N1), || std::net::UdpSocket::bind("0.0.0.0:7000").unwrap());
-    assert!(!rig.sandbox.act(&[N1], &Action::Pause).unwrap()[0].confirmed);
+fn no_pause_or_kill_is_confirmed_if_the_stores_udp_port_is_served_from_outside() {
+    for address in ["0.0.0.0:7000", "[::]:7000"] {
+        let rig = Rig::running(1, serving(IDLE));
+        let _server = within(&rig.network_of(N1), || std::net::UdpSocket::bind(address).unwrap());
+        drop(rig.attempt(Action::Pause));
+        assert_refuted(rig.probe(Condition::Paused), "port 7000");
+        assert_refuted(rig.attempt(Action::Kill), "port 7000");
+    }
+}
+
+#[test]
+fn a_store_may_serve_its_own_udp_port() {
+    let store = r"exec perl -MIO::Socket -e '$| = 1; $held = IO::Socket::INET->new(Proto => udp, LocalPort => 7000) or die;
+        print qq(up\n); sleep'";
+    let rig = Rig::running(1, serving(store));
+    assert_eq!(rig.await_lines(N1, 1), ["up"]);
+    rig.act(&[N1], Action::Pause);
+    assert_confirmed(rig.probe(Condition::Paused));
+    rig.act(&[N1], Action::Kill);
 }
 
 #[test]
@@ -717,8 +775,7 @@ fn a_repair_that_was_interrupted_may_fail_when_it_is_repeated() {
     assert!(eventually(|| exits(&rig) == [ExitStatus::Code(3)]));
 }
 
-#[test]
-fn as_root_known_bug_j_50_without_a_cgroup_an_exit_tells_of_a_sigterm_from_nobody() {
+fn without_a_cgroup(node: NodeSpec) -> Rig {
     let folder = open_folder();
     let [draft, init] = ["draft", "init"].map(|name| folder.path().join(name));
     let hide = r#"mount -t tmpfs none /sys/fs/cgroup && exec "$0" "$@""#;
@@ -727,13 +784,53 @@ fn as_root_known_bug_j_50_without_a_cgroup_an_exit_tells_of_a_sigterm_from_nobod
     install(&draft, &init);
     let spec = SandboxSpec { host: Host { init, ..host() }, ..sandbox_spec(folder.path(), 1, None) };
     let rig = Rig::of(spec, folder);
-    rig.sandbox
-        .add_node(serving(r"exec perl -e '$| = 1; $SIG{TERM} = sub { exit 3 }; print qq(\n); sleep'"))
-        .unwrap();
+    rig.sandbox.add_node(node).unwrap();
     rig.act(&[N1], Action::Start);
+    assert_has_bpf(&rig);
+    rig
+}
+
+#[test]
+fn as_root_without_a_cgroup_an_exit_tells_of_a_sigterm_from_nobody() {
+    let rig = without_a_cgroup(serving(
+        r"exec perl -e '$| = 1; $SIG{TERM} = sub { exit 3 }; print qq(\n); sleep 1 while 1'",
+    ));
     rig.await_lines(N1, 1);
     shell(&format!("setpriv --reuid=65534 sh -c 'kill -TERM {}'", rig.store(N1)));
     assert!(had_outside_sigterm(&rig));
+}
+
+#[test]
+fn as_root_without_a_cgroup_a_sigterm_within_a_nested_namespace_excuses_nothing() {
+    let rig =
+        without_a_cgroup(serving("unshare --user --pid --fork sh -c 'timeout 0.01 sleep 1000'; exit $?"));
+    assert!(!had_outside_sigterm(&rig));
+    assert_eq!(exits(&rig), [ExitStatus::Code(124)]);
+}
+
+/// No test can end a process within a read of its `status`, so the library makes every such read wait for the disk, as the
+/// write-back of its mappings would. Init's first thread is left alone.
+#[test]
+fn as_root_a_crash_point_fires_although_the_look_at_the_store_waits_for_the_disk() {
+    let library = r#"#define _GNU_SOURCE
+        #include <fcntl.h>
+        #include <string.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int open64(const char *path, int flags, ...) { __builtin_va_list rest; __builtin_va_start(rest, flags);
+            if (getpid() == 1 && gettid() != 1 && strstr(path, "/status")) access("/data/absent", F_OK);
+            return syscall(SYS_openat, AT_FDCWD, path, flags, __builtin_va_arg(rest, int)); }"#;
+    let store = "mkdir folder; until [ -e /tmp/go ]; do sleep 0.01; done; > folder/last; sleep 1000";
+    let node = NodeSpec { disk: fuse(Persistence::Journal), ..serving(store) };
+    let (rig, _programs) = started_with_library(node, library);
+    let any_of = vec!["create folder/last".into()];
+    let trigger =
+        Trigger { any_of, except: Vec::new(), nth: 1, when: When::Before, reaction: Reaction::Kill };
+    rig.act(&[N1], Action::Arm { id: 1, trigger });
+    fs::write(rig.inside(N1, "/tmp/go"), "").unwrap();
+    let log = rig.spec.logs.join("n1.log");
+    assert!(eventually(|| fs::read_to_string(&log).unwrap().contains("killed the store")));
+    assert_eq!(exits(&rig), []);
 }
 
 #[test]

@@ -111,9 +111,19 @@ fn as_root_a_helpers_abort_tells_of_its_disk_error_and_so_does_the_next_exit() {
 
 /// The child makes none of the calls at which init meets a process.
 #[test]
-fn known_bug_a_5_the_crash_of_a_raw_clone_is_reported_without_tracepoints() {
-    let command = format!("exec perl -e 'syscall 57 or kill SEGV, syscall 39; wait; exec q({OVER})'");
-    assert_eq!(exits_when_over(&on_an_old_kernel(&command, "-DNO_PERF").0), ["SIGSEGV"]);
+fn the_crash_of_a_raw_clone_is_reported_without_tracepoints() {
+    // `fork`, `clone` and `clone3`, each with no flag but SIGCHLD.
+    for call in ["57", "56, 17, 0, 0, 0, 0", "435, $words = pack(q(Q8), 0, 0, 0, 0, 17), 64"] {
+        let command = format!("exec perl -e 'syscall {call} or kill SEGV, syscall 39; wait; exec q({OVER})'");
+        assert_eq!(exits_when_over(&Rig::running(1, serving(&command))), ["SIGSEGV"], "{call}");
+        assert_eq!(exits_when_over(&on_an_old_kernel(&command, "-DNO_PERF").0), ["SIGSEGV"], "{call}");
+    }
+}
+
+#[test]
+fn known_bug_a_5_a_short_lived_helpers_crash_is_reported_without_tracepoints_or_traps() {
+    let command = format!("{}; {OVER}", crash("SEGV"));
+    assert_eq!(exits_when_over(&on_an_old_kernel(&command, "-DNO_PERF -DLINUX_5_15").0), ["SIGSEGV"]);
 }
 
 #[test]
@@ -126,10 +136,21 @@ fn the_abort_of_an_operators_command_is_not_the_stores() {
     assert_eq!(exits_when_over(&rig), ["SIGBUS"]);
 }
 
+/// The command's second process has a group of its own, and lives through a poll before it aborts.
 #[test]
-fn known_bug_j_5_a_helpers_abort_is_reported_while_an_operators_command_runs() {
-    let rig =
-        Rig::running(1, serving(&format!("until [ -e go ]; do sleep 0.01; done; {}; {OVER}", crash("ABRT"))));
-    rig.act(&[N1], Action::Command(NodeCommand::Begin(program("> go; sleep 1000").command)));
-    assert_eq!(exits_when_over(&rig), ["SIGABRT"]);
+fn a_helpers_abort_is_reported_while_an_operators_command_runs_and_the_commands_own_is_not() {
+    let wait = |file| format!("until [ -e {file} ]; do sleep 0.01; done");
+    let store = format!("{}; {}; {OVER}", wait("go"), crash("ABRT"));
+    let aborts = format!("timeout 1000 sh -c '> up; {}; kill -BUS $$'", wait("polled"));
+    let check = |rig: Rig| {
+        let command = program(&format!("{aborts}; {}; > go; sleep 1000", crash("ILL"))).command;
+        rig.act(&[N1], Action::Command(NodeCommand::Begin(command)));
+        assert!(eventually(|| rig.inside(N1, "/data/up").exists()));
+        assert_eq!(exits(&rig), []);
+        std::fs::write(rig.inside(N1, "/data/polled"), "").unwrap();
+        assert_eq!(exits_when_over(&rig), ["SIGABRT"]);
+    };
+    check(Rig::running(1, serving(&store)));
+    let (rig, _programs) = on_an_old_kernel(&store, "-DNO_PERF");
+    check(rig);
 }

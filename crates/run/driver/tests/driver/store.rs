@@ -104,6 +104,7 @@ pub struct State {
     pub refuses_one_in: Option<u64>,
     /// One request in so many is swallowed, as by a frozen node.
     pub swallows_one_in: Option<u64>,
+    last_acknowledged: Option<(Key, Bytes)>,
     pub requests: u64,
     pub acknowledgements: u64,
     pub garbles_acknowledgements: bool,
@@ -129,8 +130,12 @@ impl Store {
         self.state.lock().unwrap()
     }
 
-    pub fn hides_a_message_for(&self, time: Duration) -> bool {
-        self.state().values.values().flatten().any(|entry| entry.hidden_until > Instant::now() + time)
+    /// Puts the last acknowledged message back in its queue, and refuses its next acknowledgement.
+    pub fn duplicate_a_message(&self) {
+        let mut state = self.state();
+        let (key, value) = state.last_acknowledged.take().unwrap();
+        state.values.entry(key).or_default().push_front(Entry { value, hidden_until: Instant::now() });
+        state.steps_of_a_duplicate = 1;
     }
 
     pub fn release_replies(&self) {
@@ -411,6 +416,7 @@ impl Client for Connection {
         }
         state.values.entry(key).or_default().retain(|entry| entry.value != message);
         anyhow::ensure!(step != 1, "unknown receipt");
+        state.last_acknowledged = Some((key, message));
         Ok(())
     }
 }

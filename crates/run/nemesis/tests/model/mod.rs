@@ -100,6 +100,8 @@ pub struct Facts {
     pub adapter_backs_off: bool,
     pub action_takes: Duration,
     pub action_probe_takes: Duration,
+    /// This node's restore has yet to end.
+    pub restoring: Option<NodeId>,
     /// A node goes on running after SIGTERM, and does not serve.
     pub lingers: bool,
     pub terminating: Nodes,
@@ -235,6 +237,7 @@ impl Facts {
         let unchanged = (self.states[&node].clone(), self.states[&node].clone());
         let (before, after) = match action {
             Action::Flush => unreachable!("only the controller asks for it"),
+            Action::Command(sandbox::NodeCommand::ProbePrelude) => return self.restoring != Some(node),
             Action::Configure(_) | Action::Command(_) => return true,
             Action::SetClockRate { percent } => {
                 self.clock_rates.insert(node, *percent);
@@ -510,7 +513,7 @@ impl Cluster for Model {
         Ok(String::new())
     }
 
-    async fn pass_readiness(&self) -> Result<()> {
+    async fn ready_afresh(&self) -> Result<()> {
         if self.facts().adapter_backs_off { Ok(()) } else { self.ready().await }
     }
 
