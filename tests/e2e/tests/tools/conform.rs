@@ -368,8 +368,17 @@ fn a_time_to_live_in_the_wrong_unit() {
     let client = hex_client("ttl", "value", "raise")
         .replace("GET", "GETEX")
         .replace("self.write(key, ", "self.call('PSETEX', key, str(1000 * settings['ttl_ms']), ");
-    let result = findings_under("{ name = 'ttl', ttl = '500ms' }", &client, 1);
+    let result = findings_under("{ name = 'ttl', ttl = '500ms', faults_extend = true }", &client, 1);
     assert!(result.contains("late-expiry"), "{result}");
+}
+
+#[test]
+fn a_new_store_may_refuse_its_first_write() {
+    let refusal = r#"value = args["value"]
+        if key == "k100":
+            raise Failed("the coordinator is loading")"#;
+    let client = hex_client("eventual", "value", "raise").replace(r#"value = args["value"]"#, refusal);
+    findings_under("'eventual'", &client, 0);
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub(super) struct Play {
 
 impl Example {
     pub async fn checks(mut self) -> Result<Vec<Check>> {
-        let undisturbed = self.play(None).await?;
+        let undisturbed = self.play_once_served().await?;
         let legality = self.play_each_variant().await;
         let is_legal = matches!(legality, Ok(None));
         let mut checks = vec![check_of("the model's example has a legal history", legality)];
@@ -82,6 +82,22 @@ impl Example {
         }
         checks.extend(self.damage_a_reply(&undisturbed.ops).await?);
         Ok(checks)
+    }
+
+    /// A new store may be ready and still refuse its first request of some kind, as Kafka does while it loads a coordinator.
+    async fn play_once_served(&mut self) -> Result<Play> {
+        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        loop {
+            match self.play(None).await {
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(Failure::Certain(_)))
+                        && Instant::now() < deadline =>
+                {
+                    sleep(RETRY_WAIT).await
+                }
+                play => return play,
+            }
+        }
     }
 
     /// A plan with both kinds of write gives each group only one, and its example has appends.
@@ -236,7 +252,7 @@ impl Example {
                     Outcome::Ok { end: now(), reply: Reply::Group(reply.into()) }
                 }
                 Err(failure) if lost.is_none() => {
-                    anyhow::bail!("`{call}` was not ok on a healthy store: {failure}")
+                    return Err(failure).with_context(|| format!("`{call}` was not ok on a healthy store"));
                 }
                 Err(Failure::Unreadable(why))
                     if lost.is_some_and(|lost| matches!(lost.loss, Loss::Silence)) =>

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use history::GroupModel;
+use history::{GroupModel, ttl};
 use tokio::time::sleep;
 
 use crate::conformance::checks::{Check, PREPARE_RULE, check_of, was_reset};
@@ -35,7 +35,10 @@ impl Example {
                 Ok(())
             };
             let advice = |why: String| format!("{why} Give the store `ttl_ms` in the unit that it expects.");
+            // No fault can have extended the value's time here.
+            self.model = GroupModel::Ttl(ttl::Settings { faults_extend: false, ..settings });
             let objection = self.objection_after(calls, expiry).await;
+            self.model = GroupModel::Ttl(settings);
             checks.push(check_of("a value expires", objection.map(|why| why.map(advice))));
         }
         checks
