@@ -932,4 +932,5 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-754](G-754-conform-misses-a-reset-under-eventual.md) | Fixed | `conform` accepted a `prepare` that resets an eventually consistent store |
 | [G-752](G-752-conform-stops-at-a-first-refusal.md) | Fixed | `conform` gave up on a new store that refused its first write |
 | [G-755](G-755-conform-allows-for-faults.md) | Fixed | With `faults_extend`, `conform` accepted a `ttl` in the wrong unit |
+| [G-753](G-753-create-once-prepare-lacks-keys.md) | Fixed | A client that creates its rows only once lacked the extra registers |
 | J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-97, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -1,7 +1,8 @@
 //! Has an adapter's program create the registers that the tester adds to the plan's own.
 //!
 //! There are thousands, and a client may create them one by one. That time is the tester's doing, so no limit on the store's
-//! readiness includes it. They are named once, after the store is ready, to a copy of the program that may take long.
+//! readiness includes it. The first `prepare` names them all, since a client may create nothing once its table exists. If that
+//! takes too long, they are named again to a copy of the program that has more time.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,27 @@ pub fn extra_registers_timeout(plan: &Plan) -> Duration {
         }
         _ => Duration::ZERO,
     }
+}
+
+/// Waits for a new store with requests that name every register. Those come one at a time, so that none is `ok` while
+/// another is still creating.
+pub async fn prepare_all_registers(
+    plan: &Plan,
+    target: &Target,
+    launcher: Option<Arc<Launcher>>,
+) -> Result<()> {
+    if extra_registers_timeout(plan).is_zero() {
+        return Ok(());
+    }
+    let open =
+        |keys: u64| crate::open(&plan.store.adapter, Target { keys, ..target.clone() }, launcher.clone());
+    let (with_all, limit) = (open(plan.key_bound())?, plan.store.ready.start);
+    let retries = Retries { pause: RETRY_PAUSE, first_wait: limit };
+    let Err(error) = retries.run(limit, || with_all.prepare()).await else { return Ok(()) };
+    drop(with_all);
+    // This tells a store that is not ready from a client that is slow to create them.
+    open(plan.own_keys())?.prepare().await.map_err(|_| error)?;
+    prepare_extra_registers(plan, target, launcher).await
 }
 
 /// An attempt that fails is repeated, for `store.ready.start`.

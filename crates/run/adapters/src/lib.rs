@@ -43,7 +43,7 @@ pub use adapter::{
 };
 pub use async_trait::async_trait;
 pub use broken_frames::broken_frame_layer;
-pub use extra_registers::{extra_registers_timeout, prepare_extra_registers};
+pub use extra_registers::{extra_registers_timeout, prepare_all_registers, prepare_extra_registers};
 pub use operator::Operator;
 pub use program::{Child, Program, hang_detection_time};
 pub use received::{Received, value_of_key, visit_reply_values, with_received_values};

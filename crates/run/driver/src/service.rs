@@ -425,12 +425,11 @@ impl Driver {
                 outcome => outcome.map(|()| Prepared::Yes),
             }
         };
-        let mut prepared = PREPARE_RETRIES.run(within, attempt).await;
-        if let Ok(Prepared::Yes) = prepared {
-            let Settings { plan, target, .. } = &self.settings;
-            prepared =
-                adapters::prepare_extra_registers(plan, target, self.launcher.clone()).await.and(prepared);
-        }
+        let Settings { plan, target, .. } = &self.settings;
+        let prepared = match adapters::prepare_all_registers(plan, target, self.launcher.clone()).await {
+            Ok(()) => PREPARE_RETRIES.run(within, attempt).await,
+            Err(error) => Err(error),
+        };
         Ok(prepared.unwrap_or_else(|error| Prepared::No { why: format!("{error:#}") }))
     }
 

@@ -9,6 +9,7 @@ With "wedges", the first driver to send an operation has a client that never con
 With "forgets-k0", a process that has written can't read k0.
 "lags-after-a-refusal" sleeps for 0.7 s before each request, once any of its processes has lost a connection.
 "creates-slowly" takes 2 ms for each key that `prepare` names, and its writes reach only the keys that it has created.
+"creates-once" takes no time over them, and creates keys only at its first `prepare`.
 With "backs-off", a process that was started before the store's restart takes 6 s over each `prepare` after it.
 """
 
@@ -75,7 +76,9 @@ def perform(f, node=None, key=None, value=None, expect=None, nodes=(), keys=0, *
     if MODE == "creates-slowly" and f == "prepare":
         time.sleep(0.002 * keys)
         call(nodes[0], "SET", "keys", str(max(keys, int(call(nodes[0], "GET", "keys") or 0))))
-    if MODE == "creates-slowly" and f == "write" and int(key[1:]) >= int(call(node, "GET", "keys")):
+    if MODE == "creates-once" and f == "prepare" and not call(nodes[0], "GET", "keys"):
+        call(nodes[0], "SET", "keys", str(keys))
+    if MODE.startswith("creates-") and f == "write" and int(key[1:]) >= int(call(node, "GET", "keys")):
         return {}
     if MODE == "backs-off" and f in ("prepare", "leader"):
         life = call(nodes[0], "LIFE")

@@ -84,7 +84,7 @@ fn as_root_an_adapters_own_backoff_is_no_slow_recovery() {
     with_a_late_yes("honest", "backs-off").assert_pass();
 }
 
-/// The 4,106 registers take 8 s, against a `ready.heal` of 4 s.
+/// The 4,106 registers take 8 s, against a `ready.start` of 7 s and a `ready.heal` of 4 s.
 #[test]
 fn as_root_the_time_to_create_the_extra_registers_is_not_the_stores() {
     let plan = format!(
@@ -92,6 +92,15 @@ fn as_root_the_time_to_create_the_extra_registers_is_not_the_stores() {
          tester.drivers = 1\n{KILL}"
     );
     one_node("honest", Some("creates-slowly"), &plan).finish().assert_pass();
+}
+
+#[test]
+fn as_root_the_first_prepare_names_every_register() {
+    let plan = format!(
+        "workload = {{ duration = '4s', rate = 50, keys = 10, workers = 8, mix = {{ read = 1, write = 1 }} }}
+         tester.drivers = 1\n{KILL}"
+    );
+    one_node("honest", Some("creates-once"), &plan).finish().assert_pass();
 }
 
 /// The adapter makes 20 requests a second in each of two drivers, while the store is idle.

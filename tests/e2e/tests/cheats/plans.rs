@@ -91,12 +91,13 @@ impl Case {
 /// `one_node.py` in `mode`, reached through `adapter.py` in the mode `adapter` if there is one. `rest` is more TOML.
 pub fn one_node(mode: &str, adapter: Option<&str>, rest: &str) -> Setup {
     require_root();
+    let start = if adapter == Some("creates-slowly") { "ready.start = '7s'" } else { "" };
     let adapter = adapter.map_or("kind = 'refstore'".to_owned(), |adapter| {
         format!("kind = 'program', command = ['python3', '/files/adapter.py', '{adapter}']")
     });
     let setup = Setup::exactly(&format!(
         "tester.final_reads_timeout = '8s'\n{rest}\n\
-         [store]\nnodes = 1\nport = 6379\nship = ['one_node.py', 'adapter.py']\nready.heal = '4s'\n\
+         [store]\nnodes = 1\nport = 6379\nship = ['one_node.py', 'adapter.py']\nready.heal = '4s'\n{start}\n\
          command = ['python3', '/files/one_node.py', '{mode}']\nadapter = {{ {adapter} }}"
     ));
     fs::write(setup.path("one_node.py"), include_str!("one_node.py")).unwrap();
