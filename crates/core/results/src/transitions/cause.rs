@@ -93,7 +93,10 @@ impl Disturbances {
                 kind,
                 failing: if is_failing { injection.nodes() } else { Nodes::new() },
                 // A trigger is armed long before it fires.
-                injection: around(Time(begun.0.max(window.from.0 - nanos(REACTION_TIME))), window.from),
+                injection: around(
+                    Time(begun.0.max(window.from.0.saturating_sub(nanos(REACTION_TIME)))),
+                    window.from,
+                ),
                 heal: around(window.until, healed),
                 recovered: plus(healed, recovery),
             });
