@@ -12,3 +12,5 @@ The third check's time includes the program's start, so a program that is slow t
 The tests are `as_root_a_store_that_holds_the_adapters_prepare_misses_the_limit_on_recovery` and its control, `as_root_an_adapters_own_backoff_is_no_slow_recovery`.
 
 Cost: two more starts of the adapter's program in a recovery that is late. A hold that is shorter than twice such a start is not seen.
+
+A hold that ends within 1 s of the limit is not counted. A review showed that a new adapter's slow start could otherwise be taken for one.

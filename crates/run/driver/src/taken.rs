@@ -18,7 +18,7 @@ use crate::written::push_within;
 
 const MAX_TAKEN: usize = 1 << 16;
 /// The worker waits meanwhile, so a driver that is slower than this is taken not to know the message.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const LISTING_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]

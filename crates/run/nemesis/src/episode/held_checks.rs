@@ -17,6 +17,8 @@ use crate::executor::Executor;
 
 /// By how much a busy host may delay any check.
 const JITTER: Duration = Duration::from_millis(250);
+/// A new adapter may take this long to start, however quickly the next one does.
+const SLOWEST_START: Duration = Duration::from_secs(1);
 
 impl Executor {
     /// Awaits `ready`, and logs a refusal if the store held a check beyond the plan's objective.
@@ -37,7 +39,7 @@ impl Executor {
             (self.windows.watch(self.machine_monitor.is_alarmed()).from.0 > asked.0, Instant::now());
         if evidence.confirmed
             && !has_stalled
-            && waited > JITTER
+            && waited > SLOWEST_START
             && let Ok(Ok(())) = timeout(waited / 2, self.cluster.ready_afresh()).await
             && let Some(held) = waited.checked_sub(2 * again.elapsed() + JITTER)
         {
