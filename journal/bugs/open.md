@@ -82,8 +82,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 Independent testers had no time for these.
 
-- `writes.lost` was 0 for lost writes of locks and transactions. `writes.unobserved` is 0 for `eventual` and for a log's commits, and once differed between a run and `check`.
-- The export of a cancelled run with no final reads passes `check`, and so did one of a run that was `invalid` for unreadable replies. By reading, an export also keeps `drained_at` when a message may be hidden.
+- By reading, an export keeps `drained_at` when a message may be hidden.
 - By reading, `conform` does not check that a named leader leads, and Go calls some malformed HTTP `unknown`.
 - `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
 - On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
@@ -93,13 +92,19 @@ Independent testers had no time for these.
 - By reading, a run's saved list of missed recoveries only grows.
 - Redis with `ttl` and short pauses gave a violation once, which was not traced. One Kafka broker with the default replication of its internal topics is never ready.
 - By reading, offsets that lag more than polls could give a false `lost-commit`, and a watch's failed read before its marker is not repeated.
-- A restart of `fleet up` forgot its hunts once.
-- With few keys, a cold `eventual` key may reach its 20,000 calls within `max_loss`. A total loss then passed in 1 run of 3.
 - One short key can make a correct Jepsen file of many sets `invalid`, if most of its adds follow its last read.
 - A step for `current-leader` may fall on a deposed leader although the store has terms that could show that ([J-25](J-25-deposed-current-leader.md)). A restore of etcd from a snapshot might be noticed by its term or index ([J-18](J-18-fact-lost-with-its-agent-and-etcd.md)).
-- Declaring a helper process's SIGABRT in `expected_exits` also excuses the server's. A node that exits during a `disk-error` step does not get its pending `repair`.
+- A node that exits during a `disk-error` step does not get its pending `repair`.
 - Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
 - Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
 - On overloaded cores, `staleness_far_shorter_than_the_skew_is_caught` once missed its planted bug.
-- Under load, an earlier form of the test of a stall in `objectives.latency` passed wrongly in 4 runs of 13. `1dd79613` made its case easier. Time in which a driver lags is left out of the objective, so the old case still passes wrongly, and has no test.
-- `retries_add_no_unknown_writes_to_a_key_during_an_outage` counts unknown writes and accepts any verdict. The test of stale reads in `stale_reads.rs` allows `invalid` and does not require it.
+- A node whose writes hang for ever after a restart passes if it still answers reads. One that is slow from its restart on meets the limit on latency.
+- Fencing is never tested on retired locks. A correct `watch` store that returns one revision a poll was `invalid` once.
+- Values in Jepsen's `:info` or `:fail` polls, and in `:info` drains, are ignored even if nobody wrote them. By reading, an empty `operations.json` is no gap.
+- By reading, Kafka's frames over 8 MiB are unreadable, and Redis readers stay on a primary that a manual `FAILOVER` has demoted.
+- Killing a driver just after a backup gave "restore 1 was not checked" in 1 run of 7. Galera's example did not start from its saved disks, in one try.
+- After a restart of `fleet up` with fewer machines, `fleet delete` reported success, and the run could be fetched again once the others were back.
+- By reading, a backup can copy one node's latent damage to every node, a restore does not end a bit flip's excuse, saved disks include `/run` and `/dev/shm`, and a shrunk plan loses the roles of `power-loss.targets`.
+- A slow check command runs twice before the first fault: one of 8 s delayed a script that was due at 3 s to 16.6 s.
+- By reading, the extra registers are not created again after a fault, which matters if each node declares its own. `conform` may miss a `prepare` that resets a log.
+- On three busy cores, `as_root_no_disk_fault_counts_if_clients_are_served_from_outside_the_node` failed once, since no node met its `disk-full` of 300 ms.
