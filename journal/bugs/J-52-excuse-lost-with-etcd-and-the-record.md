@@ -1,14 +1,15 @@
 # J-52 A kept violation loses its excuse if etcd and the record are both lost
 
-Status: fixed.
+Status: open.
 
-A review of the journal found it. A host's trouble is reported within a second, and the controllers' copy had a violation as soon as it was confirmed. If etcd and the record were lost in between, the result listed a violation that the trouble may explain.
+A review of the journal found it. A host's trouble is reported within a second, and the controllers' copy has a violation as soon as it is confirmed. If etcd and the record are lost in between, the result lists a violation that the trouble may explain.
+Its verdict is `incomplete` either way.
 
-[Two fixes had failed](D-611-excuse-lost-with-etcd.md), since a violation was shown before the hosts were accounted for, and any rule then dropped violations that the user had seen. The leader now checks the nodes' hosts before it shows a violation, as it does for a store failure.
-So the verdict can ask for that check: if the record has a gap, it restores a violation only if some node's host was checked after the witness's last operation began. The others are counted in a reason, and stay in the run's facts. The verdict is `incomplete` either way.
+[Two fixes have failed](D-611-excuse-lost-with-etcd.md). The copy is the same whether or not an excuse was about to follow, so any fix also withdraws the real violations of that second.
 
-Test: `a_kept_violation_needs_a_later_report_of_the_hosts_health`, in `verdict/tests/golden/main.rs`.
+Since [G-291](G-291-violation-withdrawn-by-a-later-loss.md) the copy waits for a check of the hosts, for up to 5 s. So the bug now also needs the leading controller, or the troubled machine, to be silent for that long.
 
-Cost: a real violation that was never shown is only counted if the record and the controllers are lost just after it. So is one in such a folder of an earlier build, which made no check.
+A third fix was undone. It listed a kept violation only if the facts showed a check of the hosts after it. Earlier builds made no such check, so their folders lost violations that they had shown, as two tests of `analysis/tests/clocks.rs` found.
+What is left to try is to mark the copy that was saved without a check.
 
-The comparison allows three times `tester.skew_limit`, so that no violation that was shown is left out. A check that came that much earlier also counts, and so does any for a witness that was too large to keep.
+`known_bug_j_52_a_kept_violation_needs_a_report_of_its_hosts_health` is expected to fail.

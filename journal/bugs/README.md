@@ -798,7 +798,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-49 = W-59](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [J-50](J-50-host-signal-missed-with-bpf.md) | Fixed | With BPF, a signal from the host can still be missed |
 | [J-51](J-51-death-in-an-outage-that-outlasts-the-run.md) | Fixed | A violation stood although a node may have died in an outage that outlasted the run |
-| [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Fixed | A kept violation loses its excuse if etcd and the record are both lost |
+| [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Open | A kept violation loses its excuse if etcd and the record are both lost |
 | [J-53 = W-63](J-53-ignored-signal-cuts-a-transfer-short.md) | Fixed | A lone ignored signal cut a traced store's transfer short, with no deviation recorded |
 | [J-54](J-54-deviation-excuses-no-loss.md) | Fixed | A violation stood although the sandbox had departed from Linux |
 | [J-55](J-55-inherited-socket-timeout.md) | Fixed | A socket's timeout was forgotten when the process that set it closed the socket |
