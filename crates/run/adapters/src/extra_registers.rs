@@ -16,6 +16,8 @@ use crate::{Retries, Target};
 /// Enough for one synced write to a spinning disk.
 const TIME_A_KEY: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// The copy that was cut short may keep the store busy for a moment.
+const OWN_KEYS_LIMIT: Duration = Duration::from_secs(1);
 
 /// How long one attempt of [`prepare_extra_registers`] may take. The built-in adapters create registers on first use.
 pub fn extra_registers_timeout(plan: &Plan) -> Duration {
@@ -45,7 +47,8 @@ pub async fn prepare_all_registers(
     let Err(error) = retries.run(limit, || with_all.prepare()).await else { return Ok(()) };
     drop(with_all);
     // This tells a store that is not ready from a client that is slow to create them.
-    open(plan.own_keys())?.prepare().await.map_err(|_| error)?;
+    let with_own = open(plan.own_keys())?;
+    retries.run(OWN_KEYS_LIMIT, || with_own.prepare()).await.map_err(|_| error)?;
     prepare_extra_registers(plan, target, launcher).await
 }
 

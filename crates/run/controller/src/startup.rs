@@ -92,7 +92,7 @@ impl Run {
         }
         let driver = Slot { kind: RoleKind::Driver, index: 0 };
         let extra = Some(driver::extra_registers_timeout(&self.run_spec.plan)).filter(|it| !it.is_zero());
-        let limit = within + ROLE_FAILOVER_TIMEOUT + extra.map_or(Duration::ZERO, |extra| 3 * within + extra);
+        let limit = within + ROLE_FAILOVER_TIMEOUT + extra.map_or(Duration::ZERO, |extra| 4 * within + extra);
         match self.roles.ask(driver, &driver::Prepare { within }, limit).await?.1 {
             Prepared::Yes => Ok(()),
             Prepared::Never { why } => bail!("{why}"),

@@ -11,7 +11,7 @@ use crate::waits::Part;
 use crate::{Drained, Progress, RecentActivity, Searched};
 
 /// Creates what the workload needs in the store, and waits until the store has settled. Ask one
-/// driver, before the load. The extra registers may take three times as long again, and [`adapters::extra_registers_timeout`].
+/// driver, before the load. The extra registers may take four times as long again, and [`adapters::extra_registers_timeout`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Prepare {
     pub within: Duration,

@@ -147,8 +147,8 @@ fn as_root_the_reads_of_a_watchs_keys_may_lag_by_seconds() {
 fn as_root_every_node_must_answer_an_ordinary_poll_of_a_log() {
     let run = |modes| run_by("", modes, "log", "model = { name = 'log', topics = 2 }", "");
     run("names-no-replicas").assert_pass();
-    run("n3-polls-nothing names-no-replicas").assert_verdict(Invalid);
-    run("n3-polls-nothing").assert_verdict(Invalid);
+    run("n3-polls-nothing names-no-replicas").assert_because(Invalid, &["final"]);
+    run("n3-polls-nothing").assert_because(Invalid, &["final"]);
 }
 
 #[test]

@@ -336,7 +336,7 @@ fn a_prepare_that_clears_the_store() {
     let prepare = "    def prepare(self, **workload):\n        self.call('DEL', 'k0')\n\n    def read(";
     assert_breaks("    def read(", prepare, &["prepare resets nothing"]);
 
-    let of_groups = "\n\n    def prepare(self, **workload):\n        for key in range(200):\n            self.call('DEL', f'k{key}')";
+    let of_groups = "\n\n    def prepare(self, **workload):\n        for key in range(100, 120):\n            self.call('DEL', f'k{key}')";
     let client = hex_client("eventual", "value", "raise") + of_groups;
     let result = findings_under("{ name = 'eventual', converges_within = '1s' }", &client, 1);
     assert!(result.contains("`prepare` was called again"), "{result}");
