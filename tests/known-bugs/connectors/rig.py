@@ -25,12 +25,6 @@ def finish(is_right, what):
     sys.exit(0 if is_right else 1)
 
 
-def require(*programs):
-    for program in programs:
-        if not shutil.which(program):
-            not_set_up(f"{program} is not installed")
-
-
 def project(plan, files=None):
     if files is None:
         files = {}
@@ -61,10 +55,6 @@ def run(plan, files=None, *flags):
 
 
 def summary(result):
-    if "findings" in result:
-        return f"exit {result['exit']} " + "; ".join(
-            f"{it['outcome']}: {it['rule']}: {it['why']:.200}" for it in result["findings"] if it["outcome"] != "kept"
-        )
     kinds = sorted({violation.get("kind", "?") for violation in result.get("violations", [])})
     reasons = "; ".join(reason["why"] for reason in result.get("reasons", []))
     return f"{result.get('verdict') or result.get('error')} {kinds or ''} {reasons:.500}".strip()
@@ -75,26 +65,6 @@ def control(result, *verdicts):
         not_set_up("the control gave " + summary(result))
     print("control:", summary(result))
     return result
-
-
-PYTHON = 'adapter = { kind = "program", command = ["/usr/bin/python3", "/files/faultline_adapter.py"] }'
-
-# One Redis, which is linearizable while no fault is injected.
-REDIS = f"""
-[store]
-nodes = 1
-port = 6379
-disk = "128 MiB"
-command = ["redis-server", "--protected-mode", "no", "--dir", "/data"]
-ship = ["faultline_adapter.py", "client.py"]
-{PYTHON}
-"""
-
-
-def redis_client(methods):
-    """The connection code that `faultline init` writes, with these methods added."""
-    text = (ROOT / "examples/starter/client.py").read_text().replace("from adapter ", "from faultline_adapter ")
-    return text.replace("def leader(", "def unused(").replace('"READY"', '"PING"') + methods
 
 
 def refstore(nodes=3, bug="none", peers="{{ nodes | each('{address}') | join(',') }}", number="{{ node.number }}"):
@@ -111,36 +81,3 @@ adapter = {{ kind = "refstore" }}
 
 def workload(model, more="", seconds=3, rate=200, workers=10):
     return f'\n[workload]\nmodel = {model}\nworkers = {workers}\nrate = {rate}\nduration = "{seconds}s"\n{more}\n'
-
-
-def nats(nodes=3, server="nats-server-2.15.3", adapter='kind = "nats-kv"'):
-    cluster = (
-        """cluster {
-    name: faultline
-    listen: {{ node.address }}:6222
-    no_advertise: true
-    routes: [{{ peers | each('nats://{address}:6222') | join(', ') }}]
-}"""
-        if nodes > 1
-        else ""
-    )
-    plan = '''
-[store]
-nodes = %d
-port = 4222
-disk = "256 MiB"
-ship = ["%s"]
-command = ["%s", "--config", "/config/nats.conf"]
-adapter = { %s }
-ready.start = "25s"
-files."nats.conf" = """
-server_name: {{ node.name }}
-listen: {{ node.address }}:4222
-jetstream {
-    store_dir: /data
-    sync_interval: always
-}
-%s
-"""
-'''
-    return plan % (nodes, server, server, adapter, cluster)
