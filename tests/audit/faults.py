@@ -195,7 +195,7 @@ def members_changed(case):
 
 def idle_faults_are_blamed(case):
     """A run whose faults are undone as they begin is invalid for that reason"""
-    if case.scenario.deserved != "invalid":
+    if "disarm" not in case.scenario.strikes:
         return 0, []
     cuts = [fault for fault in case.result["faults"] if fault["kind"] in CUTS]
     idle = [fault["description"] for fault in cuts if not fault["confirmed"]]

@@ -33,6 +33,7 @@ WRITE, STALE = op("write", 1, 0, 10), op("read", None, 20, 30)
 GOOD, BAD = history(WRITE, op("read", 1, 20, 30)), history(WRITE, STALE)
 QUEUE = {"model": "at-least-once-queue", "trailer": {"drained": True}}
 WROTE = ("0 invoke write 1", "0 ok write 1")
+READ_BACK = ("0 invoke read nil", "0 ok read 1")
 CASES = {
     "a stale read": (BAD, VIOLATION),
     "exactly the skew apart": (history(WRITE | {"skew_ns": 4}, STALE | {"skew_ns": 6}), PASS),
@@ -129,8 +130,8 @@ CASES = {
         edn("0 invoke write 1", "0 fail write 1", "1 invoke read nil", "1 ok read 1"),
         VIOLATION,
     ),
-    "EDN, a nemesis": (edn(*WROTE, ':nemesis info start #{"a" [1.5 \\x]}'), PASS),
-    "EDN, a discarded entry": (edn(*WROTE) + "#_" + edn("1 ok read 2") + "; a comment", PASS),
+    "EDN, a nemesis": (edn(*WROTE, *READ_BACK, ':nemesis info start #{"a" [1.5 \\x]}'), PASS),
+    "EDN, a discarded entry": (edn(*WROTE, *READ_BACK) + "#_" + edn("1 ok read 2") + "; a comment", PASS),
     "EDN, keys of two types": (
         edn("0 invoke write [1 1]", "0 ok write [1 1]", '1 invoke read ["1" nil]', '1 ok read ["1" nil]'),
         (PASS, MALFORMED),

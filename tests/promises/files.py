@@ -83,6 +83,13 @@ def is_legal(ops: list[dict], step: Step, state: object) -> bool:
     )
 
 
+def has_unread_write(ops: list[dict]) -> bool:
+    """Such a file may be `invalid`, since that write could have been lost unseen."""
+    reads = [op for op in ops if op["f"] in ("read", "dequeue") and op["type"] == "ok"]
+    writes = [op for op in ops if op["f"] in ("write", "cas", "enqueue") and op["type"] != "fail"]
+    return any(not any(read["key"] == op["key"] and read["start"] > op["end"] for read in reads) for op in writes)
+
+
 def entries(ops: list[dict], keyed: str | None) -> Iterator[dict]:
     moments = [(op["start"], "invoke", op) for op in ops] + [(op["end"], op["type"], op) for op in ops]
     for _, kind, op in sorted(moments, key=lambda moment: moment[0]):
@@ -123,7 +130,8 @@ def check(folder: str, score: Score, random: Random) -> None:
             expected = 1 if not legal else 0 if any(op["type"] == "ok" for op in ops) else 5
             checked = tool(FAULTLINE, "check", f"{folder}/foreign", *flags)
             why = f"exit {checked.returncode}, not {expected}, with {flags}: {checked.stderr[-200:]}\n{written}"
-            score("D79", checked.returncode == expected, why)
+            is_untested = legal and checked.returncode == 5 and has_unread_write(ops)
+            score("D79", checked.returncode == expected or is_untested, why)
             illegal += not legal
         score("forged", 0.05 < illegal / FILES < 0.9, f"{step.__name__}: {illegal} of the files are illegal")
     old_folders(folder, score)
@@ -160,6 +168,6 @@ def old_folders(folder: str, score: Score) -> None:
         with open(f"{old}/result.json") as file:
             stored = json.load(file)
         again = json.loads(tool(FAULTLINE, "--json", "check", old).stdout)
-        verdict = stored["verdict"] if "version-4" in name else "invalid"
+        verdict = stored["verdict"] if int(name.split("-")[2]) >= 4 else "invalid"
         is_same = again["verdict"] == verdict and all(again[each] == stored[each] for each in ("operations", "keys"))
         score("D68", is_same and not tool(VERIFY, old).returncode, f"{name} is now {again['reasons']}")

@@ -43,24 +43,27 @@ def is_legal(ops: list[dict], settings: dict) -> bool:
         return False
     times = {name: int(text[:-2]) * MS for name, text in settings.items() if str(text).endswith("ms")}
     if "ttl" in settings:
-        return expires(writes, reads, times["ttl"], NEVER if "faults_extend" in settings else times["max_lateness"])
+        return expires(writes, reads, times["ttl"], times["max_lateness"], "faults_extend" in settings)
     return converges(writes, reads, times.get("max_staleness", NEVER), times.get("max_loss"))
 
 
 def converges(writes: dict, reads: list[tuple], staleness: int, loss: int | None) -> bool:
     for read, value in reads:
         bound = staleness * (read["f"] == "read")
-        later = [op for op in writes.values() if value is None or precedes(writes[value], op)]
+        sightings = [hi(other) for other, seen in reads if seen == value]
+        later = [op for op in writes.values() if value is None or min(hi(writes[value]), *sightings) < lo(op)]
         missed = [op for op in later if hi(op) + bound < lo(read)]
         if missed and (loss is None or max(map(lo, missed)) - min(map(hi, missed)) > loss):
             return False
     settled = sorted(((hi(read), value) for read, value in reads if read["f"] != "read"), key=lambda each: each[0])
+    # An unknown write has `converges_within` to spread, which is longer than any of these histories.
+    settled = [(end, value) for end, value in settled if value is None or writes[value]["outcome"] == "ok"]
     return all(
         x == y or any(a < lo(op) <= b for op in writes.values()) for (a, x), (b, y) in itertools.pairwise(settled)
     )
 
 
-def expires(writes: dict, reads: list[tuple], ttl: int, lateness: int) -> bool:
+def expires(writes: dict, reads: list[tuple], ttl: int, lateness: int, faults_extend: bool) -> bool:
     spans = {
         value: (lo(op), min(hi(each) for each in [op, *(read for read, seen in reads if seen == value)]))
         for value, op in writes.items()
@@ -70,13 +73,25 @@ def expires(writes: dict, reads: list[tuple], ttl: int, lateness: int) -> bool:
     def is_replaced(end: int, read: dict, others: list[tuple[int, int]]) -> bool:
         return any(end < a and b < lo(read) for a, b in [*spans.values(), *others])
 
+    def may_have_expired(value: int, read: dict) -> bool:
+        start, end = spans[value]
+        is_read_later = any(seen == value and precedes(read, other) for other, seen in reads)
+        return start + ttl * 9 // 10 <= hi(read) and not is_replaced(end, read, []) and not is_read_later
+
     for read, value in reads:
         if value is None:
-            may_expire = (a + ttl * 9 // 10 <= hi(read) and not is_replaced(b, read, []) for a, b in spans.values())
-            if is_replaced(-NEVER, read, []) and not any(may_expire):
-                return False
             continue
-        end = spans[value][1]
-        if read["f"] != "read" or is_replaced(end, read, nulls) or lo(read) > end + ttl + lateness:
+        end, is_settled = spans[value][1], read["f"] != "read"
+        is_late = lo(read) > end + ttl + lateness and (is_settled or not faults_extend)
+        if is_late or is_replaced(end, read, nulls) or (is_settled and writes[value]["outcome"] == "ok"):
             return False
-    return True
+    # Each read of null after a write needs an expiry, and one expiry can't serve on both sides of another write.
+    emptied = [read for read, value in reads if value is None and is_replaced(-NEVER, read, [])]
+    causes = [[value for value in spans if may_have_expired(value, read)] for read in emptied]
+    return any(
+        not any(
+            x == y and is_replaced(hi(first), second, [])
+            for (first, x), (second, y) in itertools.permutations(zip(emptied, chosen, strict=True), 2)
+        )
+        for chosen in itertools.product(*causes)
+    )
