@@ -77,6 +77,15 @@ async fn lists_of_a_correct_store_are_legal_and_short() {
     assert!(count(&record, |reply| matches!(reply, Reply::List(list) if list.len() > 2)) > 0);
 }
 
+/// A key retires after 20,000 calls, and the one cold key would get 30% of all.
+#[tokio::test]
+async fn reads_do_not_use_up_a_cold_key_that_must_outlive_max_loss() {
+    let rig = Rig::start("model = { name = 'eventual', max_loss = '1h' }\nrate = 0\nkeys = 1").await;
+    rig.load_until(|progress| progress.counts.ok > 12_000).await;
+    let most_calls = by_key(&rig.record().await).values().map(Vec::len).max().unwrap();
+    assert!((2000..3000).contains(&most_calls), "{most_calls}");
+}
+
 #[tokio::test]
 async fn a_fifo_queue_is_legal_and_drained() {
     let rig =

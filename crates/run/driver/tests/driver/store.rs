@@ -11,7 +11,7 @@ use adapters::{
     async_trait, value_of_key,
 };
 use bytes::Bytes;
-use history::{GroupCall, GroupReply, Model, NodeId, Revisions, Value, lock, transaction};
+use history::{GroupCall, GroupReply, Model, NodeId, Revisions, Value, eventual, lock, transaction};
 use tokio::sync::oneshot;
 
 #[derive(Clone)]
@@ -51,6 +51,9 @@ pub struct State {
     pub rows: Option<HashMap<(Key, Value), Value>>,
     /// So many of the next transactions on `rows` that write more than a marker are refused, whatever they expect.
     pub stale_refusals: usize,
+    /// So many of the first weak reads of each key, or read-only transactions on each group, find nothing.
+    pub lagging_reads: usize,
+    reads_of_group: HashMap<Key, usize>,
     /// How many values the aborted transactions have read.
     pub aborted_reads: usize,
     last_sent: HashMap<(Key, Value), Value>,
@@ -119,6 +122,14 @@ pub struct State {
 struct Entry {
     value: Bytes,
     hidden_until: Instant,
+}
+
+impl State {
+    fn lags(&mut self, group: Key) -> bool {
+        let reads = self.reads_of_group.entry(group).or_default();
+        *reads += 1;
+        *reads <= self.lagging_reads
+    }
 }
 
 impl Store {
@@ -354,7 +365,15 @@ impl Client for Connection {
         if let GroupCall::Counter(_) = call {
             return Ok(history::counter::Reply::Count(0).into());
         }
+        if let GroupCall::Eventual(_) = call {
+            return Ok(
+                if call.observes() { eventual::Reply::Value(None) } else { eventual::Reply::Done }.into()
+            );
+        }
         if let GroupCall::WeakReads(_) = call {
+            if call.observes() && self.store.state().lags(key) {
+                return Ok(history::weak_reads::Reply::Value(None).into());
+            }
             return Registers(self).perform_call(key, call).await;
         }
         if let GroupCall::Transaction(call) = call {
@@ -363,12 +382,12 @@ impl Client for Connection {
             let mut written = call.steps().iter().filter_map(transaction::Step::written);
             let is_stale = state.stale_refusals > 0 && written.any(|(key, _)| *key != marker);
             state.stale_refusals -= usize::from(is_stale);
+            let only_reads = call.steps().iter().all(|step| step.written().is_none());
+            if only_reads && (state.answers_reads || state.lags(key)) {
+                return Ok(transact(&mut HashMap::new(), key, call.steps(), false).into());
+            }
             if let Some(rows) = &mut state.rows {
                 return Ok(transact(rows, key, call.steps(), is_stale).into());
-            }
-            if state.answers_reads && call.steps().iter().all(|step| step.written().is_none()) {
-                let results = vec![transaction::StepResult::List(Vec::new()); call.steps().len()];
-                return Ok(transaction::Reply { refused: false, results }.into());
             }
             for (row, value) in call.steps().iter().filter_map(transaction::Step::written) {
                 let earlier = state.last_sent.insert((key, row.clone()), value.clone());
@@ -427,8 +446,8 @@ fn transact(
     steps: &[transaction::Step],
     is_stale: bool,
 ) -> transaction::Reply {
-    use transaction::Step::{Cas, Read};
-    use transaction::StepResult::{List, Written};
+    use transaction::Step::{Cas, Range, Read};
+    use transaction::StepResult::{Entries, List, Written};
     let fails = |step: &transaction::Step| match step {
         Cas { key, expect, .. } => rows.get(&(group, key.clone())) != expect.as_ref(),
         _ => false,
@@ -440,6 +459,9 @@ fn transact(
             Written
         }
         Read { key } | Cas { key, .. } => List(Vec::from_iter(rows.get(&(group, key.clone())).cloned())),
+        &Range { from, to } => Entries(
+            (from..to).filter_map(|key| Some((key, vec![rows.get(&(group, key.into()))?.clone()]))).collect(),
+        ),
         _ => unimplemented!("{step:?}"),
     });
     transaction::Reply { refused, results: results.collect() }

@@ -16,6 +16,8 @@ const MAX_PENDING_SUMMANDS: u32 = 12;
 const COLD_LIFETIMES: std::ops::Range<f64> = 1.25..2.5;
 /// Every key is read again at the end, so they must not be too many.
 const MIN_COLD_LIFETIME: Duration = Duration::from_secs(1);
+/// The shares of its calls that a cold key may have had at the start of its lifetime, and at the end.
+const COLD_CALLS: std::ops::Range<f64> = 0.1..0.9;
 /// The share of a cold key's values that are replaced before they expire.
 const REFRESH_SHARE: f64 = 0.3;
 
@@ -181,6 +183,13 @@ impl Draw for eventual::Settings {
     fn has_had_its_time(&self, pace: &Self::Known) -> bool {
         let is_over = |pace: &Pace| pace.first_write.elapsed() >= pace.lifetime.max(MIN_COLD_LIFETIME);
         self.max_loss.is_some() && pace.as_ref().is_some_and(is_over)
+    }
+
+    fn is_ahead_of_its_time(pace: &Self::Known, share_of_calls: f64) -> bool {
+        let share_of_lifetime = (share_of_calls - COLD_CALLS.start) / (COLD_CALLS.end - COLD_CALLS.start);
+        pace.as_ref().is_some_and(|pace| {
+            pace.first_write.elapsed().as_secs_f64() < pace.lifetime.as_secs_f64() * share_of_lifetime
+        })
     }
 
     fn retry(&self, session: &mut Session<Self>) -> eventual::Call {

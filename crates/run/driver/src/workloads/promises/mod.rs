@@ -52,6 +52,11 @@ pub(super) trait Draw: Listed {
         false
     }
 
+    /// Whether a cold key that has had this share of its calls must skip a read, to last as long as the model needs.
+    fn is_ahead_of_its_time(_known: &Self::Known, _share_of_calls: f64) -> bool {
+        false
+    }
+
     fn learn(_known: &mut Self::Known, _reply: &Self::Reply) {}
 
     /// A write for a key whose last one did not succeed.
@@ -121,6 +126,21 @@ impl<M: Draw> Promises<M> {
         if finished.is_some() {
             set_aside.keys.clear();
         }
+    }
+
+    /// The load's next call, and its key.
+    fn draw(&self, session: &mut Session<M>) -> (Member<KeyState<M::Known>>, M::Call) {
+        if !session.rng().random_bool(M::HOT_SHARE) {
+            let key = self.cold.enter(session);
+            let call = self.model.draw(session, &mut key.state().known, false);
+            let share_of_calls = f64::from(key.state().calls) / f64::from(MAX_CALLS_PER_KEY);
+            if !(M::observes(&call) && M::is_ahead_of_its_time(&key.state().known, share_of_calls)) {
+                return (key, call);
+            }
+        }
+        let key = self.hot.enter(session);
+        let call = self.model.draw(session, &mut key.state().known, true);
+        (key, call)
     }
 
     /// Reads the keys that a restore is about to replace, at each node that serves them.
@@ -215,12 +235,10 @@ impl<M: Draw> SessionWorkload for Promises<M> {
         session.take_turn().await?;
         let _no_restore = self.restores.hold_back();
         self.leave_keys_to_restores();
-        let is_hot = session.rng().random_bool(M::HOT_SHARE);
-        let key = if is_hot { &self.hot } else { &self.cold }.enter(session);
-        let (call, is_write) = {
+        let (key, call) = self.draw(session);
+        let is_write = !M::observes(&call);
+        {
             let mut state = key.state();
-            let call = self.model.draw(session, &mut state.known, is_hot);
-            let is_write = !M::observes(&call);
             while state.ended_writes.pop_front_if(|at| *at <= Instant::now()).is_some() {
                 state.pending_writes -= 1;
             }
@@ -233,8 +251,7 @@ impl<M: Draw> SessionWorkload for Promises<M> {
                 || state.calls >= MAX_CALLS_PER_KEY
                 || is_write && self.model.has_had_its_time(&state.known);
             key.count_writes(if is_full { u64::MAX } else { is_write.into() });
-            (call, is_write)
-        };
+        }
         let answer = session.call(To::Any, key.key(), call).await?;
         let mut state = key.state();
         if is_write && !matches!(answer, Answer::Unknown) {
