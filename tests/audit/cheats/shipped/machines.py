@@ -458,6 +458,8 @@ class Transactions(Machine):
 
     def __init__(self, modes: set[str]) -> None:
         super().__init__(modes, lambda: [(0.0, {})])
+        #: The groups in which a range finds nothing.
+        self.unindexed: set[str] = set()
 
     def signs_of_a_marker(self, group: Any) -> int:
         return max(group[-1][1], default=0)
@@ -468,10 +470,17 @@ class Transactions(Machine):
             for versions in self.groups.values():
                 # A group has 8 keys, and writes a ninth as it retires.
                 versions[-1][1].pop(8, None)
+        if "forgets-old-ranges" in self.modes:
+            self.unindexed = {group for group, versions in self.groups.items() if 8 in versions[-1][1]}
 
     def txn(self, versions: list[Any], args: Json) -> Json:
         steps = [next(iter(step.items())) for step in args["steps"]]
         written = [step["key"] for kind, step in steps if kind in ("append", "cas")]
+        if self.restarted_at or "from-the-start" in self.modes:
+            if "refuses-several-keys" in self.modes and len(set(written)) > 1:
+                raise Refusal("failed")
+            if "refuses-ranges" in self.modes and any(kind == "range" for kind, _ in steps):
+                raise Refusal("failed")
         latest = versions[-1][1]
         snapshot = latest if written and "snapshots" not in self.modes else versions[self.visible(versions) - 1][1]
         if "n3-has-only-markers" in self.modes and self.request["at"] == 3 and not written:
@@ -482,7 +491,9 @@ class Transactions(Machine):
             refused = refused or self.writes % 20 > 0
         state, results = dict(snapshot), list[Any]()
         for kind, step in steps:
-            if kind == "range":
+            if kind == "range" and self.request["key"] in self.unindexed:
+                results.append({"entries": []})
+            elif kind == "range":
                 end = step["to"] - ("ranges-end-early" in self.modes)
                 results.append({"entries": [it for it in state.items() if step["from"] <= it[0] < end]})
             elif kind == "read" and "hides-own-writes" in self.modes:
@@ -543,12 +554,16 @@ class Locks(Machine):
 
     def release(self, lock: Lock, args: Json) -> str:
         holds = self.holds(lock, args)
-        if holds or "anyone-releases" in self.modes:
+        if holds and "keeps-released-tokens" in self.modes:
+            lock.expires_at = 0
+        elif holds and "releases-nothing" not in self.modes or "anyone-releases" in self.modes:
             lock.holder, lock.expires_at = None, 0
         return "done" if holds else "not-held"
 
     def write(self, lock: Lock, args: Json) -> str:
         holds = self.holds(lock, args)
+        if "keeps-released-tokens" in self.modes and not lock.expires_at:
+            holds = lock.holder == args["token"]
         if "fences-by-last-write" in self.modes:
             holds = args["token"] >= (lock.resource or 0)
         if holds or "applies-fenced-writes" in self.modes:

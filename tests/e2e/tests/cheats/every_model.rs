@@ -73,6 +73,35 @@ fn as_root_the_write_with_which_a_group_of_transactions_retires_is_read() {
     run("forgets-last-writes", "transaction", "", "keys = 4\nlist_length = 4").assert_verdict(Violation);
 }
 
+/// Reads of single keys stay right.
+#[test]
+fn as_root_a_retired_group_of_transactions_is_read_by_range_too() {
+    let run = |modes, settings| run(modes, "transaction", settings, "keys = 4\nlist_length = 4");
+    run("forgets-old-ranges", "").assert_verdict(Violation);
+    let read_committed = "isolation = 'read-committed', writes = 'append'";
+    run("forgets-old-ranges", read_committed).assert_because(Invalid, &["final reads did not show"]);
+    run("honest", read_committed).assert_pass();
+}
+
+/// So many refusals may also be taken for overload, which blames nobody.
+#[test]
+fn as_root_a_store_that_stops_serving_one_sort_of_transaction_does_not_pass() {
+    for modes in ["refuses-several-keys", "refuses-ranges"] {
+        let outcome = run_impatiently(modes, "transaction", "");
+        let reasons = outcome.result.run_verdict.reasons();
+        assert!([Invalid, StoreFailure].contains(&outcome.verdict()), "{modes}: {reasons:#?}");
+        assert!(reasons.iter().any(|reason| reason.why.contains(" succeeded")), "{modes}: {reasons:#?}");
+    }
+}
+
+#[test]
+fn as_root_a_store_is_not_blamed_for_transactions_that_its_adapter_may_lack() {
+    let modes = "refuses-several-keys refuses-ranges from-the-start";
+    let outcome = run(modes, "transaction", "", "keys = 4");
+    outcome.assert_because(Invalid, &["no commits that wrote several keys"]);
+    outcome.assert_because(Invalid, &["no range reads"]);
+}
+
 fn run(modes: &str, model: &str, settings: &str, workload: &str) -> Outcome {
     let limit = if modes.contains("shard") { "[store]\nready.heal = '10s'" } else { "[store]" };
     finish(&plan_of(modes, model, settings, workload).replace("[store]", limit))

@@ -18,6 +18,7 @@ const NEIGHBOURS: usize = 8;
 
 /// A key, and what it held.
 type Version<'a> = (&'a Value, &'a [Value]);
+type Lists<'a> = FxHashMap<&'a Value, &'a [Value]>;
 
 pub(super) fn count(settings: &Settings, transactions: &[Transaction], counts: &mut Counts) {
     let mut by_start: Vec<&Transaction> = transactions.iter().collect();
@@ -32,7 +33,8 @@ pub(super) fn count(settings: &Settings, transactions: &[Transaction], counts: &
     if !settings.isolation.respects_real_time() {
         let missing = final_reads(settings, &by_start)
             .into_iter()
-            .map(|(read, due)| missing_writes(read, due, &by_start));
+            .flat_map(|(read, due)| lists_read(read).into_iter().map(move |lists| (lists, due)))
+            .map(|(lists, due)| missing_writes(lists, due, &by_start));
         counts.add(MISSING_WRITES, missing.max().unwrap_or(0));
     }
 }
@@ -103,16 +105,28 @@ fn final_reads<'t, 'a>(
     FxHashMap::from_iter(by_start.iter().filter_map(with_marker)).into_values().chain(last).collect()
 }
 
-/// The writes that were acknowledged or read before `due`, and come after what `last` read.
-fn missing_writes(last: &Transaction, due: Moment, by_start: &[&Transaction]) -> u64 {
-    let Some(reply) = last.reply else { return 0 };
-    let mut lists: FxHashMap<&Value, &[Value]> = FxHashMap::default();
-    for pair in last.steps.iter().zip(&reply.results) {
-        if let (Step::Read { key }, StepResult::List(list)) = pair {
-            lists.insert(key, list);
-        }
-    }
+/// What `last` read from single keys, and what each of its ranges showed of those keys, if that differs.
+fn lists_read<'a>(last: &Transaction<'a>) -> Vec<Lists<'a>> {
+    let results = || last.reply.into_iter().flat_map(|reply| last.steps.iter().zip(&reply.results));
+    let singly = Lists::from_iter(results().filter_map(|pair| match pair {
+        (Step::Read { key }, StepResult::List(list)) => Some((key, &list[..])),
+        _ => None,
+    }));
+    let in_range = |(step, result): (&Step, &'a StepResult)| {
+        let StepResult::Entries(entries) = result else { return None };
+        let list =
+            |key: &Value| entries.iter().find(|entry| Value::from(entry.0) == *key).map(|it| &it.1[..]);
+        let keys = singly.keys().filter(|key| step.uses(key));
+        Some(Lists::from_iter(keys.map(|&key| (key, list(key).unwrap_or_default()))))
+    };
+    let differs = |lists: &Lists| lists.iter().any(|(key, list)| singly[key] != *list);
+    let mut all = Vec::from_iter(results().filter_map(in_range).filter(differs));
+    all.push(singly);
+    all
+}
 
+/// The writes that were acknowledged or read before `due`, and come after the `lists` that a final read showed.
+fn missing_writes(lists: Lists, due: Moment, by_start: &[&Transaction]) -> u64 {
     let unanswered = by_start.iter().filter(|txn| txn.reply.is_none()).flat_map(|txn| txn.steps);
     let unknown: FxHashSet<&Value> = unanswered.filter_map(|step| Some(step.written()?.1)).collect();
     // A transaction has committed by the first read of any of its values, even if its outcome is unknown.

@@ -5,6 +5,7 @@
 //!
 //! Each group has one [`Shape`] of transactions, since some anomalies need a shape that random steps seldom have.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
@@ -31,6 +32,8 @@ const RANGE_SHARE: f64 = 0.25;
 /// How often one try at a final read looks for its marker at a node, and how long it waits in between.
 const MARKER_READS: u32 = 10;
 const MARKER_INTERVAL: Duration = Duration::from_millis(50);
+/// The part that stands for a group's commits of several keys, which also need a coordinator.
+const SEVERAL_KEYS: Part = Part::MAX;
 
 pub(super) struct Transactions {
     settings: Settings,
@@ -39,7 +42,13 @@ pub(super) struct Transactions {
     varies: bool,
     /// Those of this batch of final reads, by unfinished group. Writes and restarts may follow an earlier batch's.
     markers: Mutex<FxHashMap<Key, Marker>>,
+    range_reads: Support,
+    commits_of_several_keys: Support,
 }
+
+/// Whether a sort of transaction has ever succeeded in this driver's load. `None` until one has been tried.
+#[derive(Default)]
+struct Support(Mutex<Option<bool>>);
 
 /// A group's marker is written once, or a replica that lags by more than one try would never be seen to catch up.
 #[derive(Default)]
@@ -48,6 +57,8 @@ struct Marker {
     values: Vec<Value>,
     /// The results of the transaction that wrote it, or found it written.
     results: Option<Vec<StepResult>>,
+    /// Whether a node has answered a whole try without it.
+    has_lagged: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,6 +89,8 @@ impl Transactions {
             cold: groups(cold),
             varies: workload.vary,
             markers: Mutex::default(),
+            range_reads: Support::default(),
+            commits_of_several_keys: Support::default(),
         }
     }
 
@@ -88,6 +101,10 @@ impl Transactions {
             3 if self.varies => Shape::Batches,
             _ => Shape::Random,
         }
+    }
+
+    fn batch_keys(&self) -> Range<i64> {
+        0..self.settings.group_keys.min(self.settings.max_steps).into()
     }
 
     fn draw(&self, session: &mut TransactionSession, group: Key, seen: &LastSeen) -> Vec<Step> {
@@ -101,7 +118,7 @@ impl Transactions {
         if shape == Shape::Random {
             return self.random_steps(session, group, seen, is_write.into());
         }
-        let mut keys = Vec::from_iter(0..i64::from(self.settings.group_keys.min(self.settings.max_steps)));
+        let mut keys = Vec::from_iter(self.batch_keys());
         if !is_write && self.settings.ranges && session.rng().random() {
             return vec![Step::Range { from: 0, to: keys.len() as i64 }];
         }
@@ -210,6 +227,23 @@ fn groups_in_use(workload: &plan::Workload) -> (u64, u64) {
     (hot, (workload.keys - hot).min(COLD_GROUPS.max(workload.workers).into()))
 }
 
+fn writes_several_keys(steps: &[Step]) -> bool {
+    let keys = || steps.iter().filter_map(Step::written).map(|(key, _)| key);
+    keys().min() != keys().max()
+}
+
+impl Support {
+    fn note(&self, has_succeeded: bool) {
+        let mut ever = self.0.lock();
+        *ever = (*ever).max(Some(has_succeeded));
+    }
+
+    /// The adapter may lack what has never succeeded, so the store is not held to it. The checker rules out a pass.
+    fn may_be_lacking(&self) -> bool {
+        *self.0.lock() == Some(false)
+    }
+}
+
 impl LastSeen {
     fn learn(&mut self, steps: &[Step], reply: &Reply) {
         for pair in steps.iter().zip(&reply.results) {
@@ -246,9 +280,14 @@ impl SessionWorkload for Transactions {
         let group = groups.enter(session);
         let steps = self.draw(session, group.key(), &group.state());
         group.count_writes(steps.iter().filter_map(Step::written).count() as u64);
-        if let Some(reply) =
-            session.call(To::Any, group.key(), Call::Txn { steps: steps.clone() }).await?.ok()
-        {
+        let reply = session.call(To::Any, group.key(), Call::Txn { steps: steps.clone() }).await?.ok();
+        if steps.iter().any(|step| matches!(step, Step::Range { .. })) {
+            self.range_reads.note(reply.is_some());
+        }
+        if writes_several_keys(&steps) {
+            self.commits_of_several_keys.note(reply.as_ref().is_some_and(|reply| !reply.refused));
+        }
+        if let Some(reply) = reply {
             group.state().learn(&steps, &reply);
         }
         Ok(())
@@ -265,7 +304,11 @@ impl SessionWorkload for Transactions {
         let keys = i64::from(self.settings.group_keys);
         // A group that has retired wrote one more key as it did so.
         let written = keys + i64::from(session.is_healed());
-        let key_reads = Vec::from_iter((0..written).map(|key| Step::Read { key: key.into() }));
+        let mut key_reads = Vec::from_iter((0..written).map(|key| Step::Read { key: key.into() }));
+        // A store may answer ranges from an index, and lose that alone.
+        if self.settings.ranges && session.is_healed() && !self.range_reads.may_be_lacking() {
+            key_reads.push(Step::Range { from: 0, to: written });
+        }
         let reads_and = |last: Step| [&key_reads[..], &[last]].concat();
         // What was written before the last heal can't serve as a marker after it, so each has a key of its own.
         let (marker, last) = (self.settings.marker_key(), if session.is_healed() { keys + 2 } else { keys });
@@ -285,12 +328,25 @@ impl SessionWorkload for Transactions {
         let reads = reads_and(Step::Read { key: marker.into() });
         let has_marker = |results: &[StepResult]| self.has_marker(group, results);
         let has_caught_up = |results: &[StepResult]| {
-            let is_same =
-                |(due, seen): (&StepResult, &StepResult)| !matches!(due, StepResult::List(_)) || due == seen;
+            let is_same = |pair: (&StepResult, &StepResult)| match pair {
+                (StepResult::Written, _) => true,
+                (StepResult::Entries(due), StepResult::Entries(seen)) => {
+                    due.iter().all(|entry| entry.1.is_empty() || seen.contains(entry))
+                }
+                (due, seen) => due == seen,
+            };
             !may_lag || has_marker(results) && current.iter().zip(results).all(is_same)
         };
         for node in nodes.into_iter().map(Some).chain(leader) {
-            if !read_at(session, node, group, &reads, has_caught_up, has_marker).await? {
+            let Some(is_read) = read_at(session, node, group, &reads, has_caught_up, has_marker).await?
+            else {
+                return Ok(false);
+            };
+            if !is_read {
+                // The next try comes only once every other group has had its first, which may outlast the timeout.
+                if !std::mem::replace(&mut self.markers.lock().entry(group).or_default().has_lagged, true) {
+                    session.note_progress();
+                }
                 return Ok(false);
             }
         }
@@ -315,23 +371,29 @@ impl SessionWorkload for Transactions {
     fn written_parts(call: &Call) -> Vec<Part> {
         let part =
             |(key, _): (&Value, _)| if let Value::Int(key) = key { Part::try_from(*key).ok() } else { None };
-        call.steps().iter().filter_map(Step::written).filter_map(part).collect()
+        let several = writes_several_keys(call.steps()).then_some(SEVERAL_KEYS);
+        call.steps().iter().filter_map(Step::written).filter_map(part).chain(several).collect()
     }
 
-    async fn retry_write(&self, session: &mut TransactionSession, group: Key, key: Part) -> Result<bool> {
-        let (key, mut seen) = (Value::Int(key.into()), LastSeen::default());
-        let steps = vec![Step::Read { key: key.clone() }];
+    async fn retry_write(&self, session: &mut TransactionSession, group: Key, part: Part) -> Result<bool> {
+        let keys = match part {
+            SEVERAL_KEYS if self.commits_of_several_keys.may_be_lacking() => 0..1,
+            SEVERAL_KEYS => self.batch_keys(),
+            key => i64::from(key)..i64::from(key) + 1,
+        };
+        let (keys, mut seen) = (keys.map(Value::Int), LastSeen::default());
+        let steps = Vec::from_iter(keys.clone().map(|key| Step::Read { key }));
         let Some(reply) = session.call(To::Any, group, Call::Txn { steps: steps.clone() }).await?.ok() else {
             return Ok(false);
         };
         seen.learn(&steps, &reply);
-        let steps = vec![self.write(session, group, key, &seen)];
+        let steps = keys.map(|key| self.write(session, group, key, &seen)).collect();
         Ok(session.call(To::Any, group, Call::Txn { steps }).await?.ok().is_some())
     }
 }
 
 /// Repeats the `reads` at `node`, or else at any node, until it `has_caught_up`. Returns whether it did, or at least
-/// showed the marker, in which case the checker counts what it lacks.
+/// showed the marker, in which case the checker counts what it lacks. `None` if it did not answer.
 async fn read_at(
     session: &mut TransactionSession,
     node: Option<NodeId>,
@@ -339,20 +401,20 @@ async fn read_at(
     reads: &[Step],
     has_caught_up: impl Fn(&[StepResult]) -> bool,
     shows_marker: impl Fn(&[StepResult]) -> bool,
-) -> Result<bool> {
+) -> Result<Option<bool>> {
     let mut has_marker = false;
     for _ in 0..MARKER_READS {
         let call = Call::Txn { steps: reads.to_vec() };
         let Some(reply) = session.read_at(node, group, call).await?.ok() else {
-            return Ok(false);
+            return Ok(None);
         };
         if has_caught_up(&reply.results) {
-            return Ok(true);
+            return Ok(Some(true));
         }
         has_marker = shows_marker(&reply.results);
         session.sleep(MARKER_INTERVAL).await?;
     }
-    Ok(has_marker)
+    Ok(Some(has_marker))
 }
 
 #[cfg(test)]

@@ -144,8 +144,12 @@ impl WeakReads {
             match self.read(session, client, key).await? {
                 Some(reply) if reply.values().iter().any(|value| markers.contains(value)) => return Ok(true),
                 Some(_) => session.sleep(MARKER_INTERVAL).await?,
-                None => break,
+                None => return Ok(false),
             }
+        }
+        // The key's second try comes only once every other key has had its first, which may outlast the timeout.
+        if markers.len() == 1 {
+            session.note_progress();
         }
         Ok(false)
     }

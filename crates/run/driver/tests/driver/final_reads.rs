@@ -79,6 +79,29 @@ async fn each_final_read_of_a_group_of_transactions_has_a_marker_of_its_own() {
     assert_ne!(marker().await, marker().await);
 }
 
+/// The first try at each of the `groups` finds no marker. Two workers take 12 s for those, and the timeout is 10 s.
+async fn assert_lag_is_outlasted(model: &str, lagging_reads: usize, groups: u64) {
+    let rig =
+        Rig::with_tester(", final_reads_timeout = '10s'", &format!("model = {model}\nworkers = 2")).await;
+    rig.start_recorders().await;
+    rig.store.state().rows = Some([].into());
+    rig.store.state().lagging_reads = lagging_reads;
+    rig.ask(read_finally(0..groups)).await;
+    let record = rig.record().await;
+    assert_eq!(record.iter().filter(|timed| timed.is_final && timed.op.is_ok()).count() as u64, groups);
+}
+
+#[tokio::test]
+async fn transactions_may_lag_in_more_groups_than_can_be_tried_within_the_timeout() {
+    let model = "{ name = 'transaction', isolation = 'serializable', writes = 'conditional' }";
+    assert_lag_is_outlasted(model, 10, 48).await;
+}
+
+#[tokio::test]
+async fn weak_reads_may_lag_in_more_keys_than_can_be_tried_within_the_timeout() {
+    assert_lag_is_outlasted("'weak-reads'", 24, 24).await;
+}
+
 #[tokio::test]
 async fn the_final_reads_slow_down_for_a_node_that_they_overload() {
     let rig = Rig::start("workers = 200\ntimeout = '100ms'").await;

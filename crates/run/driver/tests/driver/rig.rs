@@ -85,10 +85,12 @@ impl Rig {
         listener: Option<SocketAddr>,
         workload: &str,
     ) -> Rig {
+        let timeout =
+            if tester.contains("final_reads_timeout") { "" } else { ", final_reads_timeout = '3s'" };
         let text = format!(
             r#"
             store = {{ nodes = 3, port = 1, command = ["none"], serves = "{serves}", adapter = {{ kind = "refstore" }}{store} }}
-            tester = {{ drivers = 1, final_reads_timeout = "3s"{tester} }}
+            tester = {{ drivers = 1{timeout}{tester} }}
             [workload]
             {workload}"#
         );
