@@ -102,6 +102,13 @@ fn as_root_a_store_is_not_blamed_for_transactions_that_its_adapter_may_lack() {
     outcome.assert_because(Invalid, &["no range reads"]);
 }
 
+#[test]
+fn as_root_a_released_token_is_used_before_the_next_grant() {
+    for modes in ["releases-nothing", "keeps-released-tokens"] {
+        run(modes, "lock", "ttl = '1s'", "").assert_verdict(Violation);
+    }
+}
+
 fn run(modes: &str, model: &str, settings: &str, workload: &str) -> Outcome {
     let limit = if modes.contains("shard") { "[store]\nready.heal = '10s'" } else { "[store]" };
     finish(&plan_of(modes, model, settings, workload).replace("[store]", limit))

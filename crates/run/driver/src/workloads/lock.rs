@@ -34,6 +34,8 @@ const WORKERS_PER_LOCK: u32 = 4;
 /// The shares of steps that read, and that use a token whose lease has ended. The rest acquire.
 const READS: f64 = 0.2;
 const STALE_USES: f64 = 0.15;
+/// The share of holders that use their token once more after its release, which is mostly before the next grant.
+const USES_AFTER_RELEASE: f64 = 0.3;
 /// The share of acquires that go to the short-lived lock, and how many it gets.
 const SHORT_LIVED: f64 = 0.05;
 const SHORT_LIVED_ATTEMPTS: u64 = 8;
@@ -170,9 +172,13 @@ impl Locks {
             session.call(To::Any, key, Call::Renew { token }).await?;
         }
         for _ in 0..RELEASE_ATTEMPTS {
-            if self.call(session, key, Call::Release { token }).await?.ok().is_some() {
-                break;
+            let Answer::Ok(reply) = self.call(session, key, Call::Release { token }).await? else { continue };
+            if reply == Reply::Done && session.rng().random_bool(USES_AFTER_RELEASE) {
+                session.outlast_skew(Instant::now()).await?;
+                let call = stale_use(session, token);
+                session.call(To::Any, key, call).await?;
             }
+            break;
         }
         Ok(())
     }
@@ -230,6 +236,15 @@ impl Locks {
     }
 }
 
+/// A call that the store must refuse, since the token's lease has ended.
+fn stale_use(session: &mut LockSession, token: Token) -> Call {
+    match session.rng().random_range(0..4) {
+        0 => Call::Renew { token },
+        1 => Call::Release { token },
+        _ => Call::Write { token },
+    }
+}
+
 impl Holder {
     pub fn after(self, call: Call, answer: &Answer<Reply>) -> Holder {
         match (self, call, answer) {
@@ -263,11 +278,7 @@ impl SessionWorkload for Locks {
         let (kind, stale): (f64, _) = (session.rng().random(), lock.state().previous);
         let call = match stale {
             _ if kind < READS => Call::Read,
-            Some(token) if kind < READS + STALE_USES => match session.rng().random_range(0..4) {
-                0 => Call::Renew { token },
-                1 => Call::Release { token },
-                _ => Call::Write { token },
-            },
+            Some(token) if kind < READS + STALE_USES => stale_use(session, token),
             _ if session.rng().random_bool(SHORT_LIVED) => {
                 let lock = self.short_lived.enter(session);
                 lock.count_write();
