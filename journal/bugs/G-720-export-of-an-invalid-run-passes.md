@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-An independent test left it as a lead. A cancelled run with no final reads was `invalid`, and so was one with unreadable replies, and `faultline check` passed the export of each. The operations alone show neither: an unreadable reply is recorded as an unknown outcome.
+An independent test left it as a lead, and another reproduced it as G-670. A cancelled run with no final reads was `invalid`, and so was one with unreadable replies, and `faultline check` passed the export of each. The operations alone show neither: an unreadable reply is recorded as an unknown outcome.
 
 An export now carries the run's first reason for `invalid`: as `invalid` in the trailer of JSON Lines, and as `:faultline/invalid` in EDN. Such a file is `invalid` unless it has a violation. So is the export of a run that has no result.
 

@@ -101,7 +101,7 @@ async def handle(request):
     elif f == "leader":
         answer["leader"] = request["nodes"][0]
     elif f == "hello":
-        answer["models"] = ["transaction", "log", "watch", "lock", "weak-reads"]
+        answer["models"] = ["transaction", "log", "watch", "lock", "weak-reads", "eventual"]
     elif f not in ("close", "disconnect"):
         answer = await ask(request["node"], request)
     tell(e="answer", uid=request["uid"], answer=answer)
