@@ -2,7 +2,7 @@
 
 Status: open.
 
-An independent test of the group models found it, beside [G-606](G-606-stuck-coordinator-passes.md). From its first restart on, a store refused every transaction over several partitions, and 2 runs of 2 passed.
+An independent test of the group models found it, beside G-606. From its first restart on, a store refused every transaction over several partitions, and 2 runs of 2 passed.
 
 A failed transaction is retried one partition at a time, which ends the wait for the store's recovery. No fix has been tried. G-606's fix for `transaction`, a retry that writes several keys together, may carry over.
 
