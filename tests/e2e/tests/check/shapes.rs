@@ -84,6 +84,20 @@ fn a_register_that_is_legal_only_if_it_begins_at_0_needs_a_flag() {
 }
 
 #[test]
+fn entries_that_are_out_of_order_by_their_index_are_refused() {
+    let history = |[write, written, read, seen]: [i64; 4]| {
+        let write = format!("write; 1 :index {write}; 1 :index {written}");
+        in_turn(&[&write, &format!("read; nil :index {read}; 1 :index {seen}")])
+    };
+    for indexes in [[0, 1, 2, 3], [3, 7, 20, 21], [0, 0, 1, 1], [-1; 4]] {
+        expect(&history(indexes), &[], "pass");
+    }
+    expect(&history([2, 3, 0, 1]), &[], "line 3: `:index` falls to 0 from 3 on line 2");
+    expect(&history([0, 2, 1, 3]), &[], "line 3: `:index` falls to 1 from 2 on line 2");
+    expect(&history([0, 1, 2, 3]).repeat(2), &[], "line 5: `:index` falls");
+}
+
+#[test]
 fn a_queue_that_is_legal_only_out_of_order_needs_a_flag() {
     let history =
         |last| in_turn(&["enqueue; 5", "enqueue; 6", "dequeue; nil; 6", &format!("dequeue; nil; {last}")]);

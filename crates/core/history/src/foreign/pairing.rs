@@ -22,6 +22,8 @@ pub(super) struct Pairing<'a, R: Read> {
     output: Output<'a>,
     key_names: KeyNames,
     gaps: Gaps,
+    /// The greatest `:index` of a client's entry so far, and its line.
+    last_index: Option<(i64, u64)>,
 }
 
 struct Invocation<C> {
@@ -32,7 +34,8 @@ struct Invocation<C> {
 impl<'a, R: Read> Pairing<'a, R> {
     pub fn new(source: Source<R>, layout: Layout, options: &'a Options, output: Output<'a>) -> Self {
         let (key_names, gaps) = (KeyNames::default(), Gaps::default());
-        Pairing { source, layout, ignored_fields: &options.ignored_fields, output, key_names, gaps }
+        let ignored_fields = &options.ignored_fields;
+        Pairing { source, layout, ignored_fields, output, key_names, gaps, last_index: None }
     }
 
     pub fn run<D: Decoder>(mut self, mut decoder: D) -> Result<Summary, Error> {
@@ -72,6 +75,7 @@ impl<'a, R: Read> Pairing<'a, R> {
             D::FIELDS.contains(&name) || self.ignored_fields.iter().any(|field| field == name)
         })?;
         let earlier = open.remove(&event.process);
+        self.require_index_order(event, earlier.as_ref().map(|it| it.operation.origin.place), line)?;
         let mut invocation = match (event.kind, earlier) {
             (Kind::Invoke, abandoned) => {
                 open.insert(event.process, self.invocation(decoder, event, line, now)?);
@@ -101,6 +105,22 @@ impl<'a, R: Read> Pairing<'a, R> {
             Kind::Invoke | Kind::Info => Completion::Unknown,
         };
         decoder.decode(invocation.operation, completion, &mut self.output)
+    }
+
+    /// Position is time, and an `:index` that falls disproves that. Some files number operations and not entries, so a
+    /// completion may repeat its invocation's.
+    fn require_index_order(&mut self, event: Event, invoked: Option<Place>, line: u64) -> Result<(), String> {
+        let Some(index) = event.fields.field("index").int() else { return Ok(()) };
+        if event.kind != Kind::Invoke && invoked.is_some_and(|place| place.index == Some(index)) {
+            return Ok(());
+        }
+        match self.last_index.replace((index, line)) {
+            Some((last, last_line)) if index < last => Err(format!(
+                "`:index` falls to {index} from {last} on line {last_line}, so the entries are not in order of time; \
+                 sort them by `:index`, and give each run a file of its own"
+            )),
+            _ => Ok(()),
+        }
     }
 
     fn abandon<D: Decoder>(
