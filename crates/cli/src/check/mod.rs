@@ -153,7 +153,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         FileError::Malformed { line, message } => {
             usage(format!("{}, line {line}: {message}", path.display()))
         }
-        FileError::Ambiguous(_) => usage(format!("{}: {error}", path.display())),
+        FileError::Ambiguous { .. } => usage(format!("{}: {error}", path.display())),
         FileError::Failed(error) => error.context(format!("could not check {}", path.display())),
     })?;
     if consistency.is_some_and(|level| level != Isolation::default() || !is_linearizable(checked.model))

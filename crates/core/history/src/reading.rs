@@ -98,13 +98,13 @@ fn apply(options: &Options, mut summary: Summary) -> Result<Summary, Error> {
         let remedy = r#"a model's file needs JSON Lines whose header has "model": "own""#;
         return Err(Error::at(1, format!("the file's model is `{own}`; {remedy}")));
     }
-    if options.initial.is_some() && own != Model::Register {
+    if says_its_model && options.initial.is_some() && own != Model::Register {
         return Err(Error::at(
             1,
             format!("the file's model is `{own}`, not a register; leave out --initial"),
         ));
     }
-    if let Some(value) = options.initial_value() {
+    if let Some(value) = options.initial_value().filter(|_| own == Model::Register) {
         let note = format!("Each register's first value, {value}, counts as a write by worker -1.");
         summary.caveats.notes.insert(note);
     }

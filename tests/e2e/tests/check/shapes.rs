@@ -84,6 +84,27 @@ fn a_register_that_is_legal_only_if_it_begins_at_0_needs_a_flag() {
 }
 
 #[test]
+fn transactions_that_are_legal_only_if_registers_begin_at_0_need_a_flag() {
+    let history = |last: &str| {
+        let read = format!("txn; [[:r 1 nil]]; [[:r 1 {last}]]");
+        in_turn(&["txn; [[:r 1 nil] [:w 1 1]]; [[:r 1 0] [:w 1 1]]", &read])
+    };
+    let zero = &["--initial", "0"];
+    expect(&history("1"), &[], "illegal with `--initial nil` and legal with `--initial 0`");
+    expect(&history("1"), zero, "pass");
+    expect(&history("1"), &["--initial", "nil"], "corrupt-value");
+    expect(&history("0"), zero, "G-single-realtime");
+    expect(&history("nil"), zero, "corrupt-value");
+    expect(&history("nil"), &[], "corrupt-value");
+    let rewritten = history("1") + &in_turn(&["txn; [[:w 1 0]]", "txn; [[:r 1 nil]]; [[:r 1 0]]"]);
+    expect(&rewritten, &[], "undecided with `--initial 0`");
+    expect(&rewritten, zero, "unknown");
+    let string = history("1") + &in_turn(&["txn; [[:w 1 \"nil\"]]", "txn; [[:r 1 nil]]"]);
+    expect(&string, zero, "unknown");
+    expect(&in_turn(&["txn; [[:append 1 1] [:append 1 2]]"]), zero, "leave out --initial");
+}
+
+#[test]
 fn entries_that_are_out_of_order_by_their_index_are_refused() {
     let history = |[write, written, read, seen]: [i64; 4]| {
         let write = format!("write; 1 :index {write}; 1 :index {written}");

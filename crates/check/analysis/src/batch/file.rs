@@ -32,11 +32,12 @@ pub enum FileError {
     Malformed { line: u64, message: String },
     /// The file does not say which model it has, and the verdict depends on that.
     #[error(
-        "this history is illegal with `{}` and legal with `{}`, and does not say which is meant; add one of those flags",
-        .0[0].flags(),
-        .0[1].flags()
+        "this history is illegal with `{}` and {} with `{}`, and does not say which is meant; add one of those flags",
+        .choices[0].flags(),
+        if *.is_legal { "legal" } else { "undecided" },
+        .choices[1].flags()
     )]
-    Ambiguous(Box<[Options; 2]>),
+    Ambiguous { choices: Box<[Options; 2]>, is_legal: bool },
     #[error(transparent)]
     Failed(#[from] anyhow::Error),
 }
@@ -60,9 +61,13 @@ pub fn check_file(
     let (checked, summary) = check_as(&mut input, options, limits, evidence, progress)?;
     if let Some(choices @ [_, other]) = &summary.caveats.assumption
         && checked.run_verdict.verdict() == Verdict::Violation
-        && check_as(&mut input, other, limits, None, &())?.0.run_verdict.verdict() == Verdict::Pass
     {
-        return Err(FileError::Ambiguous(Box::new(choices.clone())));
+        let verdict = check_as(&mut input, other, limits, None, &())?.0.run_verdict.verdict();
+        let is_legal = verdict == Verdict::Pass;
+        // Under a wrong first value the violation is an artefact, whether or not the right one gets a verdict.
+        if is_legal || verdict == Verdict::Unknown && other.initial.is_some() {
+            return Err(FileError::Ambiguous { choices: Box::new(choices.clone()), is_legal });
+        }
     }
     Ok((checked, summary))
 }

@@ -50,11 +50,12 @@ pub(crate) fn read(
     }
     let Survey { shape, layout, export } = Survey::of(Source::new(&mut input, format), options)?;
     rewind(&mut input)?;
-    if shape != Shape::Register {
+    if !matches!(shape, Shape::Register | Shape::Transaction) {
         require_no_initial(options, &format!("the `{shape}` model"))?;
     }
     let initial = match shape {
         Shape::Mutex => Some(Mutex::FREE.into()),
+        Shape::Transaction => None,
         _ => options.initial_value().cloned(),
     };
     let mut sink = written_first(initial, BEFORE_THE_FILE, sink);
@@ -63,7 +64,7 @@ pub(crate) fn read(
     let mut summary = match shape {
         Shape::Register => pairing.run(Registers::new(options, is_assumed)),
         Shape::Append => pairing.run(Lists),
-        Shape::Transaction => pairing.run(Transactions::default()),
+        Shape::Transaction => pairing.run(Transactions::new(options)),
         Shape::FifoQueue => pairing.run(Queues::fifo(options, is_assumed)),
         Shape::AtLeastOnceQueue => pairing.run(Queues::at_least_once(export.is_none())),
         Shape::UnorderedQueue => pairing.run(UnorderedQueues::default()),

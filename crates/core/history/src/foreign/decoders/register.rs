@@ -8,7 +8,12 @@ use crate::foreign::syntax::Edn;
 use crate::{Call, Found, Initial, Model, Options, Outcome, Reply, Revisions, Value};
 
 /// What a Jepsen test's register begins as, if not as nil.
-const USUAL_INITIAL: Value = Value::Int(0);
+pub(super) const USUAL_INITIAL: Value = Value::Int(0);
+
+/// `options` with each of the usual first values.
+pub(super) fn usual_initials(options: &Options) -> [Options; 2] {
+    [None, Some(USUAL_INITIAL)].map(|value| Options { initial: Some(Initial { value }), ..options.clone() })
+}
 
 pub(in crate::foreign) struct Registers<'a> {
     /// The user's options, if neither they nor the file say what a register begins as.
@@ -84,10 +89,7 @@ impl Decoder for Registers<'_> {
         if self.has_versions {
             output.note("Versions are checked as key revisions, which must grow but need not grow by 1.");
         }
-        output.caveats.assumption = self.assuming.filter(|_| self.saw_usual_initial).map(|options| {
-            [None, Some(USUAL_INITIAL)]
-                .map(|value| Options { initial: Some(Initial { value }), ..options.clone() })
-        });
+        output.caveats.assumption = self.assuming.filter(|_| self.saw_usual_initial).map(usual_initials);
         Model::Register
     }
 }

@@ -2,25 +2,62 @@
 //! of `[:w key value]` and `[:r key value]` in an `rw-register` one.
 //!
 //! Any transaction may use any keys, so a whole file is one group.
+//!
+//! The model's keys begin empty, so a read of the `--initial` value becomes a read of an empty key. A transaction that wrote
+//! the first values would not do, since a level that ignores real time could order it after others.
 
+use super::register::{USUAL_INITIAL, usual_initials};
 use super::{Completion, Decoder, Operation, list, seen, written};
 use crate::foreign::event::step_of;
 use crate::foreign::layout::Parts;
 use crate::foreign::output::Output;
 use crate::foreign::syntax::Edn;
 use crate::transaction::{Call, Reply, Settings, Step, StepResult};
-use crate::{Model, Value};
+use crate::{Model, Options, Value};
 
 /// The name of a file's one group.
 const GROUP: &str = "transactions";
 
-#[derive(Default)]
-pub(in crate::foreign) struct Transactions {
+/// Stands for a read of nil from a register that began with a value, which no order explains.
+const NIL: &str = "nil";
+
+pub(in crate::foreign) struct Transactions<'a> {
+    options: &'a Options,
+    saw_usual_initial: bool,
+    saw_nil: bool,
     /// Whether the keys hold lists or single values, once a step has shown that.
     has_lists: Option<bool>,
 }
 
-impl Decoder for Transactions {
+impl Transactions<'_> {
+    pub fn new(options: &Options) -> Transactions<'_> {
+        Transactions { options, saw_usual_initial: false, saw_nil: false, has_lists: None }
+    }
+
+    /// What the model's key holds, if the file's register holds `value`.
+    fn register(&mut self, value: Option<Value>) -> Vec<Value> {
+        self.saw_usual_initial |= value == Some(USUAL_INITIAL);
+        self.saw_nil |= value.is_none();
+        if value.as_ref() == self.options.initial_value() {
+            return Vec::new();
+        }
+        vec![value.unwrap_or_else(|| NIL.into())]
+    }
+
+    fn note_doubtful_writes(&self, call: &Call, output: &mut Output) {
+        let Some(initial) = self.options.initial_value() else { return };
+        for (key, value) in call.steps().iter().filter_map(Step::written) {
+            if value == initial {
+                let why = format!("{value} is both the first value of key {key} and written to it");
+                output.caveats.ambiguous_keys.entry(GROUP.to_owned()).or_insert(why);
+            } else if *value == NIL.into() {
+                output.leave_unchecked("with --initial, the string \"nil\" can't be told from nil");
+            }
+        }
+    }
+}
+
+impl Decoder for Transactions<'_> {
     type Call = Call;
 
     fn call(&self, parts: &Parts) -> Result<Call, String> {
@@ -48,9 +85,15 @@ impl Decoder for Transactions {
                 );
             }
         }
+        if self.has_lists == Some(true) && self.options.initial.is_some() {
+            return Err("this is a history of lists, which begin empty; leave out --initial".into());
+        }
+        if !matches!(completion, Completion::Failed(_)) {
+            self.note_doubtful_writes(&call, output);
+        }
         let result = |(step, value): (Step, &Edn)| match step {
             Step::Read { .. } if value.items().is_some() => list(value).map(StepResult::List),
-            Step::Read { .. } => seen(value).map(|value| StepResult::List(Vec::from_iter(value))),
+            Step::Read { .. } => seen(value).map(|value| StepResult::List(self.register(value))),
             _ => Ok(StepResult::Written),
         };
         let outcome = completion.outcome(origin, |_| {
@@ -61,7 +104,12 @@ impl Decoder for Transactions {
         Ok(())
     }
 
-    fn finish(self, _: &mut Output) -> Model {
+    fn finish(self, output: &mut Output) -> Model {
+        if let Some(value) = self.options.initial_value() {
+            output.note(&format!("A read of a register's first value, {value}, is shown as an empty list."));
+        }
+        let may_begin_as_usual = self.options.initial.is_none() && self.saw_usual_initial && !self.saw_nil;
+        output.caveats.assumption = may_begin_as_usual.then(|| usual_initials(self.options));
         Settings::default().into()
     }
 }
