@@ -54,8 +54,19 @@ const FIGURES: [(&str, Measure); 10] = [
     ("longest_recovery_s", |run| run.timing.longest_recovery_s),
 ];
 
+/// The fields of a plan that a result has too, under the names that `settings` gives them.
+const FIELDS_IN_RESULT: [&str; 6] = ["name", "seed", "vars", "substituted", "store.nodes", "workload.rate"];
+
+/// The width of a value's column, in characters.
+const COLUMN: usize = 20;
+
+type Settings = BTreeMap<String, String>;
+
 pub fn run(Arguments { before, after }: Arguments, output: Output) -> anyhow::Result<ExitCode> {
-    let comparison = Comparison::of([&read(&before)?, &read(&after)?]);
+    let runs = [&read(&before)?, &read(&after)?];
+    let plans = plan_fields(&before).and_then(|first| Ok([first, plan_fields(&after)?]));
+    let plans = plans.inspect_err(|error| tracing::warn!("the plans' fields are not compared: {error:#}"));
+    let comparison = Comparison::of(runs, plans.unwrap_or_default());
     output.print(&comparison, || comparison.render())?;
     Ok(ExitCode::SUCCESS)
 }
@@ -65,7 +76,31 @@ fn read(folder: &Path) -> anyhow::Result<RunResult> {
     RunDir::at(folder).result().map_err(not_a_run)
 }
 
-fn settings(result: &RunResult) -> BTreeMap<String, String> {
+/// Reads the plan as plain TOML, since another version may have saved it, and the files that it ships may be gone.
+fn plan_fields(folder: &Path) -> anyhow::Result<Settings> {
+    let mut fields = Settings::new();
+    for (name, value) in RunDir::at(folder).plan_text()?.parse::<toml::Table>()? {
+        add_fields(name, value, &mut fields);
+    }
+    Ok(fields)
+}
+
+fn add_fields(path: String, value: toml::Value, fields: &mut Settings) {
+    match value {
+        _ if FIELDS_IN_RESULT.contains(&path.as_str()) => {}
+        toml::Value::Table(table) if !table.is_empty() => {
+            table.into_iter().for_each(|(name, value)| add_fields(format!("{path}.{name}"), value, fields));
+        }
+        toml::Value::Array(items) if !items.is_empty() => {
+            (0..).zip(items).for_each(|(index, item)| add_fields(format!("{path}[{index}]"), item, fields));
+        }
+        _ => {
+            fields.insert(path, value.as_str().map_or_else(|| value.to_string(), str::to_owned));
+        }
+    }
+}
+
+fn settings(result: &RunResult) -> Settings {
     let run = &result.run;
     let vars = run.vars.iter().map(|(name, value)| (format!("var {name}"), value.to_string()));
     let builds = run.digests.iter().map(|(name, digest)| (format!("build {name}"), digest.clone()));
@@ -80,8 +115,8 @@ fn settings(result: &RunResult) -> BTreeMap<String, String> {
 }
 
 impl Comparison {
-    fn of(runs: [&RunResult; 2]) -> Comparison {
-        let each = runs.map(settings);
+    fn of(runs: [&RunResult; 2], mut each: [Settings; 2]) -> Comparison {
+        each.iter_mut().zip(runs).for_each(|(fields, run)| fields.extend(settings(run)));
         let names = BTreeSet::from_iter(each.iter().flat_map(BTreeMap::keys));
         let settings =
             names.into_iter().map(|name| (name.clone(), each.each_ref().map(|it| it.get(name).cloned())));
@@ -139,5 +174,9 @@ impl Figure {
 
 fn row(name: &str, values: [String; 2], change: &str) -> String {
     let [name, before, after] = [name, &values[0], &values[1]].map(|text| text.escape_debug().to_string());
-    format!("  {name:<28} {before:>20.20} {after:>20.20}  {change}").trim_end().to_owned() + "\n"
+    // Long values are cut, unless that would hide their difference.
+    let begin_alike = before.chars().take(COLUMN).eq(after.chars().take(COLUMN));
+    let [before, after] =
+        [before, after].map(|text| if begin_alike { text } else { format!("{text:.COLUMN$}") });
+    format!("  {name:<28} {before:>COLUMN$} {after:>COLUMN$}  {change}").trim_end().to_owned() + "\n"
 }

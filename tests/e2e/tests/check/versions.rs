@@ -184,6 +184,33 @@ fn runs_of_different_versions_can_be_compared() {
 }
 
 #[test]
+fn a_comparison_shows_each_field_in_which_the_plans_differ() {
+    let scratches = [Scratch::in_memory(), Scratch::in_memory()];
+    let [before, after] = scratches.each_ref().map(|scratch| copy_of("5", scratch));
+    let plan = |sync: &str, workers: u32, faults: &str| {
+        format!(
+            "[store]\ncommand = ['db', '--a-flag-with-a-long-name={sync}']\n\
+             [workload]\nkeys = 7\nworkers = {workers}\n{faults}"
+        )
+    };
+    let settings = || {
+        let output = faultline("compare", &before, &[text(&after), "--json"]);
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["settings"].take()
+    };
+    std::fs::write(before.join("plan.toml"), plan("on", 10, "")).unwrap();
+    assert_eq!(settings(), json!({}), "a missing plan is no difference");
+    std::fs::write(after.join("plan.toml"), plan("off", 3, "[faults]\nkinds = ['pause']")).unwrap();
+    let expected = json!({
+        "faults.kinds[0]": [null, "pause"],
+        "store.command[1]": ["--a-flag-with-a-long-name=on", "--a-flag-with-a-long-name=off"],
+        "workload.workers": ["10", "3"],
+    });
+    assert_eq!(settings(), expected);
+    let summary = String::from_utf8(faultline("compare", &before, &[text(&after)]).stdout).unwrap();
+    assert!(summary.contains("name=on") && summary.contains("name=off"), "{summary}");
+}
+
+#[test]
 fn an_early_record_of_another_run_is_a_gap() {
     let scratch = Scratch::in_memory();
     let (own, other) = (copy_of("2", &scratch), copy_of("1", &scratch));
