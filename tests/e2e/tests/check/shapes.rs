@@ -84,6 +84,41 @@ fn a_register_that_is_legal_only_if_it_begins_at_0_needs_a_flag() {
 }
 
 #[test]
+fn transactions_that_are_legal_only_if_registers_begin_at_0_need_a_flag() {
+    let history = |last: &str| {
+        let read = format!("txn; [[:r 1 nil]]; [[:r 1 {last}]]");
+        in_turn(&["txn; [[:r 1 nil] [:w 1 1]]; [[:r 1 0] [:w 1 1]]", &read])
+    };
+    let zero = &["--initial", "0"];
+    expect(&history("1"), &[], "illegal with `--initial nil` and legal with `--initial 0`");
+    expect(&history("1"), zero, "pass");
+    expect(&history("1"), &["--initial", "nil"], "corrupt-value");
+    expect(&history("0"), zero, "G-single-realtime");
+    expect(&history("nil"), zero, "corrupt-value");
+    expect(&history("nil"), &[], "corrupt-value");
+    let rewritten = history("1") + &in_turn(&["txn; [[:w 1 0]]", "txn; [[:r 1 nil]]; [[:r 1 0]]"]);
+    expect(&rewritten, &[], "undecided with `--initial 0`");
+    expect(&rewritten, zero, "unknown");
+    let string = history("1") + &in_turn(&["txn; [[:w 1 \"nil\"]]", "txn; [[:r 1 nil]]"]);
+    expect(&string, zero, "unknown");
+    expect(&in_turn(&["txn; [[:append 1 1] [:append 1 2]]"]), zero, "leave out --initial");
+}
+
+#[test]
+fn entries_that_are_out_of_order_by_their_index_are_refused() {
+    let history = |[write, written, read, seen]: [i64; 4]| {
+        let write = format!("write; 1 :index {write}; 1 :index {written}");
+        in_turn(&[&write, &format!("read; nil :index {read}; 1 :index {seen}")])
+    };
+    for indexes in [[0, 1, 2, 3], [3, 7, 20, 21], [0, 0, 1, 1], [-1; 4]] {
+        expect(&history(indexes), &[], "pass");
+    }
+    expect(&history([2, 3, 0, 1]), &[], "line 3: `:index` falls to 0 from 3 on line 2");
+    expect(&history([0, 2, 1, 3]), &[], "line 3: `:index` falls to 1 from 2 on line 2");
+    expect(&history([0, 1, 2, 3]).repeat(2), &[], "line 5: `:index` falls");
+}
+
+#[test]
 fn a_queue_that_is_legal_only_out_of_order_needs_a_flag() {
     let history =
         |last| in_turn(&["enqueue; 5", "enqueue; 6", "dequeue; nil; 6", &format!("dequeue; nil; {last}")]);
