@@ -77,7 +77,9 @@ async fn a_pause_of_the_load_ends_the_process_that_has_the_pool() {
     };
     let (first, mut idle) = (process_id().await, client(&program).await);
     program.renew();
-    program.close_idle_connections().await;
+    // The old process succeeds while the new one starts.
+    let (_, probe) = tokio::join!(program.close_idle_connections(), idle.perform(READ));
+    probe.unwrap();
     assert!(!idle.is_open());
     drop(idle);
     assert!(process_id().await != first && process_id().await != first);

@@ -44,10 +44,16 @@ impl Instances {
     /// Ends the choice between two processes, as when the store has answered an operation of `process`.
     pub fn keep_only(&mut self, process: &Process) {
         if self.spare.is_some() && self.has(process) {
-            let both = [self.current.replace(process.clone()), self.spare.take()];
-            self.replaced.extend(both.into_iter().flatten().filter(|other| !other.is(process)));
+            self.make_current(process);
         }
         self.replaced.retain(Process::owes_an_answer);
+    }
+
+    /// Replaces the others with `process`, even if one of them was kept in its place meanwhile.
+    pub fn make_current(&mut self, process: &Process) {
+        let both = [self.current.replace(process.clone()), self.spare.take()];
+        self.replaced.extend(both.into_iter().flatten());
+        self.replaced.retain(|other| !other.is(process) && other.owes_an_answer());
     }
 
     pub fn is_busy(&self) -> bool {

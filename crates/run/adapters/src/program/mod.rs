@@ -186,7 +186,7 @@ impl Adapter for Program {
         let Some(spare) = spare else { return };
         drop(spare.ask(Question::Leader { nodes: self.target.member_addresses() }).await);
         if spare.is_alive() {
-            self.instances.lock().keep_only(&spare);
+            self.instances.lock().make_current(&spare);
         }
     }
 
