@@ -892,7 +892,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-638](G-638-library-holds-a-delivery.md) | Fixed | The libraries held an unacknowledged delivery for 30 s |
 | [G-639](G-639-garage-example-fails.md) | Fixed | `examples/garage.toml` did not always pass |
 | [G-640](G-640-late-delivery-blames-the-store.md) | Fixed | A late delivery that a library held got a correct queue blamed |
-| [G-642](G-642-pool-holds-every-connection.md) | Fixed | A program's idle clients held every connection that the store allows |
+| [G-642](G-642-pool-holds-every-connection.md) | Open | A program's idle clients held every connection that the store allows |
 | [G-660](G-660-store-starts-on-a-half-restored-disk.md) | Fixed | A node whose agent restarted during its restore started the store on the half-restored disk |
 | [G-661](G-661-crash-at-the-stop-for-saved-disks.md) | Fixed | A crash at the SIGTERM of `tester.save_disks` passed |
 | [G-662](G-662-saved-disks-kill-a-slow-store.md) | Fixed | `tester.save_disks` killed a store that needed over 10 s to stop, and the next run blamed it |
@@ -925,7 +925,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-633](G-633-table-lacks-final-marks.md) | Fixed | A correct counter is blamed in Jepsen's table, which does not mark final reads |
 | [G-643](G-643-libraries-lose-their-readers.md) | Fixed | The libraries lost the clients through which a cut-off node served stale reads |
 | [G-665](G-665-saved-key-rolled-back-is-called-corrupt.md) | Fixed | A saved key that goes back to an earlier value is called corrupt |
-| [G-674](G-674-compare-misses-settings.md) | Open | `faultline compare` misses most of the settings that differ |
+| [G-674](G-674-compare-misses-settings.md) | Fixed | `faultline compare` misses most of the settings that differ |
 | [G-675](G-675-corpus-replays-a-forbidden-crash-point.md) | Fixed | A corpus replayed crash points that `tune.kill.targets` rules out |
 | [G-750](G-750-conform-idles-until-an-expiry.md) | Fixed | `conform` read an expired value on a connection that had idled |
 | [G-751](G-751-redelivery-known-only-from-prepare.md) | Fixed | Most copies of a program did not know the plan's `redelivery` |
@@ -933,4 +933,16 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-752](G-752-conform-stops-at-a-first-refusal.md) | Fixed | `conform` gave up on a new store that refused its first write |
 | [G-755](G-755-conform-allows-for-faults.md) | Fixed | With `faults_extend`, `conform` accepted a `ttl` in the wrong unit |
 | [G-753](G-753-create-once-prepare-lacks-keys.md) | Fixed | A client that creates its rows only once lacked the extra registers |
+| [G-602](G-602-released-token-is-never-used.md) | Fixed | A lock store whose release ends no lease passed |
+| [G-603](G-603-no-final-read-uses-a-range.md) | Fixed | A store whose range reads lacked acknowledged writes passed |
+| [G-606](G-606-stuck-coordinator-passes.md) | Fixed | A store that never again committed several keys passed |
+| [G-609](G-609-lagging-replica-outlasts-the-final-reads.md) | Fixed | A replica that lagged by 2 s made a long run `invalid` |
+| [G-612](G-612-watch-needs-no-delete.md) | Open | A `watch` run passes although a kind of update or watch never worked |
+| [G-614](G-614-queue-delivers-only-in-the-drain.md) | Open | A queue that delivers nothing during the load passes |
+| [G-615](G-615-reads-use-up-a-cold-key.md) | Fixed | At a high rate, the loss of every write met `max_loss` |
+| [G-619](G-619-log-never-commits-several-partitions.md) | Open | A `log` that never again commits several partitions passes |
+| [G-620](G-620-one-write-allows-any-loss.md) | Open | With `writes_per_key = 1`, any loss meets `max_loss` |
+| [G-641](G-641-jepsen-index-falls.md) | Fixed | A Jepsen file that is out of order gets a verdict by position |
+| [G-644](G-644-rw-registers-that-begin-at-0.md) | Fixed | A legal `rw-register` file whose registers begin as 0 is a violation |
+| [G-756](G-756-slow-adapter-excuses-the-store.md) | Open | An adapter's slow start turns a missed recovery into `invalid` |
 | J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-97, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
