@@ -892,7 +892,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-638](G-638-library-holds-a-delivery.md) | Fixed | The libraries held an unacknowledged delivery for 30 s |
 | [G-639](G-639-garage-example-fails.md) | Fixed | `examples/garage.toml` did not always pass |
 | [G-640](G-640-late-delivery-blames-the-store.md) | Fixed | A late delivery that a library held got a correct queue blamed |
-| [G-642](G-642-pool-holds-every-connection.md) | Open | A program's idle clients held every connection that the store allows |
+| [G-642](G-642-pool-holds-every-connection.md) | Fixed | A program's idle clients held every connection that the store allows |
 | [G-660](G-660-store-starts-on-a-half-restored-disk.md) | Fixed | A node whose agent restarted during its restore started the store on the half-restored disk |
 | [G-661](G-661-crash-at-the-stop-for-saved-disks.md) | Fixed | A crash at the SIGTERM of `tester.save_disks` passed |
 | [G-662](G-662-saved-disks-kill-a-slow-store.md) | Fixed | `tester.save_disks` killed a store that needed over 10 s to stop, and the next run blamed it |

@@ -101,8 +101,7 @@ class Scenario:
             assert not AFTER_LOAD.search(logged()), f"the load ended before '{strike} {kind}'; see {log.name}"
             print(f"audit: {strike} {kind}", file=log, flush=True)
             getattr(saboteur, strike)(kind)
-        # A drain that lacks a message outlasts any forward clock jump, for up to 10 minutes.
-        run.wait(deadline - time.monotonic() + 600)
+        run.wait(deadline - time.monotonic())
 
 
 @contextlib.contextmanager

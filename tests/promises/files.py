@@ -84,10 +84,11 @@ def is_legal(ops: list[dict], step: Step, state: object) -> bool:
 
 
 def has_unread_write(ops: list[dict]) -> bool:
-    """Such a file may be `invalid`, since that write could have been lost unseen."""
+    """Such a file may be `invalid`: for some key, no read was answered after the first acknowledged write."""
     reads = [op for op in ops if op["f"] in ("read", "dequeue") and op["type"] == "ok"]
-    writes = [op for op in ops if op["f"] in ("write", "cas", "enqueue") and op["type"] != "fail"]
-    return any(not any(read["key"] == op["key"] and read["start"] > op["end"] for read in reads) for op in writes)
+    writes = [op for op in ops if op["f"] in ("write", "cas", "enqueue") and op["type"] == "ok"]
+    first_starts = {op["key"]: op["start"] for op in sorted(writes, key=lambda op: -op["start"])}
+    return any(all(read["key"] != key or read["end"] < start for read in reads) for key, start in first_starts.items())
 
 
 def entries(ops: list[dict], keyed: str | None) -> Iterator[dict]:

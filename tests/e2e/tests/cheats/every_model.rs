@@ -87,7 +87,8 @@ fn as_root_a_retired_group_of_transactions_is_read_by_range_too() {
 #[test]
 fn as_root_a_store_that_stops_serving_one_sort_of_transaction_does_not_pass() {
     for modes in ["refuses-several-keys", "refuses-ranges"] {
-        let outcome = run_impatiently(modes, "transaction", "");
+        let plan = plan_of(modes, "transaction", "", "").replace("[store]", "[store]\nready.heal = '4s'");
+        let outcome = finish(&plan.replace("final_reads_timeout = '30s'", "final_reads_timeout = '10s'"));
         let reasons = outcome.result.run_verdict.reasons();
         assert!([Invalid, StoreFailure].contains(&outcome.verdict()), "{modes}: {reasons:#?}");
         assert!(reasons.iter().any(|reason| reason.why.contains(" succeeded")), "{modes}: {reasons:#?}");
@@ -105,7 +106,7 @@ fn as_root_a_store_is_not_blamed_for_transactions_that_its_adapter_may_lack() {
 #[test]
 fn as_root_a_released_token_is_used_before_the_next_grant() {
     for modes in ["releases-nothing", "keeps-released-tokens"] {
-        run(modes, "lock", "ttl = '1s'", "").assert_verdict(Violation);
+        finish(&plan_of(modes, "lock", "ttl = '1s'", "").replace("'7s'", "'20s'")).assert_verdict(Violation);
     }
 }
 
