@@ -12,6 +12,11 @@ pub(crate) trait GroupRules {
     /// Counts what only a whole group shows, whether or not it is legal.
     fn count(&self, _ops: &[Op], _counts: &mut Counts) {}
 
+    /// How many acknowledged writes of an illegal group its last read lacks, unless `count` has counted them.
+    fn lost_writes(&self, _ops: &[Op]) -> u64 {
+        0
+    }
+
     /// Why a history whose groups are all legal is not a pass.
     fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason>;
 
@@ -51,6 +56,12 @@ pub fn count(history: KeyHistory, counts: &mut Counts) {
     if let Model::Group(model) = &history.model {
         rules(model).count(history.ops, counts);
     }
+}
+
+/// How many writes an illegal group lost, given what [`count`] made of it. A loss shows only in a final read.
+pub fn lost_writes(history: KeyHistory, counts: &Counts) -> u64 {
+    let model = history.model.group().filter(|_| history.drained);
+    counts.get(Counts::LOST_WRITES) + model.map_or(0, |model| rules(&model).lost_writes(history.ops))
 }
 
 /// Why a history of this model is `invalid`, even if all of it is legal.

@@ -40,7 +40,7 @@ use self::rules::{Decision, Rules};
 pub use at_least_once::{ToleratedAnomalies, tolerated_anomalies};
 pub use budget::Limits;
 pub use diagnosis::LOSS_UNDECIDED;
-pub use group::{Coverage, allowed_staleness, count, invalid_reasons};
+pub use group::{Coverage, allowed_staleness, count, invalid_reasons, lost_writes};
 pub use log::each_broken_rule;
 pub use promises::{READS_AFTER_EXPIRY, first_expiry};
 pub use revisions::check_revisions;

@@ -208,7 +208,8 @@ fn each_anomaly_is_named() {
         (Anomaly::EarlyExpiry, vec![grant(1), write(1, Reply::NotHeld)]),
         (Anomaly::StaleToken, vec![grant(1), release, write(1, Reply::Done)]),
         (Anomaly::StaleToken, vec![write(2, Reply::Done), write(1, Reply::Done)]),
-        (Anomaly::StaleRead, vec![grant(1), write(1, Reply::Done), read(None)]),
+        (Anomaly::StaleRead, vec![grant(1), write(1, Reply::Done), read(None), read(Some(1))]),
+        (Anomaly::LostWrite, vec![grant(1), write(1, Reply::Done), read(None)]),
         (Anomaly::CorruptValue, vec![grant(1), read(Some(1))]),
         (Anomaly::AbortedRead, vec![write(1, Reply::NotHeld), read(Some(1))]),
         (Anomaly::FutureRead, vec![read(Some(1)), write(1, Reply::Done)]),
@@ -221,5 +222,7 @@ fn each_anomaly_is_named() {
             matches!(check_result, CheckResult::Illegal { kind, .. } if kind == expected),
             "{steps:?}: {check_result:?}"
         );
+        let unfinished = checker::check(KeyHistory { drained: false, ..history(&ops) }, &Limits::default());
+        assert!(matches!(unfinished, CheckResult::Illegal { kind, .. } if kind != Anomaly::LostWrite));
     }
 }

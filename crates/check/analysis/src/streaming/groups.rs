@@ -219,7 +219,7 @@ impl<W: Write> GroupShard<W> {
             KeyVerdict::Unknown { reason } => State::Undecided(reason.into()),
             KeyVerdict::Violated { kind, .. } => {
                 counted.lost =
-                    counted.counts.get(Counts::LOST_WRITES).max((kind == Anomaly::LostWrite).into());
+                    checker::lost_writes(history, &counted.counts).max((kind == Anomaly::LostWrite).into());
                 group.was_violated = true;
                 let (operations, since) = (group.operations, self.watermark);
                 suspect = Some(Suspect {
@@ -229,7 +229,8 @@ impl<W: Write> GroupShard<W> {
                     stuck_window: None,
                     violation: Some(key_verdict),
                 });
-                State::Violated(kind)
+                // A loss under another name, such as a transaction's cycle, also needs a read after the last heal.
+                State::Violated(if counted.lost > 0 { Anomaly::LostWrite } else { kind })
             }
         };
         if self.watermark < Moment::NEVER {
@@ -338,7 +339,7 @@ mod tests {
     use std::time::Duration;
 
     use history::log::{Call, Poll, Reply, Send, Settings};
-    use history::{Model, OpId, Outcome, Skew, eventual, lock, set, ttl};
+    use history::{Model, OpId, Outcome, Skew, eventual, lock, set, transaction, ttl};
 
     use super::*;
 
@@ -452,6 +453,51 @@ mod tests {
             shard.advance(Frontier { watermark: Moment::NEVER, gap: Moment::NEVER }, [].into_iter()).unwrap();
             let (analysis, _) = shard.conclude(&Questions { healed, ..Questions::default() }).unwrap();
             assert_eq!((analysis.writes.lost, analysis.unread), (lost, 0));
+        }
+    }
+
+    /// What is lost of a group that a final read at 30 s found empty, if `last_read` follows the last heal.
+    fn lost_in_the_end(mut shard: GroupShard<io::Sink>, empty_read: &Timed, last_read: &Timed) -> u64 {
+        let healed = Some(Time(50 * SECOND));
+        assert_eq!(take(&mut shard, empty_read), 1);
+        assert_eq!(shard.unread(healed).count(), 1);
+        take(&mut shard, last_read);
+        shard.advance(Frontier { watermark: Moment::NEVER, gap: Moment::NEVER }, [].into_iter()).unwrap();
+        shard.conclude(&Questions { healed, ..Questions::default() }).unwrap().0.writes.lost
+    }
+
+    #[test]
+    fn each_write_that_a_lock_lost_is_counted() {
+        for (resource, lost) in [(Some(2), 0), (None, 2)] {
+            let mut shard = written_lock();
+            take(&mut shard, &lock_op(21, lock::Call::Write { token: 2 }, lock::Reply::Done));
+            assert_eq!(lost_in_the_end(shard, &lock_read(30, None), &lock_read(60, resource)), lost);
+        }
+    }
+
+    #[test]
+    fn each_write_that_transactions_lost_is_counted() {
+        use transaction::{Step, StepResult};
+        let txn = |second: i64, step: Step, result: StepResult| {
+            let is_final = matches!(step, Step::Read { .. });
+            let call = transaction::Call::Txn { steps: vec![step] }.into();
+            let reply = transaction::Reply { refused: false, results: vec![result] }.into();
+            let op =
+                Op { call, outcome: Outcome::Ok { end: Time(second * SECOND), reply }, ..send(second, 0).op };
+            Timed { op, is_final, ..send(second, 0) }
+        };
+        let read = |second, length: i64| {
+            txn(second, Step::Read { key: 0.into() }, StepResult::List((0..length).map(Into::into).collect()))
+        };
+        for (length, lost) in [(3, 0), (1, 2), (0, 3)] {
+            let mut shard = shard(transaction::Settings::default().into());
+            for value in 0..3 {
+                take(
+                    &mut shard,
+                    &txn(value, Step::Append { key: 0.into(), value: value.into() }, StepResult::Written),
+                );
+            }
+            assert_eq!(lost_in_the_end(shard, &read(30, 0), &read(60, length)), lost);
         }
     }
 

@@ -8,7 +8,7 @@ use history::{Anomaly, Op};
 use crate::diagnosis::Diagnosis;
 
 /// `min_ttl` is given if the witness would be legal had the lease been free to end at any time.
-pub(super) fn diagnose(witness: &[Op], history: &[Op], min_ttl: Option<i128>) -> Diagnosis {
+pub(super) fn diagnose(witness: &[Op], history: &[Op], drained: bool, min_ttl: Option<i128>) -> Diagnosis {
     let is_grant = |op: &Op| matches!(op.reply_of::<Settings>(), Some(Reply::Granted { .. }));
     let first = witness.iter().min_by_key(|op| op.latest()).expect("a witness has an operation");
     let last = witness.iter().max_by_key(|op| op.earliest()).expect("a witness has an operation");
@@ -27,7 +27,9 @@ pub(super) fn diagnose(witness: &[Op], history: &[Op], min_ttl: Option<i128>) ->
         _ if is_read(last) && is_read(first)
             || is_read(last) && token_of(last) < token_of(first) && is_write(first) =>
         {
-            (Anomaly::StaleRead, "The resource's token must never decrease.".into())
+            let is_lost = drained && lost_writes(history).any(|write| token_of(write) == token_of(first));
+            let kind = if is_lost { Anomaly::LostWrite } else { Anomaly::StaleRead };
+            (kind, "The resource's token must never decrease.".into())
         }
         _ => (
             Anomaly::StaleToken,
@@ -36,6 +38,15 @@ pub(super) fn diagnose(witness: &[Op], history: &[Op], min_ttl: Option<i128>) ->
     };
     let events: Vec<String> = witness.iter().map(describe).collect();
     Diagnosis::new(kind, format!("In order of their starts: {}. {rule}", events.join("; ")))
+}
+
+/// The acknowledged writes that precede the last read, and have a greater token than it saw.
+pub(super) fn lost_writes(history: &[Op]) -> impl Iterator<Item = &Op> {
+    let last = history.iter().filter(|op| is_read(op) && op.is_ok()).max_by_key(|op| op.earliest());
+    let is_done = |op: &&Op| is_write(op) && op.reply_of::<Settings>() == Some(&Reply::Done);
+    let is_missing =
+        move |write: &&Op| last.is_some_and(|read| write.precedes(read) && token_of(read) < token_of(write));
+    history.iter().filter(is_done).filter(is_missing)
 }
 
 /// A read is illegal by itself if no write of its token can have come before it.

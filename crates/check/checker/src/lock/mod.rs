@@ -39,6 +39,10 @@ impl GroupRules for Settings {
         counts.add("takeovers", expired.count() as u64);
     }
 
+    fn lost_writes(&self, ops: &[Op]) -> u64 {
+        diagnosis::lost_writes(ops).count() as u64
+    }
+
     fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
         let required = if coverage.is_run { &REQUIRED[..] } else { &REQUIRED[..1] };
         required
@@ -53,6 +57,7 @@ struct Lock<'a> {
     ops: &'a [Op],
     /// The shortest time that a lease may last, in nanoseconds.
     min_ttl: i128,
+    drained: bool,
 }
 
 /// A lock's operations, by the token that each names.
@@ -83,7 +88,7 @@ impl<'a> Rules<'a> for Lock<'a> {
         let Model::Group(GroupModel::Lock(settings)) = history.model else {
             unreachable!("only its settings choose it")
         };
-        Lock { ops: history.ops, min_ttl: settings.min_ttl().as_nanos() as i128 }
+        Lock { ops: history.ops, min_ttl: settings.min_ttl().as_nanos() as i128, drained: history.drained }
     }
 
     fn decide(&self, _: Budget) -> Result<Decision, Exhausted> {
@@ -102,7 +107,7 @@ impl<'a> Rules<'a> for Lock<'a> {
     fn diagnose(&self, witness: &[Op]) -> Diagnosis {
         let ops = self.ops.iter().map(|op| (op, witness.contains(op)));
         let is_early_expiry = Leases::of(ops).schedule(0).is_some();
-        diagnosis::diagnose(witness, self.ops, is_early_expiry.then_some(self.min_ttl))
+        diagnosis::diagnose(witness, self.ops, self.drained, is_early_expiry.then_some(self.min_ttl))
     }
 }
 

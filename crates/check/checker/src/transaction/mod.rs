@@ -89,6 +89,10 @@ impl GroupRules for Settings {
         coverage::count(self, &transactions(ops).unwrap_or_default(), counts);
     }
 
+    fn lost_writes(&self, ops: &[Op]) -> u64 {
+        coverage::lost_writes(self, &transactions(ops).unwrap_or_default())
+    }
+
     fn allowed_staleness(&self, _counts: &Counts) -> Option<String> {
         let note = "This level lets a transaction read a state of any age, so staleness was not checked.";
         (!self.isolation.respects_real_time()).then(|| note.to_owned())
