@@ -13,7 +13,7 @@ use sandbox::{Action, Resets};
 use crate::placement::Slot;
 use crate::run::Run;
 
-const ONCE: Resets = Resets { of_nodes: false, of_clients: true, every: Duration::MAX };
+pub(crate) const ONCE: Resets = Resets { of_nodes: false, of_clients: true, every: Duration::MAX };
 
 impl Run {
     /// Grows each time that a driver is replaced, from 0.

@@ -16,6 +16,7 @@ use tokio::time::sleep;
 use verdict::Facts;
 use verdict::attribution::Timeline;
 
+use crate::orphaned_connections::ONCE;
 use crate::run::Run;
 use crate::world::blocking;
 
@@ -76,6 +77,8 @@ impl Run {
     async fn terminate(&self, place: &Place) -> Result<Vec<(NodeId, Duration)>> {
         let agent = self.machines.agent(&place.machine.name)?;
         drop(agent.act(&place.nodes, &Action::Terminate).await?);
+        // A server may wait for its sessions to end, and the drivers' idle ones never would.
+        drop(agent.act(&place.nodes, &Action::ResetConnections(ONCE)).await);
         let (mut waited, mut still_running) = (Duration::ZERO, Vec::new());
         for &node in &place.nodes {
             while !agent.probe(&[node], Condition::Dead).await?.iter().all(|seen| seen.confirmed) {

@@ -67,6 +67,14 @@ fn a_store_has_as_long_to_stop_for_its_disks_as_in_a_rolling_restart() {
     run(&format!("test -e flushed || exit; exec {STORE}"), &start_from(&old)).assert_pass();
 }
 
+/// The pattern is an established connection from 198.19.0.0/16, where the clients are.
+#[test]
+fn as_root_a_store_that_waits_for_its_clients_stops_for_its_disks() {
+    e2e::require_root();
+    let drain = r"while grep -q 13C6:.....01 /proc/net/tcp; do sleep 0.1; done; kill \$!; exit 0";
+    saving_disks(drain, "").assert_pass();
+}
+
 #[test]
 fn the_disks_of_a_store_that_does_not_stop_are_not_saved() {
     let outcome = saving_disks("sleep 600", "store.ready.heal = '15s'");
