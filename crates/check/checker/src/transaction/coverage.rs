@@ -42,8 +42,9 @@ pub(super) fn count(settings: &Settings, transactions: &[Transaction], counts: &
 /// Only a level that respects real time makes a write that the last transaction lacks a lost one.
 pub(super) fn lost_writes(settings: &Settings, transactions: &[Transaction]) -> u64 {
     let last = transactions.iter().filter(|txn| txn.reply.is_some()).max_by_key(|txn| txn.earliest);
-    last.filter(|_| settings.isolation.respects_real_time())
-        .map_or(0, |last| missing_writes(last, last.earliest, &Vec::from_iter(transactions)))
+    let Some(last) = last.filter(|_| settings.isolation.respects_real_time()) else { return 0 };
+    let all = Vec::from_iter(transactions);
+    lists_read(last).into_iter().map(|lists| missing_writes(lists, last.earliest, &all)).max().unwrap_or(0)
 }
 
 pub(super) fn invalid_reasons(settings: &Settings, coverage: &Coverage) -> Vec<InvalidReason> {
