@@ -60,7 +60,10 @@ impl Action {
     async fn carry_out(&self, step: &StepContext<'_>, node: NodeId, is_first: bool) -> Result<String> {
         let (executor, limit) = (step.executor, limit(step));
         // A member that has just joined or restarted is no part of a quorum until it has caught up.
-        if self.kind != ActionKind::Command && (!is_first || executor.failures.is_membership_unsettled()) {
+        let follows_restart = executor.failures.is_restart_unsettled() && !is_scripted_under_a_fault(step);
+        if self.kind != ActionKind::Command
+            && (!is_first || follows_restart || executor.failures.is_membership_unsettled())
+        {
             await_ready(step).await?;
         }
         match self.kind {
@@ -207,6 +210,15 @@ async fn restart(step: &StepContext<'_>, node: NodeId, builds_on: isize) -> Resu
         "{stopped} and was started{}",
         builds.get(build).map_or(String::new(), |name| format!(" as {name}"))
     ))
+}
+
+/// Whether the plan's own script has this step while a fault is in force. The store may not be ready until that is healed,
+/// so a wait would cost the overlap that the script asks for.
+fn is_scripted_under_a_fault(step: &StepContext<'_>) -> bool {
+    let episode = step.running.episode.borrow();
+    let mut faults = episode.faults.iter().filter(|each| each.fault.kind() != plan::FaultKind::Action);
+    step.executor.plan.faults.scripts.contains(&episode.script)
+        && faults.any(|each| each.injected.is_some() && each.healed.is_none())
 }
 
 /// Restores the last backup on every node. If there is none, it takes one first.

@@ -366,10 +366,14 @@ impl Failures {
         *self.restarted.lock() = Some(Instant::now());
     }
 
-    /// Whether an action has restarted a node, or asked one to leave or to join, since the store was last ready.
-    pub fn is_membership_unsettled(&self) -> bool {
+    /// Whether an action has restarted a node since the store was last ready.
+    pub fn is_restart_unsettled(&self) -> bool {
         self.restarted.lock().is_some()
-            || !self.nodes_with(|hazard| hazard == Hazard::MembershipChange).is_empty()
+    }
+
+    /// Whether a node has been asked to leave or to join since the store was last ready.
+    pub fn is_membership_unsettled(&self) -> bool {
+        !self.nodes_with(|hazard| hazard == Hazard::MembershipChange).is_empty()
     }
 
     pub fn damaged(&self) -> Nodes {

@@ -151,6 +151,19 @@ async fn a_restart_waits_until_the_store_is_ready_after_that_of_an_earlier_step(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_scripts_second_restart_does_not_wait_for_the_heal_of_the_fault_that_it_is_to_overlap() {
+    let restart = |at, node| step(at, at + 20, &format!("action = {{ name = 'restart', nodes = '{node}' }}"));
+    let steps = [step(0, 20_000, "pause = 'n5'"), restart(500, "n1"), restart(3000, "n2")];
+    let mut run = with_steps(&steps.concat()).await;
+    run.plan.store.ready.heal = Duration::from_secs(30);
+    let _nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.victims_of(&Action::Terminate).is_empty()).await;
+    run.model.facts().never_ready = true;
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(run.model.facts().victims_of(&Action::Terminate).len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rolling_restart_goes_no_further_than_a_node_that_does_not_come_back() {
     for (never_ready, restarted) in [(false, 5), (true, 1)] {
         let run = with_action("restart", "all", "20ms").await;
