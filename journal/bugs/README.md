@@ -947,4 +947,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-756](G-756-slow-adapter-excuses-the-store.md) | Open | An adapter's slow start turns a missed recovery into `invalid` |
 | [G-616](G-616-lost-writes-of-transactions-and-locks.md) | Fixed | `writes.lost` is 0 for transactions and locks |
 | [G-770](G-770-idle-sessions-hold-up-the-stop.md) | Fixed | The drivers' idle sessions kept a store from stopping for `save_disks` |
-| J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-97, J-99, J-101, J-102 = W-90, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-91, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| [G-771](G-771-restart-waits-out-its-overlap.md) | Fixed | A script's second restart waited for the heal of the partition that it was to overlap |
+| [W-90](W-90-open-bugs-were-not-listed.md) | Fixed | The README did not list the open bugs |
+| [W-91](W-91-audit-results-were-stale.md) | Fixed | The audit's recorded results were of an earlier build |
+| [G-772](G-772-reserved-readers-hold-every-connection.md) | Open | The libraries' reserved readers can take a store's last connections |
+| J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-97, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -8,7 +8,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-28 | A pass of a Jepsen set, counter or bank file rests on the decoder, since the verifier sees only the reads that it chose. A bug there would pass unchecked. |
+| J-28 | Not reproduced in 90,000 random files. A pass of a Jepsen set, counter or bank file rests on the decoder, since the verifier sees only the reads that it chose. A bug there would pass unchecked. |
 
 ## Security
 
@@ -35,7 +35,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
 | J-68 = W-69 | `examples/nightly.toml` overloads five one-core tester machines, and is `invalid`. `multiplex = true` in its adapter held the rate, and the example still lacks it. |
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
-| J-75 = W-75 | One loss in the tester can cost the pass: the nemesis's machine during a check command, the nemesis during a check with `reads`, a node's machine after its last final read, or the controller during a restart that is owed in the final reads. |
+| J-75 = W-75 | One loss in the tester can cost the pass: the nemesis's machine during a check command, a node's machine after its last final read, or the controller during a restart that is owed in the final reads. |
 | J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
 | J-79 | A correct store is `invalid` if it exits as expected in all three passes of the final reads, needs over `ready.heal` after an outage, shows a read-only shard only episodes after its disk error, or keeps a lost driver's transaction open for over the limit. |
 | J-81 | A correct lock store with writes of up to 1.2 s and a limit of 4 s was `invalid` in 1 run of 8. |
@@ -65,7 +65,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-97 | `faultline-verify` does not check that a witness is minimal if a clock broke the drift limit, although a minimal witness is promised. |
 | J-99 | `--fail-fast` does not stop for a log's loss that looks like retention under clock jumps. |
 | J-101 | The index counts the folder of a refused run, or of a fetch of a wrong id, as not passed. An interrupted withdrawal stays listed as `unarchived`, and a killed export leaves a `.draft-*` file. |
-| J-102 = W-90 | The README's known issues name two remainders and `open.md`, and the index of bugs marks all others as fixed, although most rows of this page come from those entries. |
 | J-103 | A run of 121 nodes on four cores had no verdict when it was stopped after 130 s. Another, and one of 10,000 workers, ended `incomplete` with no operations, for a cause that is only presumed. |
 | J-105 | Two fixes rest on inferred causes: a correct lock store's "no read succeeded" (`group-end-lock`, seed 3), and a read-only shard that had no `store-failure` in 4 runs of 9 on a busy machine. That code has since been replaced. |
 | J-106 | No whole night of lists, queues or a group model has been run. An at-least-once night's final check, the final reads of a night's groups and a drain of over an hour were never timed. |
@@ -74,7 +73,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
 | J-114 | Transaction witnesses that were not minimal showed only at 100,000 random cases, and then by a second path in 34 of 221,000. Larger runs of the other differential tests may find more. |
 | W-89 | An `own` model's witness may not be minimal (14 of 38 for a list), which breaks the brief. P4 still says that every model's witnesses are checked for that. |
-| W-91 | `PROMISES.md` shows seven failed rows from before their fixes, and records no whole run since. The fixes: D48, dbfcf346; D52, 30d98cf2; D100 and D102, that with b35a4ff9 and 24d7bcd1; D106, 299e57ed (partial); D120, 62e2ab1a (partial); D123, bb75818d. D83, D84, D85, D99 and D122 are not checked at all. |
 | W-93 | A lost write that is soon overwritten is called a stale read. The report can rank the wrong fault first, and stops reading after 500 million of a night's 860. |
 | W-95 | The live view omits some reasons that rule out a pass. A missing store program is found only when its node starts. |
 
@@ -110,3 +108,5 @@ Independent testers had no time for these.
 - On three busy cores, `as_root_no_disk_fault_counts_if_clients_are_served_from_outside_the_node` failed once, since no node met its `disk-full` of 300 ms.
 - In the audit's `night-sharded` and `night-queue`, on overloaded cores, the kill of a node's init was also reported as a network failure of its machine, and the runs were `invalid`. In `sharded-disks` the store never met its `disk-full`.
 - The packet audit's `undelivered` does not end within the audit's 200 s, since its drain outlasts a clock jump. With more time its capture ran out of space.
+- The selftest's control `refstore-membership` was `invalid` once on busy cores, with seed 401: a group had no leader after removals of members, kills and partitions. Three repetitions passed. With that seed `amnesiac-votes` was missed.
+- PostgreSQL's `restart` action is `invalid`, probably because the load's sessions keep it from stopping.
