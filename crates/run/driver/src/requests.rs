@@ -7,7 +7,7 @@ use coordination::timeouts::LONG_CALL_TIMEOUT;
 use history::{NodeId, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::waits::Part;
+use crate::availability::waits::Part;
 use crate::{Drained, Progress, RecentActivity, Searched};
 
 /// Creates what the workload needs in the store, and waits until the store has settled. Ask one

@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use recorder::Policy;
 use serde::{Deserialize, Serialize};
 
-use crate::home::Home;
+use crate::generate::home_keys::Home;
 
 /// The operations a second that a worker is assumed to make if the plan sets no rate.
 const UNLIMITED_RATE_PER_WORKER: u32 = 100;

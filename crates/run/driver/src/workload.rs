@@ -8,11 +8,11 @@ use history::{NodeId, Time};
 use recorder::{WorkerHandle, Writer};
 use tokio_util::sync::CancellationToken;
 
-use crate::lanes::Lanes;
+use crate::availability::waits::Retry;
+use crate::engine::lanes::Lanes;
+use crate::engine::worker::WorkerContext;
+use crate::generate::restores::Restores;
 use crate::progress::Scoreboard;
-use crate::restores::Restores;
-use crate::waits::Retry;
-use crate::worker::WorkerContext;
 use crate::{Drain, Drained, Search, Searched, Settings};
 
 /// The phases of a run, for one model. Each fails only if the record does, and leaves nothing in flight.

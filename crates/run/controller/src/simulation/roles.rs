@@ -374,7 +374,7 @@ struct DriverState {
     has_stopped: bool,
     progress: DriverProgress,
     stretches: Vec<Interval>,
-    served: driver::Served,
+    served: driver::RecentSuccesses,
     /// How long the load has been paused for, up to the last request.
     probed: Option<Interval>,
     /// When the controller last passed on word of the nemesis.

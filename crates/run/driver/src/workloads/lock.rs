@@ -27,7 +27,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
+use crate::engine::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
 
 /// Workers outnumber locks, so that most acquires find the lock held.
 const WORKERS_PER_LOCK: u32 = 4;

@@ -19,15 +19,15 @@ use adapters::async_trait;
 use history::{GroupCall, GroupModel, Model, NodeId, Time};
 use tokio_util::sync::CancellationToken;
 
-use crate::drain;
-use crate::final_reads::FinalReads;
-use crate::job::Retries;
-use crate::last_retries::LastRetries;
-use crate::load::Load;
-use crate::session::{SessionWorkload, Sessions};
-use crate::waits::{Part, Retry};
-use crate::worker::WorkerContext;
-use crate::worker_pool::WorkerPool;
+use crate::availability::last_retries::LastRetries;
+use crate::availability::waits::{Part, Retry};
+use crate::engine::job::Retries;
+use crate::engine::session::{SessionWorkload, Sessions};
+use crate::engine::worker::WorkerContext;
+use crate::engine::worker_pool::WorkerPool;
+use crate::generate::load::Load;
+use crate::queues::drain;
+use crate::reads::final_reads::FinalReads;
 use crate::workload::{Resources, Workload};
 use crate::{Drain, Drained, Search, Searched, Settings};
 

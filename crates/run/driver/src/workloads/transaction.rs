@@ -17,7 +17,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use crate::session::{ActiveGroups, Part, Session, SessionWorkload, To};
+use crate::engine::session::{ActiveGroups, Part, Session, SessionWorkload, To};
 
 const WORKERS_PER_HOT_GROUP: u32 = 32;
 /// The checkers hold every group that is in use, so the cold groups are at most this many, or one for each worker.

@@ -18,7 +18,9 @@ use history::{NodeId, Value};
 use parking_lot::Mutex;
 use rand::Rng;
 
-use crate::session::{ActiveGroups, Answer, Connection, Part, Session, SessionWorkload, To, serial_number};
+use crate::engine::session::{
+    ActiveGroups, Answer, Connection, Part, Session, SessionWorkload, To, serial_number,
+};
 
 /// Workers outnumber keys, so that sessions often read what others have just written.
 const WORKERS_PER_KEY: u32 = 4;

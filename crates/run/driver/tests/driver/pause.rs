@@ -19,7 +19,7 @@ async fn probes_alone(workload: &str, kind: &str, broken: fn(&mut State)) {
     let rig = Rig::with_limit("2s", listener.local_addr().unwrap(), workload).await;
     broken(&mut rig.store.state());
     let polling = async {
-        let mut served = driver::Served::default();
+        let mut served = driver::RecentSuccesses::default();
         while served.unserved_key.into_iter().chain(served.unreadable_key).all(|(key, _)| key != 0) {
             served = rig.ask(Begin { since: Time(0) }).await.served;
         }

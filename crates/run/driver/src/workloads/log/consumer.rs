@@ -15,7 +15,7 @@ use history::{GroupReply, Value};
 use rand::Rng;
 
 use super::{LogSession, Logs, Topic, keep_last_commits, offsets_part};
-use crate::session::{Connection, Member, To};
+use crate::engine::session::{Connection, Member, To};
 
 /// Enough that a partition can move between two members while a third keeps its own.
 const MAX_MEMBERS: u16 = 3;

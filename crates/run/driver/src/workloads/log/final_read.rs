@@ -22,7 +22,7 @@ use tokio::time::Instant;
 
 use super::LogSession;
 use super::consumer::Membership;
-use crate::session::{Answer, To};
+use crate::engine::session::{Answer, To};
 
 /// A marker that some reader has not reached after so long may itself be lost, so another is sent.
 const MARKER_LIFETIME: Duration = Duration::from_secs(5);

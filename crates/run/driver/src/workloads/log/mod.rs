@@ -26,7 +26,7 @@ use tokio::time::Instant;
 
 use self::consumer::Consumer;
 use self::final_read::FinalRead;
-use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
+use crate::engine::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
 
 /// Added to a partition's number to make a part of its own, since a transaction also needs its coordinator.
 const IN_A_TRANSACTION: Part = 1 << 15;

@@ -7,7 +7,7 @@ use rand::Rng;
 use tokio::time::Instant;
 
 use super::Draw;
-use crate::session::Session;
+use crate::engine::session::Session;
 
 /// The checker searches among the subsets of a counter's or a bank's pending writes. Retries are all alike, which costs
 /// that search little.

@@ -17,10 +17,10 @@ use parking_lot::Mutex;
 use rand::Rng;
 use tokio::time::Instant;
 
-use crate::restores::{Heard, Restores};
-use crate::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, Sessions, To};
-use crate::settling::Stage;
-use crate::worker::WorkerContext;
+use crate::engine::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, Sessions, To};
+use crate::engine::worker::WorkerContext;
+use crate::generate::restores::{Heard, Restores};
+use crate::reads::settling::Stage;
 use crate::workload::{Resources, Workload};
 
 const WORKERS_PER_HOT_KEY: usize = 16;

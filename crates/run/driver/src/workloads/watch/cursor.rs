@@ -4,7 +4,7 @@ use adapters::Key;
 use history::NodeId;
 use history::watch::{Batch, Call, Keys, Poll, Reply, Revision, Settings};
 
-use crate::session::{Answer, Connection, Session, To};
+use crate::engine::session::{Answer, Connection, Session, To};
 
 pub struct Cursor {
     group: Key,

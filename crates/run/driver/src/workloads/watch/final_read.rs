@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::cursor::Cursor;
 use super::group::KEYS;
 use super::{WatchSession, Watches};
-use crate::session::{Answer, Connection, To};
+use crate::engine::session::{Answer, Connection, To};
 
 /// A marker has a key of its own, so that it overwrites nothing that could have been lost.
 const MARKER_KEY: watch::Key = KEYS;

@@ -27,7 +27,7 @@ pub use self::compaction::Compactions;
 use self::cursor::Cursor;
 use self::final_read::{Marker, StateReads};
 use self::group::{ALL_KEYS, Group, draw_keys};
-use crate::session::{ActiveGroups, Member, Part, Session, SessionWorkload, To};
+use crate::engine::session::{ActiveGroups, Member, Part, Session, SessionWorkload, To};
 
 /// Workers outnumber groups, so that each update is seen by several watches, at different nodes.
 const WORKERS_PER_GROUP: u32 = 8;

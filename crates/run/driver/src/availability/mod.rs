@@ -1,0 +1,12 @@
+//! Gathers the evidence on whether the store served, and how quickly. The `verdict` crate judges that evidence.
+
+pub mod activity;
+pub mod control_key;
+pub mod delays;
+pub mod last_retries;
+pub mod outstanding;
+pub mod pause;
+pub mod readiness;
+pub mod successes;
+pub mod wait_log;
+pub mod waits;

@@ -1,0 +1,318 @@
+//! Runs a group model's workload on every session of a driver, through each phase of a run.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use adapters::{Key, async_trait};
+use anyhow::Result;
+use history::{Listed, NodeId, Operations, Time};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tokio::sync::Notify;
+use tokio::task::{JoinSet, yield_now};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::turns::Turns;
+use super::{Part, Phase, PhaseOver, Session, Shared};
+use crate::Settings;
+use crate::availability::pause::ProbeRate;
+use crate::availability::waits::{Due, Kind, Retry, Subject};
+use crate::engine::client_pool::Pool;
+use crate::engine::pace::Pace;
+use crate::engine::worker_pool::{SURVEY_INTERVAL, shards, tick_interval};
+use crate::workload::{Resources, Workload};
+
+/// The pause before a failed final read is retried, once the load has ended.
+const FINAL_READ_RETRY: Duration = Duration::from_millis(25);
+/// Each driver numbers its groups from its own number times this.
+pub const GROUPS_PER_DRIVER: u64 = 1_000_000_000;
+
+/// The workload of a group model. One instance serves all the workers of a driver.
+#[async_trait]
+pub trait SessionWorkload: Send + Sync + 'static {
+    type Model: Listed;
+    /// What one worker keeps from step to step, such as a consumer or a watch. It is dropped when the load ends.
+    type Worker: Default + Send;
+
+    /// Repeated by every worker until the load ends. It must make a call, or sleep.
+    async fn step(&self, session: &mut Session<Self::Model>, worker: &mut Self::Worker) -> Result<()>;
+
+    /// Called before each batch of the final reads that follow the last heal.
+    fn begin_final_reads(&self) {}
+
+    /// Reads all that the group holds, and ends with [`Session::call_final`]. It is tried again until it returns true.
+    /// A group is read when it retires, and again after the last heal, when it may be another driver's.
+    async fn final_read(&self, session: &mut Session<Self::Model>, group: Key) -> Result<bool>;
+
+    /// The parts of its group that a call writes, if its failure may mean that their shards are down.
+    fn written_parts(call: &<Self::Model as Operations>::Call) -> Vec<Part>;
+
+    /// The part that a call writes, if the call can't be retried and the workload [notes its refusal](Session::note_refusal).
+    fn part_written_once(_call: &<Self::Model as Operations>::Call) -> Option<Part> {
+        None
+    }
+
+    /// The part that a read, or any call of a final read, goes to, if one part may fail while the others answer.
+    fn part_of(_call: &<Self::Model as Operations>::Call) -> Part {
+        0
+    }
+
+    /// Writes a new value to a part whose last write did not succeed, and returns whether the store answered. The group
+    /// may have retired.
+    async fn retry_write(&self, session: &mut Session<Self::Model>, group: Key, part: Part) -> Result<bool>;
+}
+
+pub(crate) struct Sessions<W: SessionWorkload> {
+    workload: Arc<W>,
+    shared: Arc<Shared>,
+    idle: Vec<Session<W::Model>>,
+    settings: Settings,
+}
+
+/// One batch of final reads.
+struct Unread(Mutex<VecDeque<Key>>);
+
+impl<W: SessionWorkload> Sessions<W> {
+    pub fn open(
+        workload: W,
+        Resources { settings, worker_context, handles, lanes, scoreboard, .. }: Resources,
+    ) -> Box<dyn Workload> {
+        let shared = Arc::new(Shared {
+            worker_context,
+            scoreboard,
+            serves: settings.plan.serves(),
+            lanes: Mutex::new(lanes),
+            pool: Mutex::new(Pool::for_workers(handles.len(), settings.plan.role_counts().drivers)),
+            awaiting_record: Default::default(),
+            next_group: Mutex::new(u64::from(settings.number) * GROUPS_PER_DRIVER),
+            retired: Arc::default(),
+            offers: Mutex::default(),
+            failing: Mutex::default(),
+            written_parts: |call| W::Model::unwrap_call(call).map(W::written_parts).unwrap_or_default(),
+            part_written_once: |call| W::Model::unwrap_call(call).and_then(W::part_written_once),
+            part_of: |call| W::Model::unwrap_call(call).map(W::part_of).unwrap_or_default(),
+            nodes: settings.target.nodes.len(),
+        });
+        let mut seeds = settings.rng();
+        let session = |handle| Session {
+            shared: shared.clone(),
+            phase: Arc::default(),
+            handle,
+            rng: SmallRng::from_rng(&mut seeds),
+            values_made: 0,
+            is_urgent: false,
+            has_turn: false,
+            has_probed: false,
+            last_write: Instant::now(),
+            model: PhantomData,
+        };
+        Box::new(Sessions {
+            workload: Arc::new(workload),
+            idle: handles.into_iter().map(session).collect(),
+            shared,
+            settings,
+        })
+    }
+
+    /// Gives each session to `work`, and waits for all of them.
+    async fn run<F>(&mut self, phase: Phase, work: impl Fn(Arc<W>, Session<W::Model>) -> F) -> Result<()>
+    where
+        F: Future<Output = (Session<W::Model>, Result<()>)> + Send + 'static,
+    {
+        let (phase, workers) = (Arc::new(phase), self.idle.len());
+        let sessions = self.idle.drain(..).map(|session| Session { phase: phase.clone(), ..session });
+        let mut busy: JoinSet<_> = sessions.map(|session| work(self.workload.clone(), session)).collect();
+        let join = async {
+            while let Some(done) = busy.join_next().await {
+                let (session, result) = done?;
+                self.idle.push(session);
+                result.or_else(|error| if error.is::<PhaseOver>() { Ok(()) } else { Err(error) })?;
+            }
+            self.shared.pool.lock().close_all();
+            Ok(())
+        };
+        tokio::select! {
+            joined = join => joined,
+            never = self.shared.keep_ticking(&phase, workers) => never,
+            never = self.shared.keep_surveying() => never,
+        }
+    }
+}
+
+#[async_trait]
+impl<W: SessionWorkload> Workload for Sessions<W> {
+    async fn load(&mut self, since: Time, stop: CancellationToken) -> Result<()> {
+        self.shared.survey().await;
+        stop.run_until_cancelled(self.shared.worker_context.follower.fresh()).await;
+        let pace =
+            Pace::new(self.settings.rate(), self.idle.len(), self.shared.scoreboard.clone(), Instant::now());
+        let turns = Turns::new(pace, ProbeRate::new(&self.settings.plan, self.idle.len()));
+        let phase =
+            Phase { load: Some((since, turns)), writes: Some(Kind::Write), over: stop, ..Phase::default() };
+        self.run(phase, |workload, mut session| async move {
+            let result = offer_load(&*workload, &mut session).await;
+            (session, result)
+        })
+        .await
+    }
+
+    fn retry_of_writes(&self) -> Retry {
+        Retry::Directly
+    }
+
+    async fn retry_last_writes(&mut self) -> Result<()> {
+        self.shared.survey().await;
+        let (over, context) = (CancellationToken::new(), self.shared.worker_context.clone());
+        let phase = Phase { writes: Some(Kind::LastWrite), over: over.clone(), ..Phase::default() };
+        let retries = self.run(phase, |workload, mut session| async move {
+            let result = keep_retrying(&*workload, &mut session).await;
+            (session, result)
+        });
+        let end = async {
+            while context.waits.lock().has_time_left(Kind::LastWrite, Instant::now()) {
+                sleep(FINAL_READ_RETRY).await;
+            }
+            over.cancel();
+        };
+        tokio::join!(retries, end).0
+    }
+
+    async fn read_finally(
+        &mut self,
+        mut keys: Vec<u64>,
+        silent: BTreeSet<NodeId>,
+    ) -> Result<BTreeSet<NodeId>> {
+        if !silent.is_empty() {
+            return Ok(silent);
+        }
+        self.shared.survey().await;
+        self.workload.begin_final_reads();
+        // The checkers keep retired groups on disk, in about this order.
+        keys.sort_unstable();
+        let unread = Arc::new(Unread(Mutex::new(keys.into_iter().map(Key).collect())));
+        let (over, limit) = (CancellationToken::new(), self.settings.plan.tester.final_reads_timeout);
+        let progress = Arc::new(Notify::new());
+        let phase = Phase { over: over.clone(), progress: progress.clone(), ..Phase::default() };
+        let give_up = async {
+            while timeout(limit, progress.notified()).await.is_ok() {}
+            over.cancel();
+            std::future::pending().await
+        };
+        let reads = self.run(phase, |workload, mut session| {
+            let unread = unread.clone();
+            async move {
+                let result = unread.read(&*workload, &mut session).await;
+                (session, result)
+            }
+        });
+        tokio::select! {
+            done = reads => done?,
+            () = give_up => {}
+        }
+        let mut failing = self.shared.failing.lock().clone();
+        let members = self.shared.lanes.lock().members().to_vec();
+        for owed_by in self.shared.worker_context.waits.lock().failing_nodes() {
+            failing.extend(members.iter().filter(|&&node| owed_by.is_none_or(|owed_by| owed_by == node)));
+        }
+        Ok(if over.is_cancelled() { failing } else { silent })
+    }
+}
+
+async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
+    let mut worker = W::Worker::default();
+    while !session.is_stopping() {
+        retry_if_due(workload, session).await?;
+        let retired = session.shared.retired.lock().take_due();
+        retired.inspect(|&group| session.shared.worker_context.waits.lock().retire(group, Instant::now()));
+        if let Some(group) = retired
+            && !workload.final_read(session, group).await?
+        {
+            session.shared.retired.lock().unfinished.push_back(group);
+        }
+        workload.step(session, &mut worker).await?;
+        session.is_urgent = false;
+        yield_now().await;
+    }
+    Ok(())
+}
+
+async fn retry_if_due<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
+    let (shared, issued) = (session.shared.clone(), Instant::now());
+    let Some(kind) = session.phase.writes else { return Ok(()) };
+    let due = match shared.worker_context.waits.lock() {
+        mut waits if kind == Kind::LastWrite || shared.is_paused(&session.phase) => waits.probe(issued, Some),
+        mut waits => waits.retry(issued, Some),
+    };
+    if let Some(Due { key, part, .. }) = due {
+        session.make_urgent();
+        if workload.retry_write(session, key, part).await? {
+            shared.worker_context.waits.lock().served(Subject::of(kind, key, part), issued, Instant::now());
+        }
+        session.is_urgent = false;
+    }
+    Ok(())
+}
+
+/// See [`crate::availability::last_retries`].
+async fn keep_retrying<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
+    loop {
+        retry_if_due(workload, session).await?;
+        session.sleep(FINAL_READ_RETRY).await?;
+    }
+}
+
+impl Unread {
+    async fn read<W: SessionWorkload>(&self, workload: &W, session: &mut Session<W::Model>) -> Result<()> {
+        session.outlast_skew(Instant::now()).await?;
+        loop {
+            let Some(group) = self.0.lock().pop_front() else { return Ok(()) };
+            if workload.final_read(session, group).await? {
+                session.note_progress();
+            } else {
+                self.0.lock().push_back(group);
+                session.sleep(FINAL_READ_RETRY).await?;
+            }
+        }
+    }
+}
+
+impl Shared {
+    async fn keep_ticking(&self, phase: &Phase, workers: usize) -> ! {
+        let mut ticks = tick_interval(&self.worker_context);
+        loop {
+            ticks.tick().await;
+            let is_paused = self.is_paused(phase);
+            self.pool.lock().keep_idle_clients(!is_paused);
+            let mut lanes = self.lanes.lock();
+            lanes.review(Instant::now());
+            self.worker_context.served.lock().expect(&lanes);
+            if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
+                let waited = self.awaiting_record.take_share(workers);
+                let is_able = self.worker_context.follower.is_fresh() && !self.worker_context.is_saturated();
+                let share = *self.worker_context.share.lock();
+                turns.tick(share, if is_able { waited } else { 1.0 }, is_paused.then(|| lanes.in_flight()));
+                // One turn lets a session end its step, and the next is for its retry.
+                while is_paused && self.worker_context.waits.lock().take_extra_probe() {
+                    turns.release_one();
+                    turns.release_one();
+                }
+            }
+        }
+    }
+
+    async fn keep_surveying(&self) -> ! {
+        loop {
+            sleep(SURVEY_INTERVAL).await;
+            self.survey().await;
+        }
+    }
+
+    async fn survey(&self) {
+        let shards = shards(&*self.worker_context.adapter).await;
+        self.lanes.lock().learn(shards.unwrap_or_default());
+    }
+}

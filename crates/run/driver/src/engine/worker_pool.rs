@@ -1,0 +1,330 @@
+//! Takes each job from its source to the record, to a worker, and back.
+//!
+//! One task owns all the state and polls every operation, so an operation has no task, timer or channel of its own, and an
+//! idle worker costs nothing. Each stage handles all of its jobs before the next begins, which keeps its code in the cache.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
+
+use adapters::{Adapter, Key, Shard};
+use anyhow::anyhow;
+use history::OpId;
+use record::{Answer, FrameNo, Start};
+use recorder::Writer;
+use rustc_hash::FxHashMap;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::yield_now;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Settings;
+use crate::availability::waits::{FinalRequest, Outcome};
+use crate::engine::client_pool::Pool;
+use crate::engine::in_flight::InFlight;
+use crate::engine::job::{Intent, Job, Source};
+use crate::engine::lanes::Lanes;
+use crate::engine::starts::{Ahead, Started};
+use crate::engine::worker::{Assignment, Report, Worker, WorkerContext, WriteAnswered};
+use crate::progress::Scoreboard;
+use crate::queues::unacknowledged::Unacknowledged;
+use crate::workload::Resources;
+
+/// After so many sends the replies are read, so that a long burst does not widen the intervals of its first operations.
+const SENDS_A_TURN: usize = 32;
+/// New jobs are looked for whenever a report comes in, and otherwise on a tick. A job can't be sent before
+/// the next commit anyway, so a faster tick would only wake the driver for nothing.
+const TICKS_A_COMMIT: u32 = 2;
+const SHORTEST_TICK: Duration = Duration::from_millis(2);
+/// Well under the gap that the pace takes for a stall.
+const LONGEST_TICK: Duration = Duration::from_millis(20);
+/// The interval and timeout for asking the store who leads. A new leader gets a sweep of reads, and may not
+/// last long.
+pub const SURVEY_INTERVAL: Duration = Duration::from_millis(150);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct WorkerPool {
+    worker_context: Arc<WorkerContext>,
+    writer: Writer,
+    /// The frames before this one are known to be durable.
+    durable: FrameNo,
+    /// The [numbers](Settings::recorded_workers) that have no operation open.
+    free_numbers: Vec<i64>,
+    idle: Vec<Worker>,
+    ahead: Ahead,
+    /// The jobs on the short path that wait for their commit, the oldest first.
+    committing: VecDeque<Assignment>,
+    /// The jobs that have a worker and a durable start, grouped by node.
+    sendable: VecDeque<Assignment>,
+    /// Dropping a sender releases the read that chases a write of that key.
+    chased_writes: FxHashMap<Key, oneshot::Sender<()>>,
+    pool: Pool,
+    lanes: Lanes,
+    scoreboard: Scoreboard,
+    serves: plan::Serves,
+    redelivers: bool,
+}
+
+impl WorkerPool {
+    pub fn new(
+        Resources { settings, worker_context, writer, handles, lanes, scoreboard, .. }: Resources,
+    ) -> WorkerPool {
+        let (plan, first) = (&settings.plan, handles[0].next_id().worker);
+        let (workers, max_ahead) = (handles.len(), Settings::max_ahead(plan) as usize);
+        // Jobs are chosen and sent at ticks, so a whole number of those would be missed by a hair half of the time.
+        let lead = plan.record_ahead().saturating_sub(worker_context.commit_interval / 2);
+        WorkerPool {
+            worker_context,
+            writer,
+            durable: FrameNo(0),
+            free_numbers: (first..first + (workers + max_ahead) as i64).rev().collect(),
+            idle: std::iter::repeat_with(Worker::default).take(workers).collect(),
+            ahead: Ahead::new(lead, max_ahead, Instant::now()),
+            committing: VecDeque::new(),
+            sendable: VecDeque::new(),
+            chased_writes: FxHashMap::default(),
+            pool: Pool::for_workers(workers, plan.role_counts().drivers),
+            lanes,
+            scoreboard,
+            serves: plan.serves(),
+            redelivers: plan.workload.model.properties().redelivers,
+        }
+    }
+
+    pub fn scoreboard(&self) -> &Scoreboard {
+        &self.scoreboard
+    }
+
+    pub async fn settle_late_replies(&mut self) {
+        self.worker_context.late_replies.settle().await;
+    }
+
+    pub fn unacknowledged(&self) -> Unacknowledged {
+        self.worker_context.unacknowledged.clone()
+    }
+
+    /// Every client is closed already, since no source is being run. This closes what the adapter itself keeps.
+    pub async fn close_consumers(&mut self) {
+        self.worker_context.adapter.close_consumers().await;
+    }
+
+    /// Asks the store afresh which nodes serve which keys.
+    pub async fn survey(&mut self) -> &Lanes {
+        self.lanes.learn(shards(&*self.worker_context.adapter).await.unwrap_or_default());
+        &self.lanes
+    }
+
+    /// Works until the source is over. By then nothing is in flight and every client is closed.
+    pub async fn run(&mut self, source: &mut impl Source) -> anyhow::Result<()> {
+        let (found, mut surveys) = mpsc::channel(1);
+        let _surveyor =
+            AbortOnDropHandle::new(tokio::spawn(keep_surveying(self.worker_context.adapter.clone(), found)));
+        let (context, writer) = (self.worker_context.clone(), self.writer.clone());
+        let mut ticks = tick_interval(&context);
+        let (mut in_flight, mut reports) = (InFlight::new(), Vec::new());
+        let mut now = Instant::now();
+        loop {
+            let is_over = source.is_over(now);
+            if is_over
+                && in_flight.len() + self.committing.len() + self.sendable.len() == 0
+                && self.ahead.is_empty()
+            {
+                self.pool.close_all();
+                return Ok(());
+            }
+            // Operations that no recent exchange brackets would have bounds too wide to order them.
+            let can_send = writer.has_exchange() && context.follower.is_fresh();
+            if can_send {
+                if !is_over {
+                    self.record_starts(source, now)?;
+                }
+                self.release_durable(source, now);
+                for assignment in self.sendable.drain(..self.sendable.len().min(SENDS_A_TURN)) {
+                    let client = self.pool.take(assignment.started.job.permit.lane);
+                    in_flight.push(now + context.timeout, assignment.carry_out(&context, &writer, client));
+                }
+            }
+            let at_the_store = in_flight.len() - context.flushing.load(Ordering::Relaxed);
+            context.awaiting_store.set(at_the_store + self.ahead.held());
+
+            // ReplyLog wake the driver thousands of times a second, each time with cold caches. So while every job is waiting for
+            // a tick anyway, a reply is only timed and recorded, and the rest is left to that tick.
+            let is_lazy = !self.ahead.is_empty() && self.ahead.due().is_none() && self.committing.is_empty();
+            let answered = poll_fn(|task| {
+                let earlier = reports.len();
+                if catch_unwind(AssertUnwindSafe(|| in_flight.advance(task, &mut reports))).is_err() {
+                    reports.push(Err(anyhow!("an operation has panicked")));
+                }
+                for Report { job, .. } in reports[earlier..].iter().flatten() {
+                    if job.chases || !job.intent.observes() {
+                        self.chased_writes.remove(&job.key);
+                    }
+                }
+                if is_lazy || reports.is_empty() { Poll::Pending } else { Poll::Ready(()) }
+            });
+            let mut has_ticked = false;
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => has_ticked = true,
+                durable = self.writer.acknowledged(self.durable.next()) => self.durable = durable?,
+                () = answered => {}
+                () = yield_now(), if can_send && !self.sendable.is_empty() => {}
+            }
+            now = Instant::now();
+            for report in reports.drain(..) {
+                self.settle(source, report?, now);
+            }
+            if has_ticked {
+                surveys.try_recv().into_iter().for_each(|shards| self.lanes.learn(shards));
+                // Requests are abandoned during a pause, which may have ended since the last tick.
+                let was_paused = source.is_paused();
+                in_flight.wake_if(|overdue_from| was_paused || overdue_from <= now);
+                self.tick(source, now);
+            }
+        }
+    }
+
+    fn tick(&mut self, source: &mut impl Source, now: Instant) {
+        self.lanes.review(now);
+        source.tick(&self.lanes, now);
+        self.pool.keep_idle_clients(!source.is_paused());
+        let unwanted = if source.is_paused() {
+            self.ahead.take_all()
+        } else {
+            self.ahead.tick(source.is_over(now), now)
+        };
+        for Started { job, id, .. } in unwanted {
+            source.withdraw(&job);
+            self.writer.withdraw(id.worker);
+            self.free_numbers.push(id.worker);
+            self.scoreboard
+                .settled(&Answer::Failed, Some("not sent, since the store was not answering".into()));
+        }
+        if let Some(next) = self.ahead.due() {
+            self.writer.hurry(next.end);
+        }
+    }
+
+    /// The source may give either kind of job, so there must be room for both.
+    fn record_starts(&mut self, source: &mut impl Source, now: Instant) -> anyhow::Result<()> {
+        while !self.idle.is_empty()
+            && !self.ahead.is_full()
+            && let Some(job) = source.next(&mut self.lanes, now)
+        {
+            self.scoreboard.issued();
+            if let Some(request) = self.final_request(source, &job) {
+                self.worker_context.waits.lock().issued_finally(request, job.permit.granted);
+            }
+            let Job { key: Key(key), intent, permit, is_final, at_home, can_wait, .. } = job;
+            let start = |id| Start { key, call: intent.call(id), node: permit.lane.node, is_final, at_home };
+            let number =
+                self.free_numbers.pop().expect("there is a number for each worker and each start ahead");
+            let (id, end) = self.writer.start(number, !can_wait, start)?;
+            if can_wait {
+                self.lanes.put_off(permit);
+                self.ahead.push(Started { job, id, end });
+            } else {
+                let assignment = self.assign(Started { job, id, end });
+                self.committing.push_back(assignment);
+            }
+        }
+        Ok(())
+    }
+
+    /// The only way into `sendable`, and so to the store.
+    fn release_durable(&mut self, source: &mut impl Source, now: Instant) {
+        let earlier = self.sendable.len();
+        while let Some(assignment) = self.committing.pop_front_if(|next| next.started.end <= self.durable) {
+            self.sendable.push_back(assignment);
+        }
+        while !self.idle.is_empty()
+            && let Some(started) = self.ahead.take(self.durable, |permit| self.lanes.renew(permit, now))
+        {
+            source.depart(&started.job, &self.lanes);
+            let assignment = self.assign(started);
+            self.sendable.push_back(assignment);
+        }
+        // Much of the cost of a send is waking the node's thread. Sent back to back, requests share one wake-up.
+        if self.sendable.len() > earlier {
+            self.sendable.make_contiguous()[earlier..]
+                .sort_by_cached_key(|it| it.started.job.permit.lane.node);
+        }
+    }
+
+    fn assign(&mut self, started: Started) -> Assignment {
+        let longest_hold = self.lanes.max_silence() / 2;
+        Assignment {
+            worker: self.idle.pop().expect("a worker is idle"),
+            write_answered: started.job.chases.then(|| (self.release_read(started.job.key), longest_hold)),
+            abandonment: self.worker_context.pause.abandonment(),
+            started,
+        }
+    }
+
+    /// What the store owes for a job of the final reads or the drain.
+    fn final_request(&self, source: &impl Source, job: &Job) -> Option<FinalRequest> {
+        let kind = source.is_final().then(|| job.intent.call(OpId { worker: 0, seq: 0 }).kind())?;
+        Some(FinalRequest::new(job.key, 0, kind, job.intent.observes(), job.permit.lane.node, self.serves))
+    }
+
+    fn release_read(&mut self, key: Key) -> WriteAnswered {
+        let (release_read, write_answered) = oneshot::channel();
+        self.chased_writes.insert(key, release_read);
+        write_answered
+    }
+
+    fn settle(&mut self, source: &mut impl Source, report: Report, now: Instant) {
+        let job = &report.job;
+        self.idle.push(report.worker);
+        self.free_numbers.push(report.id.worker);
+        let keeps_refusing = self.lanes.release(job.permit, matches!(report.answer, Answer::Ok(_)), now);
+        if keeps_refusing && report.client.is_none() {
+            self.pool.close_idle_of(job.permit.lane);
+        }
+        if let Answer::Ok(_) = report.answer {
+            self.worker_context.waits.lock().note_served_kind(job.intent.call(report.id).kind());
+        }
+        if let Some(request) = self.final_request(source, job) {
+            let WorkerContext { waits, unacknowledged, .. } = &*self.worker_context;
+            if self.redelivers && job.intent == Intent::Dequeue && report.answer == Answer::Unknown {
+                unacknowledged.note_lost_delivery(job.key);
+            }
+            // A queue may rightly refuse an enqueue because hidden messages have filled it.
+            let is_excused = !job.intent.observes() && unacknowledged.may_be_hidden_in(job.key);
+            let outcome = if is_excused { Outcome::Served } else { Outcome::of(&report.answer) };
+            waits.lock().settled_finally(request, job.permit.granted, outcome, now);
+        }
+        source.settle(job, report.id, &report.answer, now);
+        self.scoreboard.settled(&report.answer, report.error_text);
+        self.pool.put(job.permit.lane, report.client);
+    }
+}
+
+pub fn tick_interval(worker_context: &WorkerContext) -> Interval {
+    // Jobs that were recorded ahead leave at each tick, and so in the same bursts as a commit would release.
+    let ticks_a_commit = if worker_context.records_ahead { 1 } else { TICKS_A_COMMIT };
+    let mut ticks =
+        interval((worker_context.commit_interval / ticks_a_commit).clamp(SHORTEST_TICK, LONGEST_TICK));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    ticks
+}
+
+async fn keep_surveying(adapter: Arc<dyn Adapter>, found: mpsc::Sender<Vec<Shard>>) {
+    loop {
+        if let Some(shards) = shards(&*adapter).await
+            && found.send(shards).await.is_err()
+        {
+            return;
+        }
+        sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+/// Asks the store for its shards. Under faults it often can't answer, and the previous answer stays in use.
+pub async fn shards(adapter: &dyn Adapter) -> Option<Vec<Shard>> {
+    timeout(SURVEY_TIMEOUT, adapter.shards()).await.ok()?.ok()
+}

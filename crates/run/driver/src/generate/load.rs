@@ -1,0 +1,476 @@
+//! The main phase: generated operations, at the offered rate, until told to stop.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use adapters::Key;
+use history::{NodeId, OpId, Time};
+use plan::Serves;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use record::Answer;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::Settings;
+use crate::availability::control_key::{Control, ControlKey};
+use crate::availability::pause::ProbeRate;
+use crate::availability::waits::{Due, Kind, Outcome, Retry, Subject};
+use crate::engine::job::{Intent, Job, Retries, Source};
+use crate::engine::lanes::{Change, Lanes, Permit};
+use crate::engine::pace::Pace;
+use crate::engine::worker::WorkerContext;
+use crate::generate::generator::{Draw, Generator};
+use crate::generate::load_shape::{LoadShape, LoadShapes};
+use crate::generate::non_replicas::NonReplicas;
+use crate::generate::write_once::WriteOnceKeys;
+use crate::progress::{Counts, Scoreboard};
+use crate::queues::audit::{AuditQueues, QueuePool};
+use crate::reads::rereads::{Reread, Rereads};
+use crate::reads::saved_keys::OldKeySample;
+
+/// An operation that no node can take is redrawn, so that one unavailable shard does not hold up the rest.
+/// After this many draws in a row, all shards are assumed unavailable.
+const DRAWS: usize = 8;
+/// A chasing read leaves alone, and so costs the driver and the store several wake-ups. Only a large run reaches this limit.
+const CHASES_A_TICK: u32 = 2;
+/// How many operations are drawn to find one of the kind, and for the node, that a probe needs.
+const PROBE_DRAWS: usize = 64;
+/// While keys wait, one probe in so many is for a node or a kind of operation.
+const PROBES_A_ROUND: usize = 4;
+/// The interval between probes while nothing lags for this driver.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A write or a read that the mix has not given for this long, and in this many draws, is sent regardless. A store can
+/// show that it has recovered only by serving both.
+const MAX_GAP: (Duration, u32) = (Duration::from_secs(1), 32);
+
+pub struct Load {
+    generator: Generator,
+    audit: AuditQueues,
+    rereads: Rereads,
+    non_replicas: NonReplicas,
+    old_keys: OldKeySample,
+    retries: Retries,
+    /// When the load was paused, as of the last tick.
+    paused: Option<Instant>,
+    probe_rate: ProbeRate,
+    control_key: ControlKey,
+    probes: usize,
+    /// How many probes have been for a node or a kind of operation.
+    service_probes: usize,
+    serves: Serves,
+    has_reads: bool,
+    /// For writes and for reads: the time since the load began at the last that was drawn, and the draws since.
+    last_drawn: [(Duration, u32); 2],
+    /// How many more reads may chase a write before the next tick.
+    chases_left: u32,
+    pace: Pace,
+    load_shapes: LoadShapes,
+    load_shape: LoadShape,
+    /// When the load began, on the run's timeline.
+    since: Time,
+    /// The time since the load began, as of the last tick.
+    elapsed: Duration,
+    worker_context: Arc<WorkerContext>,
+    scoreboard: Scoreboard,
+    workers: usize,
+    /// Whether no node could take the last operations that were drawn.
+    is_refused: bool,
+    stop: CancellationToken,
+}
+
+impl Load {
+    pub fn new(
+        settings: &Settings,
+        worker_context: Arc<WorkerContext>,
+        scoreboard: Scoreboard,
+        since: Time,
+        stop: CancellationToken,
+    ) -> anyhow::Result<Load> {
+        let Settings { plan, number, .. } = settings;
+        let (workers, rate, now) = (settings.workers()?.count(), settings.rate(), Instant::now());
+        let mut seeds = settings.rng();
+        let mut rng = || SmallRng::from_rng(&mut seeds);
+        let write_once = WriteOnceKeys::new(&plan.workload, number % plan.extra_register_ranges(), rate);
+        let mut load = Load {
+            generator: Generator::new(&plan.workload, settings.home(), write_once, rng())?,
+            audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),
+            rereads: Rereads::new(rate, workers, rng()),
+            non_replicas: NonReplicas::new(plan, rng(), now),
+            old_keys: OldKeySample::new(&plan.store, rng()),
+            retries: Retries::of(&plan.workload),
+            paused: None,
+            probe_rate: ProbeRate::new(plan, workers),
+            control_key: ControlKey::new(plan.store.ready.heal, now),
+            probes: 0,
+            service_probes: 0,
+            serves: plan.serves(),
+            has_reads: plan.workload.observes(),
+            last_drawn: Default::default(),
+            chases_left: CHASES_A_TICK,
+            pace: Pace::new(rate, workers, scoreboard.clone(), now),
+            load_shapes: LoadShapes::of(plan),
+            load_shape: LoadShape::PLAIN,
+            since,
+            elapsed: Duration::ZERO,
+            worker_context,
+            scoreboard,
+            workers,
+            is_refused: false,
+            stop,
+        };
+        load.read_clock();
+        Ok(load)
+    }
+
+    /// The time for which the load was suspended offers nothing, and misses nothing.
+    pub fn resumed(mut self, stop: CancellationToken) -> Load {
+        self.pace.skip(Instant::now());
+        Load { stop, ..self }
+    }
+
+    fn read_clock(&mut self) {
+        if self.worker_context.follower.is_fresh() {
+            self.elapsed = self.worker_context.follower.now().middle().since(self.since);
+            self.load_shape = self.load_shapes.at(self.elapsed);
+        }
+    }
+
+    fn advance_pace(&mut self, now: Instant) {
+        if self.paused.is_some() {
+            return self.pace.skip(now);
+        }
+        self.pace.advance(now, || {
+            let waited = self.worker_context.awaiting_store.take_share(self.workers);
+            let waited = if self.worker_context.is_saturated() { 0.0 } else { waited };
+            if self.is_refused { 1.0 } else { waited }
+        });
+        self.rereads.left_out(self.pace.take_dropped());
+    }
+
+    fn note_changes(&mut self, lanes: &mut Lanes, now: Instant) {
+        while let Some(change) = lanes.take_change() {
+            match change {
+                Change::Left { node, shard } => self.non_replicas.suspect(node, Some(shard), now),
+                Change::Disrupted(node, since) => {
+                    self.non_replicas.suspect(node, None, now);
+                    let at_risk = self.rereads.disrupted(since, self.generator.written());
+                    at_risk.into_iter().for_each(|key| self.generator.hold(key));
+                }
+                Change::Recovered(replica) => {
+                    self.old_keys.recovered(replica.node);
+                    self.rereads.recovered(replica, lanes.shard_count(), now);
+                    self.worker_context.waits.lock().recovered(now);
+                    if replica.leads {
+                        let is_led = |key| lanes.shard_of(key) == replica.shard;
+                        self.audit.sample_at(replica.node, is_led, now);
+                    }
+                }
+            }
+        }
+    }
+
+    fn reread(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let read = self.generator.read()?;
+        let mut refused = None;
+        let send = |Reread { key, node, shard }| {
+            shard.is_none_or(|shard| shard == lanes.shard_of(key)).then_some(())?;
+            let permit = lanes.healthy_at(node, key, read, now);
+            refused = refused.or(shard.filter(|_| permit.is_none()).map(|shard| (node, shard)));
+            Some((key, permit?))
+        };
+        let sent = self.rereads.next(self.generator.written(), now, send);
+        refused.into_iter().for_each(|(node, shard)| self.rereads.refused(node, shard));
+        let (key, permit) = sent?;
+        self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
+        Some(self.job(key, read, permit))
+    }
+
+    fn read_old_key_after_a_start(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        loop {
+            let (node, key) = self.old_keys.next_after_a_start(&self.worker_context.old_keys)?;
+            if let Some(permit) = lanes.healthy_at(node, key, Intent::Read, now) {
+                self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
+                return Some(self.job(key, Intent::Read, permit));
+            }
+        }
+    }
+
+    fn read_old_key(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let key = self.old_keys.next_of_the_load(&self.worker_context.old_keys)?;
+        Some(self.job(key, Intent::Read, lanes.any(key, Intent::Read, now)?))
+    }
+
+    fn retry(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let send = |Due { key, observes, is_overdue, .. }| {
+            let intent = self.retries.intent(observes);
+            // No lane of its shard may be healthy, but a key that is not tried can't succeed.
+            let permit = lanes
+                .healthy(key, intent, now)
+                .or_else(|| is_overdue.then(|| lanes.any(key, intent, now))?)?;
+            Some(self.job(key, intent, permit))
+        };
+        let job = self.worker_context.waits.lock().retry(now, send)?;
+        Some(self.sampled(job))
+    }
+
+    /// In place of the load, which has been `paused` since then.
+    fn probe(&mut self, lanes: &mut Lanes, paused: Instant, now: Instant) -> Option<Job> {
+        if !self.probe_rate.is_due(lanes.in_flight(), now)
+            && !self.worker_context.waits.lock().take_extra_probe()
+        {
+            return None;
+        }
+        let job = match self.probes % PROBES_A_ROUND {
+            0 => self.probe_service(lanes, paused, now).or_else(|| self.probe_key(lanes, now)),
+            _ => self.probe_key(lanes, now).or_else(|| self.probe_service(lanes, paused, now)),
+        }?;
+        self.probe_rate.spend(now);
+        self.probes += 1;
+        Some(self.sampled(job))
+    }
+
+    fn control(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let (key, kind) = match self.control_key.take_due(now)? {
+            Control::Read(key) => (key, Kind::Read),
+            Control::Write(key) => (key, Kind::Write),
+            Control::WriteAnyKey => (self.draw_operation().key, Kind::Write),
+        };
+        if self.worker_context.waits.lock().is_failing(Subject::of(kind, key, 0), now) {
+            return None;
+        }
+        let intent = self.retries.intent(kind == Kind::Read);
+        self.generator.issued(key);
+        self.control_key.issued(key, now);
+        Some(self.sampled(self.job(key, intent, lanes.regardless(None, key, intent, now))))
+    }
+
+    fn probe_key(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        self.worker_context.waits.lock().probe(now, |Due { key, observes, .. }| {
+            let intent = self.retries.intent(observes);
+            Some(self.job(key, intent, lanes.regardless(None, key, intent, now)))
+        })
+    }
+
+    /// Asks in turn for the kinds of operation, and the nodes, that have served nothing since the load was `paused`.
+    fn probe_service(&mut self, lanes: &mut Lanes, paused: Instant, now: Instant) -> Option<Job> {
+        let mut lagging: Vec<(Option<bool>, Option<NodeId>)> = Vec::new();
+        {
+            let (served, lags) = (self.worker_context.served.lock(), |last| last < Some(paused));
+            lagging.extend(lags(served.write).then_some((Some(false), None)));
+            lagging.extend((self.has_reads && lags(served.read)).then_some((Some(true), None)));
+            let silent = served.nodes.iter().filter(|(_, last)| self.serves == Serves::All && lags(**last));
+            lagging.extend(silent.map(|(&node, _)| (None, Some(node))));
+        }
+        // The nemesis may be waiting for a later success than that.
+        if lagging.is_empty() && self.probe_rate.has_idled(IDLE_PROBE_INTERVAL, now) {
+            lagging.extend([(Some(false), None), (Some(self.has_reads), None)]);
+        }
+        let (observes, node) = *lagging.get(self.service_probes.checked_rem(lagging.len())?)?;
+        self.service_probes += 1;
+        let mut suitable = None;
+        for _ in 0..PROBE_DRAWS {
+            let Draw { key, intent, .. } = self.draw_operation();
+            if node.is_none_or(|node| lanes.nodes_of(key).contains(&node)) {
+                // A swap that is refused is no write, and the mix may have few operations of this kind.
+                suitable = Some((key, observes.map_or(intent, |observes| self.retries.intent(observes))));
+                if observes.is_none_or(|observes| observes == intent.observes()) {
+                    break;
+                }
+            }
+        }
+        let (key, intent) = suitable?;
+        self.generator.issued(key);
+        Some(self.job(key, intent, lanes.regardless(node, key, intent, now)))
+    }
+
+    fn sampled(&self, job: Job) -> Job {
+        let retry = if job.intent.observes() { Retry::Directly } else { self.retries.of_writes() };
+        // A retry begins with a read even if the plan has none, and then the load owes no read.
+        if self.has_reads || !job.intent.observes() {
+            self.worker_context.waits.lock().issued(
+                subject(&job),
+                retry,
+                Some(job.permit.lane.node),
+                job.permit.granted,
+            );
+        }
+        job
+    }
+
+    /// The next operation at the plan's rate.
+    fn offer(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        if !self.pace.is_due() {
+            return None;
+        }
+        let job = self
+            .audit
+            .next(lanes, now, self.elapsed)
+            .or_else(|| self.read_old_key(lanes, now))
+            .or_else(|| self.draw(lanes, now));
+        self.is_refused = job.is_none() && self.pace.is_due();
+        job
+    }
+
+    fn draw(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let mut refusals = 0;
+        while refusals < DRAWS && self.pace.is_due() {
+            let Draw { key, intent, chases, is_spare } = self.draw_operation();
+            if is_spare && self.rereads.replaces_a_read() {
+                self.pace.spend();
+            } else if let Some(permit) = self.non_replicas.draw(lanes, key, intent, now) {
+                // It is not sampled, since the store owes no answer there.
+                self.generator.issued(key);
+                let job = Job { chases, ..self.job(key, intent, permit) };
+                let job = is_spare.then(|| self.aim_at_staleness(job, lanes)).flatten().unwrap_or(job);
+                return Some(Job { can_wait: self.can_wait(&job, lanes), ..job });
+            } else if let Some(permit) = lanes.any(key, intent, now) {
+                self.generator.issued(key);
+                let chases = chases && self.chases_left > 0;
+                self.chases_left -= u32::from(chases);
+                let job = Job { chases, ..self.job(key, intent, permit) };
+                let job = self.aim_at_staleness(job, lanes).unwrap_or(job);
+                let can_wait = self.can_wait(&job, lanes);
+                return Some(if can_wait { Job { can_wait, ..job } } else { self.sampled(job) });
+            } else {
+                refusals += 1;
+            }
+        }
+        None
+    }
+
+    /// The generator knows a shared queue only by its rank.
+    fn draw_operation(&mut self) -> Draw {
+        let mut draw = self.generator.draw(&self.load_shape, self.elapsed);
+        let other_kind = self.retries.intent(!draw.intent.observes());
+        let (last, draws) = &mut self.last_drawn[usize::from(other_kind.observes())];
+        *draws = draws.saturating_add(1);
+        let is_overdue = self.elapsed.saturating_sub(*last) >= MAX_GAP.0 && *draws >= MAX_GAP.1;
+        if is_overdue && (self.has_reads || !other_kind.observes()) {
+            draw = Draw { key: draw.key, intent: other_kind, chases: false, is_spare: false };
+        }
+        self.last_drawn[usize::from(draw.intent.observes())] = (self.elapsed, 0);
+        let Some(queues) = &self.worker_context.shared_queues else { return draw };
+        Draw { key: queues.lock().route(draw.key, draw.intent, self.elapsed), ..draw }
+    }
+
+    fn settle_drawn(&mut self, &Job { mut key, intent, .. }: &Job, id: OpId, answer: &Answer, now: Instant) {
+        if let Some(queues) = &self.worker_context.shared_queues {
+            let Some(rank) = queues.lock().settle(key, intent, answer, self.elapsed) else { return };
+            key = rank;
+        }
+        match answer {
+            Answer::Ok(reply) => self.generator.learn(key, intent, id, reply, now),
+            Answer::Failed | Answer::Unknown if !intent.observes() => {
+                self.generator.unacknowledged(key);
+                self.rereads.unacknowledged(key);
+            }
+            Answer::Failed | Answer::Unknown => {}
+        }
+    }
+
+    fn can_wait(&self, job: &Job, lanes: &Lanes) -> bool {
+        self.worker_context.records_ahead && !job.intent.can_excuse_a_loss() && !lanes.is_in_doubt(job.permit)
+    }
+
+    /// A node that is cut off, frozen or starting gets few reads, so each asks for what it is most likely to lack.
+    fn aim_at_staleness(&mut self, job: Job, lanes: &Lanes) -> Option<Job> {
+        let may_be_stale = lanes.is_in_doubt(job.permit) || !lanes.is_replica(job.permit.lane);
+        (Some(job.intent) == self.generator.read() && may_be_stale).then_some(())?;
+        let key = self.generator.just_written(|key| lanes.shard_of(key) == job.permit.lane.shard)?;
+        Some(self.job(key, job.intent, job.permit))
+    }
+
+    fn job(&self, key: Key, intent: Intent, permit: Permit) -> Job {
+        Job {
+            key,
+            intent,
+            permit,
+            is_final: false,
+            at_home: !self.worker_context.old_keys.has(key) && self.generator.is_at_home(key),
+            chases: false,
+            can_wait: false,
+        }
+    }
+}
+
+fn subject(job: &Job) -> Subject {
+    Subject::of(if job.intent.observes() { Kind::Read } else { Kind::Write }, job.key, 0)
+}
+
+impl Source for Load {
+    fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        self.advance_pace(now);
+        self.note_changes(lanes, now);
+        if let Some(paused) = self.paused {
+            return self.probe(lanes, paused, now).or_else(|| self.control(lanes, now));
+        }
+        let job =
+            self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now)).or_else(|| {
+                let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
+                self.pace.spend();
+                Some(job)
+            });
+        if let Some(job) = job.filter(|job| !self.worker_context.old_keys.has(job.key)) {
+            self.generator.sending(job.key, job.intent);
+        }
+        job
+    }
+
+    fn depart(&mut self, job: &Job, lanes: &Lanes) {
+        if lanes.is_replica(job.permit.lane) {
+            self.sampled(*job);
+        }
+    }
+
+    fn withdraw(&mut self, job: &Job) {
+        if !job.intent.observes() {
+            self.generator.unacknowledged(job.key);
+        }
+    }
+
+    fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant) {
+        let Job { key, intent, permit, .. } = *job;
+        match self.audit.has(key) {
+            // The generator would go on to write a key that it had learned of.
+            _ if self.worker_context.old_keys.has(key) => {}
+            true => self.audit.settle(job, id, answer, now),
+            false => {
+                self.control_key.settled(
+                    key,
+                    permit.granted,
+                    !intent.observes(),
+                    matches!(answer, Answer::Ok(_)),
+                );
+                self.settle_drawn(job, id, answer, now)
+            }
+        }
+        self.rereads.settled(key, permit.granted);
+        self.worker_context.waits.lock().settled(subject(job), permit.granted, Outcome::of(answer), now);
+        self.worker_context.served.lock().settled(permit, &intent.call(id), job.is_final, answer);
+    }
+
+    fn tick(&mut self, lanes: &Lanes, now: Instant) {
+        self.read_clock();
+        self.chases_left = CHASES_A_TICK;
+        self.pace.set_share(*self.worker_context.share.lock());
+        if !self.is_over(now) {
+            self.advance_pace(now);
+        }
+        self.paused = self.worker_context.pause.since();
+        self.scoreboard.set_suspects_a_loss(self.audit.suspects_a_loss(now));
+        self.worker_context.served.lock().expect(lanes);
+    }
+
+    fn is_final(&self) -> bool {
+        false
+    }
+
+    fn is_paused(&self) -> bool {
+        self.paused.is_some()
+    }
+
+    fn is_over(&self, _: Instant) -> bool {
+        self.stop.is_cancelled()
+    }
+}

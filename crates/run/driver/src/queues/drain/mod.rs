@@ -1,0 +1,264 @@
+//! Drains the queues, so that a message that was never delivered can be reported as lost.
+//!
+//! An answer of "empty" does not show that: the node may lag, its consumer may not have joined its group yet, or
+//! a dequeue that timed out may be hiding the message. Nor does waiting for the plan's `redelivery`, which may be
+//! wrong. So an at-least-once queue has to prove it by what it delivers (`probes`), in this order:
+//!
+//! 1. It redelivers *canaries*, which were left unacknowledged after every other delivery that was.
+//! 2. It delivers *markers*, which were enqueued after every other message.
+//!
+//! A queue of either model is then swept until two of its sweeps in a row are clean (`sweep`), with the plan's
+//! `redelivery` between them. Before all this, every driver closes its consumers and waits for its timed-out
+//! requests to be sent (`stragglers`).
+//!
+//! No probe can show that an unordered queue holds nothing back. So if the record still lacks a message after the drain,
+//! the controller has its queue [searched](search) for as long as the plan allows.
+
+mod early;
+mod probes;
+mod sweep;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use adapters::Key;
+use history::{NodeId, count};
+use plan::{Plan, Workload};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use self::early::Early;
+use self::probes::{Kind, Probes};
+use self::sweep::{Deliveries, Sweep};
+use crate::Search;
+use crate::engine::job::Source;
+use crate::engine::worker_pool::WorkerPool;
+
+/// A store's timer may fire late.
+const REDELIVERY_SLACK: Duration = Duration::from_millis(500);
+/// The shortest and the longest pause between two sweeps that look for probes.
+const POLL_INTERVALS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// A dequeue with an unknown outcome may hide a message for longer than the canaries before it were hidden, so
+/// its queue starts again, up to this many times. After that the search for a missing message covers it, since it lasts as
+/// long as any canary may take.
+const ATTEMPTS: usize = 3;
+
+/// Whether the queues were shown to be empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Drained {
+    Yes,
+    No { why: String },
+}
+
+/// How a [`Search`] ended. The record shows what it found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Searched {
+    /// A dequeue with an unknown outcome may have hidden a message again.
+    Yes {
+        had_unknown_dequeue: bool,
+    },
+    No {
+        why: String,
+    },
+}
+
+/// How long the store may hide a message that was delivered and not acknowledged.
+pub fn redelivery_time(workload: &Workload) -> Duration {
+    if workload.model.properties().redelivers {
+        workload.redelivery + REDELIVERY_SLACK
+    } else {
+        Duration::ZERO
+    }
+}
+
+/// Asks every node but those that are `down`. Each step gives up when it has made no progress for the plan's
+/// `final_reads_timeout`, not counting its `redelivery`.
+pub async fn drain(
+    worker_pool: &mut WorkerPool,
+    plan: &Plan,
+    request: crate::Drain,
+    resumed: Option<CancellationToken>,
+) -> anyhow::Result<Drained> {
+    let mut drain = Drain::new(worker_pool, plan, &request.down, resumed);
+    let of_the_plan = 0..if request.is_early { 0 } else { plan.workload.keys };
+    let keys = Vec::from_iter(BTreeSet::from_iter(of_the_plan.chain(request.keys)).into_iter().map(Key));
+    let outcome = match plan.workload.model.properties().redelivers {
+        true => drain.prove_empty(keys).await,
+        false => drain.sweep_until_clean(&keys).await,
+    };
+    drain.worker_pool.scoreboard().set_waiting(None);
+    match outcome {
+        Ok(()) => Ok(Drained::Yes),
+        Err(error) => Ok(Drained::No { why: error.downcast::<NotDrained>()?.0 }),
+    }
+}
+
+pub async fn search(
+    worker_pool: &mut WorkerPool,
+    plan: &Plan,
+    search: Search,
+    resumed: Option<CancellationToken>,
+) -> anyhow::Result<Searched> {
+    let (mut drain, began) = (Drain::new(worker_pool, plan, &[], resumed), Instant::now());
+    let keys: Vec<Key> = search.keys.into_iter().map(Key).collect();
+    keys.iter().for_each(|&key| drain.deliveries.distrust_empty_answers(key));
+    let outcome = async {
+        while began.elapsed() < Search::TIME {
+            drain.sweep(&keys, search.waiting.clone()).await?;
+            sleep(POLL_INTERVALS.0).await;
+        }
+        anyhow::Ok(())
+    }
+    .await;
+    match outcome {
+        Ok(()) => Ok(Searched::Yes { had_unknown_dequeue: drain.deliveries.had_unknown_dequeue() }),
+        Err(error) => Ok(Searched::No { why: error.downcast::<NotDrained>()?.0 }),
+    }
+}
+
+/// The store did not let the drain finish. Any other error comes from the record, and ends the driver.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct NotDrained(String);
+
+struct Drain<'a> {
+    worker_pool: &'a mut WorkerPool,
+    down: &'a [NodeId],
+    /// `None` for the last drain.
+    resumed: Option<CancellationToken>,
+    redelivery: Duration,
+    limit: Duration,
+    deliveries: Deliveries,
+}
+
+impl<'a> Drain<'a> {
+    fn new(
+        worker_pool: &'a mut WorkerPool,
+        plan: &Plan,
+        down: &'a [NodeId],
+        resumed: Option<CancellationToken>,
+    ) -> Drain<'a> {
+        let (redelivery, deliveries) = (redelivery_time(&plan.workload), Deliveries::new(plan));
+        Drain {
+            worker_pool,
+            down,
+            resumed,
+            redelivery,
+            limit: plan.tester.final_reads_timeout + redelivery,
+            deliveries,
+        }
+    }
+
+    async fn prove_empty(&mut self, mut keys: Vec<Key>) -> anyhow::Result<()> {
+        for _ in 0..ATTEMPTS {
+            self.empty(&keys).await?;
+            let canaries = self.probe(Kind::Canary, &keys).await?;
+            self.probe(Kind::Marker, &keys).await?;
+            self.sweep_until_clean(&keys).await?;
+            keys.retain(|&key| !canaries.cover_unknown_dequeues(key, &self.deliveries));
+            if keys.is_empty() {
+                return Ok(());
+            }
+        }
+        self.worker_pool.close_consumers().await;
+        Ok(())
+    }
+
+    /// Enqueues probes, and sweeps until each queue has delivered its own.
+    async fn probe(&mut self, kind: Kind, keys: &[Key]) -> anyhow::Result<Probes> {
+        self.worker_pool.scoreboard().set_waiting(Some(format!("{} to accept a {kind}", queues(keys))));
+        let mut probes = Probes::send(kind, self, keys).await?;
+        let (mut pending, mut interval) = (keys.to_vec(), POLL_INTERVALS.0);
+        let (began, mut may_close) = (Instant::now(), kind == Kind::Canary);
+        let mut waiting = format!("{} to deliver a {kind}", queues(keys));
+        loop {
+            let backlog_before = self.deliveries.of_the_load();
+            self.sweep(&pending, waiting).await?;
+            pending.retain(|&key| !probes.all_arrived(key, &self.deliveries));
+            let waited = self.deliveries.last_progress().max(began).elapsed();
+            if waited > self.limit {
+                // A queue that loses messages loses probes too, and must still be checked.
+                pending.retain(|&key| !probes.enough_arrived(key, &self.deliveries));
+            }
+            let Some(&key) = pending.first() else { return Ok(probes) };
+            if waited > self.limit {
+                return Err(probes.timed_out(key, &self.deliveries, self.limit).into());
+            }
+            let (queues, left) = (queues(&pending), (self.limit - waited).as_secs());
+            waiting = format!("{queues} to {} a {kind} (gives up in {left}s)", kind.verb());
+            self.worker_pool.scoreboard().set_waiting(Some(waiting.clone()));
+            if self.deliveries.of_the_load() > backlog_before {
+                // The probes may be behind a backlog, which neither a pause nor a filler would shorten.
+                continue;
+            }
+            if may_close && waited > self.redelivery {
+                // The store may hold a delivery for as long as the connection that an adapter's program keeps.
+                self.worker_pool.close_consumers().await;
+                may_close = false;
+            }
+            if interval > POLL_INTERVALS.0 {
+                probes.send_fillers(self, &pending).await?;
+            }
+            sleep(interval).await;
+            interval = POLL_INTERVALS.1.min(2 * interval);
+        }
+    }
+
+    /// Only the queues whose sweep was not clean begin again, since among many queues some dequeue always times out.
+    async fn sweep_until_clean(&mut self, keys: &[Key]) -> anyhow::Result<()> {
+        // The queues that lack their second clean sweep, and those of them that lack their first.
+        let (mut unfinished, mut unclean) = (keys.to_vec(), keys.to_vec());
+        let (mut fewest, mut last_fewer) = ((keys.len(), keys.len()), Instant::now());
+        while !unfinished.is_empty() {
+            unclean = self.empty(&unclean).await?;
+            if unclean.is_empty() {
+                let text = format!("the plan's redelivery to pass ({:?})", self.redelivery);
+                self.worker_pool.scoreboard().set_waiting(Some(text));
+                self.resumed.clone().unwrap_or_default().run_until_cancelled(sleep(self.redelivery)).await;
+                unfinished = self.empty(&unfinished).await?;
+                unclean.clone_from(&unfinished);
+            }
+            if (unfinished.len(), unclean.len()) < fewest {
+                (fewest, last_fewer) = ((unfinished.len(), unclean.len()), Instant::now());
+            } else if self.deliveries.last_progress().max(last_fewer).elapsed() > self.limit {
+                let why = "dequeues kept delivering the same messages, or kept having an unknown outcome";
+                return Err(NotDrained(format!("for {:?}, {why}", self.limit)).into());
+            }
+        }
+        Ok(())
+    }
+
+    async fn empty(&mut self, keys: &[Key]) -> anyhow::Result<Vec<Key>> {
+        let text = format!(
+            "every node to answer empty for {} (gives up after {:?} without a new message)",
+            queues(keys),
+            self.limit
+        );
+        self.sweep(keys, text).await
+    }
+
+    /// Returns the queues whose sweep was not clean. `waiting` is for the progress display.
+    async fn sweep(&mut self, keys: &[Key], waiting: String) -> anyhow::Result<Vec<Key>> {
+        let display = (self.worker_pool.scoreboard().clone(), waiting);
+        let lanes = self.worker_pool.survey().await;
+        let mut sweep = Sweep::new(keys, lanes, self.down, &mut self.deliveries, self.limit, display)?;
+        run(self.worker_pool, &mut sweep, self.resumed.as_ref()).await?;
+        Ok(sweep.into_unclean()?)
+    }
+}
+
+async fn run(
+    worker_pool: &mut WorkerPool,
+    source: &mut impl Source,
+    resumed: Option<&CancellationToken>,
+) -> anyhow::Result<()> {
+    let Some(resumed) = resumed else { return worker_pool.run(source).await };
+    worker_pool.run(&mut Early { source, resumed }).await?;
+    anyhow::ensure!(!resumed.is_cancelled(), NotDrained("the load has resumed".into()));
+    Ok(())
+}
+
+fn queues(keys: &[Key]) -> String {
+    count(keys.len() as u64, "queue")
+}

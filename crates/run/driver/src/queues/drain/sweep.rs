@@ -1,0 +1,272 @@
+//! A sweep asks each node of each queue until it answers that the queue is empty.
+//!
+//! A queue's sweep is *clean* if none of its dequeues delivered anything or had an unknown outcome. Where only the leader
+//! serves, a question that one node does not answer goes to the next.
+//!
+//! Concurrent dequeues may take messages in any order. So a FIFO audit queue gets one at a time, and its nodes take turns.
+
+use std::collections::VecDeque;
+use std::iter::repeat_n;
+use std::ops::Range;
+use std::time::Duration;
+
+use adapters::Key;
+use history::{NodeId, OpId, Reply, Value, count};
+use plan::{Plan, Serves};
+use record::Answer;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::Instant;
+
+use super::NotDrained;
+use crate::engine::job::{Intent, Job, Source};
+use crate::engine::lanes::Lanes;
+use crate::progress::Scoreboard;
+
+/// A full queue gets more concurrent dequeues, up to this many pending.
+const MAX_PENDING_DEQUEUES: usize = 64;
+/// How many answers of "empty" one sweep needs of a queue that has given that answer while it held a message.
+const EMPTY_ANSWERS: usize = 24;
+
+/// What all the sweeps of one drain have seen.
+pub struct Deliveries {
+    counts: FxHashMap<i64, u32>,
+    /// The fillers' values. Their delivery is not progress, since the drain sends them for as long as it
+    /// waits.
+    fillers: FxHashSet<i64>,
+    /// The canaries and markers, the first of which are sent once every queue has answered "empty".
+    probes: FxHashSet<i64>,
+    /// The queues that have delivered a message of the load after answering "empty".
+    answered_empty_early: FxHashSet<Key>,
+    /// How many messages have been delivered that are neither probes nor fillers.
+    of_the_load: u64,
+    serves: Serves,
+    /// The queues that get one dequeue at a time.
+    serial: Range<u64>,
+    /// Where only the leader serves, the nodes whose last dequeue of a queue did not succeed.
+    followers: FxHashSet<(Key, NodeId)>,
+    last_progress: Instant,
+    /// The number of dequeues with an unknown outcome, by queue.
+    unknown: FxHashMap<Key, u64>,
+    /// That number at each message's first delivery, unless it was 0.
+    unknown_before: FxHashMap<i64, u64>,
+}
+
+impl Deliveries {
+    pub fn new(plan: &Plan) -> Deliveries {
+        let (counts, fillers, probes, answered_empty_early, unknown, unknown_before) = Default::default();
+        Deliveries {
+            counts,
+            fillers,
+            probes,
+            answered_empty_early,
+            of_the_load: 0,
+            serves: plan.serves(),
+            serial: if plan.workload.model.properties().needs_audit { plan.audit_keys() } else { 0..0 },
+            followers: FxHashSet::default(),
+            last_progress: Instant::now(),
+            unknown,
+            unknown_before,
+        }
+    }
+
+    pub fn count(&self, value: i64) -> u32 {
+        self.counts.get(&value).copied().unwrap_or(0)
+    }
+
+    /// When a message was last delivered for the first time. A store that repeats itself makes no progress.
+    pub fn last_progress(&self) -> Instant {
+        self.last_progress
+    }
+
+    pub fn of_the_load(&self) -> u64 {
+        self.of_the_load
+    }
+
+    pub fn had_unknown_dequeue(&self) -> bool {
+        !self.unknown.is_empty()
+    }
+
+    pub fn distrust_empty_answers(&mut self, key: Key) {
+        self.answered_empty_early.insert(key);
+    }
+
+    pub fn expect_filler(&mut self, value: i64) {
+        self.fillers.insert(value);
+    }
+
+    pub fn expect_probe(&mut self, value: i64) {
+        self.probes.insert(value);
+    }
+
+    /// Whether no dequeue of its queue has had an unknown outcome since the first delivery of this value.
+    pub fn follows_unknown_dequeues(&self, key: Key, value: i64) -> bool {
+        self.unknown_before.get(&value) == self.unknown.get(&key)
+    }
+
+    /// Records a delivery, and returns whether it was progress.
+    fn add(&mut self, key: Key, value: i64, now: Instant) -> bool {
+        let count = self.counts.entry(value).or_default();
+        *count += 1;
+        if *count > 1 {
+            return false;
+        }
+        self.unknown_before.extend(self.unknown.get(&key).map(|&unknown| (value, unknown)));
+        let is_progress = !self.fillers.contains(&value);
+        if is_progress {
+            self.last_progress = now;
+            if !self.probes.contains(&value) {
+                self.of_the_load += 1;
+                self.answered_empty_early.extend((!self.probes.is_empty()).then_some(key));
+            }
+        }
+        is_progress
+    }
+}
+
+pub struct Sweep<'a> {
+    to_ask: VecDeque<(Key, NodeId)>,
+    queues: FxHashMap<Key, Queue>,
+    in_flight: usize,
+    unclean: FxHashSet<Key>,
+    deliveries: &'a mut Deliveries,
+    /// When the sweep began, or last got one of the answers of "empty" that it needs.
+    last_empty: Instant,
+    limit: Duration,
+    /// Where to show what the drain is waiting for.
+    display: (Scoreboard, String),
+}
+
+struct Queue {
+    /// The nodes that hold the queue and are not down.
+    nodes: Vec<NodeId>,
+    /// How many more answers of "empty" this sweep needs.
+    unanswered: usize,
+    /// If the queue gets one dequeue at a time, the nodes that wait for their turn.
+    next_nodes: VecDeque<NodeId>,
+}
+
+impl<'a> Sweep<'a> {
+    pub fn new(
+        keys: &[Key],
+        lanes: &Lanes,
+        down: &[NodeId],
+        deliveries: &'a mut Deliveries,
+        limit: Duration,
+        display: (Scoreboard, String),
+    ) -> Result<Sweep<'a>, NotDrained> {
+        let (mut to_ask, mut queues) = (VecDeque::new(), FxHashMap::default());
+        for &key in keys {
+            let nodes: Vec<_> =
+                lanes.nodes_of(key).iter().copied().filter(|node| !down.contains(node)).collect();
+            let Some(&first) = nodes.first() else {
+                return Err(NotDrained(format!("every node that holds {key} is down")));
+            };
+            let mut serving = nodes.clone();
+            serving.retain(|&node| !deliveries.followers.contains(&(key, node)));
+            serving.extend(serving.is_empty().then_some(first));
+            let least = if deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
+            let unanswered = serving.len().max(least);
+            let mut next_nodes: VecDeque<_> = serving.into_iter().cycle().take(unanswered).collect();
+            let at_once = if !deliveries.serial.contains(&key.0) {
+                unanswered
+            } else {
+                // The first node delivers every message, so each node is the first for some queues.
+                // A follower that does not serve never is, since its unknown answer would excuse a loss.
+                let leader = lanes.leader_of(key).filter(|_| deliveries.serves == Serves::Leader);
+                let first = next_nodes.iter().position(|&node| Some(node) == leader);
+                next_nodes.rotate_left(first.unwrap_or(key.0 as usize % unanswered));
+                1
+            };
+            to_ask.extend(next_nodes.drain(..at_once).map(|node| (key, node)));
+            queues.insert(key, Queue { nodes, unanswered, next_nodes });
+        }
+        let (unclean, last_empty) = (FxHashSet::default(), Instant::now());
+        Ok(Sweep { to_ask, queues, in_flight: 0, unclean, deliveries, last_empty, limit, display })
+    }
+
+    /// The queues whose sweep was not clean. Fails if the sweep gave up.
+    pub fn into_unclean(self) -> Result<Vec<Key>, NotDrained> {
+        let Some((key, node)) = self.to_ask.front() else { return Ok(Vec::from_iter(self.unclean)) };
+        let failed = match self.deliveries.serves {
+            Serves::All => format!("{node} did not answer"),
+            Serves::Leader => "no node answered".to_owned(),
+        };
+        Err(NotDrained(format!("{failed} that {key} is empty within {:?}", self.limit)))
+    }
+}
+
+impl Source for Sweep<'_> {
+    fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let (key, node) = self.to_ask.pop_front()?;
+        let Some(permit) = lanes.only(node, key, Intent::Dequeue, now) else {
+            self.to_ask.push_back((key, node));
+            return None;
+        };
+        self.in_flight += 1;
+        Some(Job {
+            key,
+            intent: Intent::Dequeue,
+            permit,
+            is_final: true,
+            at_home: false,
+            chases: false,
+            can_wait: false,
+        })
+    }
+
+    fn settle(&mut self, job: &Job, _: OpId, answer: &Answer, now: Instant) {
+        self.in_flight -= 1;
+        let (key, mut node) = (job.key, job.permit.lane.node);
+        let queue = self.queues.get_mut(&key).expect("a sweep asks only about its queues");
+        if let Answer::Ok(_) = answer {
+            self.deliveries.followers.remove(&(key, node));
+        } else if self.deliveries.serves == Serves::Leader {
+            self.deliveries.followers.insert((key, node));
+            let place = queue.nodes.iter().position(|&other| other == node).unwrap_or(0);
+            node = queue.nodes[(place + 1) % queue.nodes.len()];
+        }
+        if *answer == Answer::Ok(Reply::Saw(None)) {
+            queue.unanswered -= 1;
+            self.last_empty = now;
+            self.to_ask.extend(queue.next_nodes.pop_front().map(|next| (key, next)));
+            return;
+        }
+        // The other nodes may still show a loss.
+        if !matches!(answer, Answer::Ok(_))
+            && let Some(next) = queue.next_nodes.pop_front()
+        {
+            queue.next_nodes.push_back(std::mem::replace(&mut node, next));
+        }
+        self.to_ask.push_back((key, node));
+        if *answer != Answer::Failed {
+            self.unclean.insert(key);
+        }
+        if *answer == Answer::Unknown {
+            *self.deliveries.unknown.entry(key).or_default() += 1;
+        }
+        if let Answer::Ok(Reply::Saw(Some(Value::Int(value)))) = answer
+            && self.deliveries.add(key, *value, now)
+            && !self.deliveries.serial.contains(&key.0)
+        {
+            // A queue that mostly answers "empty" would otherwise end each sweep after a message or two.
+            let least = if self.deliveries.answered_empty_early.contains(&key) { EMPTY_ANSWERS } else { 0 };
+            let has_room = self.to_ask.len() < MAX_PENDING_DEQUEUES;
+            let more = least.saturating_sub(queue.unanswered).max(has_room.into());
+            queue.unanswered += more;
+            self.to_ask.extend(repeat_n((key, node), more));
+        }
+    }
+
+    fn tick(&mut self, _: &Lanes, _: Instant) {
+        let (scoreboard, waiting) = &self.display;
+        scoreboard.set_waiting(Some(match self.deliveries.of_the_load {
+            0 => waiting.clone(),
+            drained => format!("{waiting}; {} drained so far", count(drained, "message")),
+        }));
+    }
+
+    fn is_over(&self, now: Instant) -> bool {
+        let is_stuck = now - self.deliveries.last_progress.max(self.last_empty) > self.limit;
+        (self.to_ask.is_empty() && self.in_flight == 0) || is_stuck
+    }
+}

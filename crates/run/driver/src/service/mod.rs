@@ -1,0 +1,341 @@
+//! The driver's main loop: it sets up, and then serves the controller's requests.
+
+mod final_reads;
+mod last_writes;
+mod load;
+mod queues;
+mod stream;
+mod suspension;
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use adapters::{Adapter, Key};
+use anyhow::{Context, anyhow};
+use clock_sync::Follower;
+use coordination::timeouts::HEARTBEAT_TTL;
+use coordination::{Coordinator, RoleContext};
+use history::{NodeId, Time};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use recorder::{RecordedLog, Writer};
+use results::Payloads;
+use rpc::Router;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::sync::{Mutex, MutexGuard, Notify, mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::availability::activity::Activity;
+use crate::availability::delays::Delays;
+use crate::availability::outstanding::Outstanding;
+use crate::availability::pause::Pause;
+use crate::availability::readiness::{CHECKING_DRIVERS, ReadinessCheck};
+use crate::availability::successes::RecentSuccesses;
+use crate::availability::wait_log::WaitLog;
+use crate::availability::waits::{Part, Waits};
+use crate::engine::lanes::Lanes;
+use crate::engine::overdue_calls::OverdueCalls;
+use crate::engine::reply_log::ReplyLog;
+use crate::engine::wait_time::WaitTime;
+use crate::engine::worker::WorkerContext;
+use crate::generate::restores::Restores;
+use crate::progress::Scoreboard;
+use crate::queues::shared_queues::SharedQueues;
+use crate::queues::unacknowledged::Unacknowledged;
+use crate::reads::saved_keys::OldKeys;
+use crate::service::suspension::Suspension;
+use crate::workload::{Resources, Workload};
+use crate::workloads::{self, Compactions};
+use crate::{Poll, Progress, Settings};
+
+/// Returns only with an error: a driver that can't record, or can't tell the time, must die and be replaced.
+pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
+    let Settings { plan, target, .. } = context.settings()?;
+    let launcher = Some(Arc::new(sandbox::Launcher::inherited()?));
+    let (members, mut changes) = (target.members.clone(), context.store.watch(&agent::TOPOLOGY));
+    let follow_membership = async {
+        loop {
+            match changes.next().await {
+                Ok(Some(topology)) => members.set(topology.value.serving(&plan.store)),
+                Ok(None) => {}
+                // The driver's lease decides whether an outage of the coordination store ends it.
+                Err(_) => sleep(Duration::from_secs(1)).await,
+            }
+        }
+    };
+    tokio::select! {
+        failed = serve_as_given(context, adapters::past_saved_keys(adapters::open(&plan.store.adapter, target.with_own_keys(&plan), launcher.clone())?, &plan.store), launcher) => failed,
+        never = follow_membership => never,
+    }
+}
+
+/// As [`serve`], with this adapter in place of the plan's.
+pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyhow::Result<()> {
+    serve_as_given(context, adapter, None).await
+}
+
+/// Without a `launcher`, the plan's own check of readiness can't be run.
+async fn serve_as_given(
+    context: RoleContext,
+    adapter: Arc<dyn Adapter>,
+    launcher: Option<Arc<sandbox::Launcher>>,
+) -> anyhow::Result<()> {
+    allow_many_connections()?;
+    let (fatal, mut errors) = mpsc::channel(1);
+    let driver = Arc::new(Driver::new(&context, adapter, launcher.clone(), fatal).await?);
+    let router = Router::new(driver.clone())
+        .on(Driver::prepare)
+        .on(Driver::begin)
+        .on(Driver::pace)
+        .on(Driver::take_share)
+        .on(Driver::suspend)
+        .on(Driver::poll)
+        .on(Driver::publish)
+        .on(Driver::undelivered)
+        .on(Driver::retire_queues)
+        .on(Driver::when_taken)
+        .on(Driver::stop)
+        .on(Driver::retry_unserved)
+        .on(Driver::retry_writes)
+        .on(Driver::untried_writes)
+        .on(Driver::read_finally)
+        .on(Driver::note_disturbances)
+        .on(Driver::hang_up)
+        .on(Driver::drain)
+        .on(Driver::search)
+        .on(Driver::has_unanswered)
+        .on(Driver::reconnect)
+        .on(Driver::close);
+    let WorkerContext { replies, follower, outstanding, delays, log, taken, .. } = &*driver.worker_context;
+    let is_fifo = driver.settings.plan.workload.model == history::Model::FifoQueue;
+    let check_readiness = async {
+        if let Some(launcher) = launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
+            let (plan, worker_context) = (&driver.settings.plan, &*driver.worker_context);
+            let check = ReadinessCheck { plan, store: &context.store, worker_context, launcher };
+            driver.stopping.run_until_cancelled(check.run(&driver.paced)).await;
+        }
+        pending().await
+    };
+    let work = async {
+        let failed = tokio::select! {
+            never = context.listener.serve(router) => never,
+            never = outstanding.detect_stalls() => never,
+            never = follower.detect_cut_off(&context) => never,
+            failed = driver.keep_stream(context.active_time()) => failed,
+            error = driver.log.broken() => Err(error),
+            never = driver.record_service() => never,
+            never = driver.wait_log.run(&driver.worker_context) => never,
+            never = driver.keep_renewing_clients() => never,
+            never = check_readiness => never,
+            never = taken.follow_drivers(&context), if is_fifo => never,
+            never = driver.restores.follow(&driver.settings.plan, &context) => never,
+            Some(error) = errors.recv() => Err(error),
+        };
+        timeout(HEARTBEAT_TTL, replies.flush()).await.ok();
+        failed
+    };
+    let lag = async {
+        follower.fresh().await;
+        let limit = driver.settings.plan.store.objectives.latency;
+        let (log, adapter) = (&*driver.worker_context.log, &driver.worker_context.adapter);
+        crate::health::lag::keep_logging(limit, log, || follower.now().middle(), || adapter.take_stop()).await
+    };
+    tokio::select! {
+        failed = work => failed,
+        never = lag => never,
+        never = delays.keep_logging(&**log, || follower.now().middle()) => never,
+        never = replies.keep_logging(&*driver.worker_context.log, follower) => never,
+    }
+}
+
+fn allow_many_connections() -> anyhow::Result<()> {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("can't raise the limit on open files")
+}
+
+struct Driver {
+    settings: Settings,
+    store: Coordinator,
+    launcher: Option<Arc<sandbox::Launcher>>,
+    /// As [`Lanes::lost`].
+    lost_nodes: Arc<parking_lot::Mutex<BTreeSet<NodeId>>>,
+    worker_context: Arc<WorkerContext>,
+    log: Arc<RecordedLog>,
+    writer: Writer,
+    scoreboard: Scoreboard,
+    compactions: Arc<parking_lot::Mutex<Compactions>>,
+    restores: Restores,
+    /// Locked by the phase in progress, and `None` once the stream is closing.
+    workload: Mutex<Option<Box<dyn Workload>>>,
+    /// The stamp of the last exchange that was written to the stream.
+    exchanged: watch::Sender<Time>,
+    /// The latest service that the record would show even if this driver died now.
+    recorded: watch::Sender<Option<RecentSuccesses<Instant>>>,
+    wait_log: WaitLog,
+    /// Whether a last retry has gone unserved. The run can't pass then, so no more are made.
+    has_unserved_write: AtomicBool,
+    /// The parts whose writes were waiting when the load ended, until they are retried.
+    last_writes: parking_lot::Mutex<Vec<(Key, Part)>>,
+    /// Those that could not be, since this driver was cut off.
+    untried: parking_lot::Mutex<Vec<(u64, Part)>>,
+    paced: Notify,
+    polled: Notify,
+    begun: AtomicBool,
+    has_hung_up: AtomicBool,
+    is_skew_over_limit: AtomicBool,
+    suspension: Suspension,
+    stopping: CancellationToken,
+    closing: CancellationToken,
+    closed: CancellationToken,
+    fatal: mpsc::Sender<anyhow::Error>,
+}
+
+impl Driver {
+    async fn new(
+        context: &RoleContext,
+        adapter: Arc<dyn Adapter>,
+        launcher: Option<Arc<sandbox::Launcher>>,
+        fatal: mpsc::Sender<anyhow::Error>,
+    ) -> anyhow::Result<Driver> {
+        let settings: Settings = context.settings()?;
+        let Settings { plan, target, .. } = &settings;
+        let (clock, numbers) = (settings.clock(), settings.workers()?);
+        let log = Arc::new(RecordedLog::open(context, settings.policy));
+        let (replies, payloads) = (ReplyLog::default(), Payloads::of(&plan.workload));
+        replies.note_panics();
+        adapter.report_failures_to({
+            let replies = replies.clone();
+            Box::new(move |failure| replies.note_failure(failure))
+        });
+        let worker_context = Arc::new(WorkerContext {
+            adapter,
+            log: log.clone(),
+            replies,
+            late_replies: Default::default(),
+            reservation: (!plan.workload.model.properties().redelivers).then_some(plan.workload.redelivery),
+            taken: Default::default(),
+            overdue_calls: OverdueCalls::new(plan, settings.workers()?.count()),
+            follower: Follower::of_run(
+                &context.store,
+                &context.dialer,
+                clock,
+                plan.tester.clock_error.delay,
+            )?,
+            clock,
+            payloads,
+            old_keys: OldKeys::of(
+                plan.store.saved_keys(&context.folder)?,
+                settings.slot(),
+                plan.role_counts().drivers,
+            ),
+            checks_revisions: plan.checks_revisions(),
+            keep_payloads: plan.tester.keep_payloads,
+            settling: Default::default(),
+            shared_queues: SharedQueues::new(plan).map(Into::into),
+            timeout: plan.workload.timeout,
+            commit_interval: settings.policy.commit_interval,
+            records_ahead: !plan.record_ahead().is_zero(),
+            activity: Activity::default(),
+            outstanding: Outstanding::new(),
+            delays: Delays::new(
+                plan.store.objectives.latency,
+                plan.workload.timeout,
+                (plan.serves() == plan::Serves::All).then_some(plan.workload.leader_share),
+            ),
+            unacknowledged: Unacknowledged::default(),
+            served: parking_lot::Mutex::default(),
+            waits: parking_lot::Mutex::new(Waits::new(plan, Instant::now())),
+            pause: Pause::default(),
+            awaiting_store: WaitTime::default(),
+            flushing: Default::default(),
+            saturation: Default::default(),
+            share: 1.0.into(),
+        });
+        let writer = Writer::open(context, settings.policy, settings.recorded_workers()?, clock).await?;
+        let handles: Vec<_> = numbers.map(|number| writer.handle(number)).collect();
+        let rng = SmallRng::from_rng(&mut settings.rng());
+        let lanes = Lanes::new(
+            worker_context.adapter.clone(),
+            target.whole(None),
+            &plan.workload,
+            handles.len().try_into()?,
+            rng,
+        );
+        let lost_nodes = lanes.lost.clone();
+        let (scoreboard, restores) = (Scoreboard::default(), Restores::default());
+        let resources = Resources {
+            settings: settings.clone(),
+            worker_context: worker_context.clone(),
+            writer: writer.clone(),
+            handles,
+            lanes,
+            scoreboard: scoreboard.clone(),
+            restores: restores.clone(),
+        };
+        let compactions = Arc::default();
+        let (exchanged, recorded, polled, begun, stopping, closing, closed) = Default::default();
+        let workload = Mutex::new(Some(workloads::open(resources, Arc::clone(&compactions))));
+        Ok(Driver {
+            wait_log: WaitLog::new(&settings),
+            store: context.store.clone(),
+            launcher,
+            lost_nodes,
+            settings,
+            worker_context,
+            log,
+            writer,
+            scoreboard,
+            compactions,
+            restores,
+            workload,
+            exchanged,
+            recorded,
+            has_unserved_write: AtomicBool::new(false),
+            last_writes: Default::default(),
+            untried: Default::default(),
+            paced: Notify::new(),
+            polled,
+            begun,
+            has_hung_up: AtomicBool::new(false),
+            is_skew_over_limit: AtomicBool::new(false),
+            suspension: Suspension::new(&stopping),
+            stopping,
+            closing,
+            closed,
+            fatal,
+        })
+    }
+
+    async fn poll(self: Arc<Self>, _: Poll) -> anyhow::Result<Progress> {
+        Ok(self.progress())
+    }
+
+    /// Makes a phase's waits durable, before the controller hears that the phase is over.
+    async fn flush(&self) -> anyhow::Result<()> {
+        self.wait_log.flush(&self.worker_context).await
+    }
+
+    fn progress(&self) -> Progress {
+        let is_skew_over_limit = self.is_skew_over_limit.load(Ordering::Relaxed);
+        Progress { is_skew_over_limit, ..self.scoreboard.progress(self.writer.waits()) }
+    }
+
+    async fn stop_load(&self) -> MutexGuard<'_, Option<Box<dyn Workload>>> {
+        self.stopping.cancel();
+        let idle = self.workload.lock().await;
+        // A drain or a group's final read is a long chain of requests, each of which waits for a commit.
+        self.writer.commit_at_once();
+        idle
+    }
+
+    /// A phase fails only when the record does, and that ends the driver.
+    fn or_die<T>(&self, result: anyhow::Result<T>) -> anyhow::Result<T> {
+        // If the channel is full, the driver is dying already.
+        result.inspect_err(|error| drop(self.fatal.try_send(anyhow!("{error:#}"))))
+    }
+}
