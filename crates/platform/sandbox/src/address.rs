@@ -70,6 +70,12 @@ impl Endpoint {
     }
 }
 
+impl From<Endpoint> for Party {
+    fn from(endpoint: Endpoint) -> Party {
+        endpoint.party()
+    }
+}
+
 impl fmt::Display for Endpoint {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -21,11 +21,7 @@ mod capabilities;
 mod capacity;
 mod channel;
 mod daemon;
-pub mod events;
-mod exit;
 mod exit_codes;
-mod fault;
-mod filesystem;
 pub mod health;
 mod host_interference;
 mod image_modes;
@@ -53,15 +49,9 @@ pub use capabilities::{
     Ability, Capabilities, capabilities, capabilities_for, check_socket_removal, check_traps,
 };
 pub use capacity::ClusterSize;
-pub use events::{Firing, Reaction, Traced, Trigger, When};
-pub use exit::{STOP_TIMEOUT, WRAPPER_DELAY};
+pub use disk_model::{Eviction, Persistence, Survival};
 pub use exit_codes::ExitCodes;
-pub use fault::{
-    Action, COMMAND_IS_RUNNING, Clock, Condition, Configuration, Deviation, DiskFault, DiskFaultKind,
-    DiskOperation, ENDED_A_STALL, Effect, Evidence, GENTLE_SLEW_PERCENT, HoldScope, HoldState,
-    MAX_CLOCK_RATE_PERCENT, NOTHING_TO_DAMAGE, NOTHING_TO_KILL, NodeCommand, Party, Resets, Rule,
-    STEEPEST_SLEW_PERCENT, StandingLink, State, Status, WAITS_FOR_DISK,
-};
+pub use fault_protocol::*;
 pub use image_modes::ImageModes;
 pub use inside::{
     Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,
@@ -77,12 +67,11 @@ pub use namespace::{enter_network, gain_privilege};
 pub use network::relay_frames;
 pub use network::{PathQuality, TunnelProbe};
 pub use node::Interrupter;
-pub use results::{Exit, ExitStatus};
 pub use sandbox::Sandbox;
 pub use shared_folder::SharedFolder;
 pub use spec::{
-    CONFIG, ClockSpeed, DATA, Disk, Eviction, FILES, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED,
-    NodeSpec, Overlay, Peer, Persistence, Program, SHARED, SandboxSpec, Survival, UNPACK_DISK, User,
+    CONFIG, ClockSpeed, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED, NodeSpec, Overlay,
+    Peer, Program, SHARED, SandboxSpec, UNPACK_DISK, User,
 };
 pub use vsock::deny_unconfined_vsock;
 pub use watchdog::{FatalError, Watchdog, WatchdogErrors};

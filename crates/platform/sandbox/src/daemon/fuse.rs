@@ -8,23 +8,24 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::{Arc, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use disk_model::{Attributes, BLOCK, Errno, Ino, Kind, MAX_NAME, Operation, Result};
 use fuser::{
     FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
     KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyData, ReplyDirectory,
     ReplyEmpty, ReplyEntry, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext,
     SetAttr, TimeOrNow, Whence, WriteFlags,
 };
-use nix::errno::Errno;
 
-use super::Shared;
-use super::disk::{Disk, answer};
-use super::operation::Operation;
-use crate::filesystem::{Attributes, BLOCK, FileSystem, Ino, Kind, MAX_NAME};
+use super::storage::{HostFiles, since_1970};
+use super::{Disk, Shared};
+use crate::health::low_space;
 use crate::lock;
 
 const TTL: Duration = Duration::from_secs(24 * 3600);
+
+type FileSystem = disk_model::FileSystem<HostFiles>;
 
 pub struct Server(pub Arc<Shared>);
 
@@ -53,7 +54,7 @@ impl Server {
             }
         };
         let paths: Vec<String> = subjects.iter().map(path).collect();
-        let operation = disk.namer.operation(request.pid(), verb, &paths);
+        let operation = disk.node.operation(request.pid(), verb, &paths);
         (disk, operation)
     }
 
@@ -82,11 +83,11 @@ impl Server {
         verb: &str,
         ino: INodeNo,
         handle: FileHandle,
-        reply: impl FnOnce(nix::Result<()>) + Send + 'static,
+        reply: impl FnOnce(Result<()>) + Send + 'static,
     ) {
         let (mut disk, operation) = self.begin(request, verb, &[Subject::Inode(ino)]);
-        if let Some(due) = disk.sync(operation, ino.0, handle.0, reply) {
-            self.0.alarm.bring_forward(due);
+        if let Some(due) = disk.sync(operation, ino.0, handle.0, Box::new(reply)) {
+            self.0.alarm.bring_forward(disk.node.began + due);
         }
     }
 }
@@ -100,7 +101,7 @@ impl Filesystem for Server {
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let fs = &mut self.disk().fs;
-        let found = answer(fs.lookup(parent.0, name.as_bytes()));
+        let found = fs.lookup(parent.0, name.as_bytes());
         reply_entry(reply, fs, found);
     }
 
@@ -126,13 +127,13 @@ impl Filesystem for Server {
             old.mode = new.mode.map_or(old.mode, |mode| mode.bits());
             (old.user, old.group) = (new.uid.unwrap_or(old.user), new.gid.unwrap_or(old.group));
             old.modified = match new.mtime {
-                Some(TimeOrNow::SpecificTime(time)) => time,
-                Some(TimeOrNow::Now) => SystemTime::now(),
+                Some(TimeOrNow::SpecificTime(time)) => since_1970(time),
+                Some(TimeOrNow::Now) => since_1970(SystemTime::now()),
                 None => old.modified,
             };
         };
         let resized = new.size.map_or(Ok(()), |size| disk.change(&operation, |fs| fs.truncate(ino.0, size)));
-        match resized.and_then(|()| answer(disk.fs.set_attributes(ino.0, update))) {
+        match resized.map(|()| disk.fs.set_attributes(ino.0, update)) {
             Ok(()) => reply.attr(&TTL, &attributes(&disk.fs, ino.0)),
             Err(errno) => reply.error(code(errno)),
         }
@@ -233,7 +234,7 @@ impl Filesystem for Server {
     }
 
     fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.opened(FileHandle(self.disk().handles.open()), FopenFlags::FOPEN_KEEP_CACHE);
+        reply.opened(FileHandle(self.disk().open()), FopenFlags::FOPEN_KEEP_CACHE);
     }
 
     fn release(
@@ -246,11 +247,7 @@ impl Filesystem for Server {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        let mut disk = self.disk();
-        // The kill of a power loss closes the store's files, which a real one does not.
-        if disk.has_power() {
-            disk.fs.close(ino.0);
-        }
+        self.disk().close(ino.0);
         reply.ok();
     }
 
@@ -319,7 +316,7 @@ impl Filesystem for Server {
             && flags.0 & libc::O_DIRECT == 0;
         let unwritten = offset + written.unwrap_or(0) as u64..offset + data.len() as u64;
         drop(disk);
-        let finish = move |outcome: nix::Result<()>| match outcome.and(written) {
+        let finish = move |outcome: Result<()>| match outcome.and(written) {
             Ok(count) => reply.written(count as u32),
             Err(errno) => reply.error(code(errno)),
         };
@@ -350,7 +347,7 @@ impl Filesystem for Server {
             if has(libc::FALLOC_FL_PUNCH_HOLE) {
                 fs.punch_hole(ino.0, offset, length)
             } else if has(!libc::FALLOC_FL_KEEP_SIZE) {
-                Err(Errno::EOPNOTSUPP.into())
+                Err(Errno::EOPNOTSUPP)
             } else {
                 fs.allocate(ino.0, offset, length, has(libc::FALLOC_FL_KEEP_SIZE))
             }
@@ -386,8 +383,12 @@ impl Filesystem for Server {
 
     fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
         let (mut disk, operation) = self.begin(request, "statfs", &[]);
-        disk.note_statfs(&operation);
-        let free = disk.within_quota(&operation, |fs| Ok(fs.image.available())).unwrap_or(0);
+        let free = disk.free_blocks(&operation);
+        // A store can stop at a watermark only if it asks how much room is left.
+        let low = low_space(disk.fs.image.available() * BLOCK, disk.fs.image.capacity() * BLOCK);
+        if let Some(problem) = low.filter(|_| matches!(operation, Operation::Store(_))) {
+            disk.node.problems.record(problem, Instant::now());
+        }
         let ((inodes, free_inodes), block) = (disk.fs.inode_counts(), BLOCK as u32);
         reply.statfs(
             disk.fs.image.capacity(),
@@ -403,12 +404,19 @@ impl Filesystem for Server {
 }
 
 fn new_attributes(kind: Kind, mode: Mode, owner: Owner) -> Attributes {
-    Attributes { kind, mode: mode.bits(), user: owner.uid, group: owner.gid, modified: SystemTime::now() }
+    Attributes {
+        kind,
+        mode: mode.bits(),
+        user: owner.uid,
+        group: owner.gid,
+        modified: since_1970(SystemTime::now()),
+    }
 }
 
 fn attributes(fs: &FileSystem, ino: Ino) -> FileAttr {
     let inode = fs.inode(ino);
     let Attributes { ref kind, mode, user, group, modified } = inode.attributes;
+    let modified = SystemTime::UNIX_EPOCH + modified;
     let (kind, size) = match kind {
         Kind::File => (FileType::RegularFile, inode.contents.size),
         Kind::Directory => (FileType::Directory, BLOCK),
@@ -436,7 +444,7 @@ fn attributes(fs: &FileSystem, ino: Ino) -> FileAttr {
 }
 
 /// The kernel holds the inode from now until it says that it has forgotten it.
-fn reply_entry(reply: ReplyEntry, fs: &mut FileSystem, outcome: nix::Result<Ino>) {
+fn reply_entry(reply: ReplyEntry, fs: &mut FileSystem, outcome: Result<Ino>) {
     match outcome {
         Ok(ino) => {
             fs.hold(ino);
@@ -446,7 +454,7 @@ fn reply_entry(reply: ReplyEntry, fs: &mut FileSystem, outcome: nix::Result<Ino>
     }
 }
 
-fn reply_empty(reply: ReplyEmpty, outcome: nix::Result<()>) {
+fn reply_empty(reply: ReplyEmpty, outcome: Result<()>) {
     match outcome {
         Ok(()) => reply.ok(),
         Err(errno) => reply.error(code(errno)),

@@ -5,40 +5,42 @@
 //! the error to the store: init then ends the node, which makes the run invalid.
 
 mod alarm;
-mod disk;
-mod faults;
 mod fuse;
-mod handles;
-mod operation;
+mod index;
+mod node;
 pub mod protocol;
 mod refusal;
+mod storage;
 
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use disk_model::Node as _;
 use fuser::{Config, Session, SessionACL};
 use nix::sys::signal::{SigSet, Signal};
 use nix::time::{ClockId, clock_gettime};
 use nix::unistd::setsid;
 
 use self::alarm::Alarm;
-use self::disk::Disk;
-use self::operation::Operation;
-pub use self::operation::PROBE;
+use self::node::Node;
+pub use self::node::PROBE;
 use self::protocol::{Alert, Command, Setup};
 use self::refusal::Refusals;
+use self::storage::HostFiles;
 use crate::channel::Channel;
-use crate::filesystem::FileSystem;
 use crate::inside::{TESTER_FAILURE, note};
-use crate::lock;
+use crate::{evidence_of_disk_fault, evidence_of_unnoticed_full_disk, lock};
 
 const WRITE_BACK_EVERY: Duration = Duration::from_millis(250);
 
+type Disk = disk_model::Disk<HostFiles, Node>;
+
 struct Shared {
+    /// One lock for all requests, so that none is answered between a kill or a power cut and its effect.
     disk: Mutex<Disk>,
     alarm: Alarm,
     refusals: Refusals,
@@ -59,9 +61,8 @@ pub fn run() -> Result<()> {
     let mut init = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into());
     let Some(Setup { spec, index }) = init.receive()? else { return Ok(()) };
     let (image, alerts) = (init.take_descriptor()?, init.take_descriptor()?);
-    let fs = FileSystem::open(image.into(), index, spec.persistence, spec.survival)
-        .context("cannot open the disk")?;
-    let disk = Disk::new(fs, spec.sync_latency, Channel::new(alerts.into()));
+    let fs = storage::open(image.into(), index, &spec).context("cannot open the disk")?;
+    let disk = Disk::new(fs, Node::new(Channel::new(alerts.into())), spec.sync_latency, rand::random());
     let shared =
         Arc::new(Shared { disk: Mutex::new(disk), alarm: Alarm::new()?, refusals: Refusals::default() });
     let timer = shared.clone();
@@ -90,8 +91,8 @@ fn obey(
     match command {
         Command::Serve => {
             let device = init.take_descriptor()?;
-            disk.handles.close_all();
-            disk.alert(&Alert::Mounted, &[device.as_fd()]);
+            disk.forget_handles();
+            disk.node.alert(&Alert::Mounted, &[device.as_fd()]);
             let server =
                 Session::from_fd(fuse::Server(shared.clone()), device, SessionACL::All, Config::default())?;
             *lock(&shared.refusals.kernel) = Some(server.notifier());
@@ -99,32 +100,37 @@ fn obey(
         }
         Command::CutPower => disk.cut_power(),
         Command::HasPower => return init.send(&disk.has_power()),
-        Command::RestorePower { seed } => return init.send(&disk.restore_power(seed)?),
+        Command::RestorePower { seed } => return init.send(&disk.restore_power(seed)),
         Command::HasFailedSyncs(eviction) => return init.send(&disk.fs.has_failed_syncs(eviction)),
-        Command::TakeIoError => return init.send(&disk.faults.last_io_error.take().map(|at| at.elapsed())),
-        Command::EvictFailedSyncs(eviction) => disk.fs.evict_failed_syncs(eviction)?,
-        Command::SyncAll => disk.sync_all()?,
+        Command::TakeIoError => return init.send(&disk.take_io_error()),
+        Command::EvictFailedSyncs(eviction) => disk.fs.evict_failed_syncs(eviction),
+        Command::SyncAll => disk.sync_all(),
         Command::FailsSyncfs => return init.send(&disk.fails_syncfs()),
         Command::NoteIoError => disk.note_io_error(),
-        Command::MeetSlowDisk => return init.send(&disk.faults.slow_down(&Operation::sync_all())),
+        Command::MeetSlowDisk => return init.send(&disk.meet_slow_disk()),
         Command::HoldsSlowedSync => return init.send(&disk.holds_slowed_sync()),
-        Command::IsSlow => return init.send(&disk.faults.extra_latency.is_some()),
+        Command::IsSlow => return init.send(&disk.is_slow()),
         Command::Expedite(slowed) => disk.expedite(slowed),
-        Command::Arm(id, trigger) => disk.watch.arm(id, trigger),
-        Command::Disarm(id) => disk.watch.disarm(id),
-        Command::TakeTrace => return init.send(&disk.watch.take_trace()),
-        Command::DrawLostWrite { is_misdirected, seed } => {
-            return init.send(&disk.fs.draw_lost_write(is_misdirected, seed)?);
+        Command::Arm(id, trigger) => disk.node.watch.arm(id, trigger),
+        Command::Disarm(id) => disk.node.watch.disarm(id),
+        Command::TakeTrace => {
+            let now = disk.node.now();
+            return init.send(&disk.node.watch.take_trace(now));
         }
-        Command::Inject(fault) => disk.inject(fault)?,
+        Command::DrawLostWrite { is_misdirected, seed } => {
+            return init.send(&disk.fs.draw_lost_write(is_misdirected, seed));
+        }
+        Command::Inject(fault) => disk.inject(fault),
         Command::Heal(kind) => {
             disk.heal(kind);
             drop(disk);
             shared.refusals.await_answers()?;
         }
-        Command::WasMet(kind) => return init.send(&disk.faults.evidence(kind)),
-        Command::WasFullUnnoticed => return init.send(&disk.faults.evidence_of_unnoticed_quota()),
-        Command::Problems => return init.send(&disk.problems.reports()),
+        Command::WasMet(kind) => return init.send(&evidence_of_disk_fault(kind, disk.met(kind))),
+        Command::WasFullUnnoticed => {
+            return init.send(&evidence_of_unnoticed_full_disk(disk.is_full_disk_unnoticed()));
+        }
+        Command::Problems => return init.send(&disk.node.problems.reports()),
         Command::Cpu => return init.send(&Duration::from(clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID)?)),
     }
     init.send(&())
@@ -132,16 +138,16 @@ fn obey(
 
 /// Answers each held sync when it is due, and writes back the changes that are old by a clock at this `speed`.
 fn keep_time(shared: &Shared, speed: u8) {
-    let began = Instant::now();
-    let mut next_write_back = began;
+    let mut next_write_back = Duration::ZERO;
     loop {
-        let (mut disk, now) = (lock(&shared.disk), Instant::now());
+        let mut disk = lock(&shared.disk);
+        let now = disk.node.now();
         if now >= next_write_back {
-            disk.write_back(began + (now - began) * speed.into());
+            disk.write_back(now * speed.into());
             next_write_back = now + WRITE_BACK_EVERY;
         }
-        let next = disk.finish_due_syncs(now).map_or(next_write_back, |due| due.min(next_write_back));
-        shared.alarm.set(next);
+        let next = disk.finish_due_syncs().map_or(next_write_back, |due| due.min(next_write_back));
+        shared.alarm.set(disk.node.began + next);
         drop(disk);
         shared.alarm.wait();
     }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+pub use disk_model::SlowedSyncs;
 use serde::{Deserialize, Serialize};
 
 use crate::events::Hit;
@@ -46,14 +47,13 @@ pub enum Command {
     IsSlow,
     /// Answered with a `bool`.
     HoldsSlowedSync,
-    /// A thread that waits for the disk can't be killed or frozen. So while this is set no request fires a trigger or
-    /// gets an injected error, and none but a slowed sync is held.
+    /// See [`disk_model::Disk::expedite`].
     Expedite(Option<SlowedSyncs>),
     Arm(u64, Trigger),
     Disarm(Option<u64>),
     /// Answered with a list of [`Traced`](crate::Traced) events.
     TakeTrace,
-    /// Answered with a [`LostWrite`](crate::filesystem::LostWrite), if there can be one. The disk is not changed.
+    /// Answered with a [`LostWrite`](disk_model::LostWrite), if there can be one. The disk is not changed.
     DrawLostWrite {
         is_misdirected: bool,
         seed: u64,
@@ -69,16 +69,6 @@ pub enum Command {
     Problems,
     /// Answered with the daemon's CPU time.
     Cpu,
-}
-
-/// What becomes of the syncs that a slow disk holds, while requests are [expedited](Command::Expedite).
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum SlowedSyncs {
-    Keep,
-    /// They end and save nothing. Only for a store that has been killed, and so sees no result.
-    Abandon,
-    /// They succeed early, for work that needs the inodes which they have locked.
-    Finish,
 }
 
 /// A message from the daemon, which serves nothing until init has answered.

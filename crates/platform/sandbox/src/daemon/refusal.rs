@@ -11,9 +11,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
+use disk_model::BLOCK;
 use fuser::{INodeNo, Notifier};
 
-use crate::filesystem::BLOCK;
 use crate::{lock, wait};
 
 /// The writer keeps its last page locked until it is answered, if that page was not in the cache. Such a page does not

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use disk_model::LostWrite;
 use nix::errno::Errno;
 use nix::unistd::{Whence, lseek};
 use rand::seq::{IndexedRandom, index};
@@ -21,7 +22,6 @@ use results::events::{mask, matches};
 use super::disk::bind_sources;
 use super::root::DISK;
 use super::unread_damage::UnreadDamage;
-use crate::filesystem::LostWrite;
 use crate::{Beneath, Evidence, NOTHING_TO_DAMAGE};
 
 const MAX_PLACES_NAMED: usize = 4;

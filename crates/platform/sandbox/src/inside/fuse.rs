@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use disk_model::BLOCK;
 use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
@@ -26,7 +27,6 @@ use super::root::{DISK, writable};
 use crate::channel::Channel;
 use crate::daemon::PROBE;
 use crate::daemon::protocol::{Command, Setup, SlowedSyncs};
-use crate::filesystem::BLOCK;
 use crate::health::{ImageHealth, Report};
 use crate::{Beneath, DiskFault, DiskFaultKind, DiskOperation, Eviction, Evidence, FuseSpec, wait};
 

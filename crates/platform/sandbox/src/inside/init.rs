@@ -358,7 +358,7 @@ impl Init {
 
     fn take_trace(&mut self) -> Result<Vec<Traced>> {
         let mut trace: Vec<Traced> = self.disk.ask_daemon(Command::TakeTrace)?;
-        trace.extend(self.triggers.watch.take_trace());
+        trace.extend(self.triggers.take_trace());
         trace.sort_by_key(|entry| std::cmp::Reverse(entry.age));
         Ok(trace)
     }

@@ -5,13 +5,16 @@
 //! A kill is never put off, since a late one would not test the moment that it is reported for.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use results::events::{LOG_LINES, is_routine_line, may_announce_a_crash};
 
 use super::hold::Hold;
 use crate::Evidence;
-use crate::events::{Firing, Hit, Reaction, START, Trigger, Watch, When, head_of, kind_of_line, matches};
+use crate::events::{
+    Firing, Hit, Reaction, START, Traced, Trigger, Watch, When, head_of, kind_of_line, matches,
+};
 
 /// The nemesis asks about a trigger long before this many more have fired.
 const MAX_FIRINGS: usize = 64;
@@ -38,7 +41,7 @@ impl Triggers {
                 || may_kill(it)
         };
         for when in [When::Before, When::After] {
-            self.hits.extend(self.watch.observe_if(when, kind, whole, event, may_fire));
+            self.hits.extend(self.watch.observe_if(monotonic_now(), when, kind, whole, event, may_fire));
         }
     }
 
@@ -75,6 +78,10 @@ impl Triggers {
         self.observe(START, START, START, |_| true);
     }
 
+    pub fn take_trace(&mut self) -> Vec<Traced> {
+        self.watch.take_trace(monotonic_now())
+    }
+
     pub fn take_hits(&mut self) -> Vec<Hit> {
         std::mem::take(&mut self.hits)
     }
@@ -101,6 +108,11 @@ impl Triggers {
     pub fn firing(&self, id: u64) -> Option<&Firing> {
         self.firings.iter().find(|(fired, _)| *fired == id).map(|(_, firing)| firing)
     }
+}
+
+fn monotonic_now() -> Duration {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    ORIGIN.elapsed()
 }
 
 #[cfg(test)]

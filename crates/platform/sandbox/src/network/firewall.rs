@@ -90,7 +90,7 @@ fn add_diversions(transaction: &mut Transaction, rules: &[Rule], hub: &Hub, rela
     let tcp = Steps::ipv4().bytes_are(PROTOCOL, &[libc::IPPROTO_TCP as u8]);
     for chain in transaction.ingress_chains(&Vec::from_iter(senders.map(|(sender, _)| sender.to_string()))) {
         for rule in rules.iter().filter(|rule| hub.ports_of(&rule.from).next().is_some()) {
-            let frames = if rule.needs_relay() { Steps::all_but_arp() } else { tcp.clone() };
+            let frames = if rule.defers_packets() { Steps::all_but_arp() } else { tcp.clone() };
             let sent = narrow(transaction, &chain, &[frames], SOURCE, &rule.from);
             let mut diverted = narrow(transaction, &chain, &sent, DESTINATION, &rule.to);
             if rule.is_delay() {

@@ -222,7 +222,7 @@ impl Network {
         }
         self.has_lapsed |= self.rules.iter().any(Rule::is_standing) && self.was_tampered_with()?;
         let committed = match self.ensure_relay(rules).and_then(|relay| self.commit(rules, relay)) {
-            Err(_) if !rules.iter().any(Rule::needs_relay) => self.commit(rules, None),
+            Err(_) if !rules.iter().any(Rule::defers_packets) => self.commit(rules, None),
             outcome => outcome,
         };
         if committed.is_ok() {

@@ -1,7 +1,7 @@
 //! Which unsynced changes survive one power loss. Every choice is drawn from a seed, and is legal for the model.
 
-use std::collections::HashMap;
-use std::fmt;
+use alloc::collections::BTreeMap;
+use core::fmt;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -64,7 +64,7 @@ pub struct SurvivingPart {
     pub size: Point,
     /// `None` if each unit has a point of its own.
     data: Option<Point>,
-    units: HashMap<u64, Point>,
+    units: BTreeMap<u64, Point>,
     changes: usize,
 }
 
@@ -135,7 +135,7 @@ impl Loss {
                     if is_kept { size.max(Point::before(index + 1)) } else { size.min(Point::before(index)) };
             }
         }
-        SurvivingPart { size, data, units: HashMap::new(), changes: changes.len() }
+        SurvivingPart { size, data, units: BTreeMap::new(), changes: changes.len() }
     }
 
     /// The unit that holds `offset` keeps the writes before this point.

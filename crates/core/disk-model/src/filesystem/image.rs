@@ -1,12 +1,12 @@
-//! The host file that holds the contents of every file, in blocks of 4 KiB.
+//! The allocator of the image that holds the contents of every file, in blocks of 4 KiB.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
+use alloc::collections::BinaryHeap;
+use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
+
+use crate::Storage;
 
 pub const BLOCK: u64 = 4096;
 
@@ -18,8 +18,8 @@ pub struct Block {
     written: bool,
 }
 
-pub struct Image {
-    file: File,
+pub struct Image<S> {
+    pub storage: S,
     capacity: u32,
     /// This block and all later ones are free.
     end: u32,
@@ -29,10 +29,10 @@ pub struct Image {
     pub quota: Option<u64>,
 }
 
-impl Image {
-    pub fn new(file: File) -> io::Result<Image> {
-        let capacity = (file.metadata()?.len() / BLOCK).try_into().unwrap_or(u32::MAX);
-        Ok(Image { file, capacity, end: 0, free: BinaryHeap::new(), quota: None })
+impl<S: Storage> Image<S> {
+    pub fn new(storage: S) -> Image<S> {
+        let capacity = (storage.capacity() / BLOCK).try_into().unwrap_or(u32::MAX);
+        Image { storage, capacity, end: 0, free: BinaryHeap::new(), quota: None }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -72,17 +72,19 @@ impl Image {
     }
 
     /// `buffer` must start as zeros.
-    pub fn read(&self, block: Block, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if block.written { self.file.read_exact_at(buffer, block.start() + offset) } else { Ok(()) }
+    pub fn read(&self, block: Block, offset: u64, buffer: &mut [u8]) {
+        if block.written {
+            self.storage.read(block.start() + offset, buffer);
+        }
     }
 
-    pub fn write(&self, block: &mut Block, offset: u64, data: &[u8]) -> io::Result<()> {
-        if std::mem::replace(&mut block.written, true) {
-            return self.file.write_all_at(data, block.start() + offset);
+    pub fn write(&mut self, block: &mut Block, offset: u64, data: &[u8]) {
+        if core::mem::replace(&mut block.written, true) {
+            return self.storage.write(block.start() + offset, data);
         }
         let mut whole = [0; BLOCK as usize];
         whole[offset as usize..][..data.len()].copy_from_slice(data);
-        self.file.write_all_at(&whole, block.start())
+        self.storage.write(block.start(), &whole);
     }
 }
 

@@ -36,13 +36,13 @@ fn a_trigger_fires_once_at_its_nth_match_and_names_what_came_before() {
     watch.arm(7, Trigger { any_of, except, nth: 2, when: When::After, reaction: Reaction::Kill });
     let mut hits = Vec::new();
     for kind in ["write a", "write b", "write b", "fsync a", "write c", "write d"] {
-        assert!(watch.observe(When::Before, kind, kind).is_empty());
-        hits.extend(watch.observe(When::After, kind, kind));
+        assert!(watch.observe(Duration::ZERO, When::Before, kind, kind).is_empty());
+        hits.extend(watch.observe(Duration::ZERO, When::After, kind, kind));
     }
     let [hit] = &hits[..] else { panic!("{hits:?}") };
     assert_eq!((hit.id, hit.kind.as_str()), (7, "write c"));
     assert_eq!(hit.preceding, ["write a", "write b", "fsync a"]);
-    let repeats = watch.take_trace().into_iter().filter(|entry| entry.kind == "write b");
+    let repeats = watch.take_trace(Duration::ZERO).into_iter().filter(|entry| entry.kind == "write b");
     assert_eq!(repeats.map(|entry| entry.count).sum::<u32>(), 2);
 }
 

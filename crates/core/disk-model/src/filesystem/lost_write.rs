@@ -3,9 +3,10 @@
 //! The page cache would hide such a write until the store restarted. So nothing is done when the write is made, and the
 //! damage is worked out afterwards, from the entries that its sync took out of the undo log.
 
-use std::collections::VecDeque;
-use std::io;
-use std::ops::Range;
+use alloc::collections::VecDeque;
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::ops::Range;
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::contents::{Change, OldBytes, Undo};
 use super::{BLOCK, FileSystem, Ino};
+use crate::Storage;
 
 const MAX_FILES: usize = 64;
 const MAX_WRITES: usize = 8;
@@ -61,10 +63,10 @@ impl SyncedWrites {
     }
 }
 
-impl FileSystem {
+impl<S: Storage> FileSystem<S> {
     /// Draws a file first, so that one which is seldom written, such as a vote's, is as likely as the log. `None` if no
     /// write's loss would show.
-    pub fn draw_lost_write(&self, is_misdirected: bool, seed: u64) -> io::Result<Option<LostWrite>> {
+    pub fn draw_lost_write(&self, is_misdirected: bool, seed: u64) -> Option<LostWrite> {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut files = Vec::from_iter(self.synced_writes.0.iter().filter(|(ino, _)| self.can_damage(*ino)));
         files.shuffle(&mut random);
@@ -75,7 +77,7 @@ impl FileSystem {
             for (age, old) in candidates {
                 let range = old.range.clone();
                 let (mut written, mut stale) =
-                    (contents.read(&self.image, range.clone())?, old.get(range.clone()));
+                    (contents.read(&self.image, range.clone()), old.get(range.clone()));
                 let later = writes.iter().take(age).map(|later| later.range.clone());
                 for later in later.chain(contents.pending().filter_map(Change::range)) {
                     let [start, end] = [later.start, later.end]
@@ -100,11 +102,11 @@ impl FileSystem {
                     (place, written)
                 });
                 if stray.is_some() == is_misdirected {
-                    return Ok(Some(LostWrite { path: self.path(*ino), range, stale, stray }));
+                    return Some(LostWrite { path: self.path(*ino), range, stale, stray });
                 }
             }
         }
-        Ok(None)
+        None
     }
 
     /// Whether the file can be opened by its last name, and has not been truncated since its last sync.

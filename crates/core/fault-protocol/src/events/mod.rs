@@ -4,16 +4,20 @@
 //! as in `rename snap/#.tmp snap/#.snap`. A pattern is a kind in which `*` matches any text, so a kind is a pattern for
 //! itself alone. Triggers are armed in the node, since a round trip to the nemesis would miss the moment.
 
+mod file_operations;
 #[cfg(test)]
 mod tests;
 mod trace;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::Duration;
 
+use disk_model::Fate;
+pub use disk_model::When;
 pub use results::events::{Firing, START, kind_of_line, mask, matches};
 use serde::{Deserialize, Serialize};
 
+pub use self::file_operations::{Namer, is_named_by};
 use self::trace::Trace;
 pub use self::trace::Traced;
 
@@ -27,14 +31,6 @@ pub struct Trigger {
     pub nth: u32,
     pub when: When,
     pub reaction: Reaction,
-}
-
-/// Whether a trigger fires before or after the operation. Either way the store has not yet had its result. A
-/// log line is seen only after it is written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum When {
-    Before,
-    After,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +47,17 @@ pub enum Reaction {
     Report,
 }
 
+impl Reaction {
+    /// What the reaction means to the node's disk.
+    pub fn fate(self) -> Fate {
+        match self {
+            Reaction::Kill => Fate::Killed,
+            Reaction::PowerLoss { .. } => Fate::LostPower,
+            Reaction::Pause | Reaction::Hold | Reaction::Report => Fate::Survives,
+        }
+    }
+}
+
 /// A trigger that has met its event, and whose reaction is still to be carried out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hit {
@@ -62,7 +69,8 @@ pub struct Hit {
     pub preceding: Vec<String>,
 }
 
-/// Traces the events of one source, and matches them against the armed triggers.
+/// Traces the events of one source, and matches them against the armed triggers. Each `now` is the time on one
+/// monotonic clock.
 #[derive(Default)]
 pub struct Watch {
     trace: Trace,
@@ -82,15 +90,15 @@ impl Watch {
     }
 
     /// The events since the last call, oldest first.
-    pub fn take_trace(&mut self) -> Vec<Traced> {
-        self.trace.take(Instant::now())
+    pub fn take_trace(&mut self, now: Duration) -> Vec<Traced> {
+        self.trace.take(now)
     }
 
     /// Traces an event, and returns the triggers that it fires. Call it before each event, and again after
     /// each that took effect.
-    pub fn observe(&mut self, when: When, kind: &str, event: &str) -> Vec<Hit> {
+    pub fn observe(&mut self, now: Duration, when: When, kind: &str, event: &str) -> Vec<Hit> {
         let whole = self.is_armed().then(|| mask(event));
-        self.observe_if(when, kind, whole.as_deref().unwrap_or(kind), event, |_| true)
+        self.observe_if(now, when, kind, whole.as_deref().unwrap_or(kind), event, |_| true)
     }
 
     pub fn is_armed(&self) -> bool {
@@ -103,6 +111,7 @@ impl Watch {
     /// the `whole` kind, which lacks nothing.
     pub fn observe_if(
         &mut self,
+        now: Duration,
         when: When,
         kind: &str,
         whole: &str,
@@ -110,7 +119,7 @@ impl Watch {
         may_fire: impl Fn(&Trigger) -> bool,
     ) -> Vec<Hit> {
         if when == When::Before {
-            self.note(kind);
+            self.note(now, kind);
         }
         let is_due = |_: &u64, trigger: &mut Trigger| {
             let is_in = |patterns: &[String]| {
@@ -130,8 +139,8 @@ impl Watch {
         self.armed.extract_if(.., is_due).map(hit).collect()
     }
 
-    fn note(&mut self, kind: &str) {
-        self.trace.add(kind, Instant::now());
+    fn note(&mut self, now: Duration, kind: &str) {
+        self.trace.add(kind, now);
         if self.recent.back().is_none_or(|last| last != kind) {
             if self.recent.len() > MAX_PRECEDING {
                 self.recent.pop_front();

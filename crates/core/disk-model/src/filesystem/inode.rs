@@ -1,10 +1,11 @@
 //! A file, directory, link, pipe or socket.
 
-use std::collections::BTreeMap;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::time::SystemTime;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 use super::contents::Contents;
 use super::{Ino, Seq};
@@ -25,7 +26,8 @@ pub struct Attributes {
     pub mode: u16,
     pub user: u32,
     pub group: u32,
-    pub modified: SystemTime,
+    /// The time since 1970.
+    pub modified: Duration,
 }
 
 pub struct Inode {
@@ -76,5 +78,5 @@ impl Inode {
 /// Where a name comes in a listing, after `.` and `..`. As in ext4 it is a hash, so that a listing can go on from it
 /// whatever has been added or removed since. Names are taken never to collide in its 62 bits.
 fn position(name: &[u8]) -> u64 {
-    (BuildHasherDefault::<DefaultHasher>::default().hash_one(name) >> 2) + 3
+    (SipHasher13::new().hash(name) >> 2) + 3
 }

@@ -1,13 +1,15 @@
 //! Compares random operations with a naive model that keeps every state that each file has been in.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant, SystemTime};
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::Memory;
+
+type FileSystem = super::FileSystem<Memory>;
 
 const MODELS: [Persistence; 3] = [Persistence::Journal, Persistence::OwnName, Persistence::Strict];
 const SECTOR: usize = 512;
@@ -15,25 +17,23 @@ const LONGEST: u64 = 3 * BLOCK;
 
 /// A file system with the store's directory in its root.
 fn new(model: Persistence) -> (FileSystem, Ino) {
-    let image = tempfile::tempfile().unwrap();
-    image.set_len(4 << 20).unwrap();
-    let mut fs = FileSystem::open(image, None, model, Survival::PartialOrZeros).unwrap();
+    let mut fs = FileSystem::new(Memory::new(4 << 20), model, Survival::PartialOrZeros);
     let top = make(&mut fs, ROOT, "data", Kind::Directory);
-    fs.sync_all(fs.last_seq()).unwrap();
+    fs.sync_all(fs.last_seq());
     (fs, top)
 }
 
 fn make(fs: &mut FileSystem, directory: Ino, name: &str, kind: Kind) -> Ino {
-    let attributes = Attributes { kind, mode: 0, user: 0, group: 0, modified: SystemTime::now() };
+    let attributes = Attributes { kind, mode: 0, user: 0, group: 0, modified: Duration::ZERO };
     fs.create(directory, name.as_bytes(), attributes).unwrap()
 }
 
 fn sync(fs: &mut FileSystem, ino: Ino) {
-    fs.sync(ino, fs.last_seq()).unwrap();
+    fs.sync(ino, fs.last_seq());
 }
 
 fn contents(fs: &FileSystem, ino: Ino) -> Vec<u8> {
-    fs.read(ino, 0, u32::MAX.into()).unwrap()
+    fs.read(ino, 0, u32::MAX.into())
 }
 
 fn tree(fs: &FileSystem, directory: Ino) -> BTreeMap<String, Ino> {
@@ -111,11 +111,11 @@ fn reads_see_every_change_and_a_power_loss_leaves_only_what_was_in_the_file_sinc
                 // A sync that began after the change, or one that was already in flight.
                 if let Some(&(until, open)) = [(fs.last_seq(), 1), (before, 2)].get(random.random_range(0..8))
                 {
-                    fs.sync(ino, until).unwrap();
+                    fs.sync(ino, until);
                     states.drain(..states.len() - open);
                 }
             }
-            fs.lose_power(random.random()).unwrap();
+            fs.lose_power(random.random());
             for (&ino, states) in files.iter().zip(&mut states) {
                 assert_legal(&contents(&fs, ino), states, model, &case);
                 *states = vec![contents(&fs, ino)];
@@ -149,7 +149,7 @@ fn a_failed_sync_never_leaves_a_sector_that_was_not_in_the_file_nor_harms_a_page
             sync(&mut fs, ino);
             states = vec![twin];
         }
-        fs.lose_power(seed).unwrap();
+        fs.lose_power(seed);
         assert_legal(&contents(&fs, ino), &states, Persistence::Strict, &format!("seed {seed}"));
     }
 }
@@ -170,7 +170,7 @@ fn names_survive_as_each_model_promises_and_no_file_that_was_only_moved_is_lost(
             match random.random_range(0..7) {
                 0 => drop(make(&mut fs, into, &step.to_string(), Kind::File)),
                 1 => drop(make(&mut fs, into, &step.to_string(), Kind::Directory)),
-                2 if ino != precious => drop(fs.unlink(parent, &name)),
+                2 if ino != precious => _ = fs.unlink(parent, &name),
                 3 => sync(&mut fs, *[ino, into].choose(&mut random).unwrap()),
                 _ if fs.lineage(into).any(|above| above == ino) => {}
                 _ => fs.rename((parent, &name), (into, step.to_string().as_bytes()), false).unwrap(),
@@ -186,7 +186,7 @@ fn names_survive_as_each_model_promises_and_no_file_that_was_only_moved_is_lost(
         };
         promised.iter().for_each(|&ino| sync(&mut fs, ino));
 
-        fs.lose_power(seed).unwrap();
+        fs.lose_power(seed);
         let after = tree(&fs, top);
         assert!(after.values().any(|&ino| ino == precious), "seed {seed}");
         assert_eq!(after.values().collect::<BTreeSet<_>>().len(), after.len(), "seed {seed} doubles a name");
@@ -205,7 +205,7 @@ fn every_way_of_losing_occurs_and_only_where_the_model_allows_it() {
             sync(&mut fs, top);
             ["first", "second"].iter().for_each(|name| _ = make(&mut fs, top, name, Kind::File));
             fs.write(log, 0, &[1; 5000]).unwrap();
-            fs.lose_power(seed).unwrap();
+            fs.lose_power(seed);
             let (names, data) = (tree(&fs, top), contents(&fs, log));
             seen.insert(match data.len() {
                 _ if data.contains(&0) => "zeros",
@@ -238,7 +238,7 @@ fn a_file_that_is_replaced_without_a_sync_is_at_risk_where_it_is_on_ext4() {
             fs.write(draft, 0, b"new").unwrap();
             fs.rename((top, b"draft"), (top, b"state"), false).unwrap();
             (0..syncs).for_each(|_| sync(&mut fs, top));
-            fs.lose_power(seed).unwrap();
+            fs.lose_power(seed);
             tree(&fs, top)["state"] == draft && !contents(&fs, draft).starts_with(b"new")
         };
         assert_eq!((0..30).any(is_lost), is_at_risk, "{syncs} syncs, preallocated: {is_preallocated}");
@@ -247,22 +247,22 @@ fn a_file_that_is_replaced_without_a_sync_is_at_risk_where_it_is_on_ext4() {
 
 #[test]
 fn what_is_thirty_seconds_old_is_written_back() {
-    let ((mut fs, top), start) = (new(Persistence::Strict), Instant::now());
+    let ((mut fs, top), start) = (new(Persistence::Strict), Duration::ZERO);
     for second in [0, 1, 30] {
         let ino = make(&mut fs, top, &second.to_string(), Kind::File);
         fs.write(ino, 0, b"data").unwrap();
-        fs.write_back(start + Duration::from_secs(second)).unwrap();
+        fs.write_back(start + Duration::from_secs(second));
     }
     assert_eq!((fs.pending_names.len(), fs.dirty.len()), (2, 2));
 }
 
 #[test]
 fn overwrites_that_are_never_synced_take_bounded_memory() {
-    let ((mut fs, top), now) = (new(Persistence::Strict), Instant::now());
+    let ((mut fs, top), now) = (new(Persistence::Strict), Duration::ZERO);
     let ino = make(&mut fs, top, "a", Kind::File);
     for _ in 0..100 {
         fs.write(ino, 0, &vec![1; 1 << 20]).unwrap();
-        fs.write_back(now).unwrap();
+        fs.write_back(now);
     }
     assert!((60..=64).contains(&fs.inode(ino).contents.pending().count()));
 }
@@ -292,7 +292,7 @@ fn a_lost_write_leaves_the_file_as_if_one_synced_write_had_never_been_made() {
         };
         let visible =
             Vec::from_iter((synced.saturating_sub(8)..synced).map(without).filter(|twin| *twin != intact));
-        let Some(lost) = fs.draw_lost_write(false, seed).unwrap() else {
+        let Some(lost) = fs.draw_lost_write(false, seed) else {
             assert!(visible.is_empty(), "seed {seed}");
             continue;
         };
@@ -316,18 +316,18 @@ fn a_lost_write_stays_within_its_file_whatever_has_happened_to_that() {
             let mut twin = contents(&fs, ino);
             change_at_random(&mut fs, ino, &mut twin, &mut random);
             match random.random_range(0..12) {
-                0 => drop(fs.lose_power(seed).unwrap()),
-                1 => drop(fs.fail_sync(ino, fs.last_seq())),
-                2 => fs.evict_failed_syncs(crate::Eviction::All).unwrap(),
-                3 => fs.sync_all(fs.last_seq()).unwrap(),
+                0 => drop(fs.lose_power(seed)),
+                1 => _ = fs.fail_sync(ino, fs.last_seq()),
+                2 => fs.evict_failed_syncs(crate::Eviction::All),
+                3 => fs.sync_all(fs.last_seq()),
                 4 => {}
                 _ => sync(&mut fs, ino),
             }
             if let Some(LostWrite { range, stray: Some((offset, bytes)), .. }) =
-                fs.draw_lost_write(true, seed).unwrap()
+                fs.draw_lost_write(true, seed)
             {
                 assert!(range.end.max(offset + bytes.len() as u64) <= fs.inode(ino).contents.size);
-                assert_eq!(fs.read(ino, range.start, bytes.len() as u64).unwrap(), bytes);
+                assert_eq!(fs.read(ino, range.start, bytes.len() as u64), bytes);
                 drawn += 1;
             }
         }
@@ -344,7 +344,7 @@ fn outcomes(survival: Survival, change: impl Fn(&mut FileSystem, Ino)) -> BTreeS
         fs.write(ino, 0, &[1; 2 * BLOCK as usize]).unwrap();
         sync(&mut fs, ino);
         change(&mut fs, ino);
-        fs.lose_power(seed).unwrap();
+        fs.lose_power(seed);
         contents(&fs, ino)
     };
     (0..200).map(outcome).collect()

@@ -1,12 +1,11 @@
-//! Converts a FUSE request into an event: its sender and its name.
+//! Names a store's requests to its disk, as events.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
-use crate::events::mask;
+use disk_model::Event;
 
-/// A file in the disk's root, for init to see whether faults are in force.
-pub const PROBE: &str = "probe";
+use super::{mask, matches};
 
 /// Some programs make random names from letters alone. Once a directory has had this many names, only their
 /// extensions count.
@@ -14,28 +13,6 @@ const MAX_NAMES: usize = 24;
 const MAX_EXTENSION: usize = 4;
 const MAX_DIRECTORIES: usize = 512;
 const MAX_RECENT: usize = 8;
-
-pub enum Operation {
-    Store(Arc<Event>),
-    /// Init's own work, which no fault or trigger touches.
-    Init,
-    /// Init's request on the [`PROBE`]. Injected errors and a full disk affect it, but it does not count as
-    /// the store's.
-    Probe,
-}
-
-impl Operation {
-    /// The store's `sync` or `syncfs`, which comes through init.
-    pub fn sync_all() -> Operation {
-        Operation::Store(Arc::new(Event { kind: "sync".into(), text: "sync".into() }))
-    }
-}
-
-pub struct Event {
-    pub kind: String,
-    /// The event's text, with nothing masked.
-    pub text: String,
-}
 
 #[derive(Default)]
 pub struct Namer {
@@ -46,13 +23,10 @@ pub struct Namer {
 }
 
 impl Namer {
-    /// `thread` is numbered as in the node. Paths are from the disk's root.
-    pub fn operation(&mut self, thread: u32, verb: &str, paths: &[String]) -> Operation {
-        if thread == 1 {
-            return if paths == [PROBE] { Operation::Probe } else { Operation::Init };
-        }
+    /// The event of a request such as `rename`. Paths are from the disk's root, so `/data/log` is `data/log`.
+    pub fn event(&mut self, verb: &str, paths: &[String]) -> Arc<Event> {
         if let Some((.., event)) = self.recent.iter().find(|(known, of, _)| known == verb && of == paths) {
-            return Operation::Store(event.clone());
+            return event.clone();
         }
         let (mut kind, mut text) = (verb.to_owned(), verb.to_owned());
         for path in paths.iter().map(|path| as_the_store_sees(path)) {
@@ -62,7 +36,7 @@ impl Namer {
         let event = Arc::new(Event { kind, text });
         self.recent.push_front((verb.to_owned(), paths.to_vec(), event.clone()));
         self.recent.truncate(MAX_RECENT);
-        Operation::Store(event)
+        event
     }
 
     fn mask(&mut self, path: &str) -> String {
@@ -91,6 +65,12 @@ impl Namer {
             },
         }
     }
+}
+
+/// Whether one of `patterns` matches the event's kind, or its whole masked text, which keeps rare names.
+pub fn is_named_by(patterns: &[String], event: &Event) -> bool {
+    let whole = mask(&event.text);
+    patterns.iter().any(|pattern| matches(pattern, &event.kind) || matches(pattern, &whole))
 }
 
 /// Relative to `/data`, the store's working directory, or else absolute.

@@ -3,7 +3,7 @@
 //! A failed sync drops pages that were written through any descriptor of the file. So since Linux 4.13, the next sync of
 //! every descriptor that was open at the time fails too, once.
 
-use std::collections::{HashMap, HashSet};
+use alloc::collections::{BTreeMap, BTreeSet};
 
 use crate::filesystem::Ino;
 
@@ -14,13 +14,13 @@ pub type Handle = u64;
 pub struct Handles {
     last: Handle,
     /// The latest failure of each file.
-    failures: HashMap<Ino, Failure>,
+    failures: BTreeMap<Ino, Failure>,
 }
 
 struct Failure {
     /// The last file that was opened before it.
     last_open: Handle,
-    told: HashSet<Handle>,
+    told: BTreeSet<Handle>,
 }
 
 impl Handles {
@@ -31,7 +31,7 @@ impl Handles {
 
     /// Notes that a sync, through `handle` if it is of this file alone, has failed to write pages of the file.
     pub fn note_failure(&mut self, ino: Ino, handle: Option<Handle>) {
-        self.failures.insert(ino, Failure { last_open: self.last, told: HashSet::from_iter(handle) });
+        self.failures.insert(ino, Failure { last_open: self.last, told: BTreeSet::from_iter(handle) });
     }
 
     /// Whether this sync must report an earlier one's failure.

@@ -3,15 +3,16 @@
 //! The image always holds what a read should see. So a sync only forgets a part of the undo log, and an append to a
 //! file keeps no data in memory.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
-use std::io;
-use std::ops::Range;
+use alloc::collections::btree_map::Entry;
+use alloc::collections::{BTreeMap, BTreeSet, VecDeque};
+use alloc::vec;
+use alloc::vec::Vec;
+use core::ops::Range;
 
 use super::Seq;
 use super::image::{BLOCK, Block, Image};
 use super::loss::{Loss, Point};
-use crate::Eviction;
+use crate::{Eviction, Storage};
 
 /// A file's failed syncs are remembered for this many pages. Further pages are saved despite the failure.
 const MAX_UNSAVED_PAGES: usize = 4096;
@@ -52,23 +53,23 @@ pub struct OldBytes {
 }
 
 impl Contents {
-    pub fn read(&self, image: &Image, range: Range<u64>) -> io::Result<Vec<u8>> {
+    pub fn read(&self, image: &Image<impl Storage>, range: Range<u64>) -> Vec<u8> {
         let range = range.start.min(self.size)..range.end.min(self.size);
         let mut data = vec![0; (range.end - range.start) as usize];
         for piece in pieces(range.clone(), BLOCK) {
             if let Some(&block) = self.blocks.get(&(piece.start / BLOCK)) {
-                image.read(block, piece.start % BLOCK, &mut data[within(&piece, range.start)])?;
+                image.read(block, piece.start % BLOCK, &mut data[within(&piece, range.start)]);
             }
         }
-        Ok(data)
+        data
     }
 
     /// Writes as much as there is room for, and returns how much that is.
-    pub fn write(&mut self, image: &mut Image, seq: Seq, offset: u64, data: &[u8]) -> io::Result<usize> {
+    pub fn write(&mut self, image: &mut Image<impl Storage>, seq: Seq, offset: u64, data: &[u8]) -> usize {
         let wanted = offset..offset + data.len() as u64;
         let range = offset..self.allocate(image, wanted);
         if range.is_empty() {
-            return Ok(0);
+            return 0;
         }
         // A page that is dirty again is saved whole by the next sync.
         for (page, bytes) in self.unsaved.extract_if(pages(&range), |_, _| true) {
@@ -76,15 +77,15 @@ impl Contents {
                 Undo::Write(OldBytes { range: page * BLOCK..self.size.min((page + 1) * BLOCK), bytes });
             self.pending.push_back(Change { seq, old_size: self.size, undo });
         }
-        let old = self.old_bytes(image, range.clone())?;
+        let old = self.old_bytes(image, range.clone());
         let data = &data[within(&range, offset)];
-        self.put(image, offset, data)?;
+        self.put(image, offset, data);
         self.log(seq, Undo::Write(old), self.size.max(range.end));
-        Ok(data.len())
+        data.len()
     }
 
     /// Gives blocks to as much of the range as there is room for, and returns where that ends.
-    pub fn allocate(&mut self, image: &mut Image, range: Range<u64>) -> u64 {
+    pub fn allocate(&mut self, image: &mut Image<impl Storage>, range: Range<u64>) -> u64 {
         for piece in pieces(range.clone(), BLOCK) {
             if let Entry::Vacant(hole) = self.blocks.entry(piece.start / BLOCK) {
                 let Some(block) = image.allocate() else { return piece.start };
@@ -107,20 +108,18 @@ impl Contents {
         pages.end - pages.start - self.blocks.range(pages).count() as u64
     }
 
-    pub fn resize(&mut self, image: &Image, seq: Seq, size: u64) -> io::Result<()> {
+    pub fn resize(&mut self, image: &mut Image<impl Storage>, seq: Seq, size: u64) {
         if size < self.size {
-            let undo = self.discard(image, size..u64::MAX)?;
+            let undo = self.discard(image, size..u64::MAX);
             self.log(seq, undo, size);
         } else if size > self.size {
             self.log(seq, Undo::Grow, size);
         }
-        Ok(())
     }
 
-    pub fn punch_hole(&mut self, image: &Image, seq: Seq, range: Range<u64>) -> io::Result<()> {
-        let undo = self.discard(image, range)?;
+    pub fn punch_hole(&mut self, image: &mut Image<impl Storage>, seq: Seq, range: Range<u64>) {
+        let undo = self.discard(image, range);
         self.log(seq, undo, self.size);
-        Ok(())
     }
 
     pub fn is_clean(&self) -> bool {
@@ -144,12 +143,12 @@ impl Contents {
     }
 
     /// Makes the changes up to `until` durable, except those whose sync failed. Returns what has left the undo log.
-    pub fn save(&mut self, image: &mut Image, until: Seq) -> io::Result<Vec<Change>> {
+    pub fn save(&mut self, image: &mut Image<impl Storage>, until: Seq) -> Vec<Change> {
         if self.pending.front().is_none_or(|oldest| oldest.seq > until) {
-            return Ok(Vec::new());
+            return Vec::new();
         }
         let failed_until = self.failed_until.take().unwrap_or(0);
-        self.leave_unsaved(image, failed_until)?;
+        self.leave_unsaved(image, failed_until);
         let count = self.pending.partition_point(|change| change.seq <= until.max(failed_until));
         let saved = Vec::from_iter(self.pending.drain(..count));
         for change in &saved {
@@ -157,7 +156,7 @@ impl Contents {
                 image.free(blocks.values().copied());
             }
         }
-        Ok(saved)
+        saved
     }
 
     /// Returns whether the sync had anything to save.
@@ -180,23 +179,23 @@ impl Contents {
 
     /// Reverts the data whose sync failed to what the disk has. The caller must recompute which blocks are in
     /// use.
-    pub fn evict(&mut self, image: &mut Image) -> io::Result<()> {
+    pub fn evict(&mut self, image: &mut Image<impl Storage>) {
         if let Some(failed_until) = self.failed_until {
             if self.pending.back().is_none_or(|latest| latest.seq <= failed_until) {
-                return self.lose(image, &mut Loss::of_all_writes()).map(drop);
+                self.lose(image, &mut Loss::of_all_writes());
+                return;
             }
             // The pages that have been written since are dirty, and Linux never drops those.
-            self.save(image, failed_until)?;
+            self.save(image, failed_until);
         }
         self.evict_unsaved(image)
     }
 
     /// Reverts the pages that a sync failed for and a later sync skipped.
-    fn evict_unsaved(&mut self, image: &Image) -> io::Result<()> {
-        for (page, bytes) in std::mem::take(&mut self.unsaved) {
-            self.put(image, page * BLOCK, &bytes)?;
+    fn evict_unsaved(&mut self, image: &mut Image<impl Storage>) {
+        for (page, bytes) in core::mem::take(&mut self.unsaved) {
+            self.put(image, page * BLOCK, &bytes);
         }
-        Ok(())
     }
 
     /// Undoes the changes that `loss` drops, makes the rest durable, and returns how many bytes were lost.
@@ -204,9 +203,9 @@ impl Contents {
     ///
     /// A truncation is a barrier only for the units that it touches: what came before one that survives is kept, and
     /// what came after one that is lost is lost.
-    pub fn lose(&mut self, image: &Image, loss: &mut Loss) -> io::Result<u64> {
-        self.evict_unsaved(image)?;
-        let mut changes = Vec::from(std::mem::take(&mut self.pending));
+    pub fn lose(&mut self, image: &mut Image<impl Storage>, loss: &mut Loss) -> u64 {
+        self.evict_unsaved(image);
+        let mut changes = Vec::from(core::mem::take(&mut self.pending));
         let mut surviving = loss.of_file(&changes, self.failed_until.take().is_some());
         let written: u64 =
             changes.iter().filter_map(Change::range).map(|range| range.end - range.start).sum();
@@ -219,18 +218,19 @@ impl Contents {
         let (size, latest_size) = (surviving.size.size_at(&changes).unwrap_or(self.size), self.size);
         let size_before = |index: usize| changes.get(index).map_or(size, |change| change.old_size);
         let (synced_size, truncated_size, unit) = (size_before(0), size_before(first), loss.unit());
-        let discarded: HashSet<Range<u64>> = changes.iter().filter_map(Change::discarded).collect();
+        let discarded = changes.iter().filter_map(Change::discarded);
+        let discarded = BTreeSet::from_iter(discarded.map(|range| (range.start, range.end)));
         let is_ordered = |piece: &Range<u64>| {
             let start = piece.start / unit * unit;
-            discarded.iter().any(|range| range.start < start + unit && start < range.end)
+            discarded.iter().any(|&(from, until)| from < start + unit && start < until)
         };
         for change in changes[end..].iter_mut().rev() {
-            self.undo(image, change, unit, is_ordered)?;
+            self.undo(image, change, unit, is_ordered);
         }
         // A write that has not been undone may lie beyond the size that its change noted.
         self.size = latest_size.max(self.size);
         if size < self.size {
-            self.discard(image, size..u64::MAX)?;
+            self.discard(image, size..u64::MAX);
         }
         self.size = size;
 
@@ -248,41 +248,40 @@ impl Contents {
                 {
                     kept += piece.end - piece.start;
                 } else {
-                    self.put(image, piece.start, &old.get(piece))?;
+                    self.put(image, piece.start, &old.get(piece));
                 }
             }
         }
-        Ok(written - kept)
+        written - kept
     }
 
     /// Of a write, undoes only the pieces of one `unit` that `is_chosen`.
     fn undo(
         &mut self,
-        image: &Image,
+        image: &mut Image<impl Storage>,
         change: &mut Change,
         unit: u64,
         is_chosen: impl Fn(&Range<u64>) -> bool,
-    ) -> io::Result<()> {
+    ) {
         self.size = change.old_size;
         let overwritten = match &mut change.undo {
             Undo::Grow => &[][..],
-            Undo::Write(old) => std::slice::from_ref(old),
+            Undo::Write(old) => core::slice::from_ref(old),
             Undo::Discard { blocks, edges, .. } => {
-                self.blocks.extend(std::mem::take(blocks));
+                self.blocks.extend(core::mem::take(blocks));
                 edges
             }
         };
         for old in overwritten {
-            let mut chosen = pieces(old.range.clone(), unit).filter(&is_chosen);
-            chosen.try_for_each(|piece| self.put(image, piece.start, &old.get(piece)))?;
+            let chosen = pieces(old.range.clone(), unit).filter(&is_chosen);
+            chosen.for_each(|piece| self.put(image, piece.start, &old.get(piece)));
         }
-        Ok(())
     }
 
     /// Notes what the disk still has for each page that was last written by a change up to `failed_until`.
-    fn leave_unsaved(&mut self, image: &Image, failed_until: Seq) -> io::Result<()> {
+    fn leave_unsaved(&mut self, image: &Image<impl Storage>, failed_until: Seq) {
         if failed_until == 0 {
-            return Ok(());
+            return;
         }
         let mut rewritten = BTreeSet::new();
         let since_barrier =
@@ -298,7 +297,7 @@ impl Contents {
                     && !self.unsaved.contains_key(&page)
                     && self.unsaved.len() < MAX_UNSAVED_PAGES
                 {
-                    let cached = self.read(image, page * BLOCK..(page + 1) * BLOCK)?;
+                    let cached = self.read(image, page * BLOCK..(page + 1) * BLOCK);
                     self.unsaved.insert(page, cached);
                 }
                 if let Some(on_disk) = self.unsaved.get_mut(&page) {
@@ -306,11 +305,10 @@ impl Contents {
                 }
             }
         }
-        Ok(())
     }
 
     /// Takes the range's whole blocks away, and zeroes the rest of it.
-    fn discard(&mut self, image: &Image, range: Range<u64>) -> io::Result<Undo> {
+    fn discard(&mut self, image: &mut Image<impl Storage>, range: Range<u64>) -> Undo {
         let touched = pages(&range);
         self.unsaved.retain(|page, _| !touched.contains(page));
         let whole = range.start.div_ceil(BLOCK)..range.end / BLOCK;
@@ -322,32 +320,31 @@ impl Contents {
             .filter(|edge| !edge.is_empty() && edge.start < self.size)
             .collect::<Vec<_>>()
         {
-            edges.push(self.old_bytes(image, edge.clone())?);
-            self.put(image, edge.start, &vec![0; (edge.end - edge.start) as usize])?;
+            edges.push(self.old_bytes(image, edge.clone()));
+            self.put(image, edge.start, &vec![0; (edge.end - edge.start) as usize]);
         }
         let blocks = self.blocks.extract_if(whole.start..whole.end.max(whole.start), |_, _| true).collect();
-        Ok(Undo::Discard { range, blocks, edges })
+        Undo::Discard { range, blocks, edges }
     }
 
-    fn old_bytes(&self, image: &Image, range: Range<u64>) -> io::Result<OldBytes> {
-        let mut bytes = self.read(image, range.clone())?;
+    fn old_bytes(&self, image: &Image<impl Storage>, range: Range<u64>) -> OldBytes {
+        let mut bytes = self.read(image, range.clone());
         bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
         bytes.shrink_to_fit();
-        Ok(OldBytes { range, bytes })
+        OldBytes { range, bytes }
     }
 
     /// Skips holes, so the caller must have allocated whatever is not to be zeros.
-    fn put(&mut self, image: &Image, offset: u64, data: &[u8]) -> io::Result<()> {
+    fn put(&mut self, image: &mut Image<impl Storage>, offset: u64, data: &[u8]) {
         for piece in pieces(offset..offset + data.len() as u64, BLOCK) {
             if let Some(block) = self.blocks.get_mut(&(piece.start / BLOCK)) {
-                image.write(block, piece.start % BLOCK, &data[within(&piece, offset)])?;
+                image.write(block, piece.start % BLOCK, &data[within(&piece, offset)]);
             }
         }
-        Ok(())
     }
 
     fn log(&mut self, seq: Seq, undo: Undo, size: u64) {
-        self.pending.push_back(Change { seq, old_size: std::mem::replace(&mut self.size, size), undo });
+        self.pending.push_back(Change { seq, old_size: core::mem::replace(&mut self.size, size), undo });
     }
 }
 
@@ -383,7 +380,7 @@ pub fn pages(range: &Range<u64>) -> Range<u64> {
 
 /// Cuts a range at every multiple of `unit`.
 fn pieces(mut rest: Range<u64>, unit: u64) -> impl Iterator<Item = Range<u64>> {
-    std::iter::from_fn(move || {
+    core::iter::from_fn(move || {
         let piece = rest.start..rest.end.min((rest.start / unit + 1) * unit);
         rest.start = rest.start.max(piece.end);
         (!piece.is_empty()).then_some(piece)

@@ -1,14 +1,17 @@
 //! What makes changes durable, and what a power loss does to the rest.
 
-use std::collections::BTreeSet;
-use std::io;
-use std::time::{Duration, Instant};
+use alloc::collections::BTreeSet;
+use alloc::format;
+use alloc::string::String;
+use alloc::vec;
+use alloc::vec::Vec;
+use core::time::Duration;
 
 use super::contents::{Change, Undo};
 use super::loss::Loss;
 use super::names::{self, NameChange};
 use super::{FileSystem, Ino, ROOT, Seq};
-use crate::{Eviction, Persistence};
+use crate::{Eviction, Persistence, Storage};
 
 /// Linux's `dirty_expire_centisecs`.
 const WRITE_BACK_AGE: Duration = Duration::from_secs(30);
@@ -18,7 +21,7 @@ const MAX_UNDO_BYTES: usize = 64 << 20;
 const NAME_CHANGE_BYTES: usize = 1024;
 const MAX_NAMES_LISTED: usize = 3;
 
-impl FileSystem {
+impl<S: Storage> FileSystem<S> {
     /// The latest change. A sync that begins now is for this one and those before it.
     pub fn last_seq(&self) -> Seq {
         self.last_seq
@@ -30,38 +33,35 @@ impl FileSystem {
     }
 
     /// Saves what a sync of the file or directory has promised, if it began at `until`.
-    pub fn sync(&mut self, ino: Ino, until: Seq) -> io::Result<()> {
-        let saved = self.save_data(ino, until)?;
+    pub fn sync(&mut self, ino: Ino, until: Seq) {
+        let saved = self.save_data(ino, until);
         self.synced_writes.note(ino, saved);
-        self.commit(until)?;
+        self.commit(until);
         let is_journal = self.model == Persistence::Journal;
         let named = if self.model == Persistence::OwnName { self.lineage(ino).collect() } else { Vec::new() };
         self.save_names(&named, |change| {
             change.seq <= until && (is_journal || change.edits.iter().any(|edit| edit.directory == ino))
         });
-        Ok(())
     }
 
     /// Saves no name, whatever the model.
-    pub fn sync_data(&mut self, ino: Ino, until: Seq) -> io::Result<()> {
-        if !self.save_data(ino, until)?.is_empty() {
+    pub fn sync_data(&mut self, ino: Ino, until: Seq) {
+        if !self.save_data(ino, until).is_empty() {
             self.synced_writes.forget(ino);
         }
-        Ok(())
     }
 
-    fn save_data(&mut self, ino: Ino, until: Seq) -> io::Result<Vec<Change>> {
-        self.inodes.get_mut(&ino).map_or(Ok(Vec::new()), |inode| inode.contents.save(&mut self.image, until))
+    fn save_data(&mut self, ino: Ino, until: Seq) -> Vec<Change> {
+        self.inodes.get_mut(&ino).map_or(Vec::new(), |inode| inode.contents.save(&mut self.image, until))
     }
 
-    pub fn sync_all(&mut self, until: Seq) -> io::Result<()> {
+    pub fn sync_all(&mut self, until: Seq) {
         for ino in self.dirty.clone() {
-            self.sync_data(ino, until)?;
+            self.sync_data(ino, until);
         }
         self.dirty.retain(|ino| !self.inodes[ino].contents.is_clean());
-        self.commit(until)?;
+        self.commit(until);
         self.save_names(&[], |change| change.seq <= until);
-        Ok(())
     }
 
     /// Fails a sync. As in Linux, the data can still be read, and no later sync saves a page of it that is
@@ -81,21 +81,20 @@ impl FileSystem {
         self.inodes.values().any(|inode| inode.contents.is_due_for(eviction))
     }
 
-    /// Writes back old changes. Call it a few times a second.
-    pub fn write_back(&mut self, now: Instant) -> io::Result<()> {
+    /// Writes back old changes. Call it a few times a second, with the time on a monotonic clock.
+    pub fn write_back(&mut self, now: Duration) {
         self.ages.push_back((now, self.last_seq));
         while let Some(&(at, seq)) = self.ages.front()
             && (now - at >= WRITE_BACK_AGE || self.undo_bytes() > MAX_UNDO_BYTES)
         {
             self.ages.pop_front();
-            self.sync_all(seq)?;
+            self.sync_all(seq);
         }
-        Ok(())
     }
 
     /// Makes deletions durable so as to free their blocks, as ext4 does before it reports a full disk.
-    pub fn reclaim(&mut self) -> io::Result<()> {
-        self.commit(self.last_seq)?;
+    pub fn reclaim(&mut self) {
+        self.commit(self.last_seq);
         self.save_names(&[], |_| true);
         for ino in self.dirty.clone() {
             let discard = self
@@ -103,28 +102,27 @@ impl FileSystem {
                 .contents
                 .pending()
                 .rfind(|change| matches!(change.undo, Undo::Discard { .. }));
-            self.sync_data(ino, discard.map_or(0, |change| change.seq))?;
+            self.sync_data(ino, discard.map_or(0, |change| change.seq));
         }
-        Ok(())
     }
 
     /// Undoes the changes that the seed drops, and describes them. No inode may be held. Files in the root
     /// are the tester's canaries, and lose every unsynced write.
-    pub fn lose_power(&mut self, seed: u64) -> io::Result<String> {
-        self.index.as_mut().map_or(Ok(()), |index| index.invalidate())?;
-        let is_canary = |fs: &FileSystem, ino: Ino| fs.inode(ino).parent == ROOT;
+    pub fn lose_power(&mut self, seed: u64) -> String {
+        self.image.storage.invalidate_index();
+        let is_canary = |fs: &Self, ino: Ino| fs.inode(ino).parent == ROOT;
         let files = self.dirty.iter().filter(|&&ino| !is_canary(self, ino));
         let changes = files.flat_map(|&ino| self.inode(ino).contents.pending()).map(|change| change.seq);
         let pending: Vec<Seq> = changes.chain(self.pending_names.iter().map(|change| change.seq)).collect();
         let mut loss = Loss::draw(seed, self.model, self.survival, &pending, self.committed);
 
         self.ordered_data.retain(|&(seq, _)| seq > self.committed);
-        self.save_ordered_data(|seq| loss.keeps_name(seq))?;
+        self.save_ordered_data(|seq| loss.keeps_name(seq));
         self.ordered_data.clear();
         self.inodes.values_mut().for_each(|inode| inode.was_emptied = false);
         names::take_durable(&mut self.pending_names, &[], |change| loss.keeps_name(change.seq));
         let lost_names: Vec<String> = self.pending_names.iter().map(|change| self.describe(change)).collect();
-        for edit in std::mem::take(&mut self.pending_names).iter().flat_map(|change| &change.edits).rev() {
+        for edit in core::mem::take(&mut self.pending_names).iter().flat_map(|change| &change.edits).rev() {
             self.inode_mut(edit.directory).set_entry(&edit.name, edit.old);
         }
 
@@ -136,27 +134,27 @@ impl FileSystem {
                 self.synced_writes.forget(ino);
             }
             if is_canary {
-                contents.lose(&self.image, &mut Loss::of_all_writes())?;
-            } else if let bytes @ 1.. = contents.lose(&self.image, &mut loss)? {
+                contents.lose(&mut self.image, &mut Loss::of_all_writes());
+            } else if let bytes @ 1.. = contents.lose(&mut self.image, &mut loss) {
                 lost_data.push(format!("{bytes} bytes of /{}", self.path(ino)));
             }
         }
         self.dirty.clear();
         self.keep_reachable();
-        self.index.as_mut().map_or(Ok(()), |index| index.rewrite(&self.inodes))?;
-        Ok(match [lost_data, lost_names].concat() {
+        self.image.storage.rewrite_index(&self.inodes);
+        match [lost_data, lost_names].concat() {
             lost if lost.is_empty() => format!("under `{}`, the store lost nothing", self.model),
             lost => format!("under `{}`, {loss}: the store lost {}", self.model, list(&lost)),
-        })
+        }
     }
 
     /// Drops the data that failed syncs left only in the cache, as Linux may at any time. No inode may be
     /// held.
-    pub fn evict_failed_syncs(&mut self, eviction: Eviction) -> io::Result<()> {
-        self.index.as_mut().map_or(Ok(()), |index| index.invalidate())?;
+    pub fn evict_failed_syncs(&mut self, eviction: Eviction) {
+        self.image.storage.invalidate_index();
         for (ino, inode) in self.inodes.iter_mut().filter(|(_, inode)| inode.contents.is_due_for(eviction)) {
             self.synced_writes.forget(*ino);
-            inode.contents.evict(&mut self.image)?;
+            inode.contents.evict(&mut self.image);
         }
         // The kernel does not say what it forgets when it unmounts.
         self.inodes.values_mut().for_each(|inode| inode.references = 0);
@@ -164,7 +162,7 @@ impl FileSystem {
         referred.into_iter().for_each(|ino| self.hold(ino));
         self.inodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|ino| self.release(ino, 0));
         self.image.keep_only(self.inodes.values().flat_map(|inode| inode.contents.held_blocks()));
-        self.index.as_mut().map_or(Ok(()), |index| index.rewrite(&self.inodes))
+        self.image.storage.rewrite_index(&self.inodes);
     }
 
     /// Recomputes link counts and free blocks from the directories, when nothing is pending or held.
@@ -195,18 +193,17 @@ impl FileSystem {
 
     /// Ext4 does not wait for that write-back (`dioread_nolock`). So the sync that commits the replacement may come too
     /// soon for the data, and only the next one saves it.
-    fn commit(&mut self, until: Seq) -> io::Result<()> {
+    fn commit(&mut self, until: Seq) {
         let earlier = self.committed;
         self.committed = earlier.max(until);
-        self.save_ordered_data(|seq| seq <= earlier)
+        self.save_ordered_data(|seq| seq <= earlier);
     }
 
-    fn save_ordered_data(&mut self, mut is_durable: impl FnMut(Seq) -> bool) -> io::Result<()> {
+    fn save_ordered_data(&mut self, mut is_durable: impl FnMut(Seq) -> bool) {
         while let Some(&(seq, ino)) = self.ordered_data.front().filter(|(seq, _)| is_durable(*seq)) {
             self.ordered_data.pop_front();
-            self.sync_data(ino, seq)?;
+            self.sync_data(ino, seq);
         }
-        Ok(())
     }
 
     fn save_names(&mut self, named: &[Ino], chosen: impl FnMut(&NameChange) -> bool) {

@@ -1,6 +1,7 @@
 //! Changes to directories that have not been synced, and which of them can be durable without which.
 
-use std::collections::HashSet;
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
@@ -28,11 +29,11 @@ pub struct NameChange {
 /// The earlier changes on which the changes being saved depend.
 #[derive(Default)]
 struct Needs<'a> {
-    entries: HashSet<(Ino, &'a [u8])>,
+    entries: BTreeSet<(Ino, &'a [u8])>,
     /// Every name that these were given.
-    named: HashSet<Ino>,
+    named: BTreeSet<Ino>,
     /// Every change within these directories, which had to be emptied before they were removed.
-    emptied: HashSet<Ino>,
+    emptied: BTreeSet<Ino>,
 }
 
 impl NameChange {

@@ -3,7 +3,7 @@
 //! A store writes its log thousands of times a second, so immediate and frequent repeats of a kind share an entry.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use results::events::{ENTRIES_A_WINDOW, REPEAT_WINDOW};
 use serde::{Deserialize, Serialize};
@@ -22,10 +22,10 @@ pub struct Traced {
 }
 
 #[derive(Default)]
-pub(super) struct Trace(VecDeque<(Instant, String, u32)>);
+pub(super) struct Trace(VecDeque<(Duration, String, u32)>);
 
 impl Trace {
-    pub fn add(&mut self, kind: &str, now: Instant) {
+    pub fn add(&mut self, kind: &str, now: Duration) {
         let recent = self.0.iter_mut().rev().take(MAX_OPEN_ENTRIES);
         let open = recent.take_while(|(at, ..)| now < *at + REPEAT_WINDOW).enumerate();
         let mut alike = open.filter(|(_, (_, other, _))| other == kind);
@@ -40,7 +40,7 @@ impl Trace {
         self.0.push_back((now, kind.to_owned(), 1));
     }
 
-    pub fn take(&mut self, now: Instant) -> Vec<Traced> {
+    pub fn take(&mut self, now: Duration) -> Vec<Traced> {
         self.0.drain(..).map(|(at, kind, count)| Traced { kind, age: now - at, count }).collect()
     }
 }
@@ -51,7 +51,7 @@ mod tests {
 
     #[test]
     fn the_order_of_events_is_kept_until_a_kind_has_repeated_often() {
-        let (mut trace, began) = (Trace::default(), Instant::now());
+        let (mut trace, began) = (Trace::default(), Duration::ZERO);
         "aababababab".chars().for_each(|kind| trace.add(&kind.to_string(), began));
         trace.add("b", began + REPEAT_WINDOW);
         let taken = trace.take(began + REPEAT_WINDOW);
@@ -63,7 +63,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_distinct_events_keeps_only_the_latest() {
-        let (mut trace, now) = (Trace::default(), Instant::now());
+        let (mut trace, now) = (Trace::default(), Duration::ZERO);
         (0..2 * MAX_ENTRIES).for_each(|number| trace.add(&number.to_string(), now));
         let taken = trace.take(now);
         assert_eq!((taken.len(), &taken[0].kind), (MAX_ENTRIES, &MAX_ENTRIES.to_string()));
