@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::faults::{Errors, Faults};
 use crate::handles::Handles;
 use crate::{
-    BLOCK, DiskFault, DiskFaultKind, DiskOperation, Errno, Event, FaultMet, FileSystem, Handle, Ino, Kind,
-    Operation, Result, Seq, Storage, When,
+    BLOCK, BegunSync, DiskFault, DiskFaultKind, DiskOperation, Errno, Event, FaultMet, FileSystem, Handle,
+    Ino, Kind, Operation, Result, Seq, Storage, When,
 };
 
 /// Longer than any run, and short enough to add to any clock's time.
@@ -84,9 +84,8 @@ pub struct Disk<S, N: Node> {
 /// A delayed sync. It saves nothing until it is due, so a power loss meanwhile loses its data.
 struct HeldSync<R> {
     operation: Operation,
-    ino: Ino,
+    begun: BegunSync,
     handle: Handle,
-    until: Seq,
     due: Duration,
     is_slowed: bool,
     reply: R,
@@ -197,8 +196,8 @@ impl<S: Storage, N: Node> Disk<S, N> {
             (waits && !self.fs.is_clean(ino)).then(|| self.random.random_range(least..=most.max(least)));
         let extra = self.faults.slow_down(&operation, self.node.now());
         let latency = usual.unwrap_or_default().saturating_add(extra.unwrap_or_default()).min(FOREVER);
-        let (until, due, is_slowed) = (self.fs.last_seq(), self.node.now() + latency, extra.is_some());
-        let sync = HeldSync { operation, ino, handle, until, due, is_slowed, reply };
+        let (begun, due, is_slowed) = (self.fs.begin_sync(ino), self.node.now() + latency, extra.is_some());
+        let sync = HeldSync { operation, begun, handle, due, is_slowed, reply };
         if latency.is_zero() {
             self.finish(sync)
         } else {
@@ -222,9 +221,10 @@ impl<S: Storage, N: Node> Disk<S, N> {
         }
     }
 
-    pub fn sync_all(&mut self) {
+    /// Finishes a `sync` or `syncfs` that began when `until` was the [last change](FileSystem::last_seq).
+    pub fn sync_all(&mut self, until: Seq) {
         if self.has_power {
-            self.fs.sync_all(self.fs.last_seq());
+            self.fs.sync_all(until);
         }
     }
 
@@ -403,18 +403,19 @@ impl<S: Storage, N: Node> Disk<S, N> {
     }
 
     fn finish(&mut self, sync: HeldSync<N::Reply>) {
-        let HeldSync { operation, ino, handle, until, is_slowed, reply, .. } = sync;
+        let HeldSync { operation, begun, handle, is_slowed, reply, .. } = sync;
         if is_slowed {
             self.faults.record_release(self.node.now());
             if self.expedites == Some(SlowedSyncs::Abandon) {
                 return self.node.reply(reply, Err(Errno::EIO));
             }
         }
-        let outcome = self.check_power(&operation).and_then(|()| self.save(&operation, ino, handle, until));
+        let outcome = self.check_power(&operation).and_then(|()| self.save(&operation, begun, handle));
         self.node.reply(reply, outcome);
     }
 
-    fn save(&mut self, operation: &Operation, ino: Ino, handle: Handle, until: Seq) -> Result<()> {
+    fn save(&mut self, operation: &Operation, begun: BegunSync, handle: Handle) -> Result<()> {
+        let BegunSync { ino, until, .. } = begun;
         let missed_a_failure = self.handles.take_failure(ino, handle);
         let fails = self.expedites.is_none() && self.faults.fails(DiskOperation::Sync, operation, &self.node);
         match operation {
@@ -425,10 +426,10 @@ impl<S: Storage, N: Node> Disk<S, N> {
                 return Err(self.injected_error(operation));
             }
             Operation::Probe if fails => return Err(Errno::EIO),
-            Operation::Store(_) => self.fs.sync(ino, until),
+            Operation::Store(_) => self.fs.finish_sync(begun),
             // Init syncs a directory only for the names that it has made there itself.
             Operation::Init if self.fs.inode(ino).attributes.kind == Kind::Directory => {
-                self.fs.sync(ino, until)
+                self.fs.finish_sync(begun)
             }
             Operation::Init | Operation::Probe => self.fs.sync_data(ino, until),
         }
@@ -440,3 +441,6 @@ impl<S: Storage, N: Node> Disk<S, N> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -25,7 +25,8 @@ pub use disk::{Disk, Fate, Node, Notice, SlowedSyncs};
 pub use errno::{Errno, Result};
 pub use faults::{DiskFault, DiskFaultKind, DiskOperation, FaultMet};
 pub use filesystem::{
-    Attributes, BLOCK, Edit, FileSystem, Ino, Inode, Inodes, Kind, LostWrite, MAX_NAME, ROOT, Record, Seq,
+    Attributes, BLOCK, BegunSync, Edit, FileSystem, Ino, Inode, Inodes, Kind, LostWrite, MAX_NAME, ROOT,
+    Record, Seq,
 };
 pub use handles::Handle;
 pub use operation::{Event, Operation, When};

@@ -21,6 +21,15 @@ const MAX_UNDO_BYTES: usize = 64 << 20;
 const NAME_CHANGE_BYTES: usize = 1024;
 const MAX_NAMES_LISTED: usize = 3;
 
+/// A sync that has begun. It saves nothing until it is [finished](FileSystem::finish_sync).
+pub struct BegunSync {
+    pub ino: Ino,
+    /// The last change before the sync began.
+    pub until: Seq,
+    /// The inodes whose names the sync saves, wherever those names are.
+    named: Vec<Ino>,
+}
+
 impl<S: Storage> FileSystem<S> {
     /// The latest change. A sync that begins now is for this one and those before it.
     pub fn last_seq(&self) -> Seq {
@@ -32,15 +41,20 @@ impl<S: Storage> FileSystem<S> {
         self.inode(ino).contents.is_clean() && self.pending_names.is_empty()
     }
 
-    /// Saves what a sync of the file or directory has promised, if it began at `until`.
-    pub fn sync(&mut self, ino: Ino, until: Seq) {
+    /// Notes what a sync of the file or directory is to save, if it begins now.
+    pub fn begin_sync(&self, ino: Ino) -> BegunSync {
+        let named = if self.model == Persistence::OwnName { self.lineage(ino).collect() } else { Vec::new() };
+        BegunSync { ino, until: self.last_seq, named }
+    }
+
+    /// Saves what the sync has promised, and no change that was made after it began.
+    pub fn finish_sync(&mut self, BegunSync { ino, until, named }: BegunSync) {
         let saved = self.save_data(ino, until);
         self.synced_writes.note(ino, saved);
         self.commit(until);
         let is_journal = self.model == Persistence::Journal;
-        let named = if self.model == Persistence::OwnName { self.lineage(ino).collect() } else { Vec::new() };
-        self.save_names(&named, |change| {
-            change.seq <= until && (is_journal || change.edits.iter().any(|edit| edit.directory == ino))
+        self.save_names(until, &named, |change| {
+            is_journal || change.edits.iter().any(|edit| edit.directory == ino)
         });
     }
 
@@ -61,7 +75,7 @@ impl<S: Storage> FileSystem<S> {
         }
         self.dirty.retain(|ino| !self.inodes[ino].contents.is_clean());
         self.commit(until);
-        self.save_names(&[], |change| change.seq <= until);
+        self.save_names(until, &[], |_| true);
     }
 
     /// Fails a sync. As in Linux, the data can still be read, and no later sync saves a page of it that is
@@ -95,7 +109,7 @@ impl<S: Storage> FileSystem<S> {
     /// Makes deletions durable so as to free their blocks, as ext4 does before it reports a full disk.
     pub fn reclaim(&mut self) {
         self.commit(self.last_seq);
-        self.save_names(&[], |_| true);
+        self.save_names(self.last_seq, &[], |_| true);
         for ino in self.dirty.clone() {
             let discard = self
                 .inode(ino)
@@ -120,7 +134,7 @@ impl<S: Storage> FileSystem<S> {
         self.save_ordered_data(|seq| loss.keeps_name(seq));
         self.ordered_data.clear();
         self.inodes.values_mut().for_each(|inode| inode.was_emptied = false);
-        names::take_durable(&mut self.pending_names, &[], |change| loss.keeps_name(change.seq));
+        names::take_durable(&mut self.pending_names, Seq::MAX, &[], |change| loss.keeps_name(change.seq));
         let lost_names: Vec<String> = self.pending_names.iter().map(|change| self.describe(change)).collect();
         for edit in core::mem::take(&mut self.pending_names).iter().flat_map(|change| &change.edits).rev() {
             self.inode_mut(edit.directory).set_entry(&edit.name, edit.old);
@@ -206,8 +220,8 @@ impl<S: Storage> FileSystem<S> {
         }
     }
 
-    fn save_names(&mut self, named: &[Ino], chosen: impl FnMut(&NameChange) -> bool) {
-        for change in names::take_durable(&mut self.pending_names, named, chosen) {
+    fn save_names(&mut self, until: Seq, named: &[Ino], chosen: impl FnMut(&NameChange) -> bool) {
+        for change in names::take_durable(&mut self.pending_names, until, named, chosen) {
             change.inodes().for_each(|ino| self.release(ino, 1));
         }
     }

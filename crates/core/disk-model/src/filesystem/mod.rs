@@ -26,6 +26,7 @@ use core::ops::Range;
 use core::time::Duration;
 
 use self::contents::pages;
+pub use self::durability::BegunSync;
 pub use self::image::BLOCK;
 use self::image::Image;
 pub use self::inode::{Attributes, Inode, Kind};

@@ -43,17 +43,19 @@ impl NameChange {
     }
 }
 
-/// Takes the changes that are `chosen`, those that name one of `named`, and the earlier changes that any of these relies
-/// on. Undoing what is left then gives a tree in which no file that was moved has gone missing.
+/// Of the changes up to `until`, takes those that are `chosen`, those that name one of `named`, and the earlier changes that
+/// any of these relies on. Undoing what is left then gives a tree in which no file that was moved has gone missing.
 pub fn take_durable(
     pending: &mut Vec<NameChange>,
+    until: Seq,
     named: &[Ino],
     mut chosen: impl FnMut(&NameChange) -> bool,
 ) -> Vec<NameChange> {
     let mut needs = Needs { named: named.iter().copied().collect(), ..Needs::default() };
     let mut is_durable = Vec::with_capacity(pending.len());
     for change in pending.iter().rev() {
-        let is_taken = chosen(change) || change.edits.iter().any(|edit| needs.includes(edit));
+        let is_taken =
+            change.seq <= until && (chosen(change) || change.edits.iter().any(|edit| needs.includes(edit)));
         if is_taken {
             needs.add(change, !named.is_empty());
         }

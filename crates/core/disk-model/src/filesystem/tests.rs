@@ -29,7 +29,7 @@ fn make(fs: &mut FileSystem, directory: Ino, name: &str, kind: Kind) -> Ino {
 }
 
 fn sync(fs: &mut FileSystem, ino: Ino) {
-    fs.sync(ino, fs.last_seq());
+    fs.finish_sync(fs.begin_sync(ino));
 }
 
 fn contents(fs: &FileSystem, ino: Ino) -> Vec<u8> {
@@ -104,14 +104,14 @@ fn reads_see_every_change_and_a_power_loss_leaves_only_what_was_in_the_file_sinc
             for _ in 0..random.random_range(0..12) {
                 let which = random.random_range(0..files.len());
                 let (ino, states) = (files[which], &mut states[which]);
-                let (mut twin, before) = (states.last().unwrap().clone(), fs.last_seq());
+                let (mut twin, before) = (states.last().unwrap().clone(), fs.begin_sync(ino));
                 change_at_random(&mut fs, ino, &mut twin, &mut random);
                 assert!(contents(&fs, ino) == twin, "{case}");
                 states.push(twin);
                 // A sync that began after the change, or one that was already in flight.
-                if let Some(&(until, open)) = [(fs.last_seq(), 1), (before, 2)].get(random.random_range(0..8))
-                {
-                    fs.sync(ino, until);
+                let syncs = [(fs.begin_sync(ino), 1), (before, 2)];
+                if let Some((begun, open)) = syncs.into_iter().nth(random.random_range(0..8)) {
+                    fs.finish_sync(begun);
                     states.drain(..states.len() - open);
                 }
             }
@@ -192,6 +192,24 @@ fn names_survive_as_each_model_promises_and_no_file_that_was_only_moved_is_lost(
         assert_eq!(after.values().collect::<BTreeSet<_>>().len(), after.len(), "seed {seed} doubles a name");
         assert!(promised.is_empty() || after.get(path) == Some(&ino), "seed {seed} loses {path}");
         assert!(model != Persistence::Journal || states.contains(&after), "seed {seed} reorders names");
+    }
+}
+
+#[test]
+fn a_sync_saves_the_name_that_its_file_had_when_it_began_and_no_later_one() {
+    for model in [Persistence::Journal, Persistence::OwnName] {
+        let path_after_loss = |seed| {
+            let (mut fs, top) = new(model);
+            let directory = make(&mut fs, top, "drafts", Kind::Directory);
+            let ino = make(&mut fs, directory, "draft", Kind::File);
+            let begun = fs.begin_sync(ino);
+            fs.rename((directory, b"draft"), (top, b"state"), false).unwrap();
+            fs.finish_sync(begun);
+            fs.lose_power(seed);
+            tree(&fs, top).into_iter().find(|(_, found)| *found == ino).expect("the file was synced").0
+        };
+        let paths = BTreeSet::from_iter((0..50).map(path_after_loss));
+        assert_eq!(Vec::from_iter(paths), ["drafts/draft", "state"], "{model}");
     }
 }
 

@@ -104,7 +104,10 @@ fn obey(
         Command::HasFailedSyncs(eviction) => return init.send(&disk.fs.has_failed_syncs(eviction)),
         Command::TakeIoError => return init.send(&disk.take_io_error()),
         Command::EvictFailedSyncs(eviction) => disk.fs.evict_failed_syncs(eviction),
-        Command::SyncAll => disk.sync_all(),
+        Command::SyncAll => {
+            let until = disk.fs.last_seq();
+            disk.sync_all(until)
+        }
         Command::FailsSyncfs => return init.send(&disk.fails_syncfs()),
         Command::NoteIoError => disk.note_io_error(),
         Command::MeetSlowDisk => return init.send(&disk.meet_slow_disk()),
