@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use results::Exit;
+use results::{Circumstance, Evidence, Exit};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,16 @@ pub enum State {
 }
 
 impl State {
+    /// The evidence of a probe that failed because the store is in this state.
+    pub fn refutation(&self) -> Evidence {
+        self.explaining(Evidence::unconfirmed(self.describe()))
+    }
+
+    /// Adds to `evidence` what the nemesis needs to know of this state.
+    pub fn explaining(&self, evidence: Evidence) -> Evidence {
+        if matches!(self, State::Exited(_)) { evidence.with(Circumstance::StoreExited) } else { evidence }
+    }
+
     pub fn describe(&self) -> String {
         match self {
             State::Stopped => "the store is stopped".to_owned(),

@@ -19,7 +19,7 @@ mod store_failure;
 pub mod transitions;
 
 pub use deviation::DeviationKind;
-pub use evidence::Evidence;
+pub use evidence::{Circumstance, Evidence};
 pub use exit::{Exit, ExitStatus, IoError, OutsideSignal, StoreProcess};
 pub use harm::Harm;
 pub use node_files::{

@@ -25,7 +25,7 @@ pub(crate) async fn check_paths(agents: &[Agent]) -> Result<()> {
 
 /// Whether the machine's nodes reach every other node, before any fault.
 pub(crate) async fn check_private_network(agent: &Agent) -> Result<()> {
-    let Evidence { confirmed, detail } = agent.probe_network(&[], &Default::default()).await?;
+    let Evidence { confirmed, detail, .. } = agent.probe_network(&[], &Default::default()).await?;
     let bad = [(agent.machine().name.clone(), format!("has a bad private network ({detail})"))];
     if confirmed { Ok(()) } else { Err(BadMachines(bad.into()).into()) }
 }

@@ -35,7 +35,7 @@ impl Run {
     /// A harmed store need not be ready, but a final read under a fault would not be final.
     pub(crate) async fn require_healed_survivors(&self) -> Result<()> {
         let healed = self.store.value(&nemesis::SURVIVORS_HEALED).await?;
-        let Evidence { confirmed, detail } =
+        let Evidence { confirmed, detail, .. } =
             healed.unwrap_or_else(|| Evidence::unconfirmed("none was probed"));
         ensure!(confirmed, "the nodes that survived an incident were not seen to be healed: {detail}");
         Ok(())

@@ -367,7 +367,8 @@ fn a_disk_failure_that_the_store_outlives_is_followed_by_more_crashes_than_one_t
         let window = history::Interval { from: Time(0), until: Time(1_000_000_000) };
         episode.faults.iter_mut().for_each(|each| each.window = Some(window));
         for error in episode.faults.iter_mut().filter(|each| each.fault.kind() == FaultKind::DiskError) {
-            error.healed = Some(Evidence::confirmed("the store had stopped with exit code 1"));
+            error.healed =
+                Some(Evidence::confirmed("restarted").with(sandbox::Circumstance::StoppedDuringFault));
         }
         scheduler.observe(&episode);
         choices.extend(turn.script.choices);

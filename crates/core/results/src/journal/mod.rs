@@ -154,6 +154,9 @@ pub struct Injection {
     /// The steps that a script of the plan lays over this one, and that had not had half of that overlap by its heal.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed_steps: Vec<usize>,
+    /// Whether the injection cut short a sync that a slow disk had stalled.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ended_stalled_sync: bool,
     /// How the step differed from its script in its nodes, its files or its order, if it did.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deviation: Option<String>,
@@ -296,6 +299,7 @@ impl Injection {
             missed_the_load: false,
             is_forgone: false,
             missed_steps: Vec::new(),
+            ended_stalled_sync: false,
             deviation: None,
             covers,
             restarts: 0,

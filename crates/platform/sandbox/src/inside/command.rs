@@ -17,7 +17,7 @@ use nix::unistd::{Pid, dup2_stderr, dup2_stdout, setpgid};
 use super::processes::{Event, has_begun_to_exit};
 use super::root::{self, Root};
 use super::{launch, log};
-use crate::{COMMAND_IS_RUNNING, Evidence, ExitStatus, Program, SHARED, SharedFolder};
+use crate::{Circumstance, Evidence, ExitStatus, Program, SHARED, SharedFolder};
 
 /// Where init sees the sandbox's folder, which holds the shared one.
 const SANDBOX_FOLDER: &str = "/.faultline/sandbox";
@@ -127,7 +127,9 @@ impl SideCommand {
     pub fn outcome(&self) -> Evidence {
         let [output, errors] = self.streams.each_ref().map(|stream| String::from_utf8_lossy(&stream.kept));
         match &self.status {
-            None => Evidence::unconfirmed(COMMAND_IS_RUNNING),
+            None => {
+                Evidence::unconfirmed("the command is still running").with(Circumstance::CommandIsRunning)
+            }
             Some(ExitStatus::Code(0)) => Evidence::confirmed(output.trim()),
             Some(status) => {
                 let printed = [output.trim(), errors.trim()].join(" ");

@@ -22,7 +22,7 @@ use results::events::{mask, matches};
 use super::disk::bind_sources;
 use super::root::DISK;
 use super::unread_damage::UnreadDamage;
-use crate::{Beneath, Evidence, NOTHING_TO_DAMAGE};
+use crate::{Beneath, Circumstance, Evidence};
 
 const MAX_PLACES_NAMED: usize = 4;
 
@@ -47,7 +47,7 @@ pub fn flip_bits(files: &[PathBuf], bits: u32, seed: u64, unread: &mut UnreadDam
     ensure!(bits > 0, "at least one bit must be flipped");
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let Some((path, used)) = choose_file(files, &mut random)? else {
-        return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
+        return Ok(nothing_to_damage());
     };
     unread.note(Some(path.to_owned()));
     let file = Beneath::open("/")?.update(path)?;
@@ -77,7 +77,7 @@ pub fn truncate(files: &[PathBuf], bytes: u64, seed: u64, unread: &mut UnreadDam
     ensure!(bytes > 0, "a truncation must cut at least one byte");
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let Some((path, used)) = choose_file(files, &mut random)? else {
-        return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
+        return Ok(nothing_to_damage());
     };
     // A store can learn a file's length without opening it.
     unread.note(None);
@@ -87,12 +87,12 @@ pub fn truncate(files: &[PathBuf], bytes: u64, seed: u64, unread: &mut UnreadDam
     file.sync_all()?;
     let length = Beneath::open("/")?.read(path)?.metadata()?.len();
     let detail = format!("{} held {used} bytes, and now holds {length}", path.display());
-    Ok(Evidence { confirmed: length == kept, detail })
+    Ok(Evidence::new(length == kept, detail))
 }
 
 pub fn lose_write(drawn: Option<LostWrite>, unread: &mut UnreadDamage) -> Result<Evidence> {
     let Some(LostWrite { path, range, stale, stray }) = drawn else {
-        return Ok(Evidence::unconfirmed(NOTHING_TO_DAMAGE));
+        return Ok(nothing_to_damage());
     };
     unread.note(name_in_store(Path::new(&path)));
     let elsewhere =
@@ -186,6 +186,10 @@ fn byte_at(file: &File, offset: u64) -> Result<u8> {
     Ok(byte[0])
 }
 
+fn nothing_to_damage() -> Evidence {
+    Evidence::unconfirmed("the store has written nothing to damage").with(Circumstance::NothingToDamage)
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs;
@@ -202,14 +206,8 @@ mod tests {
         assert_eq!(matching(files.clone(), &["log-17".into()]), files[..1]);
         for empty_or_absent in ["snapshot-*", "wal-#"] {
             let named = matching(files.clone(), &[empty_or_absent.into()]);
-            assert_eq!(
-                flip_bits(&named, 1, 1, &mut UnreadDamage::new(true)).unwrap(),
-                Evidence::unconfirmed(NOTHING_TO_DAMAGE)
-            );
-            assert_eq!(
-                truncate(&named, 1, 1, &mut UnreadDamage::new(true)).unwrap(),
-                Evidence::unconfirmed(NOTHING_TO_DAMAGE)
-            );
+            assert_eq!(flip_bits(&named, 1, 1, &mut UnreadDamage::new(true)).unwrap(), nothing_to_damage());
+            assert_eq!(truncate(&named, 1, 1, &mut UnreadDamage::new(true)).unwrap(), nothing_to_damage());
         }
     }
 

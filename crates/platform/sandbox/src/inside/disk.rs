@@ -33,7 +33,7 @@ use super::space::SpaceWatch;
 use super::{boot, image, log, saved_disk};
 use crate::daemon::protocol::{Command, SlowedSyncs};
 use crate::health::Report;
-use crate::{Beneath, CONFIG, DATA, Disk, DiskFault, DiskOperation, ENDED_A_STALL, Evidence, NodeSpec, wait};
+use crate::{Beneath, CONFIG, Circumstance, DATA, Disk, DiskFault, DiskOperation, Evidence, NodeSpec, wait};
 
 /// The file name of a disk image in a persistent folder.
 const IMAGE: &str = "image";
@@ -275,7 +275,8 @@ impl NodeDisk {
         let mut evidence = fuse.inject(fault)?;
         if fails_reads {
             if fuse.daemon.ask(Command::HoldsSlowedSync)? {
-                evidence.detail += &format!(", {ENDED_A_STALL}");
+                evidence.detail += ", and the injection ended a stalled sync";
+                evidence.circumstances.insert(Circumstance::EndedStalledSync);
             }
             // Otherwise the kernel would serve the store's reads from its cache.
             let forget = |file: File| posix_fadvise(file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED);

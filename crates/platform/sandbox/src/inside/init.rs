@@ -49,8 +49,8 @@ use crate::events::{Hit, Traced};
 use crate::health::{Cause, Problem, Refusals, Report};
 use crate::network::{self, HalfOpen, HeldPorts, Outage, Resetter};
 use crate::{
-    Action, Clock, Condition, Configuration, Disk, DiskFaultKind, Evidence, NodeCommand, Reaction, State,
-    Status, WAITS_FOR_DISK,
+    Action, Circumstance, Clock, Condition, Configuration, Disk, DiskFaultKind, Evidence, NodeCommand,
+    Reaction, State, Status,
 };
 
 /// A waiter that is dropped early asks again.
@@ -588,7 +588,8 @@ impl Init {
             return Ok(seen);
         }
         let threads: usize = list_processes()?.iter().map(|process| process.threads.len()).sum();
-        let evidence = Evidence { confirmed: is_heal, detail: WAITS_FOR_DISK.into() };
+        let evidence = Evidence::new(is_heal, "the store has read no clock, and waits for its slow disk")
+            .with(Circumstance::WaitsForDisk);
         Ok(Observation { evidence, settled: is_heal && threads == 1 })
     }
 }

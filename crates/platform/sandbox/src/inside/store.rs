@@ -38,9 +38,7 @@ use super::unread_damage::UnreadDamage;
 use super::{deviations, image, launch, processes, tracer};
 use crate::channel::Observation;
 use crate::daemon::protocol::{Command, SlowedSyncs};
-use crate::{
-    Evidence, Exit, ExitStatus, NOTHING_TO_KILL, NodeSpec, Program, State, Status, UNPACK_DISK, wait,
-};
+use crate::{Circumstance, Evidence, Exit, ExitStatus, NodeSpec, Program, State, Status, UNPACK_DISK, wait};
 
 pub struct Store {
     program: Program,
@@ -327,7 +325,8 @@ impl Store {
         log::note("killed the store");
         let (took, dead) = (began.elapsed(), self.probe_dead()?);
         Ok(match already {
-            Some(state) => Evidence::unconfirmed(format!("{NOTHING_TO_KILL}: {state}")),
+            Some(state) => Evidence::unconfirmed(format!("there was nothing to kill: {state}"))
+                .with(Circumstance::NothingToKill),
             None if !dead.confirmed => dead,
             None if victims.is_empty() => Evidence::confirmed(format!("killed at once; {}", dead.detail)),
             None => Evidence::confirmed(format!(
@@ -340,7 +339,7 @@ impl Store {
 
     pub fn terminate(&mut self, traps: &mut Traps) -> Result<Evidence> {
         let RunState::Running(pid) = self.run_state else {
-            return Ok(Evidence::unconfirmed(self.state().describe()));
+            return Ok(self.state().refutation());
         };
         if self.orphans.is_some() {
             return Ok(Evidence::confirmed("the store has been sent SIGTERM already"));
@@ -712,7 +711,7 @@ impl Store {
                 Evidence::confirmed(format!("{} running", processes::describe(&processes)))
             }
             RunState::Initialised => Evidence::confirmed("the node's init command has succeeded"),
-            _ => Evidence::unconfirmed(self.state().describe()),
+            _ => self.state().refutation(),
         })
     }
 
@@ -732,7 +731,7 @@ impl Store {
     pub fn probe_paused(&self) -> Result<Evidence> {
         match &self.run_state {
             RunState::Paused(_, baseline) => self.freezer.probe(baseline),
-            _ => Ok(Evidence::unconfirmed(self.state().describe())),
+            _ => Ok(self.state().refutation()),
         }
     }
 

@@ -91,7 +91,7 @@ impl Throttle {
             return Evidence::unconfirmed("the store has all the CPU that it wants").into();
         };
         if *store != State::Running {
-            Evidence::unconfirmed(store.describe()).into()
+            store.refutation().into()
         } else if held_stops > 0 && failed_stops == 0 {
             let stops = history::count(held_stops, "stop");
             Evidence::confirmed(format!(

@@ -24,7 +24,7 @@ pub fn probe_hold(network: &Mutex<Network>, id: u64, sender: NodeId, state: Hold
         Some((_, relay)) => (relay.counts(id, sender), relay.has_canary(id, sender)),
         None => Default::default(),
     };
-    let evidence = |confirmed, detail| Ok(Evidence { confirmed, detail });
+    let evidence = |confirmed, detail: String| Ok(Evidence::new(confirmed, detail));
     match state {
         HoldState::HasPackets => evidence(packets > 0, format!("{} held", count(packets, "packet"))),
         HoldState::HasResets => {

@@ -56,10 +56,7 @@ impl Resetter {
 
     /// Whether the store has lost any connection.
     pub fn probe(&self) -> Evidence {
-        Evidence {
-            confirmed: self.aborted > 0,
-            detail: format!("the store lost {}", count(self.aborted, "connection")),
-        }
+        Evidence::new(self.aborted > 0, format!("the store lost {}", count(self.aborted, "connection")))
     }
 
     pub fn next_reset(&self) -> Option<Instant> {

@@ -6,8 +6,9 @@ use std::fs;
 use std::time::Duration;
 
 use sandbox::{
-    Action, Clock, Condition, Configuration, Disk, DiskFault, DiskFaultKind, DiskOperation, Firing, FuseSpec,
-    Incarnation, NodeSpec, Persistence, Reaction, State, Survival, Trigger, When, seems_intact,
+    Action, Circumstance, Clock, Condition, Configuration, Disk, DiskFault, DiskFaultKind, DiskOperation,
+    Firing, FuseSpec, Incarnation, NodeSpec, Persistence, Reaction, State, Survival, Trigger, When,
+    seems_intact,
 };
 
 use crate::rig::*;
@@ -436,7 +437,7 @@ fn as_root_a_synced_write_is_lost_or_misdirected_for_good() {
         |text: &str| shell.run(&format!("printf {text} | dd of=vote conv=notrunc,fsync status=none"));
     shell.run("for block in $(seq 64); do printf %-4096s old; done > vote; sync");
     overwrite("old");
-    assert_refuted(lose(false), sandbox::NOTHING_TO_DAMAGE);
+    assert_refuted_for(lose(false), Circumstance::NothingToDamage);
 
     overwrite("new");
     assert_confirmed(lose(false));
@@ -454,8 +455,8 @@ fn as_root_a_clock_fault_waits_for_a_store_whose_only_thread_is_in_a_stalled_syn
     rig.act(&[N1], Action::InjectDiskFault(DiskFault::Slow { latency: Duration::MAX }));
     assert!(eventually(|| rig.probe(Condition::DiskFaultMet(DiskFaultKind::Slow)).confirmed));
     let jump = Clock::Offset { millis: 10_000 };
-    assert_refuted(rig.attempt(Action::SetClock(jump)), sandbox::WAITS_FOR_DISK);
-    assert_refuted(rig.probe(Condition::Clock(jump)), sandbox::WAITS_FOR_DISK);
+    assert_refuted_for(rig.attempt(Action::SetClock(jump)), Circumstance::WaitsForDisk);
+    assert_refuted_for(rig.probe(Condition::Clock(jump)), Circumstance::WaitsForDisk);
     rig.act(&[N1], Action::SetClock(Clock::True));
 }
 

@@ -216,6 +216,11 @@ pub fn assert_refuted(evidence: Evidence, why: &str) {
     assert!(!evidence.confirmed && evidence.detail.contains(why), "{evidence:?}");
 }
 
+#[track_caller]
+pub fn assert_refuted_for(evidence: Evidence, why: sandbox::Circumstance) {
+    assert!(!evidence.confirmed && evidence.has(why), "{evidence:?}");
+}
+
 pub fn eventually(mut holds: impl FnMut() -> bool) -> bool {
     let deadline = Instant::now() + Duration::from_secs(30);
     while Instant::now() < deadline {

@@ -7,7 +7,7 @@ use history::Time;
 use plan::FaultKind;
 use results::Evidence;
 use sandbox::{
-    Action, Clock, Condition, DiskFaultKind, Exit, ExitStatus, NOTHING_TO_KILL, Reaction, Rule, State, Status,
+    Action, Circumstance, Clock, Condition, DiskFaultKind, Exit, ExitStatus, Reaction, Rule, State, Status,
 };
 
 /// What a fault leaves on a node until it is healed.
@@ -213,7 +213,9 @@ impl Node {
         let is_alive = matches!(self.state, State::Running | State::Paused);
         match action {
             Action::Start if !is_alive => self.state = State::Running,
-            Action::Kill if !is_alive => return Evidence::unconfirmed(NOTHING_TO_KILL),
+            Action::Kill if !is_alive => {
+                return Evidence::unconfirmed("dead already").with(Circumstance::NothingToKill);
+            }
             Action::Kill | Action::Terminate | Action::PowerLoss { .. } => self.state = State::Stopped,
             Action::Pause if is_alive => self.state = State::Paused,
             Action::Resume if is_alive => self.state = State::Running,
@@ -266,5 +268,5 @@ impl Node {
 }
 
 pub fn evidence(confirmed: bool) -> Evidence {
-    Evidence { confirmed, detail: if confirmed { "as expected" } else { "not as expected" }.to_owned() }
+    Evidence::new(confirmed, if confirmed { "as expected" } else { "not as expected" })
 }

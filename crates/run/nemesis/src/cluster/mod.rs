@@ -103,6 +103,7 @@ pub(crate) fn together(pieces: impl IntoIterator<Item = Evidence>) -> Evidence {
     let (passed, failed): (Vec<_>, Vec<_>) = pieces.into_iter().partition(|piece| piece.confirmed);
     let confirmed = failed.is_empty() && !passed.is_empty();
     let told = if confirmed { passed } else { failed };
+    let circumstances = told.iter().flat_map(|piece| &piece.circumstances).copied().collect();
     let mut details: Vec<String> = told.into_iter().map(|piece| piece.detail).collect();
     details.dedup();
     let mut detail = details.join(", ");
@@ -110,7 +111,7 @@ pub(crate) fn together(pieces: impl IntoIterator<Item = Evidence>) -> Evidence {
         detail.truncate(detail.floor_char_boundary(DETAIL_LIMIT));
         detail.push('…');
     }
-    Evidence { confirmed, detail }
+    Evidence { confirmed, detail, circumstances }
 }
 
 /// Combines the probes of one call. A call that failed confirms nothing.
@@ -126,8 +127,8 @@ pub(crate) fn evidence_at(nodes: &Nodes, outcome: Result<Vec<Evidence>>) -> Evid
         let pieces: Vec<(NodeId, Evidence)> = nodes.iter().copied().zip(pieces).collect();
         let label = |alike: &[(NodeId, Evidence)]| {
             let nodes = names(&alike.iter().map(|(node, _)| *node).collect()).join(" ");
-            let Evidence { confirmed, detail } = &alike[0].1;
-            Evidence { confirmed: *confirmed, detail: format!("{nodes}: {detail}") }
+            let evidence = &alike[0].1;
+            Evidence { detail: format!("{nodes}: {}", evidence.detail), ..evidence.clone() }
         };
         Ok(pieces.chunk_by(|(_, one), (_, next)| one == next).map(label).collect())
     }))

@@ -36,7 +36,7 @@ impl Network {
     pub async fn establish(&self, cluster: &dyn Cluster) -> Result<()> {
         if !self.standing.is_empty() {
             self.clear(cluster).await?;
-            let Evidence { confirmed, detail } = self.probe(cluster).await;
+            let Evidence { confirmed, detail, .. } = self.probe(cluster).await;
             anyhow::ensure!(confirmed, "the links of the plan's network were not confirmed: {detail}");
             tracing::info!("the links of the plan's network are in force: {detail}");
         }

@@ -12,7 +12,7 @@ use history::{NodeId, Time};
 use parking_lot::Mutex;
 use plan::{ActionKind, Anchor, Cue, Event, Fault, FaultKind, Names, Occurrence, Role, Step, Waits};
 use results::journal::{Episode, Injection, Nodes, Wait};
-use sandbox::{ENDED_A_STALL, State, Status};
+use sandbox::{State, Status};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -439,7 +439,8 @@ impl ScriptRun<'_> {
                 step.wait_limit()
             )
         });
-        let ended_a_stall = (injection.injected.iter().any(|seen| seen.detail.contains(ENDED_A_STALL)))
+        let ended_a_stall = injection
+            .ended_stalled_sync
             .then(|| "the step ended a slow disk's stalled sync; inject the read errors first".to_owned());
         late.or(ended_a_stall).or_else(|| injection.shortfall(&self.executor.plan.store))
     }

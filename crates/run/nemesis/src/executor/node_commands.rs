@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use history::{NodeId, Restore, Time};
 use plan::{BACKUP, RESTORE, Renderer};
 use results::journal::{Nodes, RestoreNotice};
-use sandbox::{Action, COMMAND_IS_RUNNING, NodeCommand};
+use sandbox::{Action, Circumstance, NodeCommand};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -119,7 +119,7 @@ impl Executor {
         while Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
             let outcome = self.command(node, NodeCommand::Poll).await?;
-            if outcome.confirmed || outcome.detail != COMMAND_IS_RUNNING {
+            if !outcome.has(Circumstance::CommandIsRunning) {
                 return Ok(outcome);
             }
         }

@@ -10,9 +10,9 @@ use anyhow::Result;
 use plan::{Fault, Offset};
 use rand::Rng;
 use results::journal::Nodes;
-use sandbox::{Action, Clock, Condition, Evidence};
+use sandbox::{Action, Circumstance, Clock, Condition, Evidence};
 
-use super::{Drawing, Kind, Mechanism, Outcome, act, note_met, saying};
+use super::{Drawing, Kind, Mechanism, Outcome, act, note_met, reporting};
 use crate::executor::StepContext;
 
 /// `clock-jump`: a node's wall clock is moved, and moved back by the heal.
@@ -81,8 +81,8 @@ impl NodeSetting {
         note_met(step, &self.nodes, &answer);
         let held = &held_before | &step.holds().held_nodes();
         // A failing disk's hold ends just before the restart. An exit that no fault excuses is a store failure anyway.
-        let exited = saying(&self.nodes, &answer, results::EXIT_LOG_LINE);
-        let stalled = saying(&self.nodes, &answer, sandbox::WAITS_FOR_DISK);
+        let exited = reporting(&self.nodes, &answer, Circumstance::StoreExited);
+        let stalled = reporting(&self.nodes, &answer, Circumstance::WaitsForDisk);
         Outcome::at(&self.nodes, answer, |node| {
             [&held, &exited, &stalled].iter().any(|nodes| nodes.contains(&node))
         })

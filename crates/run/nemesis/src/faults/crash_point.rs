@@ -11,10 +11,10 @@ use history::NodeId;
 use plan::{CrashEffect, EventSide, Fault, FaultKind};
 use rand::Rng;
 use results::journal::Nodes;
-use sandbox::{Action, Condition, Evidence, Firing, NOTHING_TO_KILL, Reaction, Trigger, When};
+use sandbox::{Action, Circumstance, Condition, Evidence, Firing, Reaction, Trigger, When};
 use tokio::time::sleep;
 
-use super::{Drawing, Kind, Mechanism, Outcome, act, saying};
+use super::{Drawing, Kind, Mechanism, Outcome, act, reporting};
 use crate::cluster::evidence_of;
 use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
@@ -115,7 +115,7 @@ impl Mechanism for CrashPoint {
         let describe = |dead: Vec<Evidence>| fired.values().zip(dead).map(describe).collect();
         let answer = step.cluster().probe(&crashed, Condition::Dead).await.map(describe);
         // A request that was in flight when another fault killed the store can still fire the trigger.
-        let were_dead = saying(&crashed, &answer, NOTHING_TO_KILL);
+        let were_dead = reporting(&crashed, &answer, Circumstance::NothingToKill);
         Outcome::at(&crashed, answer, |node| were_dead.contains(&node))
     }
 

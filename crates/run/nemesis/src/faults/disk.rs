@@ -8,7 +8,7 @@ use anyhow::Result;
 use plan::{Between, ByteSize, DiskOperation, Fault};
 use rand::Rng;
 use results::journal::Nodes;
-use sandbox::{Action, Condition, DiskFault, DiskFaultKind, Evidence};
+use sandbox::{Action, Circumstance, Condition, DiskFault, DiskFaultKind, Evidence};
 
 use super::{Drawing, Kind, Mechanism, Outcome, act, note_latecomers, probe_met, require};
 use crate::executor::StepContext;
@@ -88,7 +88,11 @@ impl Mechanism for FaultyDisk {
     }
 
     async fn inject(&self, step: &StepContext<'_>) -> Outcome {
-        Outcome::armed(act(step, &self.nodes, &Action::InjectDiskFault(self.fault.clone())).await)
+        let evidence = act(step, &self.nodes, &Action::InjectDiskFault(self.fault.clone())).await;
+        if evidence.has(Circumstance::EndedStalledSync) {
+            step.note(|injection| injection.ended_stalled_sync = true);
+        }
+        Outcome::armed(evidence)
     }
 
     async fn probe(&self, step: &StepContext<'_>) -> Outcome {

@@ -22,7 +22,7 @@ use history::NodeId;
 use plan::{ActionKind, Between, Fault, FaultKind, Offset, Plan, Shape};
 use rand::{Rng, RngCore};
 use results::journal::Nodes;
-use sandbox::{Condition, Evidence};
+use sandbox::{Circumstance, Condition, Evidence};
 
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
@@ -206,7 +206,7 @@ pub(crate) enum Outcome {
 }
 
 impl From<Evidence> for Outcome {
-    fn from(Evidence { confirmed, detail }: Evidence) -> Outcome {
+    fn from(Evidence { confirmed, detail, .. }: Evidence) -> Outcome {
         if confirmed { Outcome::Confirmed(detail) } else { Outcome::Unconfirmed(detail) }
     }
 }
@@ -217,7 +217,7 @@ impl Outcome {
     }
 
     /// The outcome of putting a mechanism in place, which the store has yet to meet.
-    fn armed(Evidence { confirmed, detail }: Evidence) -> Outcome {
+    fn armed(Evidence { confirmed, detail, .. }: Evidence) -> Outcome {
         if confirmed { Outcome::NotReached(detail) } else { Outcome::Unconfirmed(detail) }
     }
 
@@ -234,7 +234,7 @@ impl Outcome {
             ..piece
         };
         match evidence_at(nodes, Ok(nodes.iter().zip(pieces).map(explanation).collect())) {
-            Evidence { confirmed: true, detail } if !is_reached => Outcome::NotReached(detail),
+            Evidence { confirmed: true, detail, .. } if !is_reached => Outcome::NotReached(detail),
             evidence => evidence.into(),
         }
     }
@@ -269,8 +269,8 @@ fn require(evidence: Evidence) -> Result<()> {
     Ok(())
 }
 
-/// The nodes whose evidence in `answer` has these `words`.
-fn saying(nodes: &Nodes, answer: &Result<Vec<Evidence>>, words: &str) -> Nodes {
+/// The nodes whose evidence in `answer` has this `circumstance`.
+fn reporting(nodes: &Nodes, answer: &Result<Vec<Evidence>>, circumstance: Circumstance) -> Nodes {
     let pieces = nodes.iter().zip(answer.iter().flatten());
-    pieces.filter(|(_, piece)| piece.detail.contains(words)).map(|(node, _)| *node).collect()
+    pieces.filter(|(_, piece)| piece.has(circumstance)).map(|(node, _)| *node).collect()
 }

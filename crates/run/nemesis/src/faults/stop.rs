@@ -10,9 +10,9 @@ use plan::Fault;
 use rand::Rng;
 use results::event_log::Hazard;
 use results::journal::{Nodes, names};
-use sandbox::{Action, Condition, Evidence, NOTHING_TO_DAMAGE};
+use sandbox::{Action, Circumstance, Condition, Evidence};
 
-use super::{Kind, Mechanism, Outcome, note_met, saying};
+use super::{Kind, Mechanism, Outcome, note_met, reporting};
 use crate::cluster::evidence_at;
 use crate::executor::StepContext;
 use crate::supervise::holds::Hold;
@@ -114,7 +114,7 @@ impl Stop {
         if let Action::FlipBits { files, .. } | Action::Truncate { files, .. } = &mut on_any_file {
             files.clear();
         }
-        let lacking = saying(&self.nodes, &answer, NOTHING_TO_DAMAGE);
+        let lacking = reporting(&self.nodes, &answer, Circumstance::NothingToDamage);
         if lacking.is_empty() || on_any_file == *action || !step.running.episode.borrow().script.optional {
             return answer;
         }
@@ -136,7 +136,7 @@ impl Stop {
         }
         let answer = self.inflict(step, action).await;
         note_met(step, &self.nodes, &answer);
-        let empty = saying(&self.nodes, &answer, NOTHING_TO_DAMAGE);
+        let empty = reporting(&self.nodes, &answer, Circumstance::NothingToDamage);
         Outcome::at(&self.nodes, answer, |node| empty.contains(&node))
     }
 }

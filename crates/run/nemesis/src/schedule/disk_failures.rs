@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use plan::{DiskOperation, Fault, FaultKind};
+use results::Circumstance;
 use results::journal::{Episode, Injection, Nodes};
 
 use super::draft::Draft;
-use crate::supervise::watchdog::HAD_STOPPED;
 
 /// By how much a failure's weight is multiplied once a store has mostly outlived it, or has mostly stopped at it.
 /// One that is slow to exit sometimes seems to outlive it.
@@ -78,7 +78,8 @@ impl Reactions {
     pub fn observe(&mut self, episode: &Episode) {
         let failures = episode.faults.iter().filter(|each| each.fault.kind().fails_disk_requests());
         for failure in failures.filter(|each| each.is_confirmed()) {
-            let had_stopped = failure.healed.iter().any(|healed| healed.detail.contains(HAD_STOPPED));
+            let had_stopped =
+                failure.healed.iter().any(|healed| healed.has(Circumstance::StoppedDuringFault));
             let had_time =
                 failure.window.is_some_and(|window| window.until.since(window.from) >= TIME_TO_EXIT)
                     && !episode.faults.iter().any(|other| stops_during(other, failure));

@@ -13,7 +13,7 @@ use clock::Bounds;
 use futures::future::join_all;
 use history::NodeId;
 use results::journal::Nodes;
-use sandbox::{Action, Evidence, State};
+use sandbox::{Action, Circumstance, Evidence, State};
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,9 +30,6 @@ const NODES_A_POLL: usize = 64;
 const CLOSE_WATCH: Duration = Duration::from_secs(5);
 /// A node that is silent for this long, while its machine answers, is reported as lost.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// What the evidence of a heal says of a store that its fault had made exit.
-pub(crate) const HAD_STOPPED: &str = "the store had stopped with";
 
 pub(crate) struct Watchdog {
     cluster: Arc<dyn Cluster>,
@@ -174,7 +171,8 @@ impl Watchdog {
         }
         for (node, piece) in nodes.iter().zip(&mut pieces) {
             if let Some(how) = stopped.get(node) {
-                piece.detail = format!("{HAD_STOPPED} {how}; {}", piece.detail);
+                piece.detail = format!("the store had stopped with {how}; {}", piece.detail);
+                piece.circumstances.insert(Circumstance::StoppedDuringFault);
             }
         }
         evidence_at(nodes, Ok(pieces))

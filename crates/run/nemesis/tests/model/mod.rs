@@ -306,7 +306,7 @@ impl Facts {
 }
 
 fn evidence(confirmed: bool) -> Evidence {
-    Evidence { confirmed, detail: if confirmed { "as it should be" } else { "not so" }.to_owned() }
+    Evidence::new(confirmed, if confirmed { "as it should be" } else { "not so" })
 }
 
 #[async_trait]
@@ -317,7 +317,7 @@ impl Cluster for Model {
         facts.actions_done.push((action.clone(), nodes.clone()));
         let names_files = matches!(action, Action::FlipBits { files, .. } | Action::Truncate { files, .. } if !files.is_empty());
         let act = |node: &NodeId| match names_files && facts.lack_named_files.contains(node) {
-            true => Evidence::unconfirmed(sandbox::NOTHING_TO_DAMAGE),
+            true => Evidence::unconfirmed("no file").with(sandbox::Circumstance::NothingToDamage),
             false => evidence(facts.act(*node, action)),
         };
         let evidence = nodes.iter().map(act).collect();

@@ -202,7 +202,7 @@ impl NodeClock {
             _ => {
                 let detail = format!("no thread has read a clock since it was set, and {}", store.describe());
                 return Ok(Observation {
-                    evidence: Evidence::unconfirmed(detail),
+                    evidence: store.explaining(Evidence::unconfirmed(detail)),
                     settled: store != State::Running,
                 });
             }

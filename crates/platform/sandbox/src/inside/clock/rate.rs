@@ -41,7 +41,10 @@ impl Rate {
             }
             let detail =
                 format!("no thread has read a clock since its rate was set, and {}", store.describe());
-            return Observation { evidence: Evidence::unconfirmed(detail), settled: store != State::Running };
+            return Observation {
+                evidence: store.explaining(Evidence::unconfirmed(detail)),
+                settled: store != State::Running,
+            };
         };
         let percent = 100.0 * ((given - drift.from - drift.ahead) as f64 / (at - drift.from) as f64 - 1.0);
         let seen = format!("the store's own thread saw its monotonic clock run at {percent:+.1}%");
