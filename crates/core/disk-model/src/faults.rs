@@ -49,7 +49,7 @@ impl DiskFault {
 }
 
 /// How a fault has affected the store since it was last injected.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FaultMet {
     pub requests: u64,
     /// The text of the first request.

@@ -1,9 +1,10 @@
 //! Where a file system keeps its bytes.
 
+use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use crate::{Inodes, Record};
+use crate::{BLOCK, Inodes, Record};
 
 /// The image that holds the contents of every file, and optionally an index from which the metadata can be rebuilt.
 ///
@@ -12,9 +13,9 @@ use crate::{Inodes, Record};
 pub trait Storage {
     /// The image's size in bytes.
     fn capacity(&self) -> u64;
-    /// Reads bytes that have been written. A read never crosses a multiple of [`BLOCK`](crate::BLOCK).
+    /// Reads bytes that have been written. A read never crosses a multiple of [`BLOCK`].
     fn read(&self, offset: u64, buffer: &mut [u8]);
-    /// A write never crosses a multiple of [`BLOCK`](crate::BLOCK). The lowest free block is always used first.
+    /// A write never crosses a multiple of [`BLOCK`]. The lowest free block is always used first.
     fn write(&mut self, offset: u64, data: &[u8]);
     /// The time since 1970, for the times of modification.
     fn wall_time(&self) -> Duration;
@@ -26,9 +27,9 @@ pub trait Storage {
     fn rewrite_index(&mut self, _inodes: &Inodes) {}
 }
 
-/// An image in memory, which grows as it is written. It has no index.
+/// An image in memory, which holds only the blocks that have been written. It has no index.
 pub struct Memory {
-    bytes: Vec<u8>,
+    blocks: Vec<Option<Box<[u8; BLOCK as usize]>>>,
     capacity: u64,
     /// What [`Storage::wall_time`] returns. The owner advances it.
     pub wall_time: Duration,
@@ -36,7 +37,7 @@ pub struct Memory {
 
 impl Memory {
     pub fn new(capacity: u64) -> Memory {
-        Memory { bytes: Vec::new(), capacity, wall_time: Duration::ZERO }
+        Memory { blocks: Vec::new(), capacity, wall_time: Duration::ZERO }
     }
 }
 
@@ -46,13 +47,15 @@ impl Storage for Memory {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) {
-        buffer.copy_from_slice(&self.bytes[offset as usize..][..buffer.len()]);
+        let block = self.blocks[(offset / BLOCK) as usize].as_ref().expect("only what was written is read");
+        buffer.copy_from_slice(&block[(offset % BLOCK) as usize..][..buffer.len()]);
     }
 
     fn write(&mut self, offset: u64, data: &[u8]) {
-        let range = offset as usize..offset as usize + data.len();
-        self.bytes.resize(self.bytes.len().max(range.end), 0);
-        self.bytes[range].copy_from_slice(data);
+        let index = (offset / BLOCK) as usize;
+        self.blocks.resize(self.blocks.len().max(index + 1), None);
+        let block = self.blocks[index].get_or_insert_with(|| Box::new([0; _]));
+        block[(offset % BLOCK) as usize..][..data.len()].copy_from_slice(data);
     }
 
     fn wall_time(&self) -> Duration {
