@@ -14,5 +14,5 @@ mod timeline;
 
 pub use drift::Stall;
 pub use exchange::{Bounds, DRIFT_LIMIT_PPM, Exchange};
-pub use local::{Clock, Distortion, Local};
+pub use local::{Clock, Distortion, Local, TimeSource};
 pub use timeline::{Backwards, Span, Timeline, widest_skew};

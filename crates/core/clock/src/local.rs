@@ -1,6 +1,6 @@
 //! A process's own clock.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use nix::time::ClockId;
@@ -19,27 +19,60 @@ impl Local {
 
 /// The machine's raw monotonic clock, which no time daemon steps or slews. A faulty kernel or hypervisor still
 /// can, so each reading is checked against the process's previous one.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct Clock {
     distortion: Distortion,
+    simulation: Option<Arc<Simulation<dyn TimeSource>>>,
+}
+
+/// A simulation's time, in place of the machine's.
+pub trait TimeSource: Send + Sync {
+    fn nanos(&self) -> i64;
+}
+
+struct Simulation<S: ?Sized> {
+    /// Apart from the process's, so that no simulation depends on another.
+    readings: Mutex<Monotonic>,
+    source: S,
 }
 
 impl Clock {
     pub fn new(distortion: Distortion) -> Clock {
-        Clock { distortion }
+        Clock::default().distorted(distortion)
+    }
+
+    pub fn simulated(source: impl TimeSource + 'static) -> Clock {
+        let simulation = Simulation { readings: Mutex::new(Monotonic::new()), source };
+        Clock { distortion: Distortion::default(), simulation: Some(Arc::new(simulation)) }
+    }
+
+    /// The same source of time, with this distortion in place of any other.
+    pub fn distorted(&self, distortion: Distortion) -> Clock {
+        Clock { distortion, simulation: self.simulation.clone() }
+    }
+
+    /// Whether time passes only as a simulation lets it, so that no thread may wait for it.
+    pub fn is_simulated(&self) -> bool {
+        self.simulation.is_some()
     }
 
     pub fn now(&self) -> Local {
-        let mut readings = READINGS.lock().unwrap_or_else(PoisonError::into_inner);
-        // Call the C library, so that a test can step the wall clock there and show that it is not used.
-        let raw = ClockId::CLOCK_MONOTONIC_RAW.now().expect("Linux has this clock");
-        self.distortion.apply(readings.next(raw.tv_sec() * 1_000_000_000 + raw.tv_nsec()))
+        let readings = self.simulation.as_ref().map_or(&READINGS, |simulation| &simulation.readings);
+        let mut readings = readings.lock().unwrap_or_else(PoisonError::into_inner);
+        let raw = self.simulation.as_ref().map_or_else(machine_nanos, |simulation| simulation.source.nanos());
+        self.distortion.apply(readings.next(raw))
     }
 
     /// How many times this process has seen the machine's clock go backwards.
     pub fn backward_steps() -> u64 {
         READINGS.lock().unwrap_or_else(PoisonError::into_inner).backward_steps
     }
+}
+
+fn machine_nanos() -> i64 {
+    // Call the C library, so that a test can step the wall clock there and show that it is not used.
+    let raw = ClockId::CLOCK_MONOTONIC_RAW.now().expect("Linux has this clock");
+    raw.tv_sec() * 1_000_000_000 + raw.tv_nsec()
 }
 
 /// The clock is read under this lock, so that readings on different threads have an order to be checked against.

@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 use std::io::BufRead;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use clock::Clock;
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use rpc::{Address, Credentials, Dialer, Identity, Listener};
@@ -47,6 +48,30 @@ pub struct Assignment {
     /// The agent's pid. The role is killed when that process dies.
     pub agent_pid: Option<u32>,
     pub settings: serde_json::Value,
+}
+
+impl Assignment {
+    /// For a role that is a task of this process. It has no folder and no settings.
+    pub(crate) fn without_agent(
+        kind: RoleKind,
+        name: RoleName,
+        credentials: Credentials,
+    ) -> anyhow::Result<Self> {
+        Ok(Assignment {
+            run: "rehearsal".parse()?,
+            kind,
+            name,
+            machine: "here".parse()?,
+            host: Ipv4Addr::LOCALHOST.into(),
+            store: SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into(),
+            credentials,
+            run_folder: Default::default(),
+            folder: Default::default(),
+            isolation: None,
+            agent_pid: None,
+            settings: Default::default(),
+        })
+    }
 }
 
 /// A live role, as others see it. It is published under the role's lease.
@@ -99,6 +124,8 @@ pub struct RoleContext {
     pub access: Access,
     /// The role's listener, which admits only this run's team.
     pub listener: Arc<Listener>,
+    /// The machine's clock, or a simulation's.
+    pub clock: Clock,
 }
 
 impl RoleContext {
@@ -152,7 +179,7 @@ impl RoleContext {
         let (revision, lease, renewal) = Heartbeat::start(&store, role).await?;
         let store = store.held_under(lease.id()).fenced_by(&key, revision);
         let (assignment, listener) = (Arc::new(assignment), Arc::new(listener));
-        Ok((Self { assignment, store, lease, dialer, access, listener }, renewal))
+        Ok((Self { assignment, store, lease, dialer, access, listener, clock: Clock::default() }, renewal))
     }
 
     pub fn active_time(&self) -> &ActiveTime {

@@ -9,11 +9,11 @@ use std::thread;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::timeouts::MAX_OUTAGE;
+use crate::watch;
 use crate::{Coordinator, Error, LeaseId};
 
 const RENEWALS_PER_TTL: u32 = 5;

@@ -99,20 +99,7 @@ impl FreezableRole {
         let (owner, socket) = (Identity::Team("rehearsal".parse()?), (Ipv4Addr::LOCALHOST, 0).into());
         let credentials = Authority::generate()?.issue(&owner)?;
         let listener = Listener::unbound(Address { socket, owner, service: String::new() });
-        let assignment = Assignment {
-            run: "rehearsal".parse()?,
-            kind,
-            name: kind.role(number),
-            machine: "here".parse()?,
-            host: socket.ip(),
-            store: socket.into(),
-            credentials: credentials.clone(),
-            run_folder: Default::default(),
-            folder: Default::default(),
-            isolation: None,
-            agent_pid: None,
-            settings: Default::default(),
-        };
+        let assignment = Assignment::without_agent(kind, kind.role(number), credentials.clone())?;
         let access = Access { store: store.clone(), dialer: Dialer::new(&credentials)?, credentials };
         let (context, renewal) = RoleContext::register(assignment, access, listener).await?;
         let ((is_frozen, mut changes), mut renewal) = (watch::channel(false), Box::pin(renewal));

@@ -13,8 +13,9 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
+use crate::link::Pipe;
 use crate::socket::{self, HANDSHAKE_LIMIT};
-use crate::{Address, Credentials, Error, Identity, Link, Purpose, Stream};
+use crate::{Address, Credentials, Error, Identity, InProcessNetwork, Link, Purpose, Stream};
 
 /// How many handshakes are attempted. A network that sets up paths on demand may lose the first packets, and
 /// a new attempt sends sooner than an old one that has backed off.
@@ -25,6 +26,7 @@ pub struct Dialer {
     config: Arc<ClientConfig>,
     pub(crate) transport: Option<Arc<dyn Transport>>,
     hosts: Option<Arc<dyn HostFilter>>,
+    network: Option<InProcessNetwork>,
 }
 
 /// Decides which hosts may be dialled, for a process that reads addresses from an untrusted source.
@@ -46,12 +48,22 @@ pub trait Transport: Send + Sync {
 
 impl Dialer {
     pub fn new(credentials: &Credentials) -> anyhow::Result<Self> {
-        Ok(Self { config: Arc::new(credentials.client_config()?), transport: None, hosts: None })
+        Ok(Self {
+            config: Arc::new(credentials.client_config()?),
+            transport: None,
+            hosts: None,
+            network: None,
+        })
     }
 
     /// Sends every [`Client`](crate::Client)'s calls through `transport`. Links still use TLS.
     pub fn with_transport(self, transport: Arc<dyn Transport>) -> Self {
         Self { transport: Some(transport), ..self }
+    }
+
+    /// Makes every call and link within this `network`, in place of TLS connections.
+    pub fn within(self, network: InProcessNetwork) -> Self {
+        Self { network: Some(network), ..self }
     }
 
     /// Sends nothing to a host that `hosts` refuses.
@@ -67,14 +79,17 @@ impl Dialer {
     }
 
     /// Retries only after a timeout. No request has been sent by then, and the call's deadline still applies.
-    pub(crate) async fn dial(&self, address: &Address, purpose: Purpose) -> Result<Stream, Error> {
+    pub(crate) async fn dial(&self, address: &Address, purpose: Purpose) -> Result<Pipe, Error> {
+        if let Some(network) = &self.network {
+            return network.connect(address, purpose);
+        }
         let mut tries = 1;
         loop {
             match self.stream(address.socket, &address.owner, &address.protocol(purpose)).await {
                 Err(Error::Unreachable { cause, .. }) if cause.kind() == TimedOut && tries < HANDSHAKES => {
                     tries += 1
                 }
-                outcome => return outcome,
+                outcome => return outcome.map(Pipe::Left),
             }
         }
     }

@@ -9,9 +9,10 @@ use std::marker::PhantomData;
 use bytes::{Buf, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
+use tokio_util::either::Either;
 
 use crate::Identity;
 use crate::Purpose;
@@ -23,6 +24,9 @@ pub const MESSAGE_LIMIT: usize = 16 << 20;
 
 const LENGTH: usize = size_of::<u32>();
 
+/// What carries a link: TLS, or a pipe of an [`InProcessNetwork`](crate::InProcessNetwork).
+pub(crate) type Pipe = Either<Stream, DuplexStream>;
+
 /// No wait on a link has a limit of its own, since the caller knows how long is too long. The exception is for the
 /// rest of a large message that counts against its sender's quota.
 pub struct Link<Out, In> {
@@ -31,7 +35,7 @@ pub struct Link<Out, In> {
 }
 
 impl<Out: Serialize, In: DeserializeOwned> Link<Out, In> {
-    pub(crate) fn new(stream: Stream) -> Self {
+    pub(crate) fn new(stream: Pipe) -> Self {
         let (reader, writer) = tokio::io::split(stream);
         Self {
             sender: Sender { writer, buffer: Vec::new(), message: PhantomData },
@@ -55,7 +59,7 @@ impl<Out: Serialize, In: DeserializeOwned> Link<Out, In> {
 }
 
 pub struct Sender<T> {
-    writer: WriteHalf<Stream>,
+    writer: WriteHalf<Pipe>,
     buffer: Vec<u8>,
     message: PhantomData<fn(T)>,
 }
@@ -101,7 +105,7 @@ impl<T: Serialize> Sender<T> {
 }
 
 pub struct Receiver<T> {
-    reader: ReadHalf<Stream>,
+    reader: ReadHalf<Pipe>,
     buffer: BytesMut,
     /// `None` for a connection that we dialled.
     admission: Option<Admission>,
@@ -191,7 +195,7 @@ fn within_limit(length: usize) -> Result<usize, Error> {
 pub struct Connection {
     pub peer: Identity,
     pub purpose: Purpose,
-    pub(crate) stream: Stream,
+    pub(crate) stream: Pipe,
     pub(crate) admission: Admission,
 }
 

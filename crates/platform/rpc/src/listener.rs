@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 
 use crate::handshakes::Handshakes;
+use crate::link::Pipe;
 use crate::quota::Quotas;
 use crate::socket::{self, HANDSHAKE_LIMIT};
 use crate::{Address, Connection, Credentials, Error, Identity, Purpose, Router};
@@ -56,7 +57,11 @@ impl Listener {
 
     /// A listener with no socket, for a service whose calls arrive through a [`Transport`](crate::Transport).
     pub fn unbound(address: Address) -> Self {
-        Self { address, connections: Mutex::new(mpsc::unbounded_channel().1), _accepting: None }
+        Self::fed_by(address, mpsc::unbounded_channel().1)
+    }
+
+    pub(crate) fn fed_by(address: Address, connections: mpsc::UnboundedReceiver<Connection>) -> Self {
+        Self { address, connections: Mutex::new(connections), _accepting: None }
     }
 
     pub fn address(&self) -> &Address {
@@ -87,18 +92,19 @@ impl Listener {
         let mut serving = JoinSet::new();
         loop {
             tokio::select! {
-                connection = self.accept() => {
-                    match connection.purpose {
-                        Purpose::Calls => serving.spawn(router.clone().answer_all(connection)),
-                        Purpose::Link => serving.spawn(on_link(connection)),
-                    };
-                }
+                biased;
                 Some(ended) = serving.join_next() => match ended {
                     Ok(Ok(())) => {}
                     Ok(Err(error)) if is_broken_link(&error) => debug!("{error:#}"),
                     Ok(Err(error)) => warn!("a connection to {} ended: {error:#}", self.address.service),
                     Err(panic) => warn!("a handler of {} died: {panic}", self.address.service),
                 },
+                connection = self.accept() => {
+                    match connection.purpose {
+                        Purpose::Calls => serving.spawn(router.clone().answer_all(connection)),
+                        Purpose::Link => serving.spawn(on_link(connection)),
+                    };
+                }
             }
         }
     }
@@ -165,7 +171,7 @@ impl Acceptor {
             Err(why) if purpose == Purpose::Link => anyhow::bail!(why),
             Err(why) => return timeout(HANDSHAKE_LIMIT, crate::rpc::refuse(stream.into(), why)).await?,
         };
-        let connection = Connection { peer, purpose, stream: stream.into(), admission };
+        let connection = Connection { peer, purpose, stream: Pipe::Left(stream.into()), admission };
         self.admitted.send(connection).ok().context("the listener has closed")
     }
 }

@@ -57,6 +57,7 @@ impl Follower {
             }
         };
         tokio::select! {
+            biased;
             never = list_clocks => never,
             never = detect => never,
         }

@@ -3,6 +3,8 @@
 //! A skew bound is as wide as its exchange's round trip. So the exchanges run on a dedicated thread, away
 //! from a busy runtime's queue, and only the fastest of several tries is kept. Dropping an exchange is always
 //! sound: it only lengthens the interval between two others, which adds a little drift.
+//!
+//! A simulated clock stands still while a task is queued, so its exchanges are a task of the caller's runtime.
 
 use std::sync::Arc;
 use std::thread;
@@ -10,11 +12,11 @@ use std::time::Duration;
 
 use clock::{Bounds, Clock, Exchange};
 use coordination::timeouts::CLOCK_FRESHNESS;
-use coordination::{Coordinator, RoleContext};
+use coordination::{Coordinator, RoleContext, watch};
 use history::Time;
 use parking_lot::Mutex;
 use rpc::{Dialer, Link};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, warn};
 
@@ -26,6 +28,8 @@ const INTERVAL: Duration = Duration::from_millis(100);
 /// The first try wakes the threads at both ends, so the second is faster.
 const TRIES: usize = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// The record rounds an operation's end up by as much, so an exchange that follows more closely would not bound it.
+const RESOLUTION: Duration = Duration::from_micros(1);
 const ANSWER_LIMIT: Duration = Duration::from_secs(2);
 
 /// A local clock with bounds on its offset from the reference. The exchanges stop when the last clone is
@@ -60,18 +64,25 @@ impl Follower {
     ) -> anyhow::Result<Follower> {
         let (publisher, last) = watch::channel(None);
         let shared = Arc::<Shared>::default();
-        let exchanger =
-            Exchanger { clock, delay, dialer: dialer.clone(), last: publisher, shared: shared.clone() };
-        let (epochs, runtime) =
-            (epochs(store), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
-        thread::Builder::new()
-            .name("follower".into())
-            .spawn(move || runtime.block_on(exchanger.follow(epochs)))?;
+        let exchanger = Exchanger {
+            clock: clock.clone(),
+            delay,
+            dialer: dialer.clone(),
+            last: publisher,
+            shared: shared.clone(),
+        };
+        let following = exchanger.follow(epochs(store));
+        if clock.is_simulated() {
+            tokio::spawn(following);
+        } else {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            thread::Builder::new().name("follower".into()).spawn(move || runtime.block_on(following))?;
+        }
         Ok(Follower { clock, last, shared })
     }
 
-    pub fn clock(&self) -> Clock {
-        self.clock
+    pub fn clock(&self) -> &Clock {
+        &self.clock
     }
 
     /// Subscribes to the latest exchange and all later ones, in order. An exchange is dropped if the queue is
@@ -111,6 +122,7 @@ impl Follower {
         let mut cut_off = self.shared.is_cut_off.subscribe();
         while !self.is_fresh() {
             tokio::select! {
+                biased;
                 _ = self.stamp() => return,
                 _ = cut_off.changed() => {}
             }
@@ -129,7 +141,9 @@ impl Follower {
     pub async fn stamp(&self) -> Time {
         let (asked, mut last) = (self.clock.now(), self.last.clone());
         loop {
-            if let Some(exchange) = last.borrow_and_update().filter(|exchange| exchange.sent > asked) {
+            if let Some(exchange) =
+                last.borrow_and_update().filter(|exchange| exchange.sent.since(asked) > RESOLUTION)
+            {
                 return exchange.stamp;
             }
             self.shared.hurry.notify_one();
@@ -151,6 +165,7 @@ fn epochs(store: &Coordinator) -> mpsc::Receiver<Epoch> {
     tokio::spawn(async move {
         loop {
             tokio::select! {
+                biased;
                 () = sender.closed() => return,
                 change = changes.next() => match change {
                     Ok(Some(epoch)) => drop(sender.send(epoch.value).await),
@@ -181,6 +196,7 @@ impl Exchanger {
         let mut filter = RoundTripFilter::default();
         while let Some(epoch) = next {
             next = tokio::select! {
+                biased;
                 next = epochs.recv() => next,
                 () = self.last.closed() => None,
                 never = self.follow_one(&epoch, &mut filter, &mut probation) => never,
@@ -222,6 +238,10 @@ impl Exchanger {
                 self.publish(exchange);
             }
             timeout(INTERVAL, self.shared.hurry.notified()).await.ok();
+            if self.clock.is_simulated() {
+                // Otherwise no time would pass between two hurried exchanges.
+                sleep(RESOLUTION).await;
+            }
         }
     }
 
@@ -231,13 +251,21 @@ impl Exchanger {
         epoch: &Epoch,
     ) -> Result<Option<Exchange>, rpc::Error> {
         let sent = self.clock.now();
-        // The runtime's own timers are too coarse for this, and nothing else needs the thread.
-        thread::sleep(self.delay);
+        self.delay().await;
         link.send(&()).await?;
         let stamp = link.recv().await?;
-        thread::sleep(self.delay);
+        self.delay().await;
         let received = self.clock.now();
         Ok(stamp.map(|stamp| Exchange { sent, received, stamp, leap_ns: epoch.leap_ns }))
+    }
+
+    async fn delay(&self) {
+        if !self.clock.is_simulated() {
+            // The runtime's own timers are too coarse for this, and nothing else needs the thread.
+            thread::sleep(self.delay);
+        } else if !self.delay.is_zero() {
+            sleep(self.delay).await;
+        }
     }
 
     fn publish(&self, exchange: Exchange) {

@@ -21,7 +21,7 @@ const LEADER_KEY: Key<RoleName> = Key::new("clock/leader");
 
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
     let reference = Arc::new(Reference {
-        clock: Clock::default(),
+        clock: context.clock.clone(),
         offset_ns: OnceLock::new(),
         lease: context.lease.clone(),
     });
@@ -31,6 +31,7 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
         std::future::pending().await
     };
     tokio::select! {
+        biased;
         failed = lead => failed,
         never = context.listener.serve_with_links(router, |link| reference.clone().answer(link)) => never,
     }
@@ -44,8 +45,8 @@ pub async fn can_spare(context: &RoleContext, silent: &Role) -> anyhow::Result<b
 
 /// Stands by, and returns once this process is the reference.
 async fn take_over(context: &RoleContext, reference: &Reference) -> anyhow::Result<()> {
-    let clock = reference.clock;
-    let follower = Follower::start(context, clock)?;
+    let clock = &reference.clock;
+    let follower = Follower::start(context, clock.clone())?;
     let synchronize = async {
         follower.fresh().await;
         info!("standing by, and able to carry the run's time on");
@@ -56,6 +57,7 @@ async fn take_over(context: &RoleContext, reference: &Reference) -> anyhow::Resu
         context.lead(&LEADER_KEY).await?
     } else {
         tokio::select! {
+            biased;
             store = async { context.lead(&LEADER_KEY).await } => store?,
             never = async { synchronize.await; std::future::pending().await } => never,
         }

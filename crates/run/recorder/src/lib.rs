@@ -30,10 +30,15 @@ mod writer;
 
 pub use events::RecordedLog;
 pub use policy::Policy;
-pub use server::{Settings, serve};
+pub use server::{Settings, serve, serve_in_simulation};
 pub use stream_manager::{Health, StreamManager};
 pub use tail::{Batch, Fetcher, Place, Tail, Urgency};
 pub use writer::{OverdueHandle, Stopped, Waits, WorkerHandle, Writer};
+
+/// Tells a new stream's frames from those of any other run. A simulation must write the same bytes each time.
+fn salt(context: &coordination::RoleContext) -> u32 {
+    if context.clock.is_simulated() { 1 } else { rand::random() }
+}
 
 /// Locks a mutex, and panics if it is poisoned: after a panic under a lock the record's state can't be
 /// trusted.

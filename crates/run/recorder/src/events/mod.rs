@@ -9,11 +9,11 @@ mod follower;
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use coordination::{Coordinator, RoleContext, RoleName};
+use coordination::{Coordinator, RoleContext, RoleName, watch};
 use history::Interval;
 use results::event_log::{EventLog, LogError, LoggedEvent, Pending, RunEvent};
 use rpc::Dialer;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::committer::Committer;
@@ -50,7 +50,7 @@ struct Progress {
 
 impl RecordedLog {
     pub fn open(context: &RoleContext, policy: Policy) -> RecordedLog {
-        RecordedLog::open_in(RealWorld::around(context), policy, context.name.clone(), rand::random())
+        RecordedLog::open_in(RealWorld::around(context), policy, context.name.clone(), crate::salt(context))
     }
 
     /// For a process that only reads, and need not be a role of the run. `store` is the run's.

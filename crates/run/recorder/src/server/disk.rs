@@ -41,29 +41,41 @@ pub struct Version {
     pub changed: (i64, i64),
 }
 
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    syncs: bool,
+}
 
 impl Folder {
     pub fn new(path: PathBuf) -> Folder {
-        Folder(path)
+        Folder { path, syncs: true }
+    }
+
+    /// For a simulation. Nothing that is written here need survive a power loss.
+    pub fn unsynced(path: PathBuf) -> Folder {
+        Folder { path, syncs: false }
+    }
+
+    fn sync(&self, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        if self.syncs { sync() } else { Ok(()) }
     }
 
     fn path(&self, name: FileName) -> PathBuf {
-        self.0.join(name.to_string())
+        self.path.join(name.to_string())
     }
 }
 
 impl Disk for Folder {
     fn create(&self, name: FileName, bytes: &[u8]) -> io::Result<()> {
-        make_folder(&self.0)?;
+        make_folder(&self.path)?;
         let path = self.path(name);
         let mut file = File::create_new(&path)?;
-        if let Err(error) = file.write_all(bytes).and_then(|()| file.sync_data()) {
+        if let Err(error) = file.write_all(bytes).and_then(|()| self.sync(|| file.sync_data())) {
             // Otherwise a full disk would collect an empty file for every attempt.
             fs::remove_file(path)?;
             return Err(error);
         }
-        File::open(&self.0)?.sync_all()
+        self.sync(|| File::open(&self.path)?.sync_all())
     }
 
     fn extend(&self, name: FileName, length: u64, bytes: &[u8]) -> io::Result<()> {
@@ -75,7 +87,7 @@ impl Disk for Folder {
             ));
         }
         file.write_all(bytes)?;
-        file.sync_data()
+        self.sync(|| file.sync_data())
     }
 
     fn read(&self, name: FileName, range: Range<u64>) -> io::Result<Vec<u8>> {

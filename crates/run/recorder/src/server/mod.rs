@@ -21,6 +21,7 @@ use record::{CHUNK_BYTES, FrameNo, Stream};
 use rpc::Link;
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
 use tracing::{debug, warn};
 
 use crate::message::{Read, Request, Response};
@@ -33,6 +34,8 @@ pub(crate) use storage::Storage;
 
 pub(crate) const AUDIT_INTERVAL: Duration = Duration::from_secs(1);
 const FETCH_LIMIT: Duration = Duration::from_secs(2);
+/// With no such delay, a chain of requests that each wait only for the record would keep a paused clock from advancing.
+const SIMULATED_SYNC: Duration = Duration::from_millis(1);
 const LINKS_AT_ONCE: usize = 4096;
 
 /// Every name that a recorder of the run has ever had.
@@ -47,6 +50,16 @@ pub struct Settings {
 
 /// Runs a recorder for as long as it holds its lease.
 pub async fn serve(context: RoleContext) -> Result<()> {
+    serve_from(Folder::new(context.folder.clone()), true, context).await
+}
+
+/// As [`serve`], with no thread, for a paused clock. The files are not synced or audited, since they are of no use once the
+/// simulation's process has died. Each append takes 1 ms of simulated time.
+pub async fn serve_in_simulation(context: RoleContext) -> Result<()> {
+    serve_from(Folder::unsynced(context.folder.clone()), false, context).await
+}
+
+async fn serve_from(disk: Folder, blocks: bool, context: RoleContext) -> Result<()> {
     let settings: Settings = context.settings()?;
     let unused = context.store.create(&NAMES.key(&context.name), &true).await?;
     ensure!(
@@ -55,19 +68,21 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         context.name
     );
 
-    let disk = Folder::new(context.folder.clone());
     let storage = Arc::new(Storage::new(Box::new(disk), settings.limit));
-    let recorder = Recorder { storage: storage.clone(), world: RealWorld::around(&context), blocks: true };
+    let recorder = Recorder { storage: storage.clone(), world: RealWorld::around(&context), blocks };
 
     let mut tasks = JoinSet::new();
-    let audited = Arc::downgrade(&storage);
-    tasks.spawn_blocking(move || keep_auditing(&audited));
+    if blocks {
+        let audited = Arc::downgrade(&storage);
+        tasks.spawn_blocking(move || keep_auditing(&audited));
+    }
     loop {
         tokio::select! {
+            biased;
+            Some(ended) = tasks.join_next() => ended.context("the recorder has a bug")??,
             connection = context.listener.accept(), if tasks.len() <= LINKS_AT_ONCE => {
                 tasks.spawn(recorder.clone().serve_link(connection.into_link()));
             }
-            Some(ended) = tasks.join_next() => ended.context("the recorder has a bug")??,
         }
     }
 }
@@ -95,7 +110,12 @@ impl Recorder {
     async fn serve_link(self, mut link: Link<Response, Request>) -> Result<()> {
         loop {
             let sent = match link.recv().await {
-                Ok(request) => link.send(&self.answer(request).await?).await,
+                Ok(request) => {
+                    if !self.blocks && matches!(request, Request::Append(_)) {
+                        sleep(SIMULATED_SYNC).await;
+                    }
+                    link.send(&self.answer(request).await?).await
+                }
                 Err(error) => Err(error),
             };
             match sent {

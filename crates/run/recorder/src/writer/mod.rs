@@ -13,10 +13,9 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use clock::{Clock, Exchange, Local};
-use coordination::{RoleContext, RoleName};
+use coordination::{RoleContext, RoleName, watch};
 use history::{OpId, Time};
 use record::{CHUNK_BYTES, Encoder, Finish, FrameNo, Overdue, Position, Start, Stream};
-use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -74,7 +73,7 @@ impl Writer {
     ) -> anyhow::Result<Writer> {
         ensure!(!workers.is_empty(), "a stream needs at least one worker");
         let driver = context.name.clone();
-        let opening = Opening { driver, workers, salt: rand::random(), chunk_bytes: CHUNK_BYTES };
+        let opening = Opening { driver, workers, salt: crate::salt(context), chunk_bytes: CHUNK_BYTES };
         Writer::open_in(RealWorld::around(context), policy, opening, || clock.now()).await
     }
 

@@ -9,11 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coordination::timeouts::DRIVER_RECORD_TIMEOUT;
-use coordination::{Role, RoleKind, RoleName, Stopwatch};
+use coordination::{Role, RoleKind, RoleName, Stopwatch, watch};
 use futures::stream::{FuturesUnordered, StreamExt};
 use history::Time;
 use record::{Closure, FrameNo, Position, Proof};
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use self::table::Table;
 use super::backend::{Batch, QUIET_LIMIT, Snapshot, Span};
 use super::{Backend, Error, LeaseId, Revision};
+use crate::watch;
 
 const TICK: Duration = Duration::from_millis(100);
 
