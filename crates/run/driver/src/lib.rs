@@ -15,12 +15,14 @@
 //! | `queues` | Audit queues and the drain |
 //! | `availability` | Evidence on whether the store served, and how quickly |
 //! | `health` | The driver's own trouble, which must not be charged to the store |
+//! | `host` | All that the driver asks of its machine, so that a simulation can stand in for that |
 
 mod availability;
 mod bounded;
 mod engine;
 mod generate;
 mod health;
+mod host;
 mod progress;
 mod queues;
 mod reads;
@@ -34,6 +36,7 @@ pub use adapters::extra_registers_timeout;
 pub use availability::activity::RecentActivity;
 pub use availability::successes::RecentSuccesses;
 pub use engine::session;
+pub use host::{Host, ThisProcess};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use queues::drain::{Drained, Searched, redelivery_time};
 pub use reads::saved_keys::without_replaced_values;

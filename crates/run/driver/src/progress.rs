@@ -1,7 +1,7 @@
 //! A driver's counters. They are for display only, except [`Counts::missed`], which the record can't show.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ pub struct Scoreboard(Arc<Mutex<Scores>>);
 #[derive(Default)]
 struct Scores {
     counts: Counts,
-    errors: HashMap<String, u64>,
+    errors: BTreeMap<String, u64>,
     waiting: Option<String>,
     suspects_a_loss: bool,
 }

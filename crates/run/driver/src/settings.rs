@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use adapters::Target;
 use anyhow::ensure;
-use clock::{Clock, Distortion};
+use clock::Distortion;
 use history::OpId;
 use plan::Plan;
 use rand::rngs::SmallRng;
@@ -94,10 +94,10 @@ impl Settings {
         (rate > 0).then(|| f64::from(rate) / f64::from(self.plan.role_counts().drivers))
     }
 
-    pub(crate) fn clock(&self) -> Clock {
+    pub(crate) fn clock_distortion(&self) -> Distortion {
         let (offset_ns, drift) =
             self.plan.tester.clock_error.of_driver(self.number, self.plan.role_counts().drivers);
-        Clock::new(Distortion { offset_ns, drift_ppm: drift as i32 })
+        Distortion { offset_ns, drift_ppm: drift as i32 }
     }
 
     pub(crate) fn rng(&self) -> SmallRng {

@@ -41,6 +41,7 @@ impl ReadinessCheck<'_> {
             heard.notified().await;
             while timeout(silence, heard.notified()).await.is_ok() {}
             tokio::select! {
+                biased;
                 () = heard.notified() => heard.notify_one(),
                 Err(error) = self.keep_checking() => warn!("can't check whether the store is ready: {error:#}"),
             }

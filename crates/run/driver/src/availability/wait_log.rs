@@ -2,26 +2,27 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
+use coordination::watch;
 use history::{Interval, NodeId};
 use parking_lot::Mutex;
 use results::event_log::{self, HealthEvent, RunEvent, ServiceEvent};
-use tokio::net::TcpStream;
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Settings;
 use crate::availability::activity::placing;
 use crate::availability::waits::{Kind, MIN_STALL, Report, State, Subject};
 use crate::engine::worker::WorkerContext;
+use crate::{Host, Settings};
 
 const TICK: Duration = Duration::from_millis(25);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct WaitLog {
     settings: Settings,
+    host: Arc<dyn Host>,
     unreachable: Mutex<BTreeSet<NodeId>>,
     /// The latest unbroken interval of probing that has been appended to the log, and the latest that is durable.
     appended: watch::Sender<Option<Interval>>,
@@ -38,9 +39,9 @@ pub struct Reach {
 }
 
 impl WaitLog {
-    pub fn new(settings: &Settings) -> WaitLog {
+    pub fn new(settings: &Settings, host: Arc<dyn Host>) -> WaitLog {
         let (unreachable, appended, durable, flushing_since) = Default::default();
-        WaitLog { settings: settings.clone(), unreachable, appended, durable, flushing_since }
+        WaitLog { settings: settings.clone(), host, unreachable, appended, durable, flushing_since }
     }
 
     /// The latest unbroken interval for which the log has this driver probing.
@@ -51,6 +52,7 @@ impl WaitLog {
     pub async fn run(&self, context: &WorkerContext) -> ! {
         context.follower.fresh().await;
         tokio::select! {
+            biased;
             never = self.keep_logging(context) => never,
             never = self.keep_flushing(context) => never,
             never = self.keep_reaching(context) => never,
@@ -130,10 +132,11 @@ impl WaitLog {
     pub async fn reach(&self) -> Reach {
         let (target, mut attempts) = (&self.settings.target, JoinSet::new());
         for node in target.whole(None).nodes {
-            let connect = timeout(CONNECT_TIMEOUT, TcpStream::connect(target.address(node)));
-            attempts.spawn(
-                async move { (node, connect.await.unwrap_or_else(|late| Err(late.into())).map(drop)) },
-            );
+            let (host, address) = (self.host.clone(), target.address(node));
+            attempts.spawn(async move {
+                let outcome = timeout(CONNECT_TIMEOUT, host.connect(address)).await;
+                (node, outcome.unwrap_or_else(|late| Err(late.into())))
+            });
         }
         let outcomes = attempts.join_all().await;
         let is_silent = |error: &io::Error| error.kind() != io::ErrorKind::ConnectionRefused;

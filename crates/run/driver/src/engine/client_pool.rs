@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use adapters::Client;
 use history::NodeId;
 use rustc_hash::FxHashMap;
-use rustix::process::{Resource, getrlimit};
 
 use crate::engine::lanes::LaneId;
 
@@ -35,8 +34,7 @@ pub struct Pool {
 
 impl Pool {
     /// Idle clients get at most half of the file descriptors, or those of some nodes could leave none for another.
-    pub fn for_workers(workers: usize, drivers: u32) -> Pool {
-        let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    pub fn for_workers(workers: usize, drivers: u32, descriptors: usize) -> Pool {
         let room = (workers * IDLE_CLIENTS_PER_WORKER).min(descriptors / 2);
         let (min_idle, (buckets, in_use)) = (MIN_IDLE_CLIENTS.div_ceil(drivers as usize), Default::default());
         Pool { buckets, room, workers, min_idle, keeps_idle: true, in_use }
@@ -100,8 +98,8 @@ mod tests {
 
     #[test]
     fn idle_clients_leave_file_descriptors_for_new_ones() {
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap() as usize;
-        assert!(Pool::for_workers(descriptors, 1).room < descriptors);
+        let descriptors = 1024;
+        assert!(Pool::for_workers(descriptors, 1, descriptors).room < descriptors);
     }
 
     struct Connection {
@@ -124,7 +122,7 @@ mod tests {
     #[test]
     fn a_node_gets_only_a_few_more_clients_than_there_are_workers_and_none_is_closed() {
         for (workers, clients) in [(20, 24), (6, 10), (2, 4)] {
-            let (mut pool, open) = (Pool::for_workers(workers, 1), Arc::new(()));
+            let (mut pool, open) = (Pool::for_workers(workers, 1, 1024), Arc::new(()));
             let turns = [true, false].repeat(5).into_iter();
             let connects: usize =
                 turns.map(|observes| use_at_once(&mut pool, &open, observes, workers)).sum();
@@ -136,7 +134,7 @@ mod tests {
     #[test]
     fn eighty_workers_of_8_drivers_stay_within_100_connections() {
         let open = Arc::new(());
-        let mut pools = [(); 8].map(|()| Pool::for_workers(10, 8));
+        let mut pools = [(); 8].map(|()| Pool::for_workers(10, 8, 1024));
         for pool in &mut pools {
             use_at_once(pool, &open, true, 10);
             use_at_once(pool, &open, false, 10);

@@ -152,6 +152,7 @@ impl Client for DetachableClient {
                 ended.map_or_else(timed_out, |(outcome, _)| outcome)
             };
             let (outcome, mut values) = tokio::select! {
+                biased;
                 ended = with_received_values(outcome) => ended,
                 () = sender.closed() => return,
             };

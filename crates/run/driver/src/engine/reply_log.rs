@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use adapters::{AdapterFailure, Key, Received};
 use clock_sync::Follower;
+use coordination::watch;
 use history::{Interval, Time, Value};
 use record::UnrecordedValue;
 use results::Payloads;
 use results::event_log::{Arrival, EventLog, ReplyEvent, RunEvent};
 use rustc_hash::FxHashSet;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -92,13 +92,8 @@ impl ReplyLog {
         self.note_failure(AdapterFailure::lost_reply(what));
     }
 
-    /// Notes every later panic of this process, since a client library's own task may panic at a damaged reply.
-    pub fn note_panics(&self) {
-        let (replies, print) = (self.clone(), std::panic::take_hook());
-        std::panic::set_hook(Box::new(move |panic| {
-            print(panic);
-            replies.note_lost_reply(format!("the driver {}", panic.to_string().replace('\n', " ")));
-        }));
+    pub fn note_panic(&self, message: &str) {
+        self.note_lost_reply(format!("the driver {}", message.replace('\n', " ")));
     }
 
     /// Takes the values of one late answer. One that is no payload rules out a pass at once.

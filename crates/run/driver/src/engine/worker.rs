@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::Host;
 use crate::availability::activity::Activity;
 use crate::availability::delays::Delays;
 use crate::availability::outstanding::Outstanding;
@@ -59,6 +60,7 @@ pub type WriteAnswered = oneshot::Receiver<()>;
 /// The state that all the workers of a driver share.
 pub struct WorkerContext {
     pub adapter: Arc<dyn Adapter>,
+    pub host: Arc<dyn Host>,
     pub log: Arc<dyn EventLog>,
     pub replies: ReplyLog,
     pub late_replies: LateReplies,
@@ -239,7 +241,7 @@ impl Worker {
 
 impl WorkerContext {
     pub fn is_saturated(&self) -> bool {
-        self.saturation.is_saturated(&*self.adapter)
+        self.saturation.is_saturated(&*self.host, &*self.adapter)
     }
 
     /// Ends an operation that timed out. Its worker has gone on.
@@ -416,7 +418,7 @@ impl WorkerContext {
     pub fn outcome(&self, reply: Result<Reply, Failure>) -> (Answer, Option<String>) {
         let fit = |mut reply| record::fit(&mut reply).map(|()| reply).map_err(Failure::unreadable);
         if let Err(Failure::Certain(why) | Failure::Unknown(why)) = &reply
-            && let Some(what) = exhaustion::explain(why)
+            && let Some(what) = exhaustion::explain(&*self.host, why)
         {
             self.replies.note_failure(AdapterFailure::own(what));
         }

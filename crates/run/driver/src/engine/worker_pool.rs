@@ -77,6 +77,8 @@ impl WorkerPool {
         let (workers, max_ahead) = (handles.len(), Settings::max_ahead(plan) as usize);
         // Jobs are chosen and sent at ticks, so a whole number of those would be missed by a hair half of the time.
         let lead = plan.record_ahead().saturating_sub(worker_context.commit_interval / 2);
+        let pool =
+            Pool::for_workers(workers, plan.role_counts().drivers, worker_context.host.max_open_files());
         WorkerPool {
             worker_context,
             writer,
@@ -87,7 +89,7 @@ impl WorkerPool {
             committing: VecDeque::new(),
             sendable: VecDeque::new(),
             chased_writes: FxHashMap::default(),
-            pool: Pool::for_workers(workers, plan.role_counts().drivers),
+            pool,
             lanes,
             scoreboard,
             serves: plan.serves(),

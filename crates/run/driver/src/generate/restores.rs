@@ -12,11 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::Key;
-use coordination::RoleContext;
+use coordination::{RoleContext, watch};
 use parking_lot::Mutex;
 use plan::Plan;
 use results::journal::RestoreNotice;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::bounded::push_within;

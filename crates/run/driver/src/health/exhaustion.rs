@@ -1,8 +1,8 @@
 //! Recognises a request that failed because this driver's machine ran out of something, which says nothing of the store.
 
-use std::fs::File;
-
 use rustix::io::Errno;
+
+use crate::Host;
 
 /// Each error of a socket that has a local cause, and how Go words it.
 const LOCAL_ERRORS: [(Errno, &str); 5] = [
@@ -15,13 +15,12 @@ const LOCAL_ERRORS: [(Errno, &str); 5] = [
 
 /// What the driver lacks, if that may explain the `error`. Some client libraries hide the cause, or connect within a
 /// request, so this also tries to open a file.
-pub fn explain(error: &str) -> Option<String> {
+pub fn explain(host: &dyn Host, error: &str) -> Option<String> {
     if is_local(error) {
         return Some(format!("a client lacked the resources to connect ({error})"));
     }
-    let error = File::open("/dev/null").err()?;
-    matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE))
-        .then(|| format!("the driver could not open a socket ({error}); raise `ulimit -n`, or add drivers"))
+    let error = host.lacks_descriptors()?;
+    Some(format!("the driver could not open a socket ({error}); raise `ulimit -n`, or add drivers"))
 }
 
 /// Whether Rust, Python or Go failed to connect with a local error. A store may answer a request with the same words.

@@ -3,11 +3,13 @@
 //! A worker's wait for a reply includes the time that the request and the reply queue in the tester. While either process
 //! is saturated that is most of the wait, so the load that is dropped meanwhile is the tester's shortfall.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use adapters::Adapter;
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use tokio::time::Instant;
+
+use crate::Host;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The share of a sample in which a saturated driver's only thread has work to do.
@@ -26,9 +28,8 @@ struct Sample {
 }
 
 impl Saturation {
-    pub fn is_saturated(&self, adapter: &dyn Adapter) -> bool {
-        let busy = || Handle::current().metrics().worker_total_busy_duration(0);
-        self.is_driver_saturated(Instant::now(), busy) || adapter.is_saturated()
+    pub fn is_saturated(&self, host: &dyn Host, adapter: &dyn Adapter) -> bool {
+        self.is_driver_saturated(Instant::now(), || host.busy_time()) || adapter.is_saturated()
     }
 
     /// As of the latest sample.

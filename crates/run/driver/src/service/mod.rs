@@ -17,7 +17,7 @@ use adapters::{Adapter, Key};
 use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::timeouts::HEARTBEAT_TTL;
-use coordination::{Coordinator, RoleContext};
+use coordination::{Coordinator, RoleContext, watch};
 use history::{NodeId, Time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -25,7 +25,7 @@ use recorder::{RecordedLog, Writer};
 use results::Payloads;
 use rpc::Router;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::sync::{Mutex, MutexGuard, Notify, mpsc, watch};
+use tokio::sync::{Mutex, MutexGuard, Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -43,6 +43,7 @@ use crate::engine::reply_log::ReplyLog;
 use crate::engine::wait_time::WaitTime;
 use crate::engine::worker::WorkerContext;
 use crate::generate::restores::Restores;
+use crate::host::{Host, ThisProcess};
 use crate::progress::Scoreboard;
 use crate::queues::shared_queues::SharedQueues;
 use crate::queues::unacknowledged::Unacknowledged;
@@ -54,6 +55,7 @@ use crate::{Poll, Progress, Settings};
 
 /// Returns only with an error: a driver that can't record, or can't tell the time, must die and be replaced.
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
+    allow_many_connections()?;
     let Settings { plan, target, .. } = context.settings()?;
     let launcher = Some(Arc::new(sandbox::Launcher::inherited()?));
     let (members, mut changes) = (target.members.clone(), context.store.watch(&agent::TOPOLOGY));
@@ -67,26 +69,33 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
             }
         }
     };
+    let adapter = adapters::open(&plan.store.adapter, target.with_own_keys(&plan), launcher.clone())?;
+    let adapter = adapters::past_saved_keys(adapter, &plan.store);
     tokio::select! {
-        failed = serve_as_given(context, adapters::past_saved_keys(adapters::open(&plan.store.adapter, target.with_own_keys(&plan), launcher.clone())?, &plan.store), launcher) => failed,
+        biased;
+        failed = serve_as_given(context, adapter, Arc::new(ThisProcess), launcher) => failed,
         never = follow_membership => never,
     }
 }
 
-/// As [`serve`], with this adapter in place of the plan's.
-pub async fn serve_with(context: RoleContext, adapter: Arc<dyn Adapter>) -> anyhow::Result<()> {
-    serve_as_given(context, adapter, None).await
+/// As [`serve`], with this adapter in place of the plan's, on any host.
+pub async fn serve_with(
+    context: RoleContext,
+    adapter: Arc<dyn Adapter>,
+    host: Arc<dyn Host>,
+) -> anyhow::Result<()> {
+    serve_as_given(context, adapter, host, None).await
 }
 
 /// Without a `launcher`, the plan's own check of readiness can't be run.
 async fn serve_as_given(
     context: RoleContext,
     adapter: Arc<dyn Adapter>,
+    host: Arc<dyn Host>,
     launcher: Option<Arc<sandbox::Launcher>>,
 ) -> anyhow::Result<()> {
-    allow_many_connections()?;
     let (fatal, mut errors) = mpsc::channel(1);
-    let driver = Arc::new(Driver::new(&context, adapter, launcher.clone(), fatal).await?);
+    let driver = Arc::new(Driver::new(&context, adapter, host, launcher.clone(), fatal).await?);
     let router = Router::new(driver.clone())
         .on(Driver::prepare)
         .on(Driver::begin)
@@ -122,6 +131,7 @@ async fn serve_as_given(
     };
     let work = async {
         let failed = tokio::select! {
+            biased;
             never = context.listener.serve(router) => never,
             never = outstanding.detect_stalls() => never,
             never = follower.detect_cut_off(&context) => never,
@@ -145,6 +155,7 @@ async fn serve_as_given(
         crate::health::lag::keep_logging(limit, log, || follower.now().middle(), || adapter.take_stop()).await
     };
     tokio::select! {
+        biased;
         failed = work => failed,
         never = lag => never,
         never = delays.keep_logging(&**log, || follower.now().middle()) => never,
@@ -199,21 +210,26 @@ impl Driver {
     async fn new(
         context: &RoleContext,
         adapter: Arc<dyn Adapter>,
+        host: Arc<dyn Host>,
         launcher: Option<Arc<sandbox::Launcher>>,
         fatal: mpsc::Sender<anyhow::Error>,
     ) -> anyhow::Result<Driver> {
         let settings: Settings = context.settings()?;
         let Settings { plan, target, .. } = &settings;
-        let (clock, numbers) = (settings.clock(), settings.workers()?);
+        let (clock, numbers) = (context.clock.distorted(settings.clock_distortion()), settings.workers()?);
         let log = Arc::new(RecordedLog::open(context, settings.policy));
         let (replies, payloads) = (ReplyLog::default(), Payloads::of(&plan.workload));
-        replies.note_panics();
+        host.report_panics_to({
+            let replies = replies.clone();
+            Box::new(move |message| replies.note_panic(&message))
+        });
         adapter.report_failures_to({
             let replies = replies.clone();
             Box::new(move |failure| replies.note_failure(failure))
         });
         let worker_context = Arc::new(WorkerContext {
             adapter,
+            host: host.clone(),
             log: log.clone(),
             replies,
             late_replies: Default::default(),
@@ -223,10 +239,10 @@ impl Driver {
             follower: Follower::of_run(
                 &context.store,
                 &context.dialer,
-                clock,
+                clock.clone(),
                 plan.tester.clock_error.delay,
             )?,
-            clock,
+            clock: clock.clone(),
             payloads,
             old_keys: OldKeys::of(
                 plan.store.saved_keys(&context.folder)?,
@@ -281,7 +297,7 @@ impl Driver {
         let (exchanged, recorded, polled, begun, stopping, closing, closed) = Default::default();
         let workload = Mutex::new(Some(workloads::open(resources, Arc::clone(&compactions))));
         Ok(Driver {
-            wait_log: WaitLog::new(&settings),
+            wait_log: WaitLog::new(&settings, host),
             store: context.store.clone(),
             launcher,
             lost_nodes,

@@ -36,7 +36,13 @@ impl Driver {
         let survivors = Vec::from_iter(
             nodes.filter(|(node, _)| !self.lost_nodes.lock().contains(node)).map(|(_, address)| address),
         );
-        let left = resumed.run_until_cancelled(unsent_bytes::wait_until_sent(&survivors, within)).await;
+        let left = resumed
+            .run_until_cancelled(unsent_bytes::wait_until_sent(
+                &*self.worker_context.host,
+                &survivors,
+                within,
+            ))
+            .await;
         self.scoreboard.set_waiting(None);
         left.context("the load has resumed")?
     }

@@ -33,6 +33,7 @@ impl Driver {
         };
         loop {
             tokio::select! {
+                biased;
                 next = time.timeout(DRIVER_CLOCK_TIMEOUT, exchanges.recv()) => {
                     let next = next.with_context(|| format!("no clock has answered for {DRIVER_CLOCK_TIMEOUT:?}"))?;
                     let exchange = next.context("the clock's follower has died")?;

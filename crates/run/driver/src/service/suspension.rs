@@ -4,7 +4,7 @@
 //! when the next controller resumes the load, and neither outlasts the load's end.
 
 use anyhow::{Result, ensure};
-use tokio::sync::watch;
+use coordination::watch;
 use tokio_util::sync::CancellationToken;
 
 pub struct Suspension {

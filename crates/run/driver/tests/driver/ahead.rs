@@ -11,7 +11,7 @@ use crate::rig::Rig;
 
 const AHEAD: &str = ", record_ahead = '100ms'";
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn more_starts_than_workers_wait_for_the_record_and_none_is_sent_before_it_is_there() {
     let rig = Rig::with_tester(AHEAD, "workers = 4\nrate = 1000\ntimeout = '100s'").await;
     rig.load_until(|progress| progress.counts.issued > 100).await;
@@ -24,7 +24,7 @@ async fn more_starts_than_workers_wait_for_the_record_and_none_is_sent_before_it
     assert_legal(Model::Register, &record);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_delete_is_never_recorded_before_it_has_a_worker() {
     let rig =
         Rig::with_tester(AHEAD, "workers = 4\nkeys = 1\nvary = false\nmix = { write = 1, delete = 9 }").await;
@@ -36,7 +36,7 @@ async fn a_delete_is_never_recorded_before_it_has_a_worker() {
 }
 
 /// Every start is recorded before the frozen node has been sent anything, and it can't take them all.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_starts_that_a_silent_node_is_never_sent_have_failed_and_are_no_load() {
     let rig = Rig::with_tester(AHEAD, "workers = 8\nrate = 1000\ntimeout = '1s'\nleader_share = 1.0").await;
     rig.store.state().frozen = Some(NodeId(0));

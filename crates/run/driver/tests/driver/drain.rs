@@ -1,12 +1,12 @@
 //! Stores that answer "empty" while they hold messages. None may be said to have lost one.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use checker::{CheckResult, Limits};
 use driver::{Drain, Drained, Poll, Stop, Suspend};
 use history::{KeyHistory, Model, NodeId};
 use results::event_log::ServiceEvent;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::rig::{Rig, by_key};
 use crate::store::State;
@@ -30,7 +30,7 @@ async fn assert_nothing_lost(change: impl FnOnce(&mut State)) {
     assert_legal(Model::AtLeastOnceQueue, &rig.record().await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_redelivery_that_is_slower_than_the_plan_says_is_awaited() {
     assert_nothing_lost(|store| {
         (store.redelivery, store.replies_to_lose) = (Some(Duration::from_secs(3)), 5)
@@ -38,22 +38,22 @@ async fn a_redelivery_that_is_slower_than_the_plan_says_is_awaited() {
     .await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn messages_that_are_held_back_until_more_arrive_were_late() {
     assert_nothing_lost(|store| store.held_back = 12).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_queue_need_not_have_room_for_all_the_probes() {
     assert_nothing_lost(|store| store.capacity = Some(1)).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_queue_need_not_have_room_for_all_the_fillers() {
     assert_nothing_lost(|store| (store.capacity, store.held_back) = (Some(9), 3)).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_empty_queue_that_refuses_the_probes_is_not_drained() {
     let rig = loaded(|store| store.read_only_key = Some(adapters::Key(1))).await;
     let drained = rig.ask(Drain::default()).await;
@@ -71,14 +71,14 @@ async fn drain_lists_an_enqueue(rig: &Rig) -> bool {
     rig.service_events().await.iter().any(|(_, event)| is_enqueue(event))
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_queue_that_refuses_enqueues_is_listed_if_its_own_canary_is_not_hidden() {
     let refuses =
         |store: &mut State| (store.redelivery, store.read_only_key) = (NEVER, Some(adapters::Key(1)));
     assert!(lists_an_enqueue(refuses).await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_queue_that_a_lost_delivery_keeps_full_is_not_listed() {
     let hides =
         |store: &mut State| (store.redelivery, store.capacity, store.replies_to_lose) = (NEVER, Some(1), 1);
@@ -86,29 +86,29 @@ async fn a_queue_that_a_lost_delivery_keeps_full_is_not_listed() {
 }
 
 /// The load, or a driver that was lost, has hidden a message in k1.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_queue_that_has_yet_to_deliver_a_message_is_not_listed() {
     let rig = loaded(|store| (store.redelivery, store.read_only_key) = (NEVER, Some(adapters::Key(1)))).await;
     rig.ask(driver::Reconnect { undelivered: vec![1] }).await;
     assert!(!drain_lists_an_enqueue(&rig).await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_consumer_that_joins_late_is_awaited() {
     assert_nothing_lost(|store| store.idle_until = Some(Instant::now() + Duration::from_secs(2))).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_queue_that_keeps_no_order_and_mostly_answers_empty_is_asked_more_often() {
     assert_nothing_lost(|store| store.slow_before = Some(Instant::now())).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn deliveries_that_are_tied_to_a_connection_are_released() {
     assert_nothing_lost(|store| (store.redelivery, store.holds_until_closed) = (NEVER, true)).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_reply_that_is_lost_after_the_canaries_gets_new_canaries() {
     let rig = loaded(|store| store.redelivery = Some(Duration::from_secs(2))).await;
     let lose_the_next_reply = async {
@@ -122,7 +122,7 @@ async fn a_reply_that_is_lost_after_the_canaries_gets_new_canaries() {
     assert_eq!(probes.count(), (2 + 8) * (3 + 1), "one of the three queues was probed again");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_store_that_never_redelivers_is_not_drained_and_the_wait_is_explained() {
     let rig = loaded(|store| store.redelivery = NEVER).await;
     let (drained, ()) = tokio::join!(rig.ask(Drain::default()), await_waiting(&rig, "3 queues to redeliver"));
@@ -130,13 +130,13 @@ async fn a_store_that_never_redelivers_is_not_drained_and_the_wait_is_explained(
     assert_eq!(rig.ask(Poll).await.waiting, None);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_store_that_delivers_nothing_is_not_drained() {
     let drained = loaded(|store| store.held_back = usize::MAX).await.ask(Drain::default()).await;
     assert!(matches!(&drained, Drained::No { why } if why.contains("only be late")), "{drained:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_store_that_skips_the_canaries_and_many_messages_after_them_is_caught() {
     let rig = loaded(|store| store.enqueues_to_lose = 150).await;
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
@@ -146,19 +146,19 @@ async fn a_store_that_skips_the_canaries_and_many_messages_after_them_is_caught(
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_node_that_is_down_is_not_waited_for() {
     let rig = loaded(|store| store.frozen = Some(NodeId(2))).await;
     assert_eq!(rig.ask(Drain { down: vec![NodeId(2)], ..Drain::default() }).await, Drained::Yes);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_load_leaves_a_shared_queue_after_an_unknown_dequeue() {
     assert_is_left_after_an_unknown_dequeue("", 0).await;
 }
 
 /// The only spare is k65.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn known_bug_g_401_the_load_leaves_the_last_spare_queue_after_an_unknown_dequeue() {
     assert_is_left_after_an_unknown_dequeue("audit_queues = 65", 65).await;
 }
@@ -178,7 +178,7 @@ async fn assert_is_left_after_an_unknown_dequeue(settings: &str, queue: u64) {
     assert!(enqueued.count() <= 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn queues_whose_followers_refuse_clients_are_drained_at_the_leader() {
     for (model, workload) in [(Model::AtLeastOnceQueue, QUEUES), (Model::FifoQueue, FIFO_QUEUES)] {
         let rig = Rig::serving("leader", workload).await;
@@ -189,7 +189,7 @@ async fn queues_whose_followers_refuse_clients_are_drained_at_the_leader() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_backlog_that_answers_empty_nine_times_in_ten_is_drained_without_pauses() {
     let rig = Rig::start(
         &QUEUES.replace("enqueue = 2, dequeue = 1", "enqueue = 1").replace("keys = 3", "keys = 1"),
@@ -212,7 +212,7 @@ async fn await_waiting(rig: &Rig, what: &str) {
     tokio::time::timeout(Duration::from_secs(60), polling).await.expect(what);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_load_resumes_after_an_early_drain_and_ends_one_that_is_under_way() {
     let rig = Rig::start(QUEUES).await;
     let early = || Drain { keys: vec![1], is_early: true, ..Drain::default() };
@@ -230,7 +230,7 @@ async fn the_load_resumes_after_an_early_drain_and_ends_one_that_is_under_way() 
     rig.load_until(|progress| progress.counts.offered > offered + 100).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_fifo_queue_may_deliver_a_message_again_whose_acknowledgement_failed() {
     let rig =
         Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1\naudit_queues = 0\nredelivery = '1h'").await;
@@ -243,7 +243,7 @@ async fn a_fifo_queue_may_deliver_a_message_again_whose_acknowledgement_failed()
     assert_eq!(record.iter().filter(|timed| !timed.op.is_ok()).count(), 3);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_refused_acknowledgement_does_not_hide_a_second_delivery() {
     let rig =
         Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1\naudit_queues = 0\nredelivery = '1h'").await;
@@ -275,18 +275,18 @@ async fn records_another_drivers_message(is_lost: bool) -> bool {
     rig.record_of_every_driver().await.iter().all(|timed| timed.op.is_ok())
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_refused_acknowledgement_does_not_hide_a_message_that_another_driver_took() {
     assert!(records_another_drivers_message(false).await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn known_bug_g_210_a_refused_acknowledgement_does_not_hide_a_message_that_a_lost_driver_took() {
     assert!(records_another_drivers_message(true).await);
 }
 
 /// Each attempt makes more requests than that, and two sweeps make fewer.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_drain_ends_although_every_attempt_has_an_unknown_dequeue() {
     let rig = Rig::start(&QUEUES.replace("keys = 3", "keys = 1")).await;
     rig.load_until(|progress| progress.counts.ok > 300).await;

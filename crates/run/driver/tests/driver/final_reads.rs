@@ -7,7 +7,7 @@ use history::{Model, NodeId, Outcome, Reply, transaction, weak_reads};
 use crate::rig::Rig;
 use crate::{assert_legal, read_finally};
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_audit_queue_is_drained_at_every_node_one_dequeue_at_a_time() {
     let rig = Rig::start("model = 'fifo-queue'\nkeys = 1\naudit_queues = 1").await;
     rig.load_until(|progress| progress.counts.ok > 200).await;
@@ -26,14 +26,14 @@ async fn an_audit_queue_is_drained_at_every_node_one_dequeue_at_a_time() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn many_queues_are_drained_although_every_sweep_of_them_all_has_an_unknown_dequeue() {
     let rig = Rig::start("model = 'fifo-queue'\nkeys = 100").await;
     rig.store.state().drops_one_in = Some(100);
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_marker_does_not_repair_a_register_that_a_node_has_lost() {
     let rig = Rig::start("model = 'weak-reads'").await;
     rig.ask(read_finally(7..8)).await;
@@ -44,7 +44,7 @@ async fn a_marker_does_not_repair_a_register_that_a_node_has_lost() {
 }
 
 /// A second swap from the older value proves the loss, and one from the newer would repair a replica that is stuck.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn copies_of_a_register_that_differ_are_swapped_only_from_the_older() {
     for primary_goes_back in [true, false] {
         let rig = Rig::start("model = 'weak-reads'").await;
@@ -65,7 +65,7 @@ async fn copies_of_a_register_that_differ_are_swapped_only_from_the_older() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn each_final_read_of_a_group_of_transactions_has_a_marker_of_its_own() {
     let rig =
         Rig::start("model = { name = 'transaction', isolation = 'serializable', writes = 'conditional' }")
@@ -91,26 +91,26 @@ async fn assert_lag_is_outlasted(model: &str, lagging_reads: usize, groups: u64)
     assert_eq!(record.iter().filter(|timed| timed.is_final && timed.op.is_ok()).count() as u64, groups);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn transactions_may_lag_in_more_groups_than_can_be_tried_within_the_timeout() {
     let model = "{ name = 'transaction', isolation = 'serializable', writes = 'conditional' }";
     assert_lag_is_outlasted(model, 10, 48).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn weak_reads_may_lag_in_more_keys_than_can_be_tried_within_the_timeout() {
     assert_lag_is_outlasted("'weak-reads'", 24, 24).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_final_reads_slow_down_for_a_node_that_they_overload() {
     let rig = Rig::start("workers = 200\ntimeout = '100ms'").await;
-    rig.store.state().slow_node = Some((NodeId(2), std::time::Instant::now()));
+    rig.store.state().slow_node = Some((NodeId(2), tokio::time::Instant::now()));
     assert_eq!(rig.ask(read_finally(0..600)).await, [].into());
 }
 
 /// A read that began again at each refusal would need ten successes in a row.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_groups_final_read_outlasts_frequent_refusals() {
     let rig = Rig::start("model = 'weak-reads'").await;
     rig.store.state().refuses_one_in = Some(7);

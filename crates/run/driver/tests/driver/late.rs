@@ -25,7 +25,7 @@ async fn release_during<T>(rig: &Rig, phase: impl Future<Output = T>) -> T {
     tokio::join!(phase, release).0
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_late_reply_is_recorded_after_the_load_and_after_the_final_reads() {
     let rig = Rig::start("keys = 1\nrate = 200\ntimeout = '200ms'").await;
     withhold_a_reply(&rig).await;
@@ -38,7 +38,7 @@ async fn a_late_reply_is_recorded_after_the_load_and_after_the_final_reads() {
     assert_eq!(record.iter().filter(|timed| timed.is_late && timed.op.is_ok()).count(), 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_hurried_stop_waits_for_no_late_reply() {
     let rig = Rig::start("keys = 1\nrate = 200\ntimeout = '200ms'").await;
     withhold_a_reply(&rig).await;
@@ -46,7 +46,7 @@ async fn a_hurried_stop_waits_for_no_late_reply() {
     assert!(rig.record().await.iter().any(|timed| timed.is_late && !timed.op.is_ok()));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_late_refusal_is_recorded_as_failed() {
     let rig = Rig::start("keys = 1\nrate = 200\ntimeout = '200ms'\nmix = { write = 1 }\nvary = false").await;
     rig.store.state().read_only_key = Some(adapters::Key(0));
@@ -56,7 +56,7 @@ async fn a_late_refusal_is_recorded_as_failed() {
     assert!(rig.record().await.iter().any(|timed| timed.is_late && timed.op.outcome == Outcome::Failed));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_queues_late_replies_are_recorded_except_for_deliveries_that_await_an_acknowledgement() {
     let rig = Rig::start(QUEUES).await;
     rig.load_until(|progress| progress.counts.ok > 200).await;
@@ -72,7 +72,7 @@ async fn a_queues_late_replies_are_recorded_except_for_deliveries_that_await_an_
     );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_unreadable_answer_to_an_acknowledgement_is_a_lost_reply() {
     let rig = Rig::start(QUEUES).await;
     rig.store.state().garbles_acknowledgements = true;
@@ -80,7 +80,7 @@ async fn an_unreadable_answer_to_an_acknowledgement_is_a_lost_reply() {
     assert_eq!(rig.lost_reply().await, "acknowledging: a bad checksum");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_built_in_adapter_keeps_few_connections_past_their_timeout_and_none_past_the_load() {
     let rig = Rig::start("workers = 16\ntimeout = '20ms'").await;
     rig.store.state().is_built_in = true;
@@ -93,7 +93,7 @@ async fn a_built_in_adapter_keeps_few_connections_past_their_timeout_and_none_pa
     assert!(rig.record().await.iter().any(|timed| timed.is_late));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn calls_that_a_serving_node_never_answers_leave_places_for_others() {
     let rig = Rig::start("workers = 16\ntimeout = '100ms'").await;
     rig.store.state().is_built_in = true;

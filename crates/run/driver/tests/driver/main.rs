@@ -1,8 +1,10 @@
 //! A driver as the controller sees it, judged by what reaches the store and the record.
 
 mod ahead;
+mod determinism;
 mod drain;
 mod final_reads;
+mod host;
 mod late;
 mod old_keys;
 mod pause;
@@ -10,8 +12,6 @@ mod rig;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
-use std::net::{TcpListener, TcpStream};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -51,7 +51,7 @@ fn count(record: &[Timed], wanted: impl Fn(&Reply) -> bool) -> usize {
     record.iter().filter(|timed| timed.op.reply().is_some_and(&wanted)).count()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn registers_of_a_correct_store_are_legal_and_every_request_is_recorded() {
     let rig = Rig::start("rate = 0\nmix = { read = 50, write = 30, cas = 17, delete = 3 }").await;
     rig.load_until(|progress| progress.counts.ok > 5000).await;
@@ -67,7 +67,7 @@ async fn registers_of_a_correct_store_are_legal_and_every_request_is_recorded() 
     assert_eq!(finals, (0..100).collect());
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn lists_of_a_correct_store_are_legal_and_short() {
     let rig = Rig::start("model = 'append'\nrate = 2000\nkeys = 3\nlist_length = 8").await;
     rig.load_until(|progress| progress.counts.ok > 3000).await;
@@ -78,7 +78,7 @@ async fn lists_of_a_correct_store_are_legal_and_short() {
 }
 
 /// A key retires after 20,000 calls, and the one cold key would get 30% of all.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn reads_do_not_use_up_a_cold_key_that_must_outlive_max_loss() {
     let rig = Rig::start("model = { name = 'eventual', max_loss = '1h' }\nrate = 0\nkeys = 1").await;
     rig.load_until(|progress| progress.counts.ok > 12_000).await;
@@ -86,7 +86,7 @@ async fn reads_do_not_use_up_a_cold_key_that_must_outlive_max_loss() {
     assert!((2000..3000).contains(&most_calls), "{most_calls}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_fifo_queue_is_legal_and_drained() {
     let rig =
         Rig::start("model = 'fifo-queue'\nkeys = 2\nworkers = 4\nmix = { enqueue = 2, dequeue = 1 }").await;
@@ -99,7 +99,7 @@ async fn a_fifo_queue_is_legal_and_drained() {
     assert_eq!(dequeued, count(&record, |reply| *reply == Reply::Done));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_drain_waits_for_messages_that_lost_replies_have_hidden() {
     let rig = Rig::start(QUEUES).await;
     rig.load_until(|progress| progress.counts.ok > 300).await;
@@ -115,22 +115,23 @@ async fn a_drain_waits_for_messages_that_lost_replies_have_hidden() {
     assert_eq!(rig.store.state().acknowledgements + canaries, delivered as u64);
 }
 
-/// A full window stands in for a cut: either way the kernel keeps the bytes of a socket that has been closed.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_driver_has_not_hung_up_while_a_closed_socket_is_still_sending() {
     let rig = Rig::start(QUEUES).await;
-    let node = TcpListener::bind(rig.store.target.nodes[0]).unwrap();
-    let mut consumer = TcpStream::connect(node.local_addr().unwrap()).unwrap();
-    consumer.set_nonblocking(true).unwrap();
-    while consumer.write(&[0; 1 << 16]).is_ok() {}
-    drop(consumer);
+    rig.store.state().unsent_requests = 1;
     assert_eq!(rig.ask(HangUp { within: Duration::from_millis(200), is_early: false }).await, 1);
 
-    io::copy(&mut node.accept().unwrap().0, &mut io::sink()).unwrap();
-    assert_eq!(rig.ask(HangUp { within: Duration::from_secs(30), is_early: false }).await, 0);
+    let arrive = async {
+        sleep(Duration::from_secs(20)).await;
+        rig.store.state().unsent_requests = 0;
+    };
+    assert_eq!(
+        tokio::join!(rig.ask(HangUp { within: Duration::from_secs(30), is_early: false }), arrive).0,
+        0
+    );
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn queues_are_not_drained_while_one_node_is_silent() {
     let rig = Rig::start(QUEUES).await;
     rig.store.state().frozen = Some(NodeId(2));
@@ -138,7 +139,7 @@ async fn queues_are_not_drained_while_one_node_is_silent() {
     assert!(why.contains("n3"), "{why}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn nothing_is_sent_until_its_start_is_recorded() {
     let rig = Rig::without_recorders("").await;
     rig.load_until(|progress| progress.counts.issued > 0).await;
@@ -148,7 +149,7 @@ async fn nothing_is_sent_until_its_start_is_recorded() {
     rig.load_until(|progress| progress.counts.ok > 0).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_frozen_node_keeps_getting_requests_but_not_every_worker() {
     let rig = Rig::start("workers = 200\nrate = 2000\ntimeout = '500ms'").await;
     rig.store.state().frozen = Some(NodeId(0));
@@ -164,7 +165,7 @@ async fn a_frozen_node_keeps_getting_requests_but_not_every_worker() {
     assert_eq!(unknown as u64, rig.store.state().swallowed);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_foreign_or_empty_value_is_kept_as_it_came() {
     for forgery in ["", "not ours"] {
         let rig = Rig::start("").await;
@@ -175,7 +176,7 @@ async fn a_foreign_or_empty_value_is_kept_as_it_came() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_damaged_reply_that_is_larger_than_a_frame_is_recorded_as_damaged() {
     let rig = Rig::start("model = 'append'").await;
     rig.store.state().forgery = Some(vec![0; 300 << 10].into());
@@ -185,7 +186,7 @@ async fn a_damaged_reply_that_is_larger_than_a_frame_is_recorded_as_damaged() {
     assert_eq!(count(&rig.record().await, is_damaged), 3);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_reply_that_no_frame_can_hold_is_committed_as_lost() {
     let rig = Rig::start("model = 'append'\nrate = 2\nmix = { read = 1, append = 1 }").await;
     rig.store.state().forgery = Some("x".repeat(32).into());
@@ -194,7 +195,7 @@ async fn a_reply_that_no_frame_can_hold_is_committed_as_lost() {
     assert!(rig.lost_reply().await.contains("the record takes"));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_panic_in_a_client_is_committed_before_the_driver_ends() {
     let rig = Rig::start("").await;
     rig.store.state().panics = true;
@@ -202,7 +203,7 @@ async fn a_panic_in_a_client_is_committed_before_the_driver_ends() {
     assert!(rig.lost_reply().await.contains("panicked"));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn damage_that_only_a_refused_cas_of_weak_reads_returns_rules_out_a_pass() {
     let rig = Rig::start("model = 'weak-reads'").await;
     rig.load_until(|progress| progress.counts.ok > 1000).await;
@@ -212,7 +213,7 @@ async fn damage_that_only_a_refused_cas_of_weak_reads_returns_rules_out_a_pass()
     assert!(shows_a_corrupt_value(&rig).await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_group_whose_writes_hang_is_reported_before_they_time_out() {
     let rig = Rig::start("model = 'weak-reads'\ntimeout = '100s'").await;
     rig.store.state().hung_group = Some(adapters::Key(0));
@@ -224,7 +225,7 @@ async fn a_group_whose_writes_hang_is_reported_before_they_time_out() {
     tokio::time::timeout(Duration::from_secs(30), polling).await.expect("the group is reported");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_group_whose_reads_hang_is_reported_before_they_time_out() {
     let rig = Rig::start("model = 'weak-reads'\ntimeout = '100s'").await;
     rig.store.state().unreadable_group = Some(adapters::Key(0));
@@ -238,10 +239,7 @@ async fn a_group_whose_reads_hang_is_reported_before_they_time_out() {
 
 /// Stops a load while k0 refuses writes, and returns the key that its last retries log as unserved. `recovers` is for after the load.
 async fn unserved_after_the_load(workload: &str, limit: &str, recovers: bool) -> Option<u64> {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let rig =
-        Rig::with_limit(limit, listener.local_addr().unwrap(), &format!("{workload}\nkeys = 2\nworkers = 8"))
-            .await;
+    let rig = Rig::with_limit(limit, &format!("{workload}\nkeys = 2\nworkers = 8")).await;
     rig.store.state().read_only_key = Some(adapters::Key(0));
     rig.load_until(|_| rig.store.state().refused_writes > 0).await;
     rig.ask(Stop::default()).await;
@@ -271,9 +269,14 @@ async fn unserved_last_write(rig: &Rig, is_served: bool) -> Option<u64> {
     key
 }
 
-/// A rig's tasks last as long as their runtime, and its driver panics some seconds after the rig is dropped.
+/// A rig's tasks last as long as their runtime, and its driver fails once the rig's folder is gone.
 fn in_own_runtime<T>(case: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(case)
+    tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()
+        .unwrap()
+        .block_on(case)
 }
 
 #[test]
@@ -288,13 +291,7 @@ fn a_key_that_fails_as_the_load_ends_is_retried_until_it_is_served_or_has_had_it
 
 /// Has a driver retry 40 keys that it has never used, while the last of them is `read_only` or not.
 async fn unserved_of_a_lost_driver(workload: &str, limit: &str, read_only: bool) -> Option<u64> {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut rig = Rig::with_limit(
-        limit,
-        listener.local_addr().unwrap(),
-        &format!("{workload}\nkeys = 40\nworkers = 8"),
-    )
-    .await;
+    let mut rig = Rig::with_limit(limit, &format!("{workload}\nkeys = 40\nworkers = 8")).await;
     rig.ask(Stop::default()).await;
     rig.replace_driver().await;
     rig.store.state().read_only_key = read_only.then_some(adapters::Key(39));
@@ -316,10 +313,9 @@ fn a_key_that_was_failing_for_a_lost_driver_is_retried_by_its_successor() {
 }
 
 /// A lost controller's request may be delayed for that long. Nothing would dequeue its messages.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_request_for_retries_that_arrives_after_the_drain_has_begun_writes_nothing() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let rig = Rig::with_limit("50s", listener.local_addr().unwrap(), QUEUES).await;
+    let rig = Rig::with_limit("50s", QUEUES).await;
     rig.ask(Stop::default()).await;
     rig.ask(HangUp { within: Duration::ZERO, is_early: false }).await;
     assert!(rig.ask(RetryWrites { parts: vec![(0, 0)] }).await);
@@ -327,7 +323,7 @@ async fn a_request_for_retries_that_arrives_after_the_drain_has_begun_writes_not
 }
 
 /// A refused transaction only reads, so at this level it may miss a retry that came between the two.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_groups_second_final_read_ends_with_a_write_too() {
     let rig =
         Rig::start("model = { name = 'transaction', isolation = 'serializable', writes = 'conditional' }")
@@ -352,11 +348,10 @@ fn a_queue_that_is_full_as_the_load_ends_is_given_room_for_its_retry() {
     for (name, model) in [("fifo-queue", Model::FifoQueue), ("at-least-once-queue", Model::AtLeastOnceQueue)]
     {
         in_own_runtime(async {
-            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
             let workload = format!(
                 "model = '{name}'\nkeys = 2\nworkers = 8\nmix = {{ enqueue = 1 }}\nredelivery = '700ms'"
             );
-            let rig = Rig::with_limit("10s", listener.local_addr().unwrap(), &workload).await;
+            let rig = Rig::with_limit("10s", &workload).await;
             rig.store.state().capacity = Some(20);
             rig.load_until(|_| rig.store.state().refused_writes > 50).await;
             rig.ask(Stop::default()).await;
@@ -370,10 +365,9 @@ fn a_queue_that_is_full_as_the_load_ends_is_given_room_for_its_retry() {
 }
 
 /// At the pace of the load's retries, 10 a second, the limit would have room for only 200.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_key_that_is_refused_after_the_load_is_retried_at_once() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let rig = Rig::with_limit("20s", listener.local_addr().unwrap(), "keys = 2\nworkers = 8").await;
+    let rig = Rig::with_limit("20s", "keys = 2\nworkers = 8").await;
     rig.store.state().read_only_key = Some(adapters::Key(0));
     rig.load_until(|_| rig.store.state().refused_writes > 0).await;
     rig.ask(Stop::default()).await;
@@ -384,7 +378,7 @@ async fn a_key_that_is_refused_after_the_load_is_retried_at_once() {
     assert!(rig.ask(RetryUnserved).await);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_driver_that_reaches_no_node_retries_nothing_after_the_load() {
     let rig = Rig::start("keys = 2").await;
     rig.store.state().read_only_key = Some(adapters::Key(0));
@@ -403,7 +397,7 @@ async fn shows_a_corrupt_value(rig: &Rig) -> bool {
     })
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn damage_that_only_an_aborted_transaction_read_rules_out_a_pass() {
     let rig = Rig::start("model = 'transaction'").await;
     rig.store.state().forgery = Some("damaged".into());
@@ -411,7 +405,7 @@ async fn damage_that_only_an_aborted_transaction_read_rules_out_a_pass() {
     assert!(rig.lost_reply().await.contains("\"damaged\", which no client wrote"));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn another_keys_value_that_only_an_aborted_transaction_read_rules_out_a_pass() {
     let rig = Rig::start("model = 'transaction'").await;
     rig.store.state().key_shift = 1;
@@ -419,7 +413,7 @@ async fn another_keys_value_that_only_an_aborted_transaction_read_rules_out_a_pa
     assert!(rig.lost_reply().await.contains("to which no client sent it"));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_aborted_transaction_may_have_read_an_aborted_write() {
     let rig = Rig::start("model = 'transaction'").await;
     rig.load_until(|progress| progress.counts.failed > 300).await;
@@ -450,7 +444,7 @@ fn another_keys_value_in_an_aborted_final_read_is_committed_and_the_record_does_
 }
 
 /// A kill may come at any time, and leaves only what is committed.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_values_of_a_failed_call_are_committed_before_the_next_call() {
     let rig = Rig::start("model = 'transaction'").await;
     rig.store.state().key_shift = 1;
@@ -475,7 +469,7 @@ async fn the_values_of_a_failed_call_are_committed_before_the_next_call() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn another_keys_value_in_a_refused_cas_of_weak_reads_is_illegal() {
     let rig = Rig::start("model = 'weak-reads'").await;
     rig.store.state().mixes_up_refusals = true;
@@ -487,7 +481,7 @@ async fn another_keys_value_in_a_refused_cas_of_weak_reads_is_illegal() {
     assert!(!by_key(&rig.record().await).values().all(is_legal));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_lack_of_file_descriptors_is_the_drivers_own_failure_and_a_refused_connection_is_not() {
     let rig = Rig::start("").await;
     rig.store.state().connect_error = Some(Errno::CONNREFUSED.raw_os_error());
@@ -499,7 +493,7 @@ async fn a_lack_of_file_descriptors_is_the_drivers_own_failure_and_a_refused_con
     assert!(is_own, "{first:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_key_has_a_final_read_only_if_every_replica_has_answered() {
     let rig = Rig::start("timeout = '200ms'").await;
     assert_eq!(rig.ask(read_finally(0..50)).await, [].into());
@@ -520,7 +514,7 @@ async fn a_key_has_a_final_read_only_if_every_replica_has_answered() {
 }
 
 /// The verdict counts no final call, so a recovery window or a fault that rested on one would make the run invalid.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_groups_final_call_is_reported_neither_as_service_nor_as_outstanding() {
     const PAUSE: Duration = Duration::from_secs(1);
     let rig = Rig::serving("leader", "model = 'lock'").await;
@@ -559,7 +553,7 @@ async fn weak_reads_sessions(switch: impl Fn(&mut store::State)) -> Vec<Vec<bool
     sessions.into_values().collect()
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_weak_reads_session_spans_an_outage() {
     let mut sessions = weak_reads_sessions(|state| state.outage = 300..360).await;
     sessions.iter_mut().for_each(Vec::dedup);
@@ -567,7 +561,7 @@ async fn a_weak_reads_session_spans_an_outage() {
 }
 
 /// A session that began during the outage has seen nothing, and would use up a wrong answer after it.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn no_weak_reads_session_is_replaced_during_a_long_outage() {
     let sessions = weak_reads_sessions(|state| state.outage = 500..10_000).await;
     let spans_it = |calls: &&Vec<bool>| calls[0] && calls.contains(&false) && calls.last() == Some(&true);
@@ -576,7 +570,7 @@ async fn no_weak_reads_session_is_replaced_during_a_long_outage() {
 }
 
 /// A store may answer wrongly only the first read of a key after an outage, and a new session may see anything.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_weak_reads_session_is_probed_on_a_key_that_the_load_does_not_write() {
     let model = "model = { name = 'weak-reads', writes_per_key = 500 }";
     let rig = Rig::start(&format!("{model}\nworkers = 16\nrate = 0\ntimeout = '30s'")).await;
@@ -600,14 +594,14 @@ async fn a_weak_reads_session_is_probed_on_a_key_that_the_load_does_not_write() 
     assert!(!probed.is_subset(&written), "probed {probed:?}, wrote {written:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_weak_reads_session_ends_if_it_fails_where_a_new_one_succeeds() {
     let sessions = weak_reads_sessions(|state| state.cut_at = Some(300)).await;
     let failures = sessions.iter().map(|calls| calls.iter().filter(|is_ok| !**is_ok).count());
     assert!(matches!(failures.max(), Some(1 | 2)), "{sessions:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_adapter_is_told_of_every_register_that_the_load_uses() {
     let rig = Rig::start("rate = 2000").await;
     rig.load_until(|progress| progress.counts.ok > 8000).await;
@@ -616,7 +610,7 @@ async fn the_adapter_is_told_of_every_register_that_the_load_uses() {
     assert!((100..rig.store.target.keys).contains(&last), "k{last}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_counter_retires_once_too_many_of_its_writes_overlap_within_the_skew() {
     let rig =
         Rig::with_tester(", clock_error.delay = '80ms'", "model = 'counter'\nworkers = 16\nrate = 3000")
@@ -633,7 +627,7 @@ async fn a_counter_retires_once_too_many_of_its_writes_overlap_within_the_skew()
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_kind_of_operation_that_the_mix_almost_never_gives_is_still_sent() {
     for (mix, observes) in [("read = 1000000000, write = 1", false), ("read = 1, write = 1000000000", true)] {
         let rig = Rig::start(&format!("rate = 200\nvary = false\nmix = {{ {mix} }}")).await;

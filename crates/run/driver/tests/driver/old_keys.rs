@@ -20,7 +20,7 @@ async fn rig() -> Rig {
     .await
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_load_reads_old_keys_at_every_node_and_records_each_wrong_answer() {
     let rig = rig().await;
     rig.load_until(|progress| progress.counts.ok > 1000).await;
@@ -34,7 +34,7 @@ async fn the_load_reads_old_keys_at_every_node_and_records_each_wrong_answer() {
     assert_eq!(asked.len(), 3);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn only_a_value_that_the_list_allows_is_recorded_as_unchanged() {
     for (held, recorded) in [("kept", None), ("other", Some("other in place of the saved value of k0"))] {
         let rig = rig().await;
@@ -68,7 +68,7 @@ async fn allows(deletes: u32, values: &'static str) -> bool {
         .all(|timed| timed.op.reply().is_none_or(|reply| *reply == Reply::Saw(None)))
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_old_key_never_returns_to_a_value_that_it_has_left() {
     for (deletes, values, is_legal) in [
         (1, "last b - a", true),
@@ -81,7 +81,7 @@ async fn an_old_key_never_returns_to_a_value_that_it_has_left() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_old_key_never_returns_to_a_value_that_another_driver_saw_it_leave() {
     assert!(allows(1, "a | b").await);
     assert!(!allows(1, "a | last").await);

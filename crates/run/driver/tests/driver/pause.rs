@@ -1,6 +1,5 @@
 //! What a driver sends and logs while the store is overdue, and its load is paused.
 
-use std::net::TcpListener;
 use std::time::Duration;
 
 use adapters::Key;
@@ -15,8 +14,7 @@ use crate::store::State;
 
 /// Pauses a load whose k0 is `broken`, and returns once the log has the driver probing and six probes of that `kind`.
 async fn probes_alone(workload: &str, kind: &str, broken: fn(&mut State)) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let rig = Rig::with_limit("2s", listener.local_addr().unwrap(), workload).await;
+    let rig = Rig::with_limit("2s", workload).await;
     broken(&mut rig.store.state());
     let polling = async {
         let mut served = driver::RecentSuccesses::default();
@@ -59,11 +57,10 @@ fn a_group_whose_calls_hang_for_longer_than_the_limit_is_probed() {
 }
 
 /// Steps that chose among the 100 groups at random would make about 7,000 requests for 20 reads of one.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_paused_load_aims_its_steps_at_the_one_group_whose_reads_hang() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let workload = "model = 'weak-reads'\nworkers = 400\ntimeout = '100s'";
-    let rig = Rig::with_limit("4s", listener.local_addr().unwrap(), workload).await;
+    let rig = Rig::with_limit("4s", workload).await;
     rig.store.state().unreadable_group = Some(Key(0));
     rig.load_until(|_| !rig.store.state().hung_reads.is_empty()).await;
     rig.ask(Pacing { is_paused: true }).await;
@@ -74,11 +71,10 @@ async fn a_paused_load_aims_its_steps_at_the_one_group_whose_reads_hang() {
 }
 
 /// Steps that chose among the 100 groups at random would leave a median of 250 requests between two reads of one.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_load_keeps_reading_a_group_whose_read_has_timed_out() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let workload = "model = 'weak-reads'\nworkers = 400\nrate = 100\ntimeout = '200ms'";
-    let rig = Rig::with_limit("4s", listener.local_addr().unwrap(), workload).await;
+    let rig = Rig::with_limit("4s", workload).await;
     rig.store.state().unreadable_group = Some(Key(0));
     rig.load_until(|_| rig.store.state().hung_reads.len() > 15).await;
     let mut gaps = Vec::from_iter(rig.store.state().hung_reads.windows(2).map(|pair| pair[1] - pair[0]));
@@ -86,11 +82,10 @@ async fn the_load_keeps_reading_a_group_whose_read_has_timed_out() {
     assert!(gaps[gaps.len() / 2] < 110, "{gaps:?}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_pause_frees_the_workers_that_lost_requests_hold_and_offers_no_load() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let workload = "workers = 2\nrate = 1000\ntimeout = '100s'\nleader_share = 1.0";
-    let rig = Rig::with_limit("2s", listener.local_addr().unwrap(), workload).await;
+    let rig = Rig::with_limit("2s", workload).await;
     rig.store.state().frozen = Some(history::NodeId(0));
     rig.load_until(|_| rig.store.state().swallowed > 0).await;
     rig.store.state().frozen = None;
@@ -104,10 +99,9 @@ async fn a_pause_frees_the_workers_that_lost_requests_hold_and_offers_no_load() 
     rig.load_until(|progress| progress.counts.offered > paused.offered).await;
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_pause_keeps_writing_a_key_that_serves_and_counts_no_retry_among_those_controls() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let rig = Rig::with_limit("2s", listener.local_addr().unwrap(), "keys = 2\ntimeout = '100s'").await;
+    let rig = Rig::with_limit("2s", "keys = 2\ntimeout = '100s'").await;
     rig.store.state().read_only_key = Some(Key(0));
     rig.load_until(|_| rig.store.state().refused_writes > 10).await;
     rig.ask(Pacing { is_paused: true }).await;

@@ -1,12 +1,15 @@
-//! One driver with real recorders and a real clock reference, all as tasks of the test.
+//! One driver, with the real recorders and reference clock, all as tasks of the test.
+//!
+//! They use no socket or thread, so start each test with a paused clock. Its outcome then depends only on the plan's seed,
+//! and not on how busy the machine is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use coordination::{Role, RoleContext, RoleKind, TestCluster};
+use coordination::{InProcessRun, RoleContext, RoleKind, RuntimeTime};
 use driver::{Begin, Close, Poll, Progress, Settings};
 use history::{Interval, Op, Time};
 use plan::{Overrides, Plan};
@@ -19,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::store::Store;
 
-/// Only a hang takes this long, however busy the machine.
+/// Only a hang takes this long.
 const HANG: Duration = Duration::from_secs(60);
 
 pub struct Rig {
@@ -27,7 +30,9 @@ pub struct Rig {
     driver: rpc::Client,
     driver_task: AbortHandle,
     settings: Settings,
-    test_cluster: TestCluster,
+    run: InProcessRun,
+    /// How many readers of the record have been started.
+    readers: AtomicU64,
     folder: TempDir,
 }
 
@@ -37,14 +42,15 @@ impl Rig {
     }
 
     pub async fn serving(serves: &str, workload: &str) -> Rig {
-        let rig = Rig::new(serves, "", "", None, workload).await;
+        let rig = Rig::new(serves, "", "", workload).await;
         rig.start_recorders().await;
         rig
     }
 
-    /// With this `store.ready.heal`, and every node at the address of this `listener`.
-    pub async fn with_limit(limit: &str, listener: SocketAddr, workload: &str) -> Rig {
-        let rig = Rig::new("all", &format!(", ready.heal = '{limit}'"), "", Some(listener), workload).await;
+    /// With this `store.ready.heal`, and nodes that accept a bare connection.
+    pub async fn with_limit(limit: &str, workload: &str) -> Rig {
+        let rig = Rig::new("all", &format!(", ready.heal = '{limit}'"), "", workload).await;
+        rig.store.state().is_listening = true;
         rig.start_recorders().await;
         rig
     }
@@ -53,7 +59,7 @@ impl Rig {
     pub async fn with_saved_keys(list: &str) -> Rig {
         let folder = TempDir::new().unwrap();
         std::fs::write(folder.path().join(plan::SavedKeys::FILE), list).unwrap();
-        let rig = Rig::in_folder(folder, "all", ", start_from = 'final'", "", None, "").await;
+        let rig = Rig::in_folder(folder, "all", ", start_from = 'final'", "", "").await;
         rig.start_recorders().await;
         rig
     }
@@ -64,50 +70,37 @@ impl Rig {
 
     /// With more settings for the `tester`, and no recorders yet.
     pub async fn with_tester(tester: &str, workload: &str) -> Rig {
-        Rig::new("all", "", tester, None, workload).await
+        Rig::new("all", "", tester, workload).await
     }
 
-    async fn new(
-        serves: &str,
-        store: &str,
-        tester: &str,
-        listener: Option<SocketAddr>,
-        workload: &str,
-    ) -> Rig {
-        Rig::in_folder(TempDir::new().unwrap(), serves, store, tester, listener, workload).await
+    async fn new(serves: &str, store: &str, tester: &str, workload: &str) -> Rig {
+        Rig::in_folder(TempDir::new().unwrap(), serves, store, tester, workload).await
     }
 
-    async fn in_folder(
-        folder: TempDir,
-        serves: &str,
-        store: &str,
-        tester: &str,
-        listener: Option<SocketAddr>,
-        workload: &str,
-    ) -> Rig {
+    async fn in_folder(folder: TempDir, serves: &str, store: &str, tester: &str, workload: &str) -> Rig {
         let timeout =
             if tester.contains("final_reads_timeout") { "" } else { ", final_reads_timeout = '3s'" };
         let text = format!(
             r#"
+            seed = 1
             store = {{ nodes = 3, port = 1, command = ["none"], serves = "{serves}", adapter = {{ kind = "refstore" }}{store} }}
             tester = {{ drivers = 1{timeout}{tester} }}
             [workload]
             {workload}"#
         );
         let plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
-        let mut settings = Settings::new(&plan, 0, Policy::default());
-        // Nothing else on this machine sends there.
-        let address = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
-        settings.target.nodes.fill(listener.unwrap_or(SocketAddr::from((address, 0))));
-        let store = Store::new(settings.target.clone());
-        let test_cluster = TestCluster::start().await.unwrap();
+        Rig::of_plan(&plan, folder).await
+    }
 
-        let clock =
-            test_cluster.context(RoleKind::Clock, "clock-1", "here", folder.path(), &()).await.unwrap();
+    /// With no recorders yet.
+    pub async fn of_plan(plan: &Plan, folder: TempDir) -> Rig {
+        let settings = Settings::new(plan, 0, Policy::default());
+        let store = Store::new(settings.target.clone());
+        let run = InProcessRun::start(RuntimeTime::default()).unwrap();
+        let clock = run.context(RoleKind::Clock, RoleKind::Clock.role(1), folder.path(), &()).await.unwrap();
         tokio::spawn(clock.hold(clock_sync::serve));
-        let (driver, driver_task) =
-            start_driver(&test_cluster, "driver-1", folder.path(), &settings, &store).await;
-        Rig { store, driver, driver_task, settings, test_cluster, folder }
+        let (driver, driver_task) = start_driver(&run, folder.path(), &settings, &store).await;
+        Rig { store, driver, driver_task, settings, run, readers: 0.into(), folder }
     }
 
     /// Kills the driver, and starts its successor.
@@ -119,14 +112,13 @@ impl Rig {
     /// Starts another driver, which gets all requests from now on.
     pub async fn add_driver(&mut self) {
         self.settings.number += 1;
-        let name = format!("driver-{}", self.settings.number + 1);
         (self.driver, self.driver_task) =
-            start_driver(&self.test_cluster, &name, self.folder.path(), &self.settings, &self.store).await;
+            start_driver(&self.run, self.folder.path(), &self.settings, &self.store).await;
     }
 
     pub async fn start_recorders(&self) {
-        for name in ["recorder-1", "recorder-2"] {
-            tokio::spawn(self.context(RoleKind::Recorder, name).await.hold(recorder::serve));
+        for number in [1, 2] {
+            tokio::spawn(self.context(RoleKind::Recorder, number).await.hold(recorder::serve_in_simulation));
         }
     }
 
@@ -148,7 +140,7 @@ impl Rig {
     /// Closes the stream, and reads back from the recorders every operation that was issued.
     pub async fn record(&self) -> Vec<Timed> {
         let issued = self.ask(Close).await.counts.issued;
-        let (context, mut ops) = (self.context(RoleKind::Checker, "checker-1").await, Vec::new());
+        let (context, mut ops) = (self.context(RoleKind::Checker, 1).await, Vec::new());
         let mut tail = Tail::follow(&context);
         loop {
             let batch = timeout(HANG, tail.next()).await.unwrap().unwrap().expect("the stream ends first");
@@ -165,7 +157,7 @@ impl Rig {
     pub async fn record_of_every_driver(&self) -> Vec<Timed> {
         let issued = self.ask(Close).await.counts.issued as usize;
         let first = i64::from(self.settings.number * Settings::workers_per_driver(&self.settings.plan));
-        let (context, mut ops) = (self.context(RoleKind::Checker, "checker-1").await, Vec::new());
+        let (context, mut ops) = (self.context(RoleKind::Checker, 1).await, Vec::new());
         let mut tail = Tail::follow(&context);
         while ops.iter().filter(|timed: &&Timed| timed.op.id.worker >= first).count() < issued {
             let batch = timeout(HANG, tail.next()).await.unwrap().unwrap().expect("the stream ends first");
@@ -176,9 +168,9 @@ impl Rig {
 
     /// The durable events so far.
     pub async fn events(&self) -> Vec<LoggedEvent> {
-        let name = format!("controller-{}", rand::random::<u32>());
+        let number = self.readers.fetch_add(1, Ordering::Relaxed);
         let log =
-            recorder::RecordedLog::open(&self.context(RoleKind::Controller, &name).await, Policy::default());
+            recorder::RecordedLog::open(&self.context(RoleKind::Controller, number).await, Policy::default());
         timeout(HANG, log.read(0)).await.unwrap().unwrap()
     }
 
@@ -233,26 +225,26 @@ impl Rig {
         self.events().await.into_iter().filter_map(reply).collect()
     }
 
-    async fn context(&self, kind: RoleKind, name: &str) -> RoleContext {
-        let (folder, settings) = (self.folder.path().join(name), recorder::Settings::default());
-        self.test_cluster.context(kind, name, name, &folder, &settings).await.unwrap()
+    async fn context(&self, kind: RoleKind, number: u64) -> RoleContext {
+        let name = kind.role(number);
+        let folder = self.folder.path().join(name.to_string());
+        self.run.context(kind, name, &folder, &recorder::Settings::default()).await.unwrap()
     }
 }
 
 async fn start_driver(
-    test_cluster: &TestCluster,
-    name: &str,
+    run: &InProcessRun,
     folder: &Path,
     settings: &Settings,
     store: &Store,
 ) -> (rpc::Client, AbortHandle) {
-    let context = test_cluster.context(RoleKind::Driver, name, "here", folder, settings).await.unwrap();
-    let drivers = context.roles(RoleKind::Driver).await.unwrap();
-    let Role { address, .. } =
-        drivers.iter().find(|role| role.name == context.name).expect("the driver has registered");
-    let (driver, adapter) = (context.dialer.client(address.clone()), Arc::new(store.clone()));
-    let task =
-        tokio::spawn(async { context.hold(|context| driver::serve_with(context, adapter)).await.unwrap() });
+    let name = RoleKind::Driver.role(u64::from(settings.number) + 1);
+    let context = run.context(RoleKind::Driver, name, folder, settings).await.unwrap();
+    let (driver, store) =
+        (context.dialer.client(context.listener.address().clone()), Arc::new(store.clone()));
+    let task = tokio::spawn(async {
+        context.hold(|context| driver::serve_with(context, store.clone(), store)).await.unwrap()
+    });
     (driver, task.abort_handle())
 }
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::future::pending;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use adapters::{
     Adapter, Client, Failure, Key, Late, LateReply, LateResponse, Request, Response, Shard, Target,
@@ -12,7 +12,9 @@ use adapters::{
 };
 use bytes::Bytes;
 use history::{GroupCall, GroupReply, Model, NodeId, Revisions, Value, eventual, lock, transaction};
+use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 #[derive(Clone)]
 pub struct Store {
@@ -59,6 +61,10 @@ pub struct State {
     last_sent: HashMap<(Key, Value), Value>,
     /// Every attempt to connect fails with this error number.
     pub connect_error: Option<i32>,
+    /// Whether the nodes accept a bare connection. Otherwise they refuse it.
+    pub is_listening: bool,
+    /// How many connections to the nodes have bytes that the kernel is still sending.
+    pub unsent_requests: usize,
     /// Every read panics.
     pub panics: bool,
     /// Every other node refuses every request.
@@ -116,7 +122,7 @@ pub struct State {
     pub swallowed: u64,
     pub held: usize,
     pub max_held: usize,
-    values: HashMap<Key, VecDeque<Entry>>,
+    values: FxHashMap<Key, VecDeque<Entry>>,
 }
 
 struct Entry {
@@ -336,7 +342,7 @@ impl Client for Connection {
             },
         );
         if let Some(at) = served_at {
-            tokio::time::sleep_until(at.into()).await;
+            tokio::time::sleep_until(at).await;
         }
         let panics = self.store.state().panics;
         assert!(!panics, "a length that the client library did not expect");

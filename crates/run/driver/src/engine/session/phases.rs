@@ -81,12 +81,14 @@ impl<W: SessionWorkload> Sessions<W> {
         workload: W,
         Resources { settings, worker_context, handles, lanes, scoreboard, .. }: Resources,
     ) -> Box<dyn Workload> {
+        let (drivers, descriptors) =
+            (settings.plan.role_counts().drivers, worker_context.host.max_open_files());
         let shared = Arc::new(Shared {
             worker_context,
             scoreboard,
             serves: settings.plan.serves(),
             lanes: Mutex::new(lanes),
-            pool: Mutex::new(Pool::for_workers(handles.len(), settings.plan.role_counts().drivers)),
+            pool: Mutex::new(Pool::for_workers(handles.len(), drivers, descriptors)),
             awaiting_record: Default::default(),
             next_group: Mutex::new(u64::from(settings.number) * GROUPS_PER_DRIVER),
             retired: Arc::default(),
@@ -136,6 +138,7 @@ impl<W: SessionWorkload> Sessions<W> {
             Ok(())
         };
         tokio::select! {
+            biased;
             joined = join => joined,
             never = self.shared.keep_ticking(&phase, workers) => never,
             never = self.shared.keep_surveying() => never,
@@ -210,6 +213,7 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
             }
         });
         tokio::select! {
+            biased;
             done = reads => done?,
             () = give_up => {}
         }
