@@ -28,12 +28,17 @@ compiler:
 	@[ -n "$(is_root)" ] || command -v cc >/dev/null || \
 		{ echo "Nothing can be built without a C compiler. As root: apt-get install gcc libc6-dev" >&2; exit 1; }
 
+# A Cargo project outside the workspace.
+BLIND_BROKER = bench/blind/internal/broker/Cargo.toml
+
 lint:
 	scripts/docs check
 	scripts/install-tools
 	scripts/lint-python
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	cargo fmt --manifest-path $(BLIND_BROKER) --check
+	cargo clippy --manifest-path $(BLIND_BROKER) --target-dir target/blind-broker --all-targets --locked -- -D warnings
 
 # Apart from `lint`, since the benchmarks' modules need a later Go than Debian's.
 lint-go:

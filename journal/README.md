@@ -139,6 +139,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | --- | --- |
 | [A control that is correct, and bugs that need one fault each](refstore.md) | A Raft store that detects its own disk damage |
 | [Unseen bugs in a sharded store and a queue](blind-stores.md) | Two more blind stores, with half of their bugs unread |
+| [Unseen races and timers in a broker](blind-broker.md) | A blind store with threads, whose bugs are patches |
 | [Real stores](real-stores.md) | General plans, and short lists of certain failures |
 | [Hunts of current releases](hunts-of-releases.md) | An hour for each of six stores, and what that showed of Faultline |
 | [A client for Kafka and NATS logs](kafka-client.md) | Implement Kafka's protocol directly |

@@ -12,6 +12,7 @@ func TestPlansAreFrozen(t *testing.T) {
 	for path, frozen := range map[string]string{
 		"plans/sharded.toml": "cc270ea9f44df092a994beaff16818071bb682e1b73729dc14926c0444ac56f9",
 		"plans/queue.toml":   "b436784d42cd62dd1fac2da2bc4c4d504d8079076b412e092f2acb582640e822",
+		"plans/broker.toml":  "b54a45996dae45fd3e80e0ae5dcb6220520b9cb743807960c8d620f7946a2821",
 	} {
 		plan, err := os.ReadFile(path)
 		if err != nil {
