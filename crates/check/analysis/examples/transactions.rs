@@ -60,6 +60,7 @@ fn main() -> Result<()> {
         keep_certificates: false,
         searches_violated_keys: false,
         latency_limit: None,
+        payloads: Default::default(),
         duration: Duration::from_millis(transactions / GROUPS_AT_ONCE),
     };
     let (record, pool) = (Record::open(&folder)?, rayon::ThreadPoolBuilder::new().num_threads(1).build()?);

@@ -64,6 +64,7 @@ fn held_after_a_night(model: Model, percent_writes: u32, scale: u64) -> usize {
         keep_certificates: false,
         searches_violated_keys: false,
         latency_limit: None,
+        payloads: Default::default(),
         duration: Duration::from_secs(6 * 3600),
         timeout: Duration::from_secs(1),
     };

@@ -12,7 +12,7 @@ use record::{
     Answer, CHUNK_BYTES, Closure, Encoder, FileName, Finish, FrameNo, Manifest, Proof, Record, Sealed, Start,
     Stream, StreamId, UnrecordedValue,
 };
-use verdict::{CheckConfig, Questions, Service};
+use verdict::{CheckConfig, Obligation, Questions};
 
 const MS: i64 = 1_000_000;
 
@@ -76,7 +76,7 @@ fn a_late_read_is_checked_over_its_whole_wait_and_serves_nobody() {
         let analysis = check_record(&record, &CheckConfig::of(&plan), &questions, None).unwrap();
         assert_eq!((analysis.tally.keys().violated, analysis.tally.keys().passed), (violated, 1 - violated));
         let is_served = |service| analysis.service.waits[0][&service].first_success.is_some();
-        assert!(is_served(Service::Writes) && !is_served(Service::Reads));
+        assert!(is_served(Obligation::Writes) && !is_served(Obligation::Reads));
     }
 }
 

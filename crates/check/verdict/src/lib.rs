@@ -32,7 +32,7 @@ mod store_failures;
 
 pub use analysis::{
     Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Latencies, Point, Questions,
-    Sent, Series, Service, ServiceAnswers, Stalls, Wait, Writes,
+    Sent, Series, ServiceAnswers, Stalls, Wait, Writes,
 };
 pub use availability::{Availability, LiveQuestions, abandoned_writes, availability};
 pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};
@@ -49,6 +49,7 @@ pub use result::{
     RunResult, Timing,
 };
 pub use results::health::HostProblem;
+pub use results::obligations::Obligation;
 pub use rules::{
     clock_faults_outlasted_at, conclude, hidden_until, questions, rules_out_pass, unexplained_hangs,
     unrecorded_values,

@@ -10,7 +10,7 @@ use record::{
     Answer, Assembler, CHUNK_BYTES, Closure, Encoder, Finish, FrameNo, Frames, Gap, Manifest, Proof, Sealed,
     Start, Stream, StreamId, Summary,
 };
-use verdict::{Analysis, Attempts, CheckConfig, Facts, Load, Service, Verdict, Wait, conclude, questions};
+use verdict::{Analysis, Attempts, CheckConfig, Facts, Load, Obligation, Verdict, Wait, conclude, questions};
 use verifier::Replay;
 
 const PLAN: &str = r#"
@@ -64,9 +64,11 @@ impl Run {
         let mut analysis = Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts));
         analysis.streams.push(self.summary.clone());
         let served = Wait { first_success: Some(Time(0)), ..Wait::default() };
-        let services =
-            [Service::Writes, Service::Reads, Service::Node(NodeId(0))].map(|it| (it, served.clone()));
-        analysis.service.waits = vec![services.into(); questions(&facts).waits.len()];
+        let services = results::obligations::after_each_heal(&facts.plan.workload)
+            .into_iter()
+            .chain([Obligation::Node(NodeId(0))])
+            .map(|it| (it, served.clone()));
+        analysis.service.waits = vec![services.collect(); questions(&facts).waits.len()];
         analysis.coverage.fault_free =
             ["read", "write", "cas"].map(|name| (name.into(), Attempts { total: 1, ok: 1 })).into();
         analysis.tally.count(&self.ops);

@@ -53,6 +53,8 @@ impl Operations for Settings {
     type Call = Call;
     type Reply = Reply;
 
+    const HAS_PAYLOADS: bool = false;
+
     fn name(call: &Call) -> &'static str {
         match call {
             Call::Transfer { .. } => "transfer",

@@ -47,6 +47,8 @@ impl Operations for Settings {
     type Call = Call;
     type Reply = Reply;
 
+    const HAS_PAYLOADS: bool = false;
+
     fn name(call: &Call) -> &'static str {
         match call {
             Call::Add { .. } => "add",

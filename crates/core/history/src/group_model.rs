@@ -19,6 +19,7 @@ use crate::Model;
 use crate::Op;
 use crate::Reply;
 use crate::Value;
+use crate::{Feature, RequiredCount};
 
 /// Implemented by a model's settings.
 ///
@@ -30,6 +31,9 @@ pub trait Operations: Copy + Default + Serialize + Send + Sync + 'static {
 
     /// What a result counts as lost.
     const UNIT_OF_LOSS: &'static str = "acknowledged write";
+
+    /// Whether the calls carry values, whose sizes a plan chooses.
+    const HAS_PAYLOADS: bool = true;
 
     /// The call's serde name.
     fn name(call: &Self::Call) -> &'static str;
@@ -85,6 +89,36 @@ pub trait Operations: Copy + Default + Serialize + Send + Sync + 'static {
 
     /// The operations that must succeed at the plan's `min_success` while no fault is in force.
     fn required(&self) -> Vec<&'static str>;
+
+    /// Those of the [`required`](Self::required) operations that must also succeed after each heal. One is left out if a
+    /// client can't send it at will, or if [`service`](Self::service) already stands for it.
+    fn owed_operations(&self) -> Vec<&'static str> {
+        Vec::new()
+    }
+
+    /// Whether one of the [`owed_operations`](Self::owed_operations) only reads.
+    fn is_owed_read(&self, _kind: &str) -> bool {
+        false
+    }
+
+    /// The features that must work after each heal.
+    fn owed_features(&self) -> Vec<Feature> {
+        Vec::new()
+    }
+
+    /// Visits each feature that the `reply` shows to work, or with no reply, each that the call asked for.
+    fn features(_call: &Self::Call, _reply: Option<&Self::Reply>, _visit: &mut dyn FnMut(Feature)) {}
+
+    /// Visits each value that the call asks the store to keep, which leaves out those that it only compares.
+    fn written_values(call: &Self::Call, visit: &mut dyn FnMut(&Value)) {
+        Self::call_values(&mut call.clone(), &mut |value| visit(value));
+    }
+
+    /// What a run must have seen at least once. By default, a read that returned data, since writes that nothing reads are
+    /// always legal.
+    fn required_counts(&self) -> Vec<RequiredCount> {
+        vec![RequiredCount::of_operations(Counts::READS_OF_DATA, "no read returned any data")]
+    }
 
     /// The next call of a short example on a new group, which makes each kind of write and then observes it. Each value
     /// in it must be a distinct integer. `faultline conform` plays it while it loses replies, so the `earlier`
@@ -181,6 +215,36 @@ macro_rules! group_models {
             pub fn required(&self) -> Vec<&'static str> {
                 match self {
                     $(GroupModel::$variant(settings) => settings.required(),)*
+                }
+            }
+
+            pub fn owed_operations(&self) -> Vec<&'static str> {
+                match self {
+                    $(GroupModel::$variant(settings) => settings.owed_operations(),)*
+                }
+            }
+
+            pub fn owed_features(&self) -> Vec<Feature> {
+                match self {
+                    $(GroupModel::$variant(settings) => settings.owed_features(),)*
+                }
+            }
+
+            pub fn required_counts(&self) -> Vec<RequiredCount> {
+                match self {
+                    $(GroupModel::$variant(settings) => settings.required_counts(),)*
+                }
+            }
+
+            pub fn is_owed_read(&self, kind: &str) -> bool {
+                match self {
+                    $(GroupModel::$variant(settings) => settings.is_owed_read(kind),)*
+                }
+            }
+
+            pub fn has_payloads(&self) -> bool {
+                match self {
+                    $(GroupModel::$variant(_) => crate::$module::Settings::HAS_PAYLOADS,)*
                 }
             }
 
@@ -295,6 +359,22 @@ macro_rules! group_models {
                     $(GroupCall::$variant(call) => crate::$module::Settings::unwrap_reply(reply)
                         .map(|reply| crate::$module::Settings::service(call, reply))
                         .unwrap_or_default(),)*
+                }
+            }
+
+            pub fn features(&self, reply: Option<&GroupReply>, visit: &mut dyn FnMut(Feature)) {
+                match self {
+                    $(GroupCall::$variant(call) => crate::$module::Settings::features(
+                        call,
+                        reply.and_then(crate::$module::Settings::unwrap_reply),
+                        visit,
+                    ),)*
+                }
+            }
+
+            pub fn written_values(&self, visit: &mut dyn FnMut(&Value)) {
+                match self {
+                    $(GroupCall::$variant(call) => crate::$module::Settings::written_values(call, visit),)*
                 }
             }
 

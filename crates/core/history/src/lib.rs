@@ -5,6 +5,7 @@
 
 mod anomaly;
 pub mod bank;
+mod class;
 mod clock_jumps;
 pub mod counter;
 mod draft;
@@ -44,6 +45,7 @@ pub mod weak_reads;
 mod words;
 
 pub use anomaly::Anomaly;
+pub use class::{Class, CountSource, Feature, RequiredCount};
 pub use clock_jumps::{ClockJump, ClockJumps};
 pub use draft::Draft;
 pub use file::{Caveats, Entry, Error, Format, Header, Host, Place, Summary};

@@ -7,7 +7,19 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, Op, Operations, Service, Value};
+use crate::{Counts, Op, Operations, RequiredCount, Service, Value};
+
+/// The names of what the model counts.
+pub mod counted {
+    pub const GRANTS: &str = "grants";
+    pub const REFUSED_ACQUIRES: &str = "refused_acquires";
+    pub const RENEWALS: &str = "renewals";
+    pub const RELEASES: &str = "releases";
+    pub const WRITES: &str = "writes";
+    pub const FENCED_WRITES: &str = "fenced_writes";
+    /// Grants that followed a lease which had expired.
+    pub const TAKEOVERS: &str = "takeovers";
+}
 
 /// Locks that are leases, with fencing tokens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -89,6 +101,8 @@ impl Operations for Settings {
     type Call = Call;
     type Reply = Reply;
 
+    const HAS_PAYLOADS: bool = false;
+
     fn name(call: &Call) -> &'static str {
         match call {
             Call::Acquire => "acquire",
@@ -126,12 +140,12 @@ impl Operations for Settings {
 
     fn count(call: &Call, reply: &Reply, counts: &mut Counts) {
         let name = match (call, reply) {
-            (_, Reply::Granted { .. }) => "grants",
-            (_, Reply::Busy) => "refused_acquires",
-            (Call::Renew { .. }, Reply::Done) => "renewals",
-            (Call::Release { .. }, Reply::Done) => "releases",
-            (Call::Write { .. }, Reply::Done) => "writes",
-            (Call::Write { .. }, Reply::NotHeld) => "fenced_writes",
+            (_, Reply::Granted { .. }) => counted::GRANTS,
+            (_, Reply::Busy) => counted::REFUSED_ACQUIRES,
+            (Call::Renew { .. }, Reply::Done) => counted::RENEWALS,
+            (Call::Release { .. }, Reply::Done) => counted::RELEASES,
+            (Call::Write { .. }, Reply::Done) => counted::WRITES,
+            (Call::Write { .. }, Reply::NotHeld) => counted::FENCED_WRITES,
             _ => return,
         };
         counts.add(name, 1);
@@ -139,6 +153,26 @@ impl Operations for Settings {
 
     fn required(&self) -> Vec<&'static str> {
         vec!["acquire", "renew", "release", "write", "read"]
+    }
+
+    /// An accepted write may follow a grant from before the heal, so an acquire is owed too.
+    fn owed_operations(&self) -> Vec<&'static str> {
+        vec!["acquire", "renew", "release"]
+    }
+
+    fn required_counts(&self) -> Vec<RequiredCount> {
+        vec![
+            RequiredCount::of_operations(counted::GRANTS, "no lock was granted"),
+            RequiredCount::of_operations(counted::RENEWALS, "no lease was renewed"),
+            RequiredCount::of_operations(counted::RELEASES, "no lock was released"),
+            RequiredCount::of_operations(counted::WRITES, "no holder's write was accepted"),
+            RequiredCount::of_operations(counted::REFUSED_ACQUIRES, "no acquire found its lock held"),
+            RequiredCount::of_operations(counted::FENCED_WRITES, "no write with an old token was refused"),
+            RequiredCount::of_groups(
+                counted::TAKEOVERS,
+                "no lock was granted again after its lease expired; run for several times the `ttl`",
+            ),
+        ]
     }
 
     fn max_clock_rate_percent(&self) -> Option<u32> {

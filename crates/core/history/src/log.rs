@@ -6,7 +6,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockJumps, Counts, NodeId, Op, Operations, Service, Value};
+use crate::{ClockJumps, Counts, Feature, NodeId, Op, Operations, RequiredCount, Service, Value};
 
 /// A partition of one key, counted from 0.
 pub type Partition = u16;
@@ -230,6 +230,11 @@ impl Send {
     pub fn aborts(&self) -> bool {
         self.transaction.as_ref().is_some_and(|transaction| transaction.abort)
     }
+
+    pub fn commits_several_partitions(&self) -> bool {
+        let partitions = || self.messages.iter().map(|(partition, _)| partition);
+        self.transaction.is_some() && !self.aborts() && partitions().min() != partitions().max()
+    }
 }
 
 impl Call {
@@ -352,6 +357,39 @@ impl Operations for Settings {
         let optional =
             [(self.consumer_groups > 0).then_some("commit"), self.transactions.then_some("transaction")];
         ["send", "poll"].into_iter().chain(optional.into_iter().flatten()).collect()
+    }
+
+    /// A commit of offsets needs an assignment, which a correct store may withhold for a whole session timeout.
+    fn owed_operations(&self) -> Vec<&'static str> {
+        if self.transactions { vec!["send", "transaction"] } else { Vec::new() }
+    }
+
+    fn owed_features(&self) -> Vec<Feature> {
+        let spans_partitions = self.transactions && self.partitions > 1 && self.batch > 1;
+        Vec::from_iter(spans_partitions.then_some(Feature::SeveralKeys))
+    }
+
+    fn features(call: &Call, _: Option<&Reply>, visit: &mut dyn FnMut(Feature)) {
+        if matches!(call, Call::Send(send) if send.commits_several_partitions()) {
+            visit(Feature::SeveralKeys);
+        }
+    }
+
+    fn written_values(call: &Call, visit: &mut dyn FnMut(&Value)) {
+        if let Call::Send(send) = call {
+            send.messages.iter().filter(|_| !send.aborts()).for_each(|(_, value)| visit(value));
+        }
+    }
+
+    fn required_counts(&self) -> Vec<RequiredCount> {
+        let all = [
+            (true, counts::ACKNOWLEDGED, "no message was acknowledged"),
+            (self.consumer_groups > 0, counts::COMMITS, "no commit of offsets succeeded"),
+            (self.transactions, counts::COMMITTED_TRANSACTIONS, "no transaction committed"),
+            (self.transactions, counts::ABORTED_TRANSACTIONS, "no transaction was aborted on purpose"),
+        ];
+        let required = all.into_iter().filter(|(is_required, ..)| *is_required);
+        required.map(|(_, counter, lack)| RequiredCount::of_operations(counter, lack)).collect()
     }
 
     fn example(&self, earlier: &[Op]) -> Option<Call> {

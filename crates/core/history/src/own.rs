@@ -16,10 +16,12 @@ use serde_json::Value as Json;
 use sha2::{Digest, Sha256};
 
 use crate::group_model::brief;
-use crate::{Operations, Service, Value};
+use crate::{Operations, RequiredCount, Service, Value};
 
 /// Every copy of a plan and of a result holds the file.
 pub const MAX_SOURCE_BYTES: usize = 64 << 10;
+/// The counter of the reads whose reply differed from that of the same read before.
+pub const OBSERVED_CHANGES: &str = "observed_changes";
 const MAX_NAME_BYTES: usize = 40;
 /// The JSON parser stops at 128 levels, and a result nests each datum in several of its own.
 const MAX_DEPTH: usize = 100;
@@ -251,6 +253,8 @@ impl Operations for Settings {
     type Call = Call;
     type Reply = Reply;
 
+    const HAS_PAYLOADS: bool = false;
+
     fn name(call: &Call) -> &'static str {
         call.f.0
     }
@@ -292,6 +296,21 @@ impl Operations for Settings {
 
     fn required(&self) -> Vec<&'static str> {
         self.0.reads.iter().chain(&self.0.writes).map(|name| name.0).collect()
+    }
+
+    fn owed_operations(&self) -> Vec<&'static str> {
+        let sides = [&self.0.reads, &self.0.writes].into_iter().filter(|names| names.len() > 1);
+        sides.flatten().map(|name| name.0).collect()
+    }
+
+    fn is_owed_read(&self, kind: &str) -> bool {
+        self.0.reads.iter().any(|name| name.0 == kind)
+    }
+
+    fn required_counts(&self) -> Vec<RequiredCount> {
+        let lack = "no read ever saw a key change, so a lost write would not have shown; give the model a `read` that \
+                    shows what its steps do";
+        vec![RequiredCount::of_groups(OBSERVED_CHANGES, lack)]
     }
 
     fn for_adapters(&self) -> Json {

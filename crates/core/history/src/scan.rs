@@ -116,6 +116,10 @@ impl Operations for Settings {
         vec!["put", "delete", Settings::name(&self.read(0, 0))]
     }
 
+    fn owed_operations(&self) -> Vec<&'static str> {
+        vec!["delete"]
+    }
+
     /// Names of one and of two digits show an adapter that orders them as text.
     fn example(&self, earlier: &[Op]) -> Option<Call> {
         let put = |name, value: i64| Call::Put { name, value: value.into() };

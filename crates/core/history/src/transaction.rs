@@ -9,7 +9,7 @@ use std::str::FromStr;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, Op, Operations, Service, Value};
+use crate::{Counts, Feature, Op, Operations, RequiredCount, Service, Value};
 
 /// The names of what a run counts.
 pub const APPEND_COMMITS: &str = "commits of appends";
@@ -19,6 +19,8 @@ pub const MULTI_KEY_COMMITS: &str = "commits that wrote several keys";
 pub const READ_WRITE_COMMITS: &str = "commits that read one key's value and wrote another key";
 pub const MULTI_KEY_READS: &str = "transactions that read values from several keys";
 pub const RANGE_READS: &str = "range reads that returned a key";
+/// Commits that overlapped another transaction on a key that they wrote.
+pub const CONTENDED_COMMITS: &str = "contended commits";
 const REFUSALS: &str = "refused transactions";
 const READ_ONLY: &str = "read-only txn";
 const WRITING: &str = "writing txn";
@@ -255,6 +257,50 @@ impl Operations for Settings {
         vec![READ_ONLY, WRITING]
     }
 
+    /// A transaction that writes may also read, and so can't stand for one that only reads.
+    fn owed_operations(&self) -> Vec<&'static str> {
+        vec![READ_ONLY]
+    }
+
+    fn is_owed_read(&self, kind: &str) -> bool {
+        kind == READ_ONLY
+    }
+
+    fn owed_features(&self) -> Vec<Feature> {
+        [Feature::SeveralKeys].into_iter().chain(self.ranges.then_some(Feature::RangeRead)).collect()
+    }
+
+    fn features(call: &Call, reply: Option<&Reply>, visit: &mut dyn FnMut(Feature)) {
+        if call.writes_several_keys() && reply.is_none_or(|reply| !reply.refused) {
+            visit(Feature::SeveralKeys);
+        }
+        if call.steps().iter().any(|step| matches!(step, Step::Range { .. })) {
+            visit(Feature::RangeRead);
+        }
+    }
+
+    fn written_values(call: &Call, visit: &mut dyn FnMut(&Value)) {
+        call.steps().iter().filter_map(Step::written).for_each(|(_, value)| visit(value));
+    }
+
+    /// A store that aborts every transaction that could go wrong is serializable.
+    fn required_counts(&self) -> Vec<RequiredCount> {
+        let lack = |counter| format!("the run had no {counter}, so it did not test {}", self.isolation);
+        let all = [
+            (APPEND_COMMITS, matches!(self.writes, Writes::Append | Writes::Both)),
+            (CONDITIONAL_COMMITS, matches!(self.writes, Writes::Conditional | Writes::Both)),
+            (BLIND_COMMITS, self.writes == Writes::Blind),
+            (MULTI_KEY_COMMITS, true),
+            (READ_WRITE_COMMITS, self.mix.is_none_or(|mix| mix.read_write > 0)),
+            (MULTI_KEY_READS, true),
+            (RANGE_READS, self.ranges),
+        ];
+        let required = all.into_iter().filter(|(_, is_required)| *is_required);
+        (required.map(|(counter, _)| RequiredCount::of_operations(counter, lack(counter))))
+            .chain([RequiredCount::of_groups(CONTENDED_COMMITS, lack(CONTENDED_COMMITS))])
+            .collect()
+    }
+
     fn example(&self, earlier: &[Op]) -> Option<Call> {
         let write = |key: i64, expect: Option<i64>, value: i64| match self.writes {
             Writes::Conditional => {
@@ -354,6 +400,11 @@ impl Call {
     pub fn steps(&self) -> &[Step] {
         let Call::Txn { steps } = self;
         steps
+    }
+
+    pub fn writes_several_keys(&self) -> bool {
+        let keys = || self.steps().iter().filter_map(Step::written).map(|(key, _)| key);
+        keys().min() != keys().max()
     }
 }
 

@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::eventual::{self, LONGEST, Settings as Register};
 use crate::group_model::validate_writes_per_key;
-use crate::{Counts, Op, Operations, Value, lock};
+use crate::{Counts, Op, Operations, RequiredCount, Value, lock};
+
+/// The counter of the reads that found a value expired.
+pub const READS_AFTER_EXPIRY: &str = "reads_after_expiry";
 
 /// Values that expire, neither early nor late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -104,6 +107,13 @@ impl Operations for Settings {
 
     fn required(&self) -> Vec<&'static str> {
         Register::default().required()
+    }
+
+    fn required_counts(&self) -> Vec<RequiredCount> {
+        let lack = "no value was seen to expire during the load; run for several times the `ttl`";
+        let mut required = Register::default().required_counts();
+        required.push(RequiredCount::of_groups(READS_AFTER_EXPIRY, lack));
+        required
     }
 
     /// A fast clock makes an expiry early, and a slow one makes it late.

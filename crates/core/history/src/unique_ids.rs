@@ -44,6 +44,8 @@ impl Operations for Settings {
     type Call = Call;
     type Reply = Reply;
 
+    const HAS_PAYLOADS: bool = false;
+
     fn name(_: &Call) -> &'static str {
         "generate"
     }

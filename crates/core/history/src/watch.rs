@@ -5,7 +5,7 @@ use std::time::Duration;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, Op, Operations, Service, Value};
+use crate::{CountSource, Counts, Feature, Op, Operations, RequiredCount, Service, Value};
 
 /// The names of what the model counts.
 pub mod counted {
@@ -123,6 +123,9 @@ pub struct Event {
 }
 
 impl Keys {
+    /// All the keys of a group in a run.
+    pub const WHOLE_GROUP: Keys = Keys(0, 32);
+
     pub fn contains(self, key: Key) -> bool {
         (self.0..self.1).contains(&key)
     }
@@ -145,6 +148,13 @@ impl Default for Settings {
             progress: true,
         }
     }
+}
+
+fn watch_features(keys: Keys, is_from_now: bool) -> [Option<Feature>; 2] {
+    [
+        is_from_now.then_some(Feature::WatchFromNow),
+        (keys != Keys::WHOLE_GROUP).then_some(Feature::PartialWatch),
+    ]
 }
 
 impl Operations for Settings {
@@ -215,6 +225,50 @@ impl Operations for Settings {
 
     fn required(&self) -> Vec<&'static str> {
         vec!["update", "watch", "poll"]
+    }
+
+    fn owed_features(&self) -> Vec<Feature> {
+        vec![Feature::SeveralKeys, Feature::Deletion, Feature::WatchFromNow, Feature::PartialWatch]
+    }
+
+    fn features(call: &Call, reply: Option<&Reply>, visit: &mut dyn FnMut(Feature)) {
+        let features = match (call, reply) {
+            (Call::Update(Update { puts, deletes, .. }), _) => [
+                (puts.len() + deletes.len() > 1).then_some(Feature::SeveralKeys),
+                (!deletes.is_empty()).then_some(Feature::Deletion),
+            ],
+            (Call::Poll(_), Some(Reply::Batch(batch))) if batch.events.is_empty() => return,
+            (&Call::Poll(Poll { keys, from_now, .. }), _) => watch_features(keys, from_now),
+            // A watch that can't be opened is never polled.
+            (&Call::Watch { keys, from }, None) => watch_features(keys, from.is_none()),
+            _ => return,
+        };
+        features.into_iter().flatten().for_each(visit);
+    }
+
+    fn required_counts(&self) -> Vec<RequiredCount> {
+        let no_event = "no watch delivered an event";
+        let under_faults = RequiredCount {
+            source: CountSource::OperationsUnderFaults,
+            ..RequiredCount::of_operations(counted::EVENTS, format!("{no_event} while a fault was in force"))
+        };
+        let mut required = vec![
+            RequiredCount::of_operations(counted::EVENTS, no_event),
+            under_faults,
+            RequiredCount::of_groups(
+                counted::REPLAYED_EVENTS,
+                "no watch from an old revision delivered an event",
+            ),
+        ];
+        if self.progress {
+            let lack = "no watch received a progress notice; if the store has none, set the model's `progress = false`";
+            required.push(RequiredCount::of_operations(counted::PROGRESS_NOTICES, lack));
+        }
+        if self.compact {
+            let lack = "no compaction succeeded; if the store has none, set the model's `compact = false`";
+            required.push(RequiredCount::of_operations(counted::COMPACTIONS, lack));
+        }
+        required
     }
 
     fn example(&self, earlier: &[Op]) -> Option<Call> {

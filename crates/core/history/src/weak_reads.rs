@@ -6,7 +6,7 @@ use std::fmt;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Counts, Op, Operations, Service, Value};
+use crate::{Counts, Op, Operations, RequiredCount, Service, Value};
 
 /// How many reads showed a value. A store that answers every read with nothing has not been tested.
 pub const READS_OF_A_VALUE: &str = "reads_of_a_value";
@@ -137,6 +137,16 @@ impl Operations for Settings {
             Data::Register => vec!["read", "cas"],
             Data::List => vec!["read-list", "append"],
         }
+    }
+
+    fn written_values(call: &Call, visit: &mut dyn FnMut(&Value)) {
+        if let Call::Cas { value, .. } | Call::Append { value, .. } = call {
+            visit(value);
+        }
+    }
+
+    fn required_counts(&self) -> Vec<RequiredCount> {
+        vec![RequiredCount::of_operations(READS_OF_A_VALUE, "no read returned a value")]
     }
 
     fn level(&self) -> Option<String> {

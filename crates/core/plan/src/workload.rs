@@ -192,6 +192,11 @@ impl Plan {
 }
 
 impl Mix {
+    /// Whether any of its operations carries a value.
+    pub fn writes_values(&self) -> bool {
+        [self.write, self.cas, self.append, self.enqueue] != [0; 4]
+    }
+
     /// Each operation's name and weight.
     pub fn weights(&self) -> [(&'static str, u32); 7] {
         let Mix { read, write, cas, delete, append, enqueue, dequeue } = *self;

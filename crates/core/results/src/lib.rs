@@ -13,6 +13,7 @@ pub mod health;
 pub mod incidents;
 pub mod journal;
 mod node_files;
+pub mod obligations;
 mod payload;
 mod progress;
 mod store_failure;

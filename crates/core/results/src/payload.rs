@@ -6,8 +6,11 @@
 
 mod excerpt;
 
+use std::ops::RangeInclusive;
+
 use history::Value;
 use plan::{ValueSize, Workload};
+use serde::{Deserialize, Serialize};
 
 pub use self::excerpt::DamagedValue;
 
@@ -28,12 +31,19 @@ const MAX_DOUBLINGS: u64 = 6;
 const LONGEST_KEPT_WHOLE: usize = 4096;
 
 /// Makes and recognises a run's payloads.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payloads {
     size: usize,
     /// The end of the range of sizes that begins at `size`.
     largest: usize,
     varies: bool,
+}
+
+/// Those of a plan with the default settings.
+impl Default for Payloads {
+    fn default() -> Payloads {
+        Payloads::of(&Workload::default())
+    }
 }
 
 impl Payloads {
@@ -57,8 +67,7 @@ impl Payloads {
     pub fn size_of(self, value: i64) -> usize {
         let hash = mix(value as u64);
         if self.largest > self.size {
-            let doublings = self.largest.div_ceil(self.size).next_power_of_two().ilog2();
-            let least = self.size << (hash as u32 % doublings);
+            let least = self.size << (hash as u32 % u32::from(self.bands()));
             return least + (hash >> 32) as usize % (least.min(self.largest - least) + 1);
         }
         if !self.varies || !hash.is_multiple_of(LONG_ONE_IN) {
@@ -66,6 +75,22 @@ impl Payloads {
         }
         let least = self.size << ((hash >> 16) % MAX_DOUBLINGS);
         least + (hash >> 40) as usize % least
+    }
+
+    /// Into how many bands the plan's range of sizes falls, each twice as large as the one before. All are drawn equally
+    /// often. A plan with no range has none.
+    pub fn bands(self) -> u8 {
+        self.largest.div_ceil(self.size).next_power_of_two().ilog2() as u8
+    }
+
+    pub fn band_of(self, value: i64) -> u8 {
+        ((self.size_of(value) / self.size).ilog2() as u8).min(self.bands().saturating_sub(1))
+    }
+
+    /// The sizes in a `band`.
+    pub fn band(self, band: u8) -> RangeInclusive<usize> {
+        let least = self.size << band;
+        least..=if band + 1 == self.bands() { self.largest } else { 2 * least - 1 }
     }
 
     /// Replaces the contents of `payload`.

@@ -106,6 +106,7 @@ mod tests {
             keep_certificates: false,
             searches_violated_keys: false,
             latency_limit: None,
+            payloads: Default::default(),
             duration: minute,
             timeout: minute,
         };

@@ -49,6 +49,7 @@ fn main() -> Result<()> {
         keep_certificates: out.is_some(),
         searches_violated_keys: false,
         latency_limit: None,
+        payloads: Default::default(),
         duration: Duration::from_secs(operations / simulation::RATE),
     };
     for threads in threads {

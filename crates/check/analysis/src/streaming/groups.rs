@@ -372,6 +372,7 @@ mod tests {
             keep_certificates: false,
             searches_violated_keys: false,
             latency_limit: None,
+            payloads: Default::default(),
             duration: Duration::ZERO,
         };
         GroupShard::new(check_config, io::sink(), &std::env::temp_dir())

@@ -7,8 +7,6 @@ use plan::Objectives;
 use rustc_hash::FxHashMap;
 use verdict::{Coverage, CoverageQuestions, Latencies, Sent, Stalls};
 
-use crate::streaming::service::observes;
-
 pub(crate) struct LatencyCounts {
     limit: Duration,
     timeout: Duration,
@@ -42,7 +40,7 @@ impl LatencyCounts {
         if op.call.is_buffered() {
             return;
         }
-        let Class { by_tick, stalls } = &mut self.classes[usize::from(observes(&op.call))];
+        let Class { by_tick, stalls } = &mut self.classes[usize::from(op.call.observes())];
         let tick = op.start.0 >> Stalls::TICK_BITS;
         let overdue =
             |waited: Duration| tick..(op.start + waited.saturating_sub(self.limit)).0 >> Stalls::TICK_BITS;

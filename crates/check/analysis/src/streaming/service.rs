@@ -1,7 +1,7 @@
-//! When writes, reads and each node were asked for, and how soon they served.
+//! When each obligation was asked for, and how soon it was met.
 //!
-//! The waits that matter are known only later, so this keeps a byte for each service and each 34 ms. A night on 15 nodes
-//! takes 11 MB, however many operations and keys it has.
+//! The waits that matter are known only later, so this keeps a byte for each obligation and each 34 ms. A night of
+//! registers on 15 nodes takes 13 MB, however many operations and keys it has.
 
 #[cfg(test)]
 mod tests;
@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use history::{Call, Interval, Op, Time};
+use history::{Interval, Op, Time};
+use results::obligations::Classifier;
 use rustc_hash::FxHashMap;
-use verdict::{Service, ServiceAnswers, Wait};
+use verdict::{Obligation, ServiceAnswers, Wait};
 
 use crate::streaming::outcomes::{TICK_BITS, TICKS_A_PAGE};
 
@@ -22,22 +23,50 @@ const SERVED_SLOWLY: u8 = NOT_SERVED - 1;
 
 pub(crate) struct ServiceTimes {
     timeout: Duration,
+    classifier: Classifier,
+    rows: Rows,
     pages: BTreeMap<i64, Page>,
-    /// By service and tick, the tick in which the first success ended, if the page says only [`SERVED_SLOWLY`].
+    /// By row and tick, the tick in which the first success ended, if the page says only [`SERVED_SLOWLY`].
     slow: FxHashMap<(usize, i64), i64>,
-    /// By service, where the successes lie whose driver was lost before it could time them.
-    untimed: BTreeMap<Service, Vec<Interval>>,
+    /// By obligation, where the successes lie whose driver was lost before it could time them.
+    untimed: BTreeMap<Obligation, Vec<Interval>>,
+}
+
+/// Gives each obligation that the record has a row in the pages, in order of appearance.
+#[derive(Default)]
+struct Rows(Vec<Option<u16>>, u16);
+
+impl Rows {
+    #[inline]
+    fn assign(&mut self, obligation: Obligation) -> usize {
+        let (Rows(by_number, count), number) = (self, usize::from(obligation));
+        if by_number.len() <= number {
+            by_number.resize(number + 1, None);
+        }
+        usize::from(
+            *by_number[number].get_or_insert_with(|| std::mem::replace(count, count.saturating_add(1))),
+        )
+    }
+
+    fn of(&self, obligation: Obligation) -> Option<usize> {
+        self.0.get(usize::from(obligation)).copied().flatten().map(usize::from)
+    }
+
+    fn obligations(&self) -> impl Iterator<Item = Obligation> {
+        self.0.iter().enumerate().filter(|(_, row)| row.is_some()).map(|(number, _)| Obligation::from(number))
+    }
 }
 
 struct Page {
-    /// By service and tick: the fewest ticks that a success which began then lasted, or else one of the marks above.
+    /// By row and tick: the fewest ticks that a success which began then lasted, or else one of the marks above.
     services: Vec<[u8; TICKS_A_PAGE as usize]>,
     is_sending: [bool; TICKS_A_PAGE as usize],
 }
 
 impl ServiceTimes {
-    pub fn new(timeout: Duration) -> ServiceTimes {
-        ServiceTimes { timeout, pages: BTreeMap::new(), slow: FxHashMap::default(), untimed: BTreeMap::new() }
+    pub fn new(timeout: Duration, classifier: Classifier) -> ServiceTimes {
+        let (rows, pages, slow, untimed) = Default::default();
+        ServiceTimes { timeout, classifier, rows, pages, slow, untimed }
     }
 
     #[inline]
@@ -55,7 +84,8 @@ impl ServiceTimes {
         page.is_sending[at] = true;
         let lasted =
             ended.map_or(NOT_SERVED, |end| end.saturating_sub(began).clamp(0, SERVED_SLOWLY.into()) as u8);
-        for index in services(op).map(Service::index) {
+        self.classifier.each(&op.call, op.reply(), op.node, |obligation| {
+            let index = self.rows.assign(obligation);
             if page.services.len() <= index {
                 page.services.resize(index + 1, [NOT_ASKED; _]);
             }
@@ -67,14 +97,14 @@ impl ServiceTimes {
                     .and_modify(|first| *first = ended.min(*first))
                     .or_insert(ended);
             }
-        }
+        });
     }
 
     #[cold]
     fn note_orphan(&mut self, op: &Op) {
         let Some(span) = op.end().map(|until| Interval { from: op.start, until }) else { return };
-        for service in services(op) {
-            let spans = self.untimed.entry(service).or_default();
+        self.classifier.each(&op.call, op.reply(), op.node, |obligation| {
+            let spans = self.untimed.entry(obligation).or_default();
             match spans.iter_mut().find(|known| known.from.0 <= span.until.0 && span.from.0 <= known.until.0)
             {
                 Some(known) => {
@@ -83,12 +113,11 @@ impl ServiceTimes {
                 }
                 None => spans.push(span),
             }
-        }
+        });
     }
 
     pub fn answer(&self, waits: &[Interval]) -> ServiceAnswers {
-        let known = self.pages.values().map(|page| page.services.len()).max().unwrap_or(0);
-        let services = || (0..known).map(Service::from).chain(self.untimed.keys().copied());
+        let services = || self.rows.obligations().chain(self.untimed.keys().copied());
         let answer = |&wait: &Interval| {
             let answers = services().map(|service| (service, self.wait(service, wait)));
             answers.filter(|(_, answer)| *answer != Wait::default()).collect()
@@ -97,12 +126,13 @@ impl ServiceTimes {
     }
 
     /// The tick in which the wait ends counts as within it.
-    fn wait(&self, service: Service, wait: Interval) -> Wait {
+    fn wait(&self, service: Obligation, wait: Interval) -> Wait {
         let overlaps = |span: &Interval| span.from.0 <= wait.until.0 && wait.from.0 <= span.until.0;
         let is_untimed = self.untimed.get(&service).is_some_and(|spans| spans.iter().any(overlaps));
         let mut answer = Wait { edge_success: is_untimed.then_some(wait.from), ..Wait::default() };
         let (edge, mut first_success) = (tick(wait.from), None);
-        for (began, ended) in self.requests(service.index(), edge..=tick(wait.until)) {
+        let row = self.rows.of(service).into_iter();
+        for (began, ended) in row.flat_map(|row| self.requests(row, edge..=tick(wait.until))) {
             if began == edge {
                 answer.edge_success =
                     ended.map(time).into_iter().chain(answer.edge_success).min_by_key(|at| at.0);
@@ -146,26 +176,6 @@ impl ServiceTimes {
             }
         }
         stretches
-    }
-}
-
-/// The services that `op` provided, or that it asked for in vain. An answer that shows no service, such as a refused
-/// swap, is neither.
-#[inline]
-fn services(op: &Op) -> impl Iterator<Item = Service> {
-    let history::Service { read, write } = match op.reply() {
-        Some(reply) => op.call.service(reply),
-        None => history::Service { read: observes(&op.call), write: !observes(&op.call) },
-    };
-    let node = op.node.filter(|_| !op.call.is_buffered()).map(Service::Node);
-    [write.then_some(Service::Writes), read.then_some(Service::Reads), node].into_iter().flatten()
-}
-
-#[inline]
-pub(super) fn observes(call: &Call) -> bool {
-    match call {
-        Call::Group(call) => call.observes(),
-        call => matches!(call, Call::Read | Call::Dequeue),
     }
 }
 

@@ -30,7 +30,7 @@ impl Traffic {
             latencies: check_config
                 .latency_limit
                 .map(|limit| LatencyCounts::new(limit, check_config.timeout)),
-            service: ServiceTimes::new(check_config.timeout),
+            service: ServiceTimes::new(check_config.timeout, check_config.classifier()),
             counters: Counters::default(),
             compactions: Compactions::default(),
         }
@@ -139,6 +139,7 @@ mod tests {
             keep_certificates: false,
             searches_violated_keys: false,
             latency_limit: None,
+            payloads: Default::default(),
             duration: Duration::from_secs(1),
             timeout: Duration::from_secs(1),
         });

@@ -11,6 +11,8 @@ use std::time::Duration;
 use history::{Counts, Model, Op, Time};
 use plan::{HomeKeys, Plan};
 use record::Summary;
+use results::Payloads;
+use results::obligations::Classifier;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +21,7 @@ use crate::{Facts, Tally, ToleratedAnomalies};
 pub use self::compactions::Compactions;
 pub use self::questions::{Attempts, Coverage, CoverageQuestions, Latencies, Questions};
 pub use self::series::{Point, Series};
-pub use self::service::{Service, ServiceAnswers, Wait};
+pub use self::service::{ServiceAnswers, Wait};
 pub use self::stalls::{Sent, Stalls};
 
 /// How to check a run.
@@ -39,6 +41,8 @@ pub struct CheckConfig {
     pub timeout: Duration,
     /// `store.objectives.latency`.
     pub latency_limit: Option<Duration>,
+    /// The sizes of the run's values.
+    pub payloads: Payloads,
 }
 
 impl CheckConfig {
@@ -56,6 +60,7 @@ impl CheckConfig {
             duration: plan.workload.duration,
             timeout: plan.workload.timeout,
             latency_limit: plan.store.objectives.latency,
+            payloads: Payloads::of(&plan.workload),
         }
     }
 
@@ -67,6 +72,10 @@ impl CheckConfig {
     /// Whether a key with so many operations may be held whole.
     pub fn fits(&self, operations: u32) -> bool {
         u64::from(operations) * size_of::<Op>() as u64 <= self.key_memory
+    }
+
+    pub fn classifier(&self) -> Classifier {
+        Classifier::new(self.model, self.payloads)
     }
 
     pub fn limits(&self) -> checker::Limits {

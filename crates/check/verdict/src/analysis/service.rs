@@ -2,26 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use history::{Interval, NodeId, Time};
+use history::{Interval, Time};
+use results::obligations::Obligation;
 use serde::{Deserialize, Serialize};
 
 use crate::availability::Spans;
-
-/// What the load as a whole asks of the store. It is stored as its [`index`](Self::index).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(from = "usize", into = "usize")]
-pub enum Service {
-    Writes,
-    Reads,
-    /// Any operation on this node that a client can't answer alone.
-    Node(NodeId),
-}
 
 /// The answers to [`Questions::waits`](super::Questions::waits).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServiceAnswers {
     /// One for each wait. A service that is absent was not asked for.
-    pub waits: Vec<BTreeMap<Service, Wait>>,
+    pub waits: Vec<BTreeMap<Obligation, Wait>>,
     /// When the latest request was no older than the timeout.
     pub sending: Vec<Interval>,
 }
@@ -59,32 +50,5 @@ impl Wait {
         self.attempts.retain(|sent| first.is_none_or(|first| sent.0 < first.0));
         self.attempts.sort_by_key(|sent| sent.0);
         self.attempts.dedup();
-    }
-}
-
-impl Service {
-    /// A small number, for tables.
-    pub fn index(self) -> usize {
-        match self {
-            Service::Writes => 0,
-            Service::Reads => 1,
-            Service::Node(node) => 2 + usize::from(node.0),
-        }
-    }
-}
-
-impl From<Service> for usize {
-    fn from(service: Service) -> usize {
-        service.index()
-    }
-}
-
-impl From<usize> for Service {
-    fn from(index: usize) -> Service {
-        match index {
-            0 => Service::Writes,
-            1 => Service::Reads,
-            _ => Service::Node(NodeId(u16::try_from(index - 2).unwrap_or(u16::MAX))),
-        }
     }
 }

@@ -11,7 +11,7 @@ use plan::Serves;
 use results::journal::{Nodes, last_quarter, names};
 
 use super::spans::length;
-use crate::{Facts, Load, Service, Wait};
+use crate::{Facts, Load, Obligation, Wait};
 
 /// The only success in a shorter interval may be one that the record can't place on either side of its beginning.
 const SHORT: Duration = Duration::from_secs(1);
@@ -46,18 +46,18 @@ pub(super) fn requirements(facts: &Facts) -> Vec<Requirement> {
 
 impl Requirement {
     /// Why the `answers` for this interval do not meet it, if they don't.
-    pub fn lack(&self, facts: &Facts, answers: Option<&BTreeMap<Service, Wait>>) -> Option<String> {
+    pub fn lack(&self, facts: &Facts, answers: Option<&BTreeMap<Obligation, Wait>>) -> Option<String> {
         let is_short = length(self.interval) < SHORT;
         let has_served =
             |wait: &Wait| wait.first_success.is_some() || is_short && wait.edge_success.is_some();
         let lacks = |service| !answers.and_then(|all| all.get(&service)).is_some_and(has_served);
         // A driver may go on asking a spare for a moment after the heal has removed it.
-        let was_asked = |node: &_| answers.is_some_and(|all| all.contains_key(&Service::Node(*node)));
+        let was_asked = |node: &_| answers.is_some_and(|all| all.contains_key(&Obligation::Node(*node)));
         let asked = facts.plan.store.node_ids().filter(|node| self.covers_nodes && was_asked(node));
-        let silent: Nodes = asked.filter(|node| lacks(Service::Node(*node))).collect();
-        if lacks(Service::Writes) {
+        let silent: Nodes = asked.filter(|node| lacks(Obligation::Node(*node))).collect();
+        if lacks(Obligation::Writes) {
             Some(format!("no write succeeded {}", self.when))
-        } else if facts.plan.workload.observes() && lacks(Service::Reads) {
+        } else if facts.plan.workload.observes() && lacks(Obligation::Reads) {
             Some(format!("no read succeeded {}", self.when))
         } else {
             (!silent.is_empty())

@@ -14,7 +14,7 @@ use super::silence::{Silence, What};
 use super::slews::Slews;
 use super::spans::{Spans, earlier, length};
 use super::windows::{End, Window};
-use crate::{Facts, Service};
+use crate::{Facts, Obligation};
 
 /// How much longer a limit can become because the tester sent nothing, outside incidents. Replacing a driver takes less.
 const MAX_EXTENSION: Duration = Duration::from_secs(30);
@@ -183,9 +183,9 @@ impl<'a> Limit<'a> {
             What::Key(subject) => {
                 controls.singles_out_key(subject.kind == Subject::WRITE, silence.probes, wait)
             }
-            What::Service(Service::Node(_)) | What::Readiness { .. } => true,
+            What::Service(Obligation::Node(_)) | What::Readiness { .. } => true,
             What::Service(service) => {
-                controls.singles_out_kind(*service == Service::Writes, silence.probes, wait)
+                controls.singles_out_kind(*service == Obligation::Writes, silence.probes, wait)
             }
         }
     }
@@ -207,9 +207,9 @@ impl<'a> Limit<'a> {
         let (served, tries) = (tries.clone().count() as u64, tries.sum::<u64>());
         match silence.what {
             What::Readiness { .. } => false,
-            What::Service(Service::Writes | Service::Reads) => served > 0,
+            What::Service(Obligation::Writes | Obligation::Reads) => served > 0,
             // Each key failed only at the silent nodes. Its first success alone might have been a burst's.
-            What::Service(Service::Node(_)) if tries == served && has_failed_there => false,
+            What::Service(Obligation::Node(_)) if tries == served && has_failed_there => false,
             _ => u64::from(silence.probes) * served < u64::from(TRIES_BEYOND_CHANCE) * tries,
         }
     }

@@ -41,7 +41,7 @@ use self::silence::{Silence, What};
 pub(crate) use self::slews::slewed_intervals;
 pub(crate) use self::spans::Spans;
 use self::windows::{End, Owes, Window, Windows};
-use crate::{Facts, Reason, Service, ServiceAnswers, Wait, known};
+use crate::{Facts, Obligation, Reason, ServiceAnswers, Wait, known};
 
 const MIN_PROBES: u32 = Subject::MIN_PROBES;
 /// The keys that the load touches this soon after the store is ready are the sample of its shards.
@@ -109,7 +109,11 @@ fn stored_conclusions(facts: &Facts) -> Option<Availability> {
     })
 }
 
-fn judge_windows(facts: &Facts, answers: &[BTreeMap<Service, Wait>], sending: &[Interval]) -> Availability {
+fn judge_windows(
+    facts: &Facts,
+    answers: &[BTreeMap<Obligation, Wait>],
+    sending: &[Interval],
+) -> Availability {
     let (windows, keys) = (Windows::of(facts), KeyWaits::of(&facts.log));
     let mut judge = Judge {
         facts,

@@ -19,7 +19,7 @@ use super::slews::Slews;
 use super::spans::{Spans, earlier, later, length};
 use super::windows::{End, Owes, Window, Windows};
 use crate::attribution::Excuse;
-use crate::{Analysis, Facts, Service, Wait};
+use crate::{Analysis, Facts, Obligation, Wait};
 
 /// The longest recovery that is the store's doing, or else the longest in doubt.
 pub(super) fn recoveries(
@@ -79,7 +79,7 @@ pub(super) fn recoveries(
 struct Recovery<'a> {
     facts: &'a Facts,
     windows: &'a Windows,
-    answers: &'a [BTreeMap<Service, Wait>],
+    answers: &'a [BTreeMap<Obligation, Wait>],
     services: &'a Services<'a>,
     slews: &'a Slews,
     /// The window that the heal opened, and those that follow its restarts after a disk fault.
@@ -103,11 +103,11 @@ impl Recovery<'_> {
     }
 
     fn first_write(&self) -> Option<Delay> {
-        self.first_success(Service::Writes)
+        self.first_success(Obligation::Writes)
     }
 
     /// `None` if the load had ended by the heal.
-    fn first_success(&self, service: Service) -> Option<Delay> {
+    fn first_success(&self, service: Obligation) -> Option<Delay> {
         let (mut until, mut ages) = (None, Vec::new());
         for index in self.parts.iter().filter_map(|window| window.since_heal) {
             let answer = self.answers.get(index).and_then(|services| services.get(&service));
@@ -141,7 +141,7 @@ impl Recovery<'_> {
         let members = self.services.members_at(ready, self.healed);
         let owing =
             members.filter(|(_, joined)| *joined == self.healed && self.facts.plan.serves() == Serves::All);
-        let delays = owing.filter_map(|(node, _)| self.first_success(Service::Node(node)));
+        let delays = owing.filter_map(|(node, _)| self.first_success(Obligation::Node(node)));
         let slowest = delays.max_by_key(|delay| delay.until.0)?;
         Some(Delay { until: earlier(slowest.until, ready), ..slowest })
     }

@@ -11,7 +11,7 @@ use super::MIN_PROBES;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, later};
 use super::windows::{End, ReadinessWait, Window, Windows};
-use crate::{Facts, Service, Wait};
+use crate::{Facts, Obligation, Wait};
 
 /// A request that was sent less than the limit divided by this before a success may only have been in flight.
 const IN_FLIGHT_DIVISOR: u32 = 10;
@@ -19,7 +19,7 @@ const IN_FLIGHT_DIVISOR: u32 = 10;
 pub(super) struct Services<'a> {
     facts: &'a Facts,
     windows: &'a Windows,
-    answers: &'a [BTreeMap<Service, Wait>],
+    answers: &'a [BTreeMap<Obligation, Wait>],
     /// Each set of nodes that should serve, with the time from which it held.
     members: Vec<(Time, Nodes)>,
 }
@@ -28,7 +28,7 @@ impl<'a> Services<'a> {
     pub fn new(
         facts: &'a Facts,
         windows: &'a Windows,
-        answers: &'a [BTreeMap<Service, Wait>],
+        answers: &'a [BTreeMap<Obligation, Wait>],
     ) -> Services<'a> {
         let store = &facts.plan.store;
         let planned = store.groups().into_iter().filter(|group| group.serves).flat_map(|group| group.nodes);
@@ -44,14 +44,14 @@ impl<'a> Services<'a> {
     /// The silences of the wait with this `index`.
     pub fn silences(&self, index: usize) -> Vec<Silence> {
         let (plan, wait) = (&self.facts.plan, self.windows.waits[index]);
-        let mut silences = vec![self.silence(index, Service::Writes, wait)];
+        let mut silences = vec![self.silence(index, Obligation::Writes, wait)];
         if plan.workload.observes() {
-            silences.push(self.silence(index, Service::Reads, wait));
+            silences.push(self.silence(index, Obligation::Reads, wait));
         }
         if plan.serves() == Serves::All {
             let due = earlier(wait.until, wait.from + plan.store.ready.heal);
             for (node, joined) in self.members_at(due, wait.from) {
-                let silence = self.silence(index, Service::Node(node), Interval { from: joined, ..wait });
+                let silence = self.silence(index, Obligation::Node(node), Interval { from: joined, ..wait });
                 silences.push(Silence { holds_window: joined == wait.from, ..silence });
             }
         }
@@ -59,7 +59,7 @@ impl<'a> Services<'a> {
     }
 
     /// Whether the `window` shows a success of `service` under load, in a wait that began after `time`.
-    pub fn served_under_load(&self, window: &Window, service: Service, time: Time) -> bool {
+    pub fn served_under_load(&self, window: &Window, service: Obligation, time: Time) -> bool {
         let later_waits =
             window.resumptions.clone().filter(|&index| self.windows.waits[index].from.0 >= time.0);
         later_waits.map(|index| self.silence(index, service, self.windows.waits[index])).any(|silence| {
@@ -107,7 +107,7 @@ impl<'a> Services<'a> {
         })
     }
 
-    fn silence(&self, index: usize, service: Service, wait: Interval) -> Silence {
+    fn silence(&self, index: usize, service: Obligation, wait: Interval) -> Silence {
         const NOT_ASKED: &Wait = &Wait { first_success: None, edge_success: None, attempts: Vec::new() };
         let answer = self.answers.get(index).and_then(|services| services.get(&service));
         let Wait { first_success, edge_success, attempts } = answer.unwrap_or(NOT_ASKED);

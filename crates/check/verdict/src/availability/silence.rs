@@ -8,7 +8,7 @@ use results::event_log::Subject;
 use results::journal::{Nodes, names};
 
 use super::spans::Spans;
-use crate::Service;
+use crate::Obligation;
 
 pub(super) struct Silence {
     pub what: What,
@@ -32,7 +32,7 @@ pub(super) enum What {
         /// If the store served the load meanwhile, the nodes that did not.
         silent: Option<Nodes>,
     },
-    Service(Service),
+    Service(Obligation),
     Key(Subject),
 }
 
@@ -40,7 +40,7 @@ impl What {
     /// The one node that owed the success, if any other would not have done.
     pub fn node(&self) -> Option<NodeId> {
         match self {
-            What::Service(Service::Node(node)) => Some(*node),
+            What::Service(Obligation::Node(node)) => Some(*node),
             What::Key(subject) => subject.node,
             _ => None,
         }
@@ -49,7 +49,7 @@ impl What {
     /// Whether the two differ at most in their nodes.
     pub fn is_like(&self, other: &What) -> bool {
         match (self, other) {
-            (What::Service(Service::Node(_)), What::Service(Service::Node(_))) => true,
+            (What::Service(Obligation::Node(_)), What::Service(Obligation::Node(_))) => true,
             (What::Key(one), What::Key(other)) => (&one.kind, one.key) == (&other.kind, other.key),
             _ => self == other,
         }
@@ -70,9 +70,9 @@ impl What {
         fmt::from_fn(move |f| {
             match self {
                 What::Readiness { .. } => f.write_str("not ready"),
-                What::Service(Service::Writes) => f.write_str("no write succeeded"),
-                What::Service(Service::Reads) => f.write_str("no read succeeded"),
-                What::Service(Service::Node(_)) => f.write_str("no operation succeeded"),
+                What::Service(Obligation::Writes) => f.write_str("no write succeeded"),
+                What::Service(Obligation::Reads) => f.write_str("no read succeeded"),
+                What::Service(_) => f.write_str("no operation succeeded"),
                 What::Key(Subject { kind, key: None, .. }) => write!(f, "no {kind} succeeded"),
                 What::Key(Subject { kind, key: Some(key), .. }) => {
                     write!(f, "no {kind} of {} succeeded", record::key_name(*key))

@@ -316,7 +316,7 @@ impl Process {
 
     /// Each of the `requests` stands for one of each kind, to each node.
     fn service(&self, requests: &[(Time, bool)], waits: &[Interval]) -> verdict::ServiceAnswers {
-        use verdict::{Service, Wait};
+        use verdict::{Obligation, Wait};
         let plan = &self.fleet.plan;
         let answer = |wait: &Interval| {
             let place = |time: Time| requests.partition_point(|(at, _)| at.0 < time.0);
@@ -324,8 +324,11 @@ impl Process {
             let attempts = Vec::from_iter(sent.iter().take_while(|(_, ok)| !ok).map(|(at, _)| *at));
             let wait =
                 Wait { first_success: sent.get(attempts.len()).map(|it| it.0), edge_success: None, attempts };
-            let services =
-                plan.store.provisioned().map(Service::Node).chain([Service::Writes, Service::Reads]);
+            let services = plan
+                .store
+                .provisioned()
+                .map(Obligation::Node)
+                .chain(results::obligations::after_each_heal(&plan.workload));
             services.map(|service| (service, wait.clone())).collect()
         };
         let stretches = requests.chunk_by(|(one, _), (next, _)| next.since(*one) <= plan.workload.timeout);

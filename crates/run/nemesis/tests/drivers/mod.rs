@@ -9,8 +9,9 @@ use history::{Interval, Time};
 use nemesis::{Begin, Cluster, DriverReport, Nemesis};
 use plan::Plan;
 use results::event_log::{EventLog, HealthEvent, MemoryLog, RunEvent, ServiceEvent, Subject};
+use results::obligations::after_each_heal;
 use tokio::time::sleep;
-use verdict::{Service, ServiceAnswers, Wait};
+use verdict::{Obligation, ServiceAnswers, Wait};
 
 use crate::BEGINNING;
 use crate::model::Model;
@@ -155,11 +156,13 @@ impl Drivers {
     /// The record's answers, for a load that asks for everything once a tick.
     pub fn answers(&self, plan: &Plan, waits: &[Interval]) -> ServiceAnswers {
         let (state, now) = (self.state.lock().unwrap(), self.model.now().latest);
-        let serves = |service: Service, at: Time| {
+        let serves = |service: Obligation, at: Time| {
             let latest = |report: &DriverReport| match service {
-                Service::Writes => report.writes.first().copied(),
-                Service::Reads => report.reads.first().copied(),
-                Service::Node(node) => {
+                Obligation::Writes | Obligation::Class(_) | Obligation::Shard(_) => {
+                    report.writes.first().copied()
+                }
+                Obligation::Reads => report.reads.first().copied(),
+                Obligation::Node(node) => {
                     report.nodes.iter().find(|it| it.0 == node).map(|it| it.1.unwrap_or(BEGINNING))
                 }
             };
@@ -185,7 +188,7 @@ impl Drivers {
             )
         };
         let services = || {
-            [Service::Writes, Service::Reads].into_iter().chain(plan.store.provisioned().map(Service::Node))
+            after_each_heal(&plan.workload).into_iter().chain(plan.store.provisioned().map(Obligation::Node))
         };
         let waits =
             waits.iter().map(|wait| services().map(|service| answer(service, wait)).collect()).collect();

@@ -1,11 +1,11 @@
-use history::{NodeId, OpId, Outcome, Reply, Skew};
+use history::{Call, NodeId, OpId, Outcome, Reply, Skew};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
 
 const MS: i64 = 1_000_000;
-const N1: Service = Service::Node(NodeId(0));
+const N1: Obligation = Obligation::Node(NodeId(0));
 
 fn span(from_ms: i64, until_ms: i64) -> Interval {
     Interval { from: Time(from_ms * MS), until: Time(until_ms * MS) }
@@ -26,8 +26,12 @@ fn read(start_ms: i64, end_ms: Option<i64>) -> Op {
     }
 }
 
+fn times() -> ServiceTimes {
+    ServiceTimes::new(Duration::from_secs(1), Classifier::of(&Default::default()))
+}
+
 fn answer<'a>(ops: impl IntoIterator<Item = &'a Op>, waits: &[Interval]) -> ServiceAnswers {
-    let mut times = ServiceTimes::new(Duration::from_secs(1));
+    let mut times = times();
     ops.into_iter().for_each(|op| times.note(op, false));
     times.answer(waits)
 }
@@ -78,7 +82,7 @@ fn the_answers_do_not_depend_on_how_the_record_is_divided() {
 
 #[test]
 fn a_success_that_a_lost_driver_never_timed_may_lie_in_any_wait_that_it_overlaps() {
-    let mut times = ServiceTimes::new(Duration::from_secs(1));
+    let mut times = times();
     times.note(&read(1000, Some(2000)), true);
     times.note(&read(3000, None), true);
     let answers = times.answer(&[span(1500, 1600), span(2500, 3500)]);

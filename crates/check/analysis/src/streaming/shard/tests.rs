@@ -66,6 +66,7 @@ fn config(model: Model) -> CheckConfig {
         keep_certificates: true,
         searches_violated_keys: false,
         latency_limit: None,
+        payloads: Default::default(),
         duration: Duration::ZERO,
     }
 }
@@ -340,6 +341,7 @@ fn an_excerpt_proves_nothing_where_a_dropped_delete_could_explain_it() {
             keep_certificates: false,
             searches_violated_keys: false,
             latency_limit: None,
+            payloads: Default::default(),
             duration: Duration::ZERO,
         };
         let mut recheck = Recheck::new(check_config);
