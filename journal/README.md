@@ -13,6 +13,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | --- | --- |
 | [Hundreds of unknown writes on one key](checker.md) | Bind each read to its write and sort; use a beam search only for what is left |
 | [Trusting the checker](verifier.md) | Don't: a separate, simple verifier confirms every order and witness |
+| [Minimal witnesses where the search is bounded](minimal-witnesses.md) | The verifier cuts each witness down before it is reported, and repeats that test afterwards |
 | [Checking during the run, in flat memory](checking-live.md) | The streaming check only certifies, and suspect keys are rechecked from the record |
 | [History files that are larger than memory](reading-histories.md) | Hash operations into buckets that spill to disk |
 | [Adding a model without touching 43 files](group-models.md) | Define each operation once, and check short-lived key groups whole |

@@ -1,10 +1,11 @@
-# J-37 A confirmed violation is withdrawn if a clock broke its limit and the record is lost
+# J-37 A confirmed violation was withdrawn if a clock broke its limit and the record was lost
 
-Status: open.
+Status: fixed.
 
-A review of the journal found it. After a clock breaks the drift limit, only the record can show whether a violation holds under causal bounds. Without it, every violation was withdrawn.
-
-One part is fixed. A reply whose value is no payload is illegal at any time, so that violation stands. The test is `a_value_that_is_no_payload_outlives_the_record_whatever_the_clocks_did`, which failed without the fix.
-
-Any other violation is still withdrawn, and the run is `incomplete`. To keep it, a checker would have to check each violated key again under causal bounds before it commits the witness. That has not been tried.
-`known_bug_j_37_a_violation_that_holds_under_causal_bounds_outlives_the_record` is expected to fail.
+- **Found by** a review of the journal.
+- **Cause.** After a clock breaks the drift limit, a violation counts only if it holds under causal bounds. Only the last analysis checked that, so without the record every violation was withdrawn but that of a damaged value.
+- **Fix.** A checker that has seen such a clock reads its violated keys again under causal bounds, and commits those that hold, marked `under_causal_bounds`. They stand without the record.
+- **Why not before the first commit.** That needs a reading of the record, which takes minutes late in a night, in every run with a violation. The violation would be in no store meanwhile. A run whose clocks keep the limit now pays nothing.
+- **What remains.** The record can still be lost between the contradiction and the end of that reading. A key over `key_memory` is not read again, as in the last analysis.
+- **Tests.** `a_violation_outlives_the_record_exactly_if_it_holds_under_causal_bounds` and `a_run_with_a_suspect_clock_saves_the_violations_that_hold_under_causal_bounds`. The first replaces the test of the open bug,
+  which gave the checker no chance to see the clock. It also requires that a violation which needs the clocks is still withdrawn.

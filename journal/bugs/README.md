@@ -767,7 +767,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-11](J-11-full-disk-excuse-outlives-its-node.md) | Fixed | A full disk excused the exits of a node that had not noticed it |
 | [J-12](J-12-recreated-node-and-an-armed-crash-point.md) | Fixed | A node that was created again was excused by a crash point that had not fired |
 | [J-13](J-13-assertions-share-a-signature.md) | Fixed | A known assertion excused another that differed only in numbers or operators |
-| [J-14 = W-11](J-14-known-anomaly-hides-another.md) | Open | A known anomaly excuses another in the same reply, and a second bug with the same anomaly |
+| [J-14 = W-11](J-14-known-anomaly-hides-another.md) | Fixed | A known anomaly excuses another in the same reply, and a second bug with the same anomaly |
 | [J-15](J-15-kill-pre-empts-a-crash.md) | Cannot be fixed | A kill can come just before a crash, or just as it begins |
 | [J-16 = W-22](J-16-crash-lost-with-its-disk.md) | Fixed | A node's crash is lost if its machine's disk is lost before the next poll |
 | [J-17](J-17-driver-lost-with-what-it-saw.md) | Cannot be fixed | A driver's abort, or the reply that it had just received, is lost with the driver |
@@ -789,7 +789,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-34 = W-42](J-34-unhashed-files-are-called-whole.md) | Fixed | A fetch that reaches no keeper calls damaged logs whole |
 | [J-35](J-35-files-behind-a-damaged-manifest.md) | Fixed | No command could fetch the files of an attempt in a bucket whose manifest was damaged |
 | [J-36](J-36-run-outlasts-a-certificate.md) | Fixed | A run could outlast its agents' certificate, or etcd's |
-| [J-37](J-37-violation-withdrawn-for-any-clock.md) | Open | A confirmed violation is withdrawn if a clock broke its limit and the record is lost |
+| [J-37](J-37-violation-withdrawn-for-any-clock.md) | Fixed | A confirmed violation is withdrawn if a clock broke its limit and the record is lost |
 | [J-38](J-38-operators-files-in-a-taken-folder.md) | Fixed | An agent deleted an operator's files that were put in its folders after it had taken them |
 | [J-44](J-44-inits-descriptors.md) | Disproved | A store might reach the host through a descriptor that init keeps |
 | [J-45 = W-47](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
@@ -918,7 +918,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-601](G-601-retention-by-size-excuses-a-hole.md) | Fixed | Retention by size excuses a hole in the middle of a log |
 | [G-605](G-605-expiry-after-the-load-counts.md) | Fixed | A `ttl` run passes although no value expired during its load |
 | [G-607](G-607-torn-unknown-transaction-passes.md) | Fixed | A transaction that a crash left half applied passes at `read-committed` |
-| [G-617](G-617-check-gives-other-figures.md) | Open | `faultline check RUN` gives other figures than the run did |
+| [G-617](G-617-check-gives-other-figures.md) | Fixed | `faultline check RUN` gives other figures than the run did |
 | [G-618](G-618-large-values-are-never-stored.md) | Open | A run passes although the store refused every large value |
 | [G-631](G-631-polled-unknown-send-spoils-a-file.md) | Fixed | A Kafka file is `invalid` if a key's only sends were unknown and were polled |
 | [G-632](G-632-assign-forgets-positions.md) | Fixed | A Kafka file passes although a consumer skips or rewinds after an `:assign` |
@@ -950,5 +950,6 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-771](G-771-restart-waits-out-its-overlap.md) | Fixed | A script's second restart waited for the heal of the partition that it was to overlap |
 | [W-90](W-90-open-bugs-were-not-listed.md) | Fixed | The README did not list the open bugs |
 | [W-91](W-91-audit-results-were-stale.md) | Fixed | The audit's recorded results were of an earlier build |
+| [J-97, J-114, W-89](J-97-minimality-was-not-always-checked.md) | Fixed | Some witnesses were never checked for minimality |
 | [G-772](G-772-reserved-readers-hold-every-connection.md) | Open | The libraries' reserved readers can take a store's last connections |
-| J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-97, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, J-114, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-89, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

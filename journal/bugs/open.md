@@ -60,9 +60,8 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-95 | `writes.unobserved` is too low in a run with violations. So are the tolerated reorderings and early nulls of a queue with over a million operations. A long run may have fewer enqueues than its mix says. |
+| J-95 | `writes.unobserved` leaves out the violated registers of a record of over 5 million operations. The tolerated reorderings and early nulls of a queue with over a million operations are too low. A long run may have fewer enqueues than its mix says. |
 | J-96 = W-94 | One ZooKeeper crash has two signatures, one seeded bug can have several, and a fatal line 1.8 to 2 s before an exit may be left out of its signature. |
-| J-97 | `faultline-verify` does not check that a witness is minimal if a clock broke the drift limit, although a minimal witness is promised. |
 | J-99 | `--fail-fast` does not stop for a log's loss that looks like retention under clock jumps. |
 | J-101 | The index counts the folder of a refused run, or of a fetch of a wrong id, as not passed. An interrupted withdrawal stays listed as `unarchived`, and a killed export leaves a `.draft-*` file. |
 | J-103 | A run of 121 nodes on four cores had no verdict when it was stopped after 130 s. Another, and one of 10,000 workers, ended `incomplete` with no operations, for a cause that is only presumed. |
@@ -71,8 +70,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-107 | No kernel before 6.15 has been tried, only imitations. Telling a timer's signal from the host's rests on where Linux keeps a `siginfo`. Off x86-64 a trapped call may be interrupted. |
 | J-109 | No test covers: the controller's question to the checkers about hidden messages, the flush before a value is dropped, the controller's check of `ran-on-NAME`, the new handle of a repeated set-up, a new connection that hides a restore of etcd, the agent's shared heap, or a whole run with a driver that is killed for memory. |
 | J-113 | NATS with 1,000 streams once got `store-failure` for readiness. That was never reproduced, so the fix is a guess. |
-| J-114 | Transaction witnesses that were not minimal showed only at 100,000 random cases, and then by a second path in 34 of 221,000. Larger runs of the other differential tests may find more. |
-| W-89 | An `own` model's witness may not be minimal (14 of 38 for a list), which breaks the brief. P4 still says that every model's witnesses are checked for that. |
 | W-93 | A lost write that is soon overwritten is called a stale read. The report can rank the wrong fault first, and stops reading after 500 million of a night's 860. |
 | W-95 | The live view omits some reasons that rule out a pass. A missing store program is found only when its node starts. |
 

@@ -9,6 +9,8 @@ use history::{Anomaly, Call, Header, KeyHistory, Moment, Op, Outcome, Time, evid
 use verdict::{Tally, UnknownKey, Violation};
 use verifier::{Certified, Confirmed, Rejection};
 
+use crate::minimal;
+
 #[derive(Debug)]
 pub enum KeyVerdict {
     Passed { proof: Certified, order: Vec<u32> },
@@ -22,9 +24,34 @@ impl KeyVerdict {
         KeyVerdict::verify(history, limits.time, || checker::check(history, limits))
     }
 
-    /// Has the verifier confirm the result of `check`. If they disagree, or either panics, the key is unknown.
+    /// Has the verifier confirm the result of `check`, and minimize a witness. If they disagree, or either panics, the key is unknown.
     pub fn verify(history: KeyHistory, limit: Duration, check: impl FnOnce() -> CheckResult) -> KeyVerdict {
-        let reason = match panic::catch_unwind(AssertUnwindSafe(|| confirm(history, limit, check()))) {
+        KeyVerdict::unless_rejected(|| {
+            confirm(history, limit, check()).map(|it| it.minimized(history, limit))
+        })
+    }
+
+    /// As [`verify`](Self::verify), for a witness that needs no other operation of its key. A `window` may lack the write
+    /// of a value that was read, which would make that read seem a witness by itself, so nothing is minimized.
+    pub(crate) fn verify_in_window(
+        window: KeyHistory,
+        limit: Duration,
+        check_result: CheckResult,
+    ) -> KeyVerdict {
+        KeyVerdict::unless_rejected(|| confirm(window, limit, check_result))
+    }
+
+    fn minimized(mut self, history: KeyHistory, limit: Duration) -> KeyVerdict {
+        if let KeyVerdict::Violated { kind, explanation, witness, .. } = &mut self
+            && let Some(smaller) = minimal::cut_down(history, *kind, witness, limit)
+        {
+            (*kind, *explanation, *witness) = smaller;
+        }
+        self
+    }
+
+    fn unless_rejected(verify: impl FnOnce() -> Result<KeyVerdict, Rejection>) -> KeyVerdict {
+        let reason = match panic::catch_unwind(AssertUnwindSafe(verify)) {
             Ok(Ok(key_verdict)) => return key_verdict,
             Ok(Err(Rejection::BrokenModel(mistake))) => mistake,
             Ok(Err(Rejection::TooHard)) => {
@@ -72,7 +99,7 @@ impl KeyVerdict {
             KeyVerdict::Passed { proof, .. } => tally.pass(proof),
             KeyVerdict::Violated { proof, kind, explanation, witness } => {
                 let witness = witness.iter().map(|op| jsonl::object(header, key, op)).collect();
-                tally.violate(proof, Violation { key: key.to_owned(), kind, explanation, witness });
+                tally.violate(proof, Violation::new(key.to_owned(), kind, explanation, witness));
             }
             KeyVerdict::Unknown { reason } => tally.give_up(UnknownKey { key: key.to_owned(), reason }),
         }

@@ -5,6 +5,7 @@
 
 pub mod batch;
 mod key_verdict;
+mod minimal;
 pub mod streaming;
 mod unrecorded;
 

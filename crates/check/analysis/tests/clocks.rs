@@ -13,7 +13,7 @@ use history::{Anomaly, Call, Interval, Moment, NodeId, OpId, Reply, Time, Value,
 use plan::{Overrides, Plan};
 use record::{
     Answer, CHUNK_BYTES, Closure, Encoder, FileName, Finish, FrameNo, Manifest, Proof, Record, Sealed, Start,
-    Stream, StreamId,
+    Stream, StreamId, SuspectClocks,
 };
 use verdict::{Analysis, CheckConfig, Facts, Questions, Tally};
 
@@ -287,9 +287,38 @@ fn a_value_that_is_no_payload_outlives_the_record_whatever_the_clocks_did() {
     assert_eq!(violated_without_the_record(vec![(0, 5045, Call::Read, damaged)]), [1, 1]);
 }
 
+/// As [`violated_without_the_record`], where the checker went on to check under causal bounds when it saw the clock stall.
+fn upheld_without_the_record(ops: Vec<(usize, i64, Call, Reply)>) -> [u64; 2] {
+    let (run, folder) = (Run::of(ops), tempfile::tempdir().unwrap());
+    run.save_record(folder.path());
+    let (record, check_config) = (Record::open(folder.path()).unwrap(), CheckConfig::of(&run.facts().plan));
+    let mut shard = LiveCheck::new(check_config, Share { index: 0, of: 1 }, io::sink(), folder.path());
+    let (mut recheck, mut arrivals, mut ops) = (Recheck::new(check_config), Arrivals::default(), Vec::new());
+    let reading = record.each(|timed| {
+        ops.push(timed.clone());
+        io::Result::Ok(())
+    });
+    let mut streams = reading.unwrap().streams;
+    arrivals.add(Batch::new(1).fill(|batch| batch.extend(ops)));
+    let frontier = Frontier { watermark: Time(8000 * MS).exact(), gap: Moment::NEVER };
+    recheck.open(shard.advance(frontier, arrivals.due(0, frontier)).unwrap(), &record).unwrap();
+    let mut confirmed = vec![recheck.violation(0).unwrap()];
+
+    streams[0].contradictions = 1;
+    let clocks = SuspectClocks::of(&streams, check_config.model).unwrap();
+    assert!(recheck.has_timed_violations());
+    confirmed.extend(recheck.uphold_so_far(&clocks, frontier.watermark, &record).unwrap());
+    assert!(!recheck.has_timed_violations());
+
+    let facts = Facts { confirmed, clocks_are_suspect: true, ..run.facts() };
+    [Analysis::none(&check_config, &Questions::default()), run.analyse(&Questions::default())]
+        .map(|left| verdict::conclude(&facts, None, &left).run_verdict.keys().violated)
+}
+
 #[test]
-fn known_bug_j_37_a_violation_that_holds_under_causal_bounds_outlives_the_record() {
-    assert_eq!(violated_without_the_record(write_and_read(5045, 5500, false)), [1, 1]);
+fn a_violation_outlives_the_record_exactly_if_it_holds_under_causal_bounds() {
+    assert_eq!(upheld_without_the_record(write_and_read(5045, 5500, false)), [1, 1]);
+    assert_eq!(upheld_without_the_record(write_and_read(5045, 5047, false)), [0, 0]);
 }
 
 #[test]

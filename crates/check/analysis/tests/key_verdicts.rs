@@ -85,3 +85,49 @@ fn after_a_gap_nothing_passes_and_only_an_earlier_witness_stands() {
     assert_eq!(check(Limits::default(), Some(Moment(5))).0, keys(0));
     assert_eq!(check(Limits::default(), Some(Moment(6))).0, keys(300));
 }
+
+/// The kind, the explanation and the sequence numbers of what is reported, if the checker's witness is the whole history.
+fn reported(model: Model, kind: Anomaly, ops: &[Op]) -> (Anomaly, String, Vec<u64>) {
+    let claim =
+        || CheckResult::Illegal { kind, explanation: "every operation".into(), witness: ops.to_vec() };
+    match KeyVerdict::verify(KeyHistory { model, drained: true, ops }, Duration::MAX, claim) {
+        KeyVerdict::Violated { kind, explanation, witness, .. } => {
+            (kind, explanation, witness.iter().map(|op| op.id.seq).collect())
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+fn in_turn(steps: impl IntoIterator<Item = (Call, Reply)>) -> Vec<Op> {
+    let op = |((call, reply), seq): (_, i64)| Op {
+        id: OpId { worker: 0, seq: seq as u64 },
+        call,
+        start: Time(2 * seq),
+        outcome: Outcome::Ok { end: Time(2 * seq + 1), reply },
+        ..reading(0).remove(0)
+    };
+    steps.into_iter().zip(0..).map(op).collect()
+}
+
+#[test]
+fn a_witness_with_operations_to_spare_is_cut_down_and_explained_again() {
+    let (kind, explanation, witness) = reported(Model::Register, Anomaly::StaleRead, &reading(9));
+    assert_eq!((kind, witness), (Anomaly::CorruptValue, vec![2]), "{explanation}");
+}
+
+/// The read is within the bounds that the adds allow, and only a search shows that it is illegal by itself.
+#[test]
+fn a_counter_of_over_16_operations_has_a_minimal_witness() {
+    use history::counter::{Call, Reply, Settings};
+    let adds = (0..40).map(|_| (Call::Add { amount: 2 }.into(), Reply::Done.into()));
+    let ops = in_turn(adds.chain([(Call::Read.into(), Reply::Count(7).into())]));
+    let model = Settings::default().into();
+    let (_, explanation, witness) = reported(model, Anomaly::LostWrite, &ops);
+    assert_eq!(witness, [40], "{explanation}");
+    assert!(explanation.contains("worker 0 #40"), "{explanation}");
+
+    // These four adds put the read out of range, so the bounds alone need them all.
+    let history = KeyHistory { model, drained: true, ops: &ops };
+    let needless = verifier::needless_operation(history, &ops[36..], Duration::MAX);
+    assert_eq!(needless, Ok(Some(ops[36].id)));
+}

@@ -68,7 +68,7 @@ fn a_loss_that_an_early_drain_proved_stands_whatever_the_last_drain_lacks() {
 #[test]
 fn a_queue_that_delivers_its_message_after_an_early_drain_has_no_violation() {
     let (key, kind) = ("k0".to_owned(), history::Anomaly::LostWrite);
-    let confirmed = vec![verdict::Violation { key, kind, explanation: String::new(), witness: Vec::new() }];
+    let confirmed = vec![verdict::Violation::new(key, kind, String::new(), Vec::new())];
     let facts =
         Facts { drained_at: [(0, at(1))].into(), confirmed, ended_before_load: true, ..jumped("-1s") };
     let analysis = Analysis::none(&CheckConfig::of(&facts.plan), &questions(&facts));

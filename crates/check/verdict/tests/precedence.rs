@@ -48,10 +48,7 @@ fn tally(limit: usize, keys: &str) -> Tally {
             _ => {
                 let proof = verifier::confirm_witness(history, &ops, Duration::MAX).unwrap();
                 let kind = if fate == 's' { Anomaly::StaleRead } else { Anomaly::LostWrite };
-                tally.violate(
-                    proof,
-                    Violation { key, kind, explanation: String::new(), witness: vec![json!(1)] },
-                );
+                tally.violate(proof, Violation::new(key, kind, String::new(), vec![json!(1)]));
             }
         }
     }

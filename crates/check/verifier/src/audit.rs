@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use history::evidence::{self, CheckSettings, Key, Name, Reader};
-use history::{Groups, Model, Op, OpId, jsonl};
+use history::evidence::{self, CheckSettings, Key, Minimality, Name, Reader};
+use history::{GroupModel, Groups, Model, Op, OpId, jsonl};
 use record::{Record, key_name};
 use serde::Serialize;
 use verifier::{Rejection, Replay};
 
 use crate::claims::{self, Claims, KeyCounts, ShownViolation};
+use crate::clocks::{self, Widening};
 use crate::keys::{Item, Keys};
 use crate::orders::Orders;
 use crate::source::{self, Source};
@@ -56,7 +57,14 @@ pub enum Objection {
 /// Verifies the `claims` about one history.
 pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Audit> {
     let (mut audit, mut items) = (Audit::default(), Groups::new(MEMORY));
-    let source = audit.read(dir, claims, &mut items)?;
+    let (minimality, is_run) = (Minimality::of(dir), dir.join(Record::FOLDER).is_dir());
+    let mut widening = None;
+    if is_run && minimality == Minimality::ByVerifier && claims.keys.passed < claims.keys.total {
+        // A lost message of an at-least-once queue is proved by a drain, and by no comparison of two clocks.
+        let model = Some(CheckSettings::load(dir)?.model).filter(|model| !model.properties().redelivers);
+        widening = model.map(|model| Widening::of(dir, model)).transpose()?.flatten();
+    }
+    let source = audit.read(dir, claims, widening.as_ref(), &mut items)?;
     source.gaps.iter().for_each(|gap| audit.object(format!("the history has a gap: {gap}")));
     let mut witnesses = Vec::new();
     for violation in claims.violations.iter().chain(&claims.further_violations) {
@@ -65,9 +73,16 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
             Err(why) => audit.object(format!("key {:?}: the witness in result.json: {why}", violation.key)),
         }
     }
-    source::restore_times(dir, source.header.model, &mut witnesses)?;
+    if source.has_doubtful_clocks && widening.is_none() {
+        clocks::restore_times(dir, source.header.model, &mut witnesses)?;
+    }
     witnesses.into_iter().try_for_each(|(key, witness)| items.add(key, &Item::Shown(witness)))?;
-    let checks_minimality = evidence::claims_minimal_witnesses(dir) && !source.has_doubtful_clocks;
+    let has_sums = matches!(source.header.model.group(), Some(GroupModel::Bank(_) | GroupModel::Counter(_)));
+    let checks_minimality = match minimality {
+        Minimality::Unpromised => false,
+        Minimality::ByChecker => !source.has_doubtful_clocks && !has_sums,
+        Minimality::ByVerifier => true,
+    };
     let keys = Keys { source: &source, limit, checks_minimality, restores: Default::default() };
     for bucket in items.into_buckets() {
         keys.confirm(bucket, |key, is_legal| match is_legal {
@@ -124,7 +139,13 @@ impl Audit {
     }
 
     /// Reads the history and the evidence. A run's orders are replayed at once, and the rest goes to `items`.
-    fn read(&mut self, dir: &Path, claims: &Claims, items: &mut Groups<Item>) -> anyhow::Result<Source> {
+    fn read(
+        &mut self,
+        dir: &Path,
+        claims: &Claims,
+        widening: Option<&Widening>,
+        items: &mut Groups<Item>,
+    ) -> anyhow::Result<Source> {
         let paths = evidence::files(dir)?;
         if !dir.join(Record::FOLDER).is_dir() {
             let source = source::read_file(dir, |key, op| {
@@ -138,7 +159,9 @@ impl Audit {
         let shown = claims.violations.iter().map(|shown| shown.key.as_str().into()).collect();
         let mut orders =
             Replay::new(settings.model).map(|start| Orders::new(start, dir, &paths, shown)).transpose()?;
-        let source = source::read_record(dir, settings, |key, op, watermark| {
+        let source = source::read_record(dir, settings, |timed, watermark| {
+            let (key, op) =
+                (timed.key, if let Some(widening) = widening { widening.apply(timed) } else { timed.op });
             self.count(&op);
             let unreplayed =
                 if let Some(orders) = &mut orders { orders.add(key, op, watermark)? } else { Some(op) };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use history::{GroupModel, KeyHistory, Listed, Op, Operations};
 
 use crate::Rejection;
+use crate::minimal::Effort;
 use crate::typed::{Rules, Typed};
 
 /// A model's [`Rules`], for operations whose types have not been checked.
@@ -20,6 +21,7 @@ pub(crate) trait GroupRules {
         &self,
         history: KeyHistory,
         part: &[Op],
+        effort: Effort,
         limit: Duration,
     ) -> Result<bool, Rejection>;
 }
@@ -33,8 +35,14 @@ impl<M: Listed + Rules<M::Call, M::Reply>> GroupRules for M {
         Rules::confirm_witness(self, &typed::<M>(history.ops)?, &typed::<M>(witness)?)
     }
 
-    fn is_refuted_by_part(&self, history: KeyHistory, part: &[Op], _: Duration) -> Result<bool, Rejection> {
-        match self.confirm_part(&typed::<M>(history.ops)?, &typed::<M>(part)?) {
+    fn is_refuted_by_part(
+        &self,
+        history: KeyHistory,
+        part: &[Op],
+        effort: Effort,
+        _: Duration,
+    ) -> Result<bool, Rejection> {
+        match self.confirm_part(&typed::<M>(history.ops)?, &typed::<M>(part)?, effort) {
             Err(Rejection::TooHard) => Err(Rejection::TooHard),
             confirmed => Ok(confirmed.is_ok()),
         }

@@ -31,7 +31,7 @@ mod witness;
 use history::{OpId, Value};
 
 pub use excerpt::Excerpt;
-pub use minimal::needless_operation;
+pub use minimal::{minimize, needless_operation};
 pub use order::{Certified, Replay, confirm_order};
 pub use revisions::{confirm_revisions, forget_revisions};
 pub use search::MEMORY;

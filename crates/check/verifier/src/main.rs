@@ -5,6 +5,7 @@
 
 mod audit;
 mod claims;
+mod clocks;
 mod faults;
 mod keys;
 mod load;

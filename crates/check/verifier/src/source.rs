@@ -7,9 +7,8 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::{Context, bail};
 use history::evidence::CheckSettings;
-use history::{Caveats, Format, Header, Model, Moment, Op, Options, Outcome, Summary, Time};
+use history::{Caveats, Format, Header, Moment, Op, Options, Summary, Time};
 use record::{Record, Timed};
-use rustc_hash::FxHashMap;
 
 /// How many batches of operations the thread that decodes a record may be ahead.
 const BATCHES_AHEAD: usize = 8;
@@ -19,8 +18,7 @@ pub struct Source {
     pub drained: bool,
     /// As [`Summary::last_drains`].
     pub last_drains: BTreeMap<String, Time>,
-    /// Whether a clock broke the drift limit. A witness then has the operations that it needs if no clock is trusted,
-    /// which may be more than its recorded times call for.
+    /// Whether a clock broke the drift limit.
     pub has_doubtful_clocks: bool,
     /// A run writes no value twice, and a file may.
     pub has_unique_values: bool,
@@ -28,12 +26,12 @@ pub struct Source {
     pub gaps: Vec<String>,
 }
 
-/// Passes every operation of a run to `sink` roughly in order of time, with its key and a watermark: neither it nor
+/// Passes every operation of a run to `sink` roughly in order of time, with a watermark: neither it nor
 /// any later operation began before that.
 pub fn read_record(
     dir: &Path,
     settings: CheckSettings,
-    mut sink: impl FnMut(u64, Op, Moment) -> anyhow::Result<()>,
+    mut sink: impl FnMut(Timed, Moment) -> anyhow::Result<()>,
 ) -> anyhow::Result<Source> {
     let record = Record::in_run_folder(dir)?;
     let reading = std::thread::scope(|scope| {
@@ -43,7 +41,7 @@ pub fn read_record(
             record.each_by_time(|watermark, batch| sender.send((watermark, batch)))
         });
         for (watermark, batch) in batches {
-            batch.into_iter().try_for_each(|timed| sink(timed.key, timed.op, watermark))?;
+            batch.into_iter().try_for_each(|timed| sink(timed, watermark))?;
         }
         anyhow::Ok(decoder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?)
     })?;
@@ -71,31 +69,6 @@ fn early_drains(dir: &Path) -> anyhow::Result<BTreeMap<String, Time>> {
     let Ok(json) = history::read_in(dir, "facts.json") else { return Ok(BTreeMap::new()) };
     let Facts { drained_at } = serde_json::from_slice(&json).with_context(|| path.display().to_string())?;
     Ok(drained_at.into_iter().map(|(key, at)| (record::key_name(key), at)).collect())
-}
-
-/// A run whose clocks broke the drift limit shows its witnesses widened. This gives each operation that was widened
-/// exactly so its recorded times again.
-pub fn restore_times(dir: &Path, model: Model, witnesses: &mut [(&str, Vec<Op>)]) -> io::Result<()> {
-    if witnesses.is_empty() || !dir.join(Record::FOLDER).is_dir() {
-        return Ok(());
-    }
-    let mut recorded: FxHashMap<_, _> =
-        witnesses.iter().flat_map(|(_, witness)| witness).map(|op| (op.id, None)).collect();
-    let clocks = Record::in_run_folder(dir)?.suspect_clocks(model, |timed| {
-        recorded.entry(timed.op.id).and_modify(|found| *found = Some(timed.clone()));
-    });
-    let Some(clocks) = clocks else { return Ok(()) };
-    for shown in witnesses.iter_mut().flat_map(|(_, witness)| witness) {
-        let Some(Timed { op, margin, .. }) = &recorded[&shown.id] else { continue };
-        let mut restored = Op { start: op.start, ..shown.clone() };
-        if let (Outcome::Ok { end, .. }, Some(recorded)) = (&mut restored.outcome, op.end()) {
-            *end = recorded;
-        }
-        if clocks.widen(restored.clone(), *margin) == *shown {
-            *shown = restored;
-        }
-    }
-    Ok(())
 }
 
 /// Passes every operation of a checked file to `sink`, with its key.

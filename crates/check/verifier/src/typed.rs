@@ -5,6 +5,7 @@ use std::ops::Deref;
 use history::{Op, Outcome};
 
 use crate::Rejection;
+use crate::minimal::Effort;
 
 pub(crate) struct Typed<'a, Call, Reply> {
     pub op: &'a Op,
@@ -26,7 +27,12 @@ pub(crate) trait Rules<Call, Reply> {
     ) -> Result<(), Rejection>;
 
     /// As `confirm_witness`, for a `part` of a confirmed one. That decides only whether the whole is minimal.
-    fn confirm_part(&self, ops: &[Typed<Call, Reply>], part: &[Typed<Call, Reply>]) -> Result<(), Rejection> {
+    fn confirm_part(
+        &self,
+        ops: &[Typed<Call, Reply>],
+        part: &[Typed<Call, Reply>],
+        _: Effort,
+    ) -> Result<(), Rejection> {
         self.confirm_witness(ops, part)
     }
 }

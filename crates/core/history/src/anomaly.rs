@@ -154,6 +154,11 @@ impl Anomaly {
         !matches!(self, Anomaly::CorruptValue | Anomaly::AbortedRead)
     }
 
+    /// Whether the anomaly is in the revisions that a register returned, and not in its values.
+    pub fn is_of_revisions(self) -> bool {
+        matches!(self, Anomaly::RevisionRegression | Anomaly::RevisionConflict)
+    }
+
     /// The anomaly's name in results.
     pub fn name(self) -> &'static str {
         match self {

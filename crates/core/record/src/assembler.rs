@@ -189,9 +189,9 @@ impl Assembler {
         oldest.unwrap_or(self.horizon())
     }
 
-    /// Whether an exchange that was read so far broke the drift limit.
-    pub fn has_contradiction(&self) -> bool {
-        self.pending.timeline.contradictions() > 0
+    /// The stream's totals so far, if an exchange that was read so far broke the drift limit.
+    pub fn suspect_summary(&self) -> Option<Summary> {
+        (self.pending.timeline.contradictions() > 0).then(|| self.summary(None))
     }
 
     /// Every operation whose start is not yet read began after this.
@@ -204,6 +204,10 @@ impl Assembler {
         let (stream, after) = (self.pending.summary.stream, self.horizon());
         let gap = self.shortfall(closure).map(|what| Gap { what: format!("{stream}: {what}"), after });
         self.pending.flush(closure.and_then(|closure| closure.at), ops);
+        self.summary(gap)
+    }
+
+    fn summary(&self, gap: Option<Gap>) -> Summary {
         let Pending { timeline, summary, .. } = &self.pending;
         Summary {
             gap,

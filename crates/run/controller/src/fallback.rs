@@ -229,7 +229,7 @@ mod tests {
         let (store, log, so_far) = (Coordinator::embedded(), MemoryLog::default(), watch::Sender::default());
         let run = async {
             let (key, kind) = ("k1".to_owned(), Anomaly::LostWrite);
-            let violation = Violation { key, kind, explanation: String::new(), witness: Vec::new() };
+            let violation = Violation::new(key, kind, String::new(), Vec::new());
             Confirmed::commit(&store, Share { index: 0, of: 1 }, |_| [violation.clone()]).await.unwrap();
             sleep(LONGEST_PAUSE).await;
             let event = RunEvent::Process(ProcessEvent::ExitsForgotten { node: NodeId(0) });

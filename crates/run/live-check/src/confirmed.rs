@@ -30,7 +30,7 @@ impl Confirmed {
     }
 
     /// Adds to what `share` has in the store. `new` is called with that, and its items are taken while there is room.
-    /// Returns whether any room is left.
+    /// Returns whether any room is left. Violations under causal bounds repeat earlier ones, and have a quarter more.
     pub async fn commit<I: IntoIterator<Item = Violation>>(
         store: &Coordinator,
         share: Share,
@@ -43,9 +43,8 @@ impl Confirmed {
             let mut all = old.unwrap_or_default();
             let (before, mut bytes) = (all.0.len(), json_bytes(&all));
             let mut new = new(all.clone()).into_iter().map(shorten);
-            while bytes < limit
-                && let Some(violation) = new.next()
-            {
+            let limit_for = |new: &Violation| if new.under_causal_bounds { limit + limit / 4 } else { limit };
+            while let Some(violation) = new.next().filter(|new| bytes < limit_for(new)) {
                 bytes += json_bytes(&violation);
                 all.0.push(violation);
             }
@@ -58,6 +57,11 @@ impl Confirmed {
 
     pub fn has(&self, key: &str) -> bool {
         self.0.iter().any(|violation| violation.key == key)
+    }
+
+    /// Whether `new` would add nothing.
+    pub(crate) fn covers(&self, new: &Violation) -> bool {
+        self.0.iter().any(|old| old.key == new.key && old.under_causal_bounds >= new.under_causal_bounds)
     }
 }
 
@@ -89,7 +93,7 @@ mod tests {
     fn violation(key: usize, value_bytes: usize) -> Violation {
         let value = "\0".repeat(value_bytes);
         let witness = vec![serde_json::json!({ "value": value })];
-        Violation { key: format!("k{key}"), kind: Anomaly::CorruptValue, explanation: value, witness }
+        Violation::new(format!("k{key}"), Anomaly::CorruptValue, value, witness)
     }
 
     async fn stored(store: &Coordinator) -> Vec<Violation> {

@@ -126,10 +126,16 @@ impl Checker {
 
     /// A clock that broke the drift limit is reported before any violation that it may have caused.
     async fn keep_own_share(&self, batch: &mut Batch) -> Result<()> {
-        if batch.has_contradiction {
+        if !batch.suspect_streams.is_empty() {
             self.clocks_are_suspect
                 .get_or_try_init(async || self.context.store.put(&Confirmed::CLOCKS_ARE_SUSPECT, &true).await)
                 .await?;
+            // Either reading may be the further ahead.
+            let contradictions =
+                |streams: &[Summary]| streams.iter().map(|it| it.contradictions).sum::<u64>();
+            if contradictions(&batch.suspect_streams) > contradictions(&self.suspect_streams.borrow()) {
+                self.suspect_streams.send_replace(std::mem::take(&mut batch.suspect_streams));
+            }
         }
         batch.ops.retain(|timed| self.settings.share.has(timed.key));
         Ok(())

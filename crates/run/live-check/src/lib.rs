@@ -24,7 +24,7 @@ use clock_sync::Follower;
 use coordination::RoleContext;
 use futures::future::OptionFuture;
 use history::{Header, Interval, Moment, OpId, Time};
-use record::{Summary, Timed, key_name};
+use record::{Summary, SuspectClocks, Timed, key_name};
 use recorder::{Fetcher, Tail, Urgency};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,8 @@ pub const EVIDENCE_FILE: &str = "evidence.bin";
 const MAX_UNREAD_PER_REPLY: usize = 200_000;
 /// The record is read again for suspects during at most 1/`REREADING_SHARE` of the time.
 const REREADING_SHARE: u32 = 4;
+/// How often a checker that has confirmed a violation looks whether a clock has since broken the drift limit.
+const SUSPICION_POLL: Duration = Duration::from_millis(250);
 /// The timeout for calls that wait until the checker has caught up. The caller also watches the checker's lease.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 
@@ -150,6 +152,8 @@ struct Checker {
     traffic: Mutex<Option<Traffic>>,
     whole_watermark: watch::Sender<Moment>,
     clocks_are_suspect: OnceCell<()>,
+    /// As [`recorder::Batch::suspect_streams`].
+    suspect_streams: watch::Sender<Vec<Summary>>,
     early_drain: SetOnce<ConfirmLosses>,
     progress: watch::Sender<Progress>,
     pieces: Mutex<Pieces>,
@@ -191,6 +195,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         traffic: Mutex::new(Some(Traffic::new(&settings.check_config))),
         whole_watermark: watch::Sender::new(Moment::BEGINNING),
         clocks_are_suspect: OnceCell::new(),
+        suspect_streams: watch::Sender::default(),
         early_drain: SetOnce::new(),
         settings,
         progress: watch::Sender::new(progress),
@@ -278,11 +283,18 @@ impl Checker {
         time: &Follower,
     ) -> Result<Recheck> {
         let (mut recheck, mut may_reread) = (Recheck::new(self.settings.check_config), Instant::now());
-        let mut has_room = true;
+        let (mut has_room, mut may_uphold) = (true, Instant::now());
         loop {
+            if Instant::now() >= may_uphold {
+                let began = Instant::now();
+                self.uphold(&mut recheck, record)?;
+                may_uphold = began + began.elapsed() * REREADING_SHARE;
+            }
             let before = recheck.violated_keys();
             let wait = if recheck.has_unread() {
                 may_reread.saturating_duration_since(Instant::now())
+            } else if recheck.has_timed_violations() {
+                SUSPICION_POLL
             } else {
                 CATCH_UP_TIMEOUT
             };
@@ -291,6 +303,7 @@ impl Checker {
                     recheck.open([first].into_iter().chain(suspects.try_iter()).collect(), record)?
                 }
                 Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(recheck),
+                Err(mpsc::RecvTimeoutError::Timeout) if !recheck.has_unread() => {}
                 Err(mpsc::RecvTimeoutError::Timeout) => {
                     let began = Instant::now();
                     recheck.read_so_far(record)?;
@@ -310,6 +323,24 @@ impl Checker {
                 (progress.violated_keys, progress.first) = (recheck.violated_keys(), progress.first.or(now));
             });
         }
+    }
+
+    /// If a clock has broken the drift limit, commits the violations that hold whatever the clocks did.
+    fn uphold(&self, recheck: &mut Recheck, record: &Recorders) -> Result<()> {
+        // The watermark is read first, so that the clocks' stalls are known at least that far.
+        let watermark = self.progress.borrow().watermark;
+        let clocks = SuspectClocks::of(&self.suspect_streams.borrow(), self.settings.check_config.model);
+        if let Some(clocks) = clocks {
+            self.commit_missing(record, &recheck.uphold_so_far(&clocks, watermark, record)?)?;
+        }
+        Ok(())
+    }
+
+    fn commit_missing(&self, record: &Recorders, violations: &[Violation]) -> Result<()> {
+        if !violations.is_empty() {
+            self.commit(record, |known| violations.iter().filter(move |new| !known.covers(new)).cloned())?;
+        }
+        Ok(())
     }
 
     /// As [`Confirmed::commit`], on a thread that may block.
@@ -341,10 +372,10 @@ impl Checker {
         let evidence = File::options().append(true).open(self.context.folder.join(EVIDENCE_FILE))?;
         let closed = recheck.close(others, &ending, record, &mut analysis, &mut BufWriter::new(evidence));
         // Some violations show only now, and this machine's disk may be full.
-        let violations = analysis.tally.violations();
-        if !violations.is_empty() {
-            self.commit(record, |known| violations.iter().filter(move |new| !known.has(&new.key)).cloned())?;
-        }
+        let under_causal_bounds = analysis.streams.iter().any(|stream| stream.contradictions > 0);
+        let violations = analysis.tally.violations().iter();
+        let violations = violations.map(|it| Violation { under_causal_bounds, ..it.clone() });
+        self.commit_missing(record, &Vec::from_iter(violations))?;
         closed?;
 
         let mut file = BufWriter::new(File::create(self.context.folder.join(ANALYSIS_FILE))?);

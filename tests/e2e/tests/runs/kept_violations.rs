@@ -73,6 +73,16 @@ fn a_run_that_loses_its_coordination_store_keeps_its_doubt_of_the_clocks() {
 }
 
 #[test]
+fn a_run_with_a_suspect_clock_saves_the_violations_that_hold_under_causal_bounds() {
+    let run = until_a_violation(Setup::new(&format!("tester.clock_error.drift_ppm = 50000\n{PLAN}")));
+    let run_dir = RunDir::at(run.folder());
+    let is_saved = || run_dir.facts().unwrap().confirmed.iter().any(|it| it.under_causal_bounds);
+    run.wait_for("a violation is saved under causal bounds", || is_saved().then_some(()));
+    run.agent().kill();
+    assert_kept(run);
+}
+
+#[test]
 fn as_root_a_run_whose_disk_stays_full_keeps_its_violation() {
     let (setup, disk) = (Setup::new(PLAN), HostDisk::new(512));
     disk.mount_on(&setup.path("run"));

@@ -22,6 +22,7 @@ mod live;
 mod messages;
 mod outcomes;
 mod outstanding;
+mod overwrites;
 mod recheck;
 mod revisions;
 mod service;

@@ -40,7 +40,7 @@ impl Revisions {
         if verifier::confirm_revisions(&self.window).is_err() {
             self.rejected.insert(key);
             let (history, check_result) = (register(&self.window), checker::check_revisions(&self.window)?);
-            return Some(KeyVerdict::verify(history, limits.time, || check_result))
+            return Some(KeyVerdict::verify_in_window(history, limits.time, check_result))
                 .filter(|key_verdict| matches!(key_verdict, KeyVerdict::Violated { .. }));
         }
         verifier::forget_revisions(&mut self.window, watermark);

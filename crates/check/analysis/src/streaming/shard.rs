@@ -9,7 +9,7 @@ use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 
 use crate::streaming::arrivals::{Due, Frontier};
 use crate::streaming::deliveries::UnexplainedDeliveries;
-use crate::streaming::follow::{KeyOrder, Shared, Stuck};
+use crate::streaming::follow::{Shared, Stuck};
 use crate::streaming::keys::Keys;
 use crate::streaming::later_ops::LaterOpsByKey;
 use crate::streaming::messages::Messages;
@@ -200,8 +200,7 @@ impl<W: Write> Shard<W> {
         for number in self.revisions.into_rejected() {
             self.keys.get(number).order = None;
         }
-        let mut analysis =
-            Analysis { writes: self.shared.writes, ..Analysis::none(&self.check_config, questions) };
+        let mut analysis = Analysis::none(&self.check_config, questions);
         self.messages.conclude(questions, &mut analysis);
         let mut others = Vec::new();
         for (number, key) in self.keys.iter() {
@@ -210,10 +209,14 @@ impl<W: Write> Shard<W> {
                 Some(order)
                     if self.shared.watermark < Moment::NEVER && !order.is_behind(number, &self.shared) =>
                 {
+                    analysis.writes += order.writes(number, &self.shared);
                     analysis.tally.skip(UnknownKey { key: key_name(number), reason: BEHIND_A_GAP.into() });
                 }
-                order => match order.as_ref().and_then(KeyOrder::finish) {
-                    Some(proof) => analysis.tally.pass(proof),
+                order => match order.as_ref().and_then(|order| Some((order.finish()?, order))) {
+                    Some((proof, order)) => {
+                        analysis.writes += order.writes(number, &self.shared);
+                        analysis.tally.pass(proof)
+                    }
                     None => others.push(UnresolvedKey {
                         key: number,
                         operations: key.operations,

@@ -110,7 +110,7 @@ fn a_duplicate_in_a_set_hides_no_corrupt_value_in_the_same_reply() {
 }
 
 #[test]
-fn known_bug_j_14_a_duplicate_hides_no_corrupt_value_in_the_same_transaction() {
+fn a_duplicate_hides_no_corrupt_value_in_the_same_transaction() {
     let model = transaction::Settings::default().into();
     let steps = [
         ["txn", r#"{"steps": [{"append": {"key": 0, "value": 1}}]}"#, r#"{"results": ["written"]}"#],
@@ -118,4 +118,76 @@ fn known_bug_j_14_a_duplicate_hides_no_corrupt_value_in_the_same_transaction() {
     ];
     let (kinds, is_searched) = search(model, &group_ops(model, &steps));
     assert!(kinds.len() == 2 || !is_searched, "{kinds:?}");
+}
+
+/// Whether one known anomaly excuses the key, if its last operation has each of these replies.
+fn is_excused<const N: usize>(
+    model: Model,
+    before: &[[&str; 3]],
+    last: [&str; 2],
+    replies: [&str; N],
+) -> [bool; N] {
+    replies.map(|reply| {
+        let (kinds, is_searched) =
+            search(model, &group_ops(model, &[before, &[[last[0], last[1], reply]]].concat()));
+        kinds.len() == 1 && is_searched
+    })
+}
+
+#[test]
+fn a_malformed_list_in_a_transaction_hides_no_lost_append() {
+    let append = |value| format!(r#"{{"steps": [{{"append": {{"key": 0, "value": {value}}}}}]}}"#);
+    let (one, two, written) = (append(1), append(2), r#"{"results": ["written"]}"#);
+    let with = |lists: [&str; 2]| {
+        let [first, second] = lists.map(|list| format!(r#"{{"results": [{{"list": {list}}}]}}"#));
+        let (appends, read) =
+            ([["txn", &one, written], ["txn", &two, written]], r#"{"steps": [{"read": {"key": 0}}]}"#);
+        is_excused(transaction::Settings::default().into(), &appends, ["txn", read], [&first, &second])
+    };
+    assert_eq!(with(["[1, 1, 2]", "[1, 1]"]), [true, false]);
+    assert_eq!(with(["[1, 9]", "[9]"]), [true, false]);
+}
+
+#[test]
+fn a_repeated_name_hides_no_other_anomaly_of_its_scan() {
+    let done = r#""done""#;
+    let puts = [["put", r#"{"name": 0, "value": 1}"#, done], ["put", r#"{"name": 1, "value": 2}"#, done]];
+    let replies = [
+        r#"{"entries": [[0, 1], [0, 1], [1, 2]]}"#,
+        r#"{"entries": [[0, 1], [0, 1], [1, 9]]}"#,
+        r#"{"entries": [[0, 1], [0, 1]]}"#,
+    ];
+    let (model, scan) = (history::scan::Settings::default().into(), ["scan", r#"{"from": 0, "to": 2}"#]);
+    assert_eq!(is_excused(model, &puts, scan, replies), [true, false, false]);
+}
+
+#[test]
+fn a_repeated_event_hides_no_other_anomaly_of_its_poll() {
+    let updates = [
+        ["update", r#"{"value": 1, "puts": [0]}"#, r#"{"revision": 1}"#],
+        ["update", r#"{"value": 2, "puts": [0]}"#, r#"{"revision": 2}"#],
+    ];
+    let batch = |events: &[(u8, u8)]| {
+        let event = |(revision, value): &(u8, u8)| {
+            format!(r#"{{"revision": {revision}, "key": 0, "value": {value}}}"#)
+        };
+        format!(r#"{{"batch": {{"events": [{}]}}}}"#, Vec::from_iter(events.iter().map(event)).join(", "))
+    };
+    let replies =
+        [batch(&[(1, 1), (2, 2), (2, 2)]), batch(&[(1, 1), (1, 1), (2, 9)]), batch(&[(2, 2), (2, 2)])];
+    let (model, poll) =
+        (history::watch::Settings::default().into(), ["poll", r#"{"keys": [0, 1], "from": 1}"#]);
+    assert_eq!(
+        is_excused(model, &updates, poll, replies.each_ref().map(String::as_str)),
+        [true, false, false]
+    );
+}
+
+#[test]
+fn a_duplicate_in_a_weak_read_hides_no_corrupt_value() {
+    use history::weak_reads::{Data, Settings};
+    let model = Settings { data: Data::List, ..Settings::default() }.into();
+    let append = ["append", r#"{"session": 0, "value": 1}"#, r#""written""#];
+    let replies = [r#"{"list": [1, 1]}"#, r#"{"list": [1, 1, 9]}"#];
+    assert_eq!(is_excused(model, &[append], ["read-list", r#"{"session": 1}"#], replies), [true, false]);
 }

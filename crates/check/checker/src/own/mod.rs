@@ -31,7 +31,7 @@ const FIRST_WORK: u64 = 100_000 * STEP_WORK;
 const FIRST_WORK_PER_OP: u64 = 200 * STEP_WORK;
 const WORK_GROWTH: u64 = 8;
 /// The work allowed to show that a witness can do without some operations, beyond a multiple of what refuting the whole
-/// key took. It is 20 times what the verifier spends on showing that a witness is not minimal.
+/// key took.
 const SHRINKING_WORK: u64 = 100_000 * STEP_WORK;
 /// A witness that is hard to refute loses no more writes once so many searches in a row were too large, or all the
 /// searches together have done this much work, beyond a multiple of what refuting the whole key took.
@@ -51,7 +51,11 @@ impl GroupRules for Settings {
 
     fn count(&self, ops: &[Op], counts: &mut Counts) {
         let mut last_replies = FxHashMap::default();
-        let reads = ops.iter().filter_map(|op| op.call_of::<Settings>().zip(op.reply_of::<Settings>()));
+        // The order in which the operations arrive depends on how the record is read.
+        let mut by_start = Vec::from_iter(ops);
+        by_start.sort_unstable_by_key(|op| (op.earliest(), op.id));
+        let reads =
+            by_start.into_iter().filter_map(|op| op.call_of::<Settings>().zip(op.reply_of::<Settings>()));
         let changes = reads.filter(|&(call, reply)| {
             call.is_read && last_replies.insert(call, reply).is_some_and(|last| last != reply)
         });

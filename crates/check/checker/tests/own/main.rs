@@ -313,3 +313,15 @@ fn an_operation_that_the_file_lacks_is_undecided() {
         "{result:?}"
     );
 }
+
+/// Whether a list's witness can do without a push depends on every order of the pushes that it leaves out. These two models
+/// differ in one step of one such order, so nothing short of taking that step tells whether the witness is closed.
+#[test]
+fn one_step_among_factorially_many_decides_whether_a_witness_is_closed() {
+    let pushes = (1..=5).map(|value| ("push", value, Some(Json::Null)));
+    let ops = in_turn(pushes.chain([("get", 0, Some(json!([])))]));
+    let empties = "if table.concat(list) == '31425' then return {} end return list end } } }";
+    let other = LIST.lua.replace("return list end } } }", empties);
+    let confirm = |lua| confirm_witness(history(lua, &ops), &ops[4..], LIMIT).map(drop);
+    assert_eq!([confirm(LIST.lua), confirm(&other)], [Ok(()), Err(Rejection::Open)]);
+}

@@ -24,6 +24,22 @@ pub struct Violation {
     pub explanation: String,
     /// Operation objects, as in the history.
     pub witness: Vec<serde_json::Value>,
+    /// Whether a checker confirmed the witness under causal bounds, after a clock had broken the drift limit. Such a
+    /// violation stands even if the record is lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub under_causal_bounds: bool,
+}
+
+impl Violation {
+    /// A violation under the skew bounds that were measured.
+    pub fn new(
+        key: String,
+        kind: Anomaly,
+        explanation: String,
+        witness: Vec<serde_json::Value>,
+    ) -> Violation {
+        Violation { key, kind, explanation, witness, under_causal_bounds: false }
+    }
 }
 
 /// A key that was not decided.

@@ -78,6 +78,7 @@ impl Attribution {
         // The last check widens operations only if it reads a contradiction itself.
         if facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0) {
             attribution.withdraw_timed_violations(
+                facts,
                 "a clock of the tester's broke the drift limit in a part of the record that is lost",
             );
         }
@@ -118,16 +119,16 @@ impl Attribution {
         }
     }
 
-    fn withdraw_timed_violations(&mut self, why: &str) {
+    fn withdraw_timed_violations(&mut self, facts: &Facts, why: &str) {
         let all = self.tally.violations();
-        let certain =
-            Vec::from_iter(all.iter().filter(|it| holds_under_any_clock(it)).map(|it| it.key.clone()));
+        let upheld = facts.confirmed.iter().filter(|it| it.under_causal_bounds);
+        let certain = all.iter().filter(|it| holds_under_any_clock(it)).chain(upheld);
+        let certain = Vec::from_iter(certain.map(|it| it.key.clone()));
         if certain.is_empty() {
             return self.withdraw_violations(why);
         }
         for kind in BTreeSet::from_iter(all.iter().map(|it| it.kind)) {
-            let spared = if kind == Anomaly::CorruptValue { &certain[..] } else { &[] };
-            self.tally.withdraw(kind, spared, &format!("its history is illegal, but {why}"));
+            self.tally.withdraw(kind, &certain, &format!("its history is illegal, but {why}"));
         }
     }
 
@@ -173,10 +174,7 @@ mod tests {
         let model = serde_json::from_str(r#""at-least-once-queue""#).unwrap();
         let seen = |kind| {
             let witness = vec![serde_json::json!({"start": 1, "end": 2})];
-            last_observation(
-                &Violation { key: "k0".into(), kind, explanation: String::new(), witness },
-                model,
-            )
+            last_observation(&Violation::new("k0".into(), kind, String::new(), witness), model)
         };
         assert_eq!([Anomaly::CorruptValue, Anomaly::LostWrite].map(seen), [Some(Time(2)), None]);
     }

@@ -48,7 +48,8 @@ impl Restored {
 /// clock has broken its limit, even a value that nobody wrote may be that of a write which seemed to come later.
 fn left_out(tally: &Tally, facts: &Facts) -> Option<String> {
     let listed: BTreeSet<_> = tally.violations().iter().map(|violation| &violation.key).collect();
-    let keys = facts.confirmed.iter().filter(|violation| !listed.contains(&violation.key)).count();
+    let confirmed: BTreeSet<_> = facts.confirmed.iter().map(|violation| &violation.key).collect();
+    let keys = confirmed.difference(&listed).count();
     (keys > 0).then(|| {
         format!(
             "the history of {} seemed illegal during the run, but a clock of the tester's broke the drift limit, and \
@@ -58,8 +59,8 @@ fn left_out(tally: &Tally, facts: &Facts) -> Option<String> {
     })
 }
 
-/// Whether the witness is one reply with a value that is no payload. The record has such a value as text, and no client of a
-/// run writes one at any time.
+/// Whether the witness was confirmed under causal bounds, or is one reply with a value that is no payload. The record has such
+/// a value as text, and no client of a run writes one at any time.
 pub(super) fn holds_under_any_clock(violation: &Violation) -> bool {
     fn has_text(json: &Json, is_value: bool) -> bool {
         let holds_values =
@@ -71,5 +72,7 @@ pub(super) fn holds_under_any_clock(violation: &Violation) -> bool {
             _ => false,
         }
     }
-    violation.kind == Anomaly::CorruptValue && matches!(&violation.witness[..], [op] if has_text(op, false))
+    violation.under_causal_bounds
+        || violation.kind == Anomaly::CorruptValue
+            && matches!(&violation.witness[..], [op] if has_text(op, false))
 }

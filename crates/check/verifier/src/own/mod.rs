@@ -17,10 +17,10 @@ use rustc_hash::FxHashSet;
 use self::search::{Helpers, STEP_WORK, Search, Shown};
 use self::steps::Steps;
 use crate::group::GroupRules;
+use crate::minimal::Effort;
 use crate::{MEMORY, Rejection};
 
-/// The work of a first search. It is also all that is spent on showing that a witness does not need an operation: the
-/// checker keeps one only after a far larger search has failed to do without it.
+/// The work of a first search, and the unit of [`Effort`] for one part of a witness.
 const FIRST_WORK: u64 = 5_000 * STEP_WORK;
 const WORK_GROWTH: u64 = 4;
 /// With `choose`, an order may leave the key in any of several states.
@@ -51,11 +51,12 @@ impl GroupRules for Settings {
         &self,
         history: KeyHistory,
         part: &[Op],
+        effort: Effort,
         limit: Duration,
     ) -> Result<bool, Rejection> {
         let deadline = Instant::now().checked_add(limit);
         Steps::with(*self, |steps| {
-            Ok(is_legal(steps, history.ops, part, FIRST_WORK, deadline)? == Some(false))
+            Ok(is_legal(steps, history.ops, part, FIRST_WORK * u64::from(effort.0), deadline)? == Some(false))
         })
     }
 }

@@ -10,14 +10,14 @@ use rustc_hash::FxHashSet;
 
 use super::{bound_by, confirmed_if, in_time};
 use crate::Rejection;
+use crate::minimal::Effort;
 use crate::typed::{Rules, Typed};
 
 /// How many sums a search may compute, and how many of them it may hold at once.
 const MAX_WORK: usize = 1 << 30;
 const MAX_HELD: usize = 1 << 23;
-/// The checker keeps an operation in a witness unless a short search shows it to be needless. So in a longer key,
-/// only the bounds are asked whether a witness is minimal.
-const LONGEST_KEY_TO_SEARCH_PARTS: usize = 16;
+/// The unit of [`Effort`] for one part of a witness.
+const PART_WORK: usize = 1 << 22;
 /// The search recurses once for each.
 const MAX_OBSERVATIONS: usize = 64;
 
@@ -52,8 +52,8 @@ impl Rules<counter::Call, counter::Reply> for counter::Settings {
         refute_counter(ops, witness, MAX_WORK)
     }
 
-    fn confirm_part(&self, ops: &[CounterOp], part: &[CounterOp]) -> Result<(), Rejection> {
-        refute_counter(ops, part, work_for_a_part(ops.len())).or(Err(Rejection::Legal))
+    fn confirm_part(&self, ops: &[CounterOp], part: &[CounterOp], effort: Effort) -> Result<(), Rejection> {
+        refute_counter(ops, part, PART_WORK * effort.0 as usize).or(Err(Rejection::Legal))
     }
 }
 
@@ -64,10 +64,6 @@ fn refute_counter(ops: &[CounterOp], witness: &[CounterOp], max_work: usize) -> 
         &Vec::from_iter([Step::zero()].into_iter().chain(bound_by(ops, witness).iter().map(step))),
         max_work,
     )
-}
-
-fn work_for_a_part(operations: usize) -> usize {
-    if operations <= LONGEST_KEY_TO_SEARCH_PARTS { MAX_WORK } else { 0 }
 }
 
 fn amount(op: &CounterOp) -> i128 {
@@ -96,8 +92,8 @@ impl Rules<bank::Call, bank::Reply> for bank::Settings {
         refute_bank(self, ops, witness, MAX_WORK)
     }
 
-    fn confirm_part(&self, ops: &[BankOp], part: &[BankOp]) -> Result<(), Rejection> {
-        refute_bank(self, ops, part, work_for_a_part(ops.len())).or(Err(Rejection::Legal))
+    fn confirm_part(&self, ops: &[BankOp], part: &[BankOp], effort: Effort) -> Result<(), Rejection> {
+        refute_bank(self, ops, part, PART_WORK * effort.0 as usize).or(Err(Rejection::Legal))
     }
 }
 

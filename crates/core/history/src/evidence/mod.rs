@@ -42,6 +42,9 @@ struct Terms {
     /// Absent if the build that wrote it could leave a witness with operations to spare.
     #[serde(default)]
     minimal_witnesses: bool,
+    /// Absent if the build that wrote it left minimality to the checker.
+    #[serde(default)]
+    minimized_by_verifier: bool,
 }
 
 impl Terms {
@@ -53,9 +56,23 @@ impl Terms {
     }
 }
 
-/// Whether a result folder says that its witnesses are minimal.
-pub fn claims_minimal_witnesses(result: &Path) -> bool {
-    Terms::load(result).is_ok_and(|terms| terms.minimal_witnesses)
+/// What a result folder promises about the length of its witnesses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Minimality {
+    Unpromised,
+    /// The checker minimized them. Those of a bank, a counter or a run with suspect clocks may have operations to spare.
+    ByChecker,
+    ByVerifier,
+}
+
+impl Minimality {
+    pub fn of(result: &Path) -> Minimality {
+        match Terms::load(result) {
+            Ok(Terms { minimized_by_verifier: true, .. }) => Minimality::ByVerifier,
+            Ok(Terms { minimal_witnesses: true, .. }) => Minimality::ByChecker,
+            _ => Minimality::Unpromised,
+        }
+    }
 }
 
 impl CheckSettings {
@@ -63,7 +80,7 @@ impl CheckSettings {
 
     pub fn save(&self, result: &Path) -> io::Result<()> {
         fs::create_dir_all(result.join(FOLDER))?;
-        let terms = Terms { settings: *self, minimal_witnesses: true };
+        let terms = Terms { settings: *self, minimal_witnesses: true, minimized_by_verifier: true };
         Draft::replace(&result.join(FOLDER).join(CheckSettings::FILE), &serde_json::to_vec(&terms)?)
     }
 

@@ -41,7 +41,7 @@ impl Injector {
             Case::AnnouncedCrash => self.crash_once(1).await,
             Case::AnnouncedViolation => {
                 let (key, explanation) = ("k0".to_owned(), "a write is missing".to_owned());
-                let violation = Violation { key, kind: Anomaly::LostWrite, explanation, witness: Vec::new() };
+                let violation = Violation::new(key, Anomaly::LostWrite, explanation, Vec::new());
                 at_once(Confirmed::commit(&fleet.store, Share { index: 0, of: 1 }, |_| [violation.clone()]));
                 self.record.lock().violated_keys = 1;
             }

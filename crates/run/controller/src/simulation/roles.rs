@@ -272,7 +272,7 @@ impl Process {
         // Only the first checker finds it, since the record is lost before any other reads it.
         if self.record.lock().flaw == Some(Flaw::Violation) && self.role.number == 0 {
             let (key, explanation) = ("k0".to_owned(), "a write is missing".to_owned());
-            let violation = Violation { key, kind: Anomaly::LostWrite, explanation, witness: Vec::new() };
+            let violation = Violation::new(key, Anomaly::LostWrite, explanation, Vec::new());
             let live_check::Settings { share, .. } = context.settings()?;
             live_check::Confirmed::commit(&context.store, share, |_| [violation.clone()]).await?;
         }

@@ -4,13 +4,14 @@
 //! catalog was last read, and keeps only clock exchanges sent after it was listed. So its operations come
 //! after every timestamp that had been seen before that read of the catalog.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use history::Moment;
-use record::{Assembler, FrameNo, Stream, Summary, Timed};
+use record::{Assembler, FrameNo, Stream, StreamId, Summary, Timed};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -39,8 +40,8 @@ pub struct Batch {
     /// Streams whose last operations have now been given. Each stream comes here once, and the record
     /// is complete if none of them has a gap.
     pub ended: Vec<Summary>,
-    /// Whether a clock has broken the drift limit in what was read so far.
-    pub has_contradiction: bool,
+    /// The streams whose clocks have broken the drift limit in what was read so far.
+    pub suspect_streams: Vec<Summary>,
     /// Where the tail is after this batch, if that [was asked for](super::Tail::ask_for_place).
     pub place: Option<Place>,
 }
@@ -71,7 +72,7 @@ pub struct Merger {
     /// Operations of streams that are not yet in `lanes` begin after this.
     unlisted: Moment,
     watermark: Moment,
-    has_contradiction: bool,
+    suspect_streams: BTreeMap<StreamId, Summary>,
     pub(super) is_place_wanted: Arc<AtomicBool>,
 }
 
@@ -96,7 +97,7 @@ impl Merger {
             ops_since_refresh: 0,
             unlisted: Moment::BEGINNING,
             watermark: Moment::BEGINNING,
-            has_contradiction: false,
+            suspect_streams: BTreeMap::new(),
             is_place_wanted: Arc::default(),
         }
     }
@@ -133,8 +134,8 @@ impl Merger {
     }
 
     fn batch(&self, ops: Vec<Timed>, ended: Option<Summary>) -> Batch {
-        let Merger { watermark, has_contradiction, .. } = *self;
-        Batch { ops, watermark, ended: ended.into_iter().collect(), has_contradiction, place: None }
+        let (watermark, suspect_streams) = (self.watermark, self.suspect_streams.values().cloned().collect());
+        Batch { ops, watermark, ended: ended.into_iter().collect(), suspect_streams, place: None }
     }
 
     /// No lane may be taking a step.
@@ -205,7 +206,8 @@ impl Merger {
 
     fn arrive(&mut self, index: usize, tail: StreamTail, step: Step) -> (Vec<Timed>, Option<Summary>) {
         self.ops_since_refresh += step.ops.len();
-        self.has_contradiction |= tail.assembler.has_contradiction();
+        self.suspect_streams
+            .extend(tail.assembler.suspect_summary().map(|summary| (summary.stream, summary)));
         self.bookmark(index, tail.assembler.wanted(), step.chunks);
 
         let lane = &mut self.lanes[index];

@@ -14,6 +14,7 @@ use super::cut::cut;
 use super::open::OpenOps;
 use super::window::{Origin, Window, needs};
 use crate::streaming::arrivals::Due;
+use crate::streaming::overwrites::Overwrites;
 use crate::streaming::{checkpoint, nanos};
 
 /// A run has millions of keys, nearly all idle, so what only some keys need is in [`Shared`].
@@ -22,10 +23,7 @@ pub(crate) struct KeyOrder {
     replay: Replay,
     /// The last operation that was placed, as [`OpId::value`].
     last: i64,
-    /// Whether the last placed operation was an acknowledged write, which no read has therefore seen.
-    unobserved: bool,
-    /// Whether the key is a register, and holds a value that was acknowledged.
-    holds_acknowledged: bool,
+    overwrites: Overwrites,
     /// Whether the key is in [`Shared::open`].
     is_open: bool,
 }
@@ -43,7 +41,8 @@ pub(crate) struct Shared {
     pub open: FxHashMap<u64, OpenOps>,
     pub pending: Pending,
     deletes: FxHashMap<u64, Deletes>,
-    pub writes: Writes,
+    /// Each key's part of [`Writes::excused`].
+    excused: FxHashMap<u64, u64>,
     /// The piece of order that was made last, for the evidence.
     pub placed: Vec<OpId>,
 }
@@ -81,7 +80,7 @@ impl Shared {
             open: FxHashMap::default(),
             pending: Pending::default(),
             deletes: FxHashMap::default(),
-            writes: Writes::default(),
+            excused: FxHashMap::default(),
             placed: Vec::new(),
         }
     }
@@ -108,8 +107,7 @@ impl KeyOrder {
         Some(KeyOrder {
             replay: Replay::with_lists_as_digests(model)?,
             last: NOTHING_PLACED,
-            unobserved: false,
-            holds_acknowledged: false,
+            overwrites: Overwrites::default(),
             is_open: false,
         })
     }
@@ -179,6 +177,10 @@ impl KeyOrder {
     /// Whether operations from before the watermark may be unchecked.
     pub fn is_behind(&self, key: u64, shared: &Shared) -> bool {
         self.is_open && shared.open[&key].is_behind()
+    }
+
+    pub fn writes(&self, key: u64, shared: &Shared) -> Writes {
+        self.overwrites.writes(shared.excused.get(&key).copied().unwrap_or(0))
     }
 
     pub fn finish(&self) -> Option<Certified> {
@@ -306,18 +308,13 @@ impl KeyOrder {
 
     #[inline(always)]
     fn remember(&mut self, key: u64, op: &Op, shared: &mut Shared) {
-        let wrote = matches!(op.reply(), Some(Reply::Done | Reply::Swapped));
         self.last = op.id.value();
         if matches!(op.call, Call::Delete) {
             shared.note_delete(key, op).last = self.last;
         }
-        let overwrites = matches!(op.call, Call::Write(_) | Call::Delete);
-        shared.writes.unobserved += u64::from(self.unobserved && overwrites);
-        shared.writes.excused += u64::from(self.holds_acknowledged && overwrites && !op.is_ok());
-        if overwrites || (matches!(op.call, Call::Cas { .. }) && (wrote || !op.is_ok())) {
-            self.holds_acknowledged = wrote && !matches!(op.call, Call::Delete);
+        if self.overwrites.note(op) {
+            *shared.excused.entry(key).or_default() += 1;
         }
-        self.unobserved = wrote;
         shared.placed.push(op.id);
     }
 }

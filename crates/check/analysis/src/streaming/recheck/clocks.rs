@@ -5,12 +5,16 @@
 use std::io;
 
 use anyhow::Result;
-use history::{Anomaly, Op, OpId, Value};
+use history::{Anomaly, Moment, Op, OpId, Value};
 use record::{Margin, SuspectClocks};
 use rustc_hash::{FxHashMap, FxHashSet};
+use verdict::Violation;
 
-use super::{Ending, Lookup, Recheck, UnresolvedKey, gather, number};
+use super::{Ending, Lookup, Recheck, UnresolvedKey, gather, number, violation_before};
 use crate::KeyVerdict;
+
+/// A widened operation ends at its driver's next clock exchange, and ten of those take this many nanoseconds.
+const WIDENING_ALLOWANCE: i128 = 1_000_000_000;
 
 /// The witness of a violation that no order of the operations could excuse, if the whole record bears it out.
 struct Untimed {
@@ -21,6 +25,50 @@ struct Untimed {
 }
 
 impl Recheck {
+    /// Whether any violation has yet to be [checked under causal bounds](Self::uphold_so_far).
+    pub fn has_timed_violations(&self) -> bool {
+        self.violated.keys().any(|key| self.not_widened.contains(key))
+    }
+
+    /// Checks the violated keys under causal bounds, in the record up to `watermark`. Returns the violations that hold, for
+    /// the checker to commit, since without the record nobody could tell them from the others.
+    ///
+    /// Each key is checked once. A watermark is itself a causal bound, so no later operation is widened to before it.
+    pub fn uphold_so_far(
+        &mut self,
+        clocks: &SuspectClocks,
+        watermark: Moment,
+        record: &impl Lookup,
+    ) -> Result<Vec<Violation>> {
+        let settled = Moment(watermark.0.saturating_sub(WIDENING_ALLOWANCE));
+        let is_due = |key: &u64| self.violated.get(key).is_some_and(|it| it.is_violated_before(settled));
+        let (mut upheld, mut due) = (Vec::new(), FxHashSet::default());
+        for key in Vec::from_iter(self.not_widened.extract_if(is_due)) {
+            match self.violation(key) {
+                Some(lost) if self.is_proved_by_a_drain(lost.kind) => upheld.push(lost),
+                _ => _ = due.insert(key),
+            }
+        }
+        let histories = gather(!due.is_empty(), watermark, record, |timed| {
+            due.contains(&timed.key).then(|| (timed.key_name(), clocks.widen(timed.op.clone(), timed.margin)))
+        })?;
+        for bucket in histories.into_buckets() {
+            bucket.visit(|name, ops| {
+                if let Some(mut key_verdict) = violation_before(&self.check_config, watermark, ops) {
+                    self.defer_lost_write(&mut key_verdict);
+                    upheld.extend(self.show(number(name), &key_verdict));
+                }
+                io::Result::Ok(())
+            })?;
+        }
+        Ok(upheld.into_iter().map(|violation| Violation { under_causal_bounds: true, ..violation }).collect())
+    }
+
+    /// An at-least-once queue's loss rests on no comparison of two clocks.
+    fn is_proved_by_a_drain(&self, kind: Anomaly) -> bool {
+        kind == Anomaly::LostWrite && self.check_config.model.properties().redelivers
+    }
+
     /// Replaces each violation with one that holds whatever the clocks did, or makes its key unknown.
     pub(super) fn doubt(
         &self,
@@ -76,7 +124,7 @@ impl Recheck {
     fn untimed(&self, key_verdict: KeyVerdict) -> Option<Untimed> {
         let KeyVerdict::Violated { kind, witness, .. } = &key_verdict else { return None };
         let unwritten = match kind {
-            Anomaly::LostWrite if self.check_config.model.properties().redelivers => None,
+            _ if self.is_proved_by_a_drain(*kind) => None,
             _ if kind.depends_on_time() => return None,
             // During the run, a value's writer may have been placed after the part of the record that was checked.
             _ => Some(witness.iter().flat_map(checker::seen).cloned().collect()),

@@ -23,15 +23,16 @@ use history::{Anomaly, Found, Groups, Header, KeyHistory, Moment, Op, Reply, Tim
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use record::{SuspectClocks, Timed, key_name};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use verdict::{Analysis, CheckConfig, ToleratedAnomalies, UnknownKey, Violation};
+use verdict::{Analysis, CheckConfig, ToleratedAnomalies, UnknownKey, Violation, Writes};
 
 use self::further::{Subject, Subjects};
 use crate::KeyVerdict;
 use crate::streaming::follow::{StuckWindow, known_before};
 use crate::streaming::later_ops::LaterOps;
+use crate::streaming::overwrites::Overwrites;
 
 pub use early_drains::lost_messages;
 pub use lookup::Lookup;
@@ -76,6 +77,8 @@ pub struct Recheck {
     /// Suspects whose history has not been read, and the watermark that each got stuck at.
     unread: FxHashMap<u64, Moment>,
     violated: BTreeMap<u64, KeyVerdict>,
+    /// The suspects that can be held whole, and have not been checked under causal bounds.
+    not_widened: FxHashSet<u64>,
 }
 
 /// How the record ended.
@@ -92,7 +95,8 @@ pub struct Ending {
 
 impl Recheck {
     pub fn new(check_config: CheckConfig) -> Recheck {
-        Recheck { check_config, unread: FxHashMap::default(), violated: BTreeMap::new() }
+        let (unread, violated, not_widened) = Default::default();
+        Recheck { check_config, unread, violated, not_widened }
     }
 
     /// Confirms the violations that an excerpt can prove, and keeps the other suspects for a reading of the record.
@@ -100,6 +104,9 @@ impl Recheck {
         for (index, Suspect { key, operations, since, stuck_window, violation }) in
             suspects.into_iter().enumerate()
         {
+            if self.check_config.fits(operations) || self.check_config.model.properties().redelivers {
+                self.not_widened.insert(key);
+            }
             let stuck_window = stuck_window.filter(|_| index < EXCERPTS_AT_ONCE || operations > BUSY_KEY);
             if let Some(key_verdict) = violation {
                 self.add_violation(key, key_verdict);
@@ -148,13 +155,15 @@ impl Recheck {
     }
 
     pub fn violation(&self, key: u64) -> Option<Violation> {
-        let KeyVerdict::Violated { kind, explanation, witness, .. } = self.violated.get(&key)? else {
-            return None;
-        };
+        self.show(key, self.violated.get(&key)?)
+    }
+
+    fn show(&self, key: u64, key_verdict: &KeyVerdict) -> Option<Violation> {
+        let KeyVerdict::Violated { kind, explanation, witness, .. } = key_verdict else { return None };
         let streams = witness.iter().filter_map(|op| Some(op.host?.index() + 1)).max().unwrap_or(0);
         let (header, key) = (Header::of_run(self.check_config.model, streams), key_name(key));
         let witness = witness.iter().map(|op| history::jsonl::object(&header, &key, op)).collect();
-        Some(Violation { key, kind: *kind, explanation: explanation.clone(), witness })
+        Some(Violation::new(key, *kind, explanation.clone(), witness))
     }
 
     /// Decides `keys`, which are all that the shards left undecided.
@@ -179,7 +188,7 @@ impl Recheck {
             let part = parts::part_of(&check_config, *lengths.get(&timed.key)?, &timed.op);
             Some((format!("{}/{part}", timed.key_name()), timed.op.clone()))
         })?;
-        let mut checked = self.check_whole(histories, ending, &mut analysis.tolerated_anomalies, evidence)?;
+        let mut checked = self.check_whole(histories, ending, analysis, evidence)?;
 
         if model.overwrites && ending.watermark == Moment::NEVER {
             let is_undecided = |key: &u64| {
@@ -188,8 +197,7 @@ impl Recheck {
             };
             let undecided =
                 keys.iter().map(|unresolved_key| unresolved_key.key).filter(is_undecided).collect();
-            let certified =
-                second_pass::certify(&check_config, undecided, record, &mut analysis.tally, evidence)?;
+            let certified = second_pass::certify(&check_config, undecided, record, analysis, evidence)?;
             keys.retain(|unresolved_key| !certified.contains(&unresolved_key.key));
 
             let lacks_witness = |UnresolvedKey { key, .. }: &&UnresolvedKey| {
@@ -292,11 +300,10 @@ impl Recheck {
         &self,
         histories: Groups<Op>,
         ending: &Ending,
-        tolerated_anomalies: &mut ToleratedAnomalies,
+        analysis: &mut Analysis,
         evidence: &mut (impl Write + Send),
     ) -> io::Result<FxHashMap<u64, (KeyVerdict, u64)>> {
-        let results =
-            Mutex::new((FxHashMap::default(), tolerated_anomalies, evidence::Writer::new(evidence)));
+        let results = Mutex::new((FxHashMap::default(), analysis, evidence::Writer::new(evidence)));
         let check_one = |part: &str, ops: &[Op]| {
             let key = number(part);
             let mut key_verdict = match ending.drained_at.get(&key) {
@@ -311,8 +318,10 @@ impl Recheck {
             } else {
                 0
             };
-            let (key_verdicts, tolerated_anomalies, evidence) = &mut *results.lock();
-            **tolerated_anomalies += tolerated;
+            let writes = self.undetectable_writes(&key_verdict, ops, ending);
+            let (key_verdicts, analysis, evidence) = &mut *results.lock();
+            analysis.tolerated_anomalies += tolerated;
+            analysis.writes += writes;
             if let KeyVerdict::Passed { order, .. } = &mut key_verdict {
                 let order = std::mem::take(order);
                 if self.check_config.keep_certificates {
@@ -341,6 +350,18 @@ impl Recheck {
             KeyHistory { model: self.check_config.model, drained, ops },
             &self.check_config.limits(),
         )
+    }
+
+    /// A long record's violated keys are not counted, since only some of them are read again.
+    fn undetectable_writes(&self, key_verdict: &KeyVerdict, ops: &[Op], ending: &Ending) -> Writes {
+        match key_verdict {
+            _ if !self.check_config.model.properties().overwrites => Writes::default(),
+            KeyVerdict::Passed { order, .. } => {
+                Overwrites::of_order(order.iter().map(|&at| &ops[at as usize]))
+            }
+            KeyVerdict::Violated { .. } if ending.operations <= SHORT_RECORD => Overwrites::of_violated(ops),
+            KeyVerdict::Violated { .. } | KeyVerdict::Unknown { .. } => Writes::default(),
+        }
     }
 
     fn tolerated_anomalies(&self, ops: &[Op]) -> ToleratedAnomalies {

@@ -9,7 +9,7 @@ use std::io::Write;
 use anyhow::Result;
 use history::{Moment, Outcome, Value, evidence};
 use rustc_hash::{FxHashMap, FxHashSet};
-use verdict::{CheckConfig, Questions, Tally};
+use verdict::{Analysis, CheckConfig, Questions};
 
 use super::Lookup;
 use crate::streaming::Share;
@@ -20,12 +20,12 @@ use crate::streaming::shard::Shard;
 /// How many operations are read before they are followed.
 const ROUND: usize = 4096;
 
-/// Enters in `tally` those of `keys` that can be certified now, and returns them. The record must have no gap.
+/// Enters `into` an analysis those of `keys` that can be certified now, and returns them. The record must have no gap.
 pub(super) fn certify(
     check_config: &CheckConfig,
     mut keys: FxHashSet<u64>,
     record: &impl Lookup,
-    tally: &mut Tally,
+    into: &mut Analysis,
     evidence: &mut impl Write,
 ) -> Result<FxHashSet<u64>> {
     if keys.is_empty() {
@@ -55,7 +55,8 @@ pub(super) fn certify(
     advance(&mut round, Moment::NEVER)?;
 
     let (analysis, stuck_again) = shard.conclude(&Questions::default())?;
-    tally.merge(analysis.tally);
+    into.tally.merge(analysis.tally);
+    into.writes += analysis.writes;
     stuck_again.iter().for_each(|unresolved_key| _ = keys.remove(&unresolved_key.key));
     Ok(keys)
 }

@@ -456,3 +456,36 @@ fn an_at_least_once_queue_is_violated_as_soon_as_an_unexplained_delivery_has_end
         assert_eq!(bucket.scans.get(), u32::from(kind.is_some()));
     }
 }
+
+/// Short rounds stand for a live checker, and a single round for `faultline check`.
+#[test]
+fn the_counts_of_a_violated_registers_writes_do_not_depend_on_its_rounds() {
+    let (model, mut counted) = (Model::Register, 0);
+    for seed in 0..100 {
+        let mut ops = troubled(model, 2000, seed).generate();
+        let rest = ops.split_off(1000);
+        Flaw::Stale.plant(model, &mut ops);
+        ops.extend(rest);
+        ops.sort_by_key(Op::earliest);
+        let writes = |round: usize| {
+            let (check_config, bucket) = (config(model), Bucket { ops: &ops, scans: Cell::new(0) });
+            let mut shard = Shard::new(check_config, Share { index: 1, of: 3 }, std::io::sink());
+            let (mut arrivals, mut recheck) = (Arrivals::default(), Recheck::new(check_config));
+            arrivals.add(Batch::new(1).fill(|batch| batch.extend(ops.iter().map(timed))));
+            for watermark in ops.iter().step_by(round).map(Op::earliest).chain([Moment::NEVER]) {
+                let frontier = Frontier { watermark, gap: Moment::NEVER };
+                recheck.open(shard.advance(frontier, arrivals.due(0, frontier)).unwrap(), &bucket).unwrap();
+                arrivals.pass(frontier);
+            }
+            let (mut analysis, others) = shard.conclude(&Questions::default()).unwrap();
+            let (header, drained_at) = (Header::of_run(model, 0), Default::default());
+            let ending =
+                Ending { watermark: Moment::NEVER, drained: true, drained_at, operations: 2000, header };
+            recheck.close(others, &ending, &bucket, &mut analysis, &mut std::io::sink()).unwrap();
+            (analysis.tally.keys().violated == 1).then_some(analysis.writes)
+        };
+        assert_eq!(writes(7), writes(2000), "seed {seed}");
+        counted += writes(7).map_or(0, |writes| writes.unobserved);
+    }
+    assert!(counted > 1000, "{counted}");
+}

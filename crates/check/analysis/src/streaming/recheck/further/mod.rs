@@ -17,7 +17,7 @@ use history::{Anomaly, KeyHistory, Model, Moment, Op, OpId, Value};
 use rayon::prelude::*;
 use record::Timed;
 use rustc_hash::{FxHashMap, FxHashSet};
-use verdict::{CheckConfig, Tally};
+use verdict::{Analysis, CheckConfig, Questions};
 use verifier::Excerpt;
 
 use self::search::{Further, Search};
@@ -81,7 +81,8 @@ pub(super) fn find(
     long.retain(|_, _| model.overwrites);
     let searches = search_windows(check_config, &long, record)?;
     let (rest, keys) = (Waived { record, searches: &searches }, long.into_keys().collect());
-    let certified = second_pass::certify(check_config, keys, &rest, &mut Tally::default(), &mut io::sink())?;
+    let unused = &mut Analysis::none(check_config, &Questions::default());
+    let certified = second_pass::certify(check_config, keys, &rest, unused, &mut io::sink())?;
     for (key, mut further) in confirm_by_excerpts(searches, record)? {
         further.is_partial |= !certified.contains(&key);
         found.insert(key, further);

@@ -10,8 +10,8 @@ use history::{Anomaly, GroupModel, Header, KeyHistory, Model, Op, OpId, evidence
 use rustc_hash::FxHashMap;
 use verdict::{Tally, Violation};
 
-use super::replies::anomalies_in;
-use super::waivers::{Waivers, hides_a_loss, is_of_revisions};
+use super::replies::{anomalies_in, hides_a_loss};
+use super::waivers::Waivers;
 use crate::KeyVerdict;
 
 /// One confirmed witness of each kind is enough, and nearly every one is confirmed.
@@ -97,7 +97,7 @@ impl Search {
             let mut candidate = Candidate { kind, explanation, witness, has_waived };
             candidate.diagnose(recorded);
             let kind = self.note(candidate);
-            if self.model == Model::Append && hides_a_loss(kind, &shown, recorded.ops) {
+            if hides_a_loss(kind, &shown, recorded) {
                 self.hidden.insert(Anomaly::LostWrite);
             }
             if self.model.properties().redelivers && kind == Anomaly::LostWrite && drained {
@@ -132,25 +132,20 @@ impl Search {
         let is_listed = |further: &Further, kind| {
             further.has(kind) || self.reported.is_some_and(|(reported, _)| reported == kind)
         };
-        for (index, mut candidate) in self.candidates.into_iter().enumerate() {
-            let (history, kind) = (history_of(index), candidate.kind);
+        for (index, Candidate { kind, explanation, witness, .. }) in self.candidates.into_iter().enumerate() {
             if is_listed(&further, kind) {
                 continue;
             }
-            match candidate.minimise(history, &self.limits) {
-                Ok(true) if is_listed(&further, candidate.kind) => continue,
-                Ok(true) => {}
-                Ok(false) | Err(_) => {
-                    unconfirmed.push(kind);
-                    continue;
+            let (history, length) = (history_of(index), witness.len());
+            let claim = || CheckResult::Illegal { kind, explanation, witness };
+            match KeyVerdict::verify(history, self.limits.time, claim) {
+                // One of a group's operations is illegal by itself, so this anomaly has no minimal witness.
+                KeyVerdict::Violated { witness, .. }
+                    if witness.len() < length && history.model.group().is_some() =>
+                {
+                    unconfirmed.push(kind)
                 }
-            }
-            let Candidate { kind, explanation, witness, .. } = candidate;
-            match KeyVerdict::verify(history, self.limits.time, || CheckResult::Illegal {
-                kind,
-                explanation,
-                witness,
-            }) {
+                KeyVerdict::Violated { kind, .. } if is_listed(&further, kind) => {}
                 violation @ KeyVerdict::Violated { .. } => further.violations.push(violation),
                 _ => unconfirmed.push(kind),
             }
@@ -163,28 +158,11 @@ impl Search {
 impl Candidate {
     /// What a key did next tells a stale read from a lost write, so the name must come from a history with no waivers.
     fn diagnose(&mut self, KeyHistory { model, drained, ops }: KeyHistory) {
-        if !is_of_revisions(self.kind)
+        if !self.kind.is_of_revisions()
             && let Some(diagnosis) = checker::diagnose(model, &self.witness, ops, drained)
         {
             (self.kind, self.explanation) = diagnosis;
         }
-    }
-
-    /// Returns false if the witness is not minimal and stays so, as when one of its operations is illegal by itself.
-    fn minimise(&mut self, history: KeyHistory, limits: &Limits) -> Result<bool, verifier::Rejection> {
-        verifier::confirm_witness(history, &self.witness, limits.time)?;
-        let length = self.witness.len();
-        while let Some(needless) = verifier::needless_operation(history, &self.witness, limits.time)? {
-            // A group's explanation can't be written again for fewer operations.
-            if history.model.group().is_some() {
-                return Ok(false);
-            }
-            self.witness.retain(|op| op.id != needless);
-        }
-        if self.witness.len() < length {
-            self.diagnose(history);
-        }
-        Ok(true)
     }
 }
 
@@ -201,7 +179,7 @@ impl Further {
             let KeyVerdict::Violated { proof, kind, explanation, witness } = violation else { continue };
             evidence.witness(key, &witness)?;
             let witness = witness.iter().map(|op| jsonl::object(header, key, op)).collect();
-            tally.violate_again(proof, Violation { key: key.to_owned(), kind, explanation, witness });
+            tally.violate_again(proof, Violation::new(key.to_owned(), kind, explanation, witness));
         }
         if !self.is_partial {
             tally.count_as_searched();

@@ -6,6 +6,8 @@
 use history::{Anomaly, Call, Found, Model, Op, OpId, Outcome, Reply, Value, watch};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::replies::tidy;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Waiver {
     /// The operation is left out.
@@ -15,6 +17,8 @@ enum Waiver {
     /// A `cas` counts as a write.
     Condition,
     Revisions,
+    /// The values that its reply repeats, and the order of a poll's events.
+    Untidiness,
 }
 
 #[derive(Default)]
@@ -32,6 +36,7 @@ impl Waivers {
             Waiver::Outcome => Some(Op { outcome: Outcome::Unknown, revisions: None, ..op }),
             Waiver::Condition => verifier::as_write(&op).or(Some(op)),
             Waiver::Revisions => Some(Op { revisions: None, ..op }),
+            Waiver::Untidiness => tidy(&op).or(Some(op)),
         })
     }
 
@@ -41,7 +46,7 @@ impl Waivers {
             Model::Register => of_register(kind, witness, ops),
             Model::Append => of_list(kind, witness, ops),
             Model::FifoQueue | Model::AtLeastOnceQueue => of_queue(kind, witness, ops),
-            Model::Group(_) => of_group(witness, ops),
+            Model::Group(_) => of_group(kind, witness, ops),
         };
         let mut is_any_new = false;
         for (op, waiver) in waived {
@@ -53,12 +58,8 @@ impl Waivers {
     }
 }
 
-pub(super) fn is_of_revisions(kind: Anomaly) -> bool {
-    matches!(kind, Anomaly::RevisionRegression | Anomaly::RevisionConflict)
-}
-
 fn of_register<'a>(kind: Anomaly, witness: &'a [Op], ops: &'a [Op]) -> Vec<(&'a Op, Waiver)> {
-    if is_of_revisions(kind) {
+    if kind.is_of_revisions() {
         return witness.iter().map(|op| (op, Waiver::Revisions)).collect();
     }
     let observes = |op: &&Op| op.reply().is_some_and(|reply| *reply != Reply::Done);
@@ -94,18 +95,6 @@ fn of_list<'a>(kind: Anomaly, witness: &'a [Op], ops: &'a [Op]) -> Vec<(&'a Op, 
     saw_one.map(|op| (op, Waiver::All)).chain(lost.into_iter().map(|op| (op, Waiver::Outcome))).collect()
 }
 
-/// Whether waiving a list's `witness` takes away its last read, although that lacks more acknowledged appends than it has
-/// damaged values. Such a loss has no minimal witness, since the read is illegal without it.
-pub(super) fn hides_a_loss(kind: Anomaly, witness: &[Op], ops: &[Op]) -> bool {
-    let last = ops.iter().filter(|op| op.call == Call::Read && op.is_ok()).max_by_key(|op| op.earliest());
-    let is_named = matches!(kind, Anomaly::StaleRead | Anomaly::LostWrite);
-    let Some(last) = last.filter(|last| !is_named && witness.contains(last)) else { return false };
-    let seen: FxHashSet<&Value> = checker::seen(last).iter().collect();
-    let offered: FxHashSet<&Value> = ops.iter().filter_map(checker::offered).collect();
-    let due = ops.iter().filter(|op| op.precedes(last)).filter_map(checker::written);
-    due.filter(|value| !seen.contains(value)).count() > seen.difference(&offered).count()
-}
-
 /// A queue stays legal without any of its messages. A dequeue that returned a damaged one may have taken any.
 fn of_queue<'a>(kind: Anomaly, witness: &'a [Op], ops: &'a [Op]) -> Vec<(&'a Op, Waiver)> {
     if kind == Anomaly::CorruptValue {
@@ -117,7 +106,12 @@ fn of_queue<'a>(kind: Anomaly, witness: &'a [Op], ops: &'a [Op]) -> Vec<(&'a Op,
     naming_one.chain(witness).map(|op| (op, Waiver::All)).collect()
 }
 
-fn of_group<'a>(witness: &'a [Op], ops: &'a [Op]) -> Vec<(&'a Op, Waiver)> {
+fn of_group<'a>(kind: Anomaly, witness: &'a [Op], ops: &'a [Op]) -> Vec<(&'a Op, Waiver)> {
+    if matches!(kind, Anomaly::Duplicate | Anomaly::Reordered)
+        && let Some(untidy) = witness.iter().find(|op| tidy(op).is_some())
+    {
+        return vec![(untidy, Waiver::Untidiness)];
+    }
     let observes = |op: &Op| matches!(&op.call, Call::Group(call) if call.observes());
     let has_observer = witness.iter().any(observes);
     let waived = witness.iter().filter(|op| op.is_ok() && (observes(op) || !has_observer));
