@@ -9,8 +9,8 @@ use recorder::{WorkerHandle, Writer};
 use tokio_util::sync::CancellationToken;
 
 use crate::availability::waits::Retry;
+use crate::engine::context::WorkerContext;
 use crate::engine::lanes::Lanes;
-use crate::engine::worker::WorkerContext;
 use crate::generate::restores::Restores;
 use crate::progress::Scoreboard;
 use crate::{Drain, Drained, Search, Searched, Settings};

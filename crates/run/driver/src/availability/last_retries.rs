@@ -14,9 +14,9 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::availability::waits::{Kind, Outcome, Subject};
+use crate::engine::context::WorkerContext;
 use crate::engine::job::{Intent, Job, Retries, Source};
 use crate::engine::lanes::Lanes;
-use crate::engine::worker::WorkerContext;
 
 pub struct LastRetries {
     worker_context: Arc<WorkerContext>,

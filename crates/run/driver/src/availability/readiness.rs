@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use crate::engine::worker::WorkerContext;
+use crate::engine::context::WorkerContext;
 
 /// How many slots of drivers ask. One of them may be lost with the nemesis's machine.
 pub const CHECKING_DRIVERS: u32 = 2;

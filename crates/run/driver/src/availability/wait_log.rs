@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::availability::activity::placing;
 use crate::availability::waits::{Kind, MIN_STALL, Report, State, Subject};
-use crate::engine::worker::WorkerContext;
+use crate::engine::context::WorkerContext;
 use crate::{Host, Settings};
 
 const TICK: Duration = Duration::from_millis(25);

@@ -13,7 +13,8 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
-use crate::engine::worker::{WorkerContext, timed_out};
+use crate::engine::call::timed_out;
+use crate::engine::context::WorkerContext;
 
 #[derive(Default)]
 pub struct LateReplies {

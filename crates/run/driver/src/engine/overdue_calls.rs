@@ -21,7 +21,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::availability::pause::Deadline;
-use crate::engine::worker::{WorkerContext, misfit, timed_out};
+use crate::engine::call::{misfit, timed_out};
+use crate::engine::context::WorkerContext;
 
 const MAX_OVERDUE: Duration = Duration::from_secs(3);
 /// A node has one overdue call for so many of a driver's workers, and at least one.

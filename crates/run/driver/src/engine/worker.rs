@@ -1,99 +1,39 @@
-//! One operation, from its durable start to its recorded outcome.
+//! One job of the worker pool, as a [call](super::call): its payloads, what its response means, and its acknowledgement.
 //!
-//! The record's guarantees depend on the order of the steps in [`Assignment::carry_out`]: the clock is read
-//! immediately before and after the request, and an at-least-once delivery is acknowledged only once it is on disk. A FIFO
-//! queue's is acknowledged first, since only that takes the message for good.
+//! An at-least-once delivery is acknowledged only once it is on disk. A FIFO queue's is acknowledged first, since only that
+//! takes the message for good.
 
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use adapters::{Adapter, AdapterFailure, Client, Failure, Key, LateReply, Received, Request, Response};
-use clock::{Clock, Local};
-use clock_sync::Follower;
-use history::{Found, GroupReply, Interval, NodeId, OpId, Reply, Time, Value};
-use parking_lot::Mutex;
-use record::{Answer, Finish, UnrecordedValue};
-use recorder::{OverdueHandle, Writer};
+use adapters::{Client, Failure, Key, LateReply, Request, Response};
+use clock::Local;
+use history::{Found, Interval, OpId, Reply, Time, Value};
+use record::{Answer, UnrecordedValue};
+use recorder::Writer;
 use results::Payloads;
-use results::event_log::{Arrival, EventLog, ReplyEvent, RunEvent};
-use rustc_hash::FxHashSet;
+use results::event_log::{Arrival, ReplyEvent, RunEvent};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::Host;
-use crate::availability::activity::Activity;
-use crate::availability::delays::Delays;
-use crate::availability::outstanding::Outstanding;
-use crate::availability::pause::{Deadline, Pause};
-use crate::availability::successes::RecentSuccesses;
-use crate::availability::waits::Waits;
+use crate::availability::pause::Deadline;
+use crate::engine::call::{self, Call, Decoded, Decoder, Ended, MAX_KEPT_BYTES, Outcome, misfit, timed_out};
+use crate::engine::context::WorkerContext;
 use crate::engine::in_flight::before;
 use crate::engine::job::{Intent, Job};
-use crate::engine::late_replies::LateReplies;
-use crate::engine::overdue_calls::{DetachableClient, OverdueCalls};
-use crate::engine::reply_log::ReplyLog;
 use crate::engine::starts::Started;
-use crate::engine::wait_time::WaitTime;
-use crate::health::exhaustion;
-use crate::health::saturation::Saturation;
-use crate::queues::consumed::ConsumedMessages;
-use crate::queues::shared_queues::SharedQueues;
-use crate::queues::unacknowledged::Unacknowledged;
-use crate::reads::saved_keys::OldKeys;
-use crate::reads::settling::Settling;
 
 /// A probe is delayed for at most the timeout divided by this, which is too short to make a lane suspect.
 const LONGEST_HOLD: u32 = 40;
 
-/// No more of a payload is kept, so that it fits in a frame.
-pub const MAX_KEPT_BYTES: usize = 1 << 20;
 /// A worker frees a larger buffer after each request, so that memory follows the requests in flight.
 const MAX_IDLE_BUFFER: usize = 64 << 10;
 
 /// Completes when the write that a read chases has been answered.
 pub type WriteAnswered = oneshot::Receiver<()>;
-
-/// The state that all the workers of a driver share.
-pub struct WorkerContext {
-    pub adapter: Arc<dyn Adapter>,
-    pub host: Arc<dyn Host>,
-    pub log: Arc<dyn EventLog>,
-    pub replies: ReplyLog,
-    pub late_replies: LateReplies,
-    pub overdue_calls: OverdueCalls,
-    pub follower: Follower,
-    pub clock: Clock,
-    pub payloads: Payloads,
-    pub old_keys: OldKeys,
-    pub checks_revisions: bool,
-    pub keep_payloads: bool,
-    pub settling: Mutex<Settling>,
-    pub shared_queues: Option<Mutex<SharedQueues>>,
-    pub timeout: Duration,
-    /// For a queue that may deliver each message only once: for how long a delivery can be acknowledged.
-    pub reservation: Option<Duration>,
-    pub taken: ConsumedMessages,
-    pub commit_interval: Duration,
-    pub records_ahead: bool,
-    pub activity: Activity,
-    pub outstanding: Outstanding,
-    pub delays: Delays,
-    pub unacknowledged: Unacknowledged,
-    pub served: Mutex<RecentSuccesses<Instant>>,
-    pub waits: Mutex<Waits>,
-    pub pause: Pause,
-    /// The time that workers wait for the store, and not for the record or for a job.
-    pub awaiting_store: WaitTime,
-    /// How many of the operations in flight are waiting for the record.
-    pub flushing: AtomicUsize,
-    pub saturation: Saturation,
-    /// This driver's entry in the latest [`Shares`](crate::Shares).
-    pub share: Mutex<f64>,
-}
 
 /// The right to have one request in flight. It keeps the buffers for that request's payloads.
 #[derive(Default)]
@@ -139,67 +79,92 @@ impl Assignment {
             Box::pin(context.delay(&job, id, write_answered)).await;
         }
 
-        let deadline = Deadline { at: Instant::now() + context.timeout, abandonment };
-        let mut client = before(&deadline, pin!(context.client(lent, job.permit.lane.node)))
-            .await
-            .unwrap_or_else(unconnected);
-        let record_send = context.activity.record_send();
-        context.outstanding.sent(record_send);
-        let reservation = context.reservation.filter(|_| job.intent == Intent::Dequeue);
-        let reservation = reservation.map(|time| (time, context.follower.now().earliest));
-        let sent = context.clock.now();
-        let mut response = match &mut client {
-            Ok(client) => {
-                before(&deadline, client.perform(worker.request(&job))).await.unwrap_or_else(timed_out)
-            }
-            Err(failure) => Err(failure.clone()),
+        let call = Call {
+            worker: id.worker,
+            key: job.key,
+            lane: job.permit.lane,
+            client: lent,
+            needs_that_client: false,
+            is_load: true,
+            is_timed: true,
+            abandonment,
         };
-        if let (Some((reservation, earliest)), Ok(client), Ok(Response::Delivered(message))) =
-            (reservation, &mut client, &response)
-        {
-            let taken = Box::pin(context.take_delivery(
-                client.as_mut(),
-                job.key,
-                message,
-                record_send..record_send + reservation,
-                earliest,
-            ));
-            response = taken.await.map(|()| Response::Value(Some(message.clone())));
-        }
-        let received = context.clock.now();
+        let written = if context.keep_payloads { worker.value.clone() } else { Vec::new() };
+        let mut request = JobRequest { context, worker: &worker, job: &job, awaits_acknowledgement: false };
+        let decoder = JobDecoder { key: job.key, intent: job.intent, written };
+        let Ended { answer, error_text, client, .. } =
+            call.carry_out(context, writer, &mut request, decoder).await;
 
-        let revisions = match (&client, &response) {
-            (Ok(client), Ok(_)) if context.has_revisions(job.key) => client.revisions().boxed(),
-            _ => None,
-        };
-        let (answer, error_text) = context.answer(job.key, job.intent, &response, sent..received);
-        context.outstanding.answered(record_send..Instant::now(), &answer);
-        context.delays.note(job.permit.lane, record_send, &answer);
-        let mut finish = Finish { sent, received, answer, revisions };
-        let withheld = (job.intent == Intent::EnqueueFiller && matches!(finish.answer, Answer::Ok(_)))
-            .then(|| std::mem::replace(&mut finish.answer, Answer::Unknown));
-        match context.late_replies.expected_from(&mut client) {
-            Some(late) => {
-                let overdue = writer.handle(id.worker).leave_open();
-                let written = if context.keep_payloads { worker.value.clone() } else { Vec::new() };
-                context.finish_late(job.key, late, move |context, outcome| {
-                    context.record_late(overdue, job.key, job.intent, sent, &written, outcome)
-                });
-            }
-            None => writer.finish(
-                id.worker,
-                &finish,
-                if context.keep_payloads { kept(&response, &worker.value) } else { &[] },
-            ),
-        }
+        let awaits_acknowledgement = request.awaits_acknowledgement;
         worker.free_large_buffers();
-        let answer = withheld.unwrap_or(finish.answer);
-        let client = client.ok().filter(|_| answer != Answer::Unknown);
         let mut report = Report { worker, job, id, answer, error_text, client };
-        if matches!(response, Ok(Response::Delivered(_))) {
+        if awaits_acknowledgement {
             Box::pin(context.acknowledge(writer, &mut report)).await?;
         }
         Ok(report)
+    }
+}
+
+struct JobRequest<'a> {
+    context: &'a WorkerContext,
+    worker: &'a Worker,
+    job: &'a Job,
+    /// Whether the response was a delivery that may be acknowledged only once it is recorded.
+    awaits_acknowledgement: bool,
+}
+
+impl call::Request for JobRequest<'_> {
+    const IS_WOKEN_BY_OWNER: bool = true;
+
+    async fn send(&mut self, client: &mut dyn Client, deadline: &Deadline) -> Outcome {
+        let JobRequest { context, worker, job, .. } = *self;
+        let reservation = context.reservation.filter(|_| job.intent == Intent::Dequeue);
+        let reservation = reservation.map(|time| (time, Instant::now(), context.follower.now().earliest));
+        let mut response =
+            before(deadline, client.perform(worker.request(job))).await.unwrap_or_else(timed_out)?;
+        if let (Some((time, asked, earliest)), Response::Delivered(message)) = (reservation, &response) {
+            Box::pin(context.take_delivery(client, job.key, message, asked..asked + time, earliest)).await?;
+            response = Response::Value(Some(message.clone()));
+        }
+        self.awaits_acknowledgement = matches!(response, Response::Delivered(_));
+        Ok(LateReply::Response(response, client.revisions()))
+    }
+}
+
+struct JobDecoder {
+    key: Key,
+    intent: Intent,
+    /// The payload that was sent, if the plan keeps payloads.
+    written: Vec<u8>,
+}
+
+impl Decoder for JobDecoder {
+    fn decode(
+        &self,
+        context: &WorkerContext,
+        outcome: Outcome,
+        during: Range<Local>,
+        is_late: bool,
+    ) -> Decoded {
+        let (response, revisions) = match outcome {
+            // Nobody acknowledges this delivery, so the queue still owes the message, which an `ok` would hide.
+            Ok(LateReply::Response(Response::Delivered(_), _)) if is_late => (timed_out(), None),
+            Ok(LateReply::Response(response, revisions)) => {
+                (Ok(response), context.has_revisions(self.key).then(|| revisions.boxed()).flatten())
+            }
+            Ok(LateReply::Group(_)) => (Err(misfit()), None),
+            Err(failure) => (Err(failure), None),
+        };
+        let payload =
+            if context.keep_payloads { kept(&response, &self.written).to_vec() } else { Vec::new() };
+        let reply = response
+            .and_then(|response| context.reply(self.key, self.intent, &response, during).ok_or_else(misfit));
+        let (answer, error_text) = context.outcome(reply);
+        Decoded { answer, error_text, revisions, payload }
+    }
+
+    fn hides_success(&self) -> bool {
+        self.intent == Intent::EnqueueFiller
     }
 }
 
@@ -240,36 +205,6 @@ impl Worker {
 }
 
 impl WorkerContext {
-    pub fn is_saturated(&self) -> bool {
-        self.saturation.is_saturated(&*self.host, &*self.adapter)
-    }
-
-    /// Ends an operation that timed out. Its worker has gone on.
-    fn record_late(
-        &self,
-        overdue: OverdueHandle,
-        key: Key,
-        intent: Intent,
-        sent: Local,
-        written: &[u8],
-        outcome: Result<LateReply, Failure>,
-    ) {
-        let received = self.clock.now();
-        let (response, revisions) = match outcome {
-            // Nobody acknowledges this delivery, so the queue still owes the message, which an `ok` would hide.
-            Ok(LateReply::Response(Response::Delivered(_), _)) => (timed_out(), None),
-            Ok(_) if intent == Intent::EnqueueFiller => (timed_out(), None),
-            Ok(LateReply::Response(response, revisions)) => {
-                (Ok(response), revisions.boxed().filter(|_| self.has_revisions(key)))
-            }
-            Ok(LateReply::Group(_)) => (Err(misfit()), None),
-            Err(failure) => (Err(failure), None),
-        };
-        let (answer, _) = self.answer(key, intent, &response, sent..received);
-        let payload = if self.keep_payloads { kept(&response, written) } else { &[] };
-        overdue.finish(&Finish { sent, received, answer, revisions }, payload);
-    }
-
     /// Unless the acknowledgement succeeds before the delivery `expires`, the queue may still have the message. By the
     /// run's clock, it was asked for at the `earliest` then.
     async fn take_delivery(
@@ -361,38 +296,6 @@ impl WorkerContext {
         timeout(limit, provably_after).await.ok();
     }
 
-    /// Gets a client. A failure to connect is a definite failure, since the request has not been sent.
-    pub async fn client(
-        self: &Arc<Self>,
-        lent: Option<Box<dyn Client>>,
-        node: NodeId,
-    ) -> Result<Box<dyn Client>, Failure> {
-        if let Some(mut client) = lent
-            && client.is_open()
-            && !self.served.lock().needs_new_clients
-        {
-            return Ok(client);
-        }
-        let client = self
-            .adapter
-            .connect(node)
-            .await
-            .inspect_err(|_| self.overdue_calls.note_refusal(node))
-            .map_err(|error| Failure::certain(error.context("connecting")))?;
-        Ok(match self.adapter.delivers_late_responses() {
-            true => client,
-            false => Box::new(DetachableClient::new(self.clone(), node, client)),
-        })
-    }
-
-    /// Call it before each phase that may read an old key.
-    pub async fn catch_up_on_old_keys(&self) -> anyhow::Result<()> {
-        if self.old_keys.may_change() {
-            self.old_keys.learn(&self.log.read(0).await?, self.clock.now());
-        }
-        Ok(())
-    }
-
     fn log_now(&self, event: ReplyEvent) {
         let now = self.follower.now();
         self.log.append(Interval { from: now.earliest, until: now.latest }, RunEvent::Reply(event));
@@ -401,52 +304,6 @@ impl WorkerContext {
     /// An old key's revisions are those of writes that the record lacks.
     fn has_revisions(&self, key: Key) -> bool {
         self.checks_revisions && !self.old_keys.has(key)
-    }
-
-    fn answer(
-        &self,
-        key: Key,
-        intent: Intent,
-        response: &Result<Response, Failure>,
-        during: Range<Local>,
-    ) -> (Answer, Option<String>) {
-        let reply = response.as_ref().map_err(Failure::clone);
-        self.outcome(reply.and_then(|response| self.reply(key, intent, response, during).ok_or_else(misfit)))
-    }
-
-    /// What to record, and the error's text. A reply that can't be recorded is unknown, and rules out a pass.
-    pub fn outcome(&self, reply: Result<Reply, Failure>) -> (Answer, Option<String>) {
-        let fit = |mut reply| record::fit(&mut reply).map(|()| reply).map_err(Failure::unreadable);
-        if let Err(Failure::Certain(why) | Failure::Unknown(why)) = &reply
-            && let Some(what) = exhaustion::explain(&*self.host, why)
-        {
-            self.replies.note_failure(AdapterFailure::own(what));
-        }
-        match reply.and_then(fit) {
-            Ok(reply) => (Answer::Ok(reply), None),
-            Err(Failure::Certain(why)) => (Answer::Failed, Some(why)),
-            Err(Failure::Unknown(why)) => (Answer::Unknown, Some(why)),
-            Err(Failure::Unreadable(why)) => {
-                self.replies.note_lost_reply(why.clone());
-                (Answer::Unknown, Some(why))
-            }
-        }
-    }
-
-    /// Rules out a pass if a decoded value that was `received` is no payload, and the checker will not find it in the `reply`.
-    pub fn note_unrecorded_damage(&self, received: &[Received], reply: Option<&mut GroupReply>) {
-        let mut received: Vec<_> =
-            received.iter().map(|it| &it.value).filter(|value| matches!(value, Value::Text(_))).collect();
-        if let Some(reply) = reply.filter(|_| !received.is_empty()) {
-            let mut recorded = FxHashSet::default();
-            reply.visit_values(&mut |value| recorded.extend([value.clone()]));
-            received.retain(|value| !recorded.contains(*value));
-        }
-        if let Some(Value::Text(damaged)) = received.first() {
-            self.replies.note_lost_reply(format!(
-                "a call that failed had received \"{damaged:.80}\", which no client wrote"
-            ));
-        }
     }
 
     fn reply(&self, key: Key, intent: Intent, response: &Response, during: Range<Local>) -> Option<Reply> {
@@ -470,19 +327,6 @@ impl WorkerContext {
             _ => return None,
         })
     }
-}
-
-/// The outcome of a [`WorkerContext::client`] that ran out of time.
-pub fn unconnected() -> Result<Box<dyn Client>, Failure> {
-    Err(Failure::certain("connecting: timed out"))
-}
-
-pub fn timed_out<T>() -> Result<T, Failure> {
-    Err(Failure::unknown("timed out"))
-}
-
-pub fn misfit() -> Failure {
-    Failure::unreadable("the adapter's response does not fit the request")
 }
 
 /// The bytes that a plan with `keep_payloads` wants: those that were read, or else those sent.

@@ -12,7 +12,7 @@ use plan::HomeKeys;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::availability::activity::{RecentActivity, placing};
-use crate::engine::worker::WorkerContext;
+use crate::engine::context::WorkerContext;
 use crate::{Begin, Pacing, Prepare, Prepared, Progress, Settings, Shares, Stop, Suspend, Undelivered};
 
 use super::Driver;

@@ -21,9 +21,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::availability::last_retries::LastRetries;
 use crate::availability::waits::{Part, Retry};
+use crate::engine::context::WorkerContext;
 use crate::engine::job::Retries;
 use crate::engine::session::{SessionWorkload, Sessions};
-use crate::engine::worker::WorkerContext;
 use crate::engine::worker_pool::WorkerPool;
 use crate::generate::load::Load;
 use crate::queues::drain;

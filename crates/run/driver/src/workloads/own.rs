@@ -12,8 +12,8 @@ use history::own::{Call, Datum, Settings};
 use model_file::{ModelError, ModelFile, Operation};
 use rand::seq::IndexedRandom;
 
+use crate::engine::context::WorkerContext;
 use crate::engine::session::{ActiveGroups, Answer, Part, Session, SessionWorkload, To};
-use crate::engine::worker::WorkerContext;
 
 const WORKERS_PER_KEY: u32 = 4;
 /// A key retires after this many writes with an unknown outcome.

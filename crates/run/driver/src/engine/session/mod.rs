@@ -4,6 +4,7 @@
 //! keeps to the plan's rate, makes the start durable before the request leaves, times the request, and exchanges
 //! values for payloads.
 
+mod group_call;
 mod groups;
 mod offers;
 mod phases;
@@ -15,31 +16,30 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Client, Failure, Key, LateReply, Received, with_received_values};
+use adapters::{Client, Key};
 use anyhow::Result;
 use history::{Call, GroupCall, GroupReply, Listed, NodeId, OpId, Reply, Time, Value};
 use parking_lot::Mutex;
 use plan::Serves;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use record::{Finish, Start, UnrecordedValue};
-use recorder::WorkerHandle;
-use results::event_log::Arrival;
+use record::Start;
+use recorder::{WorkerHandle, Writer};
 use tokio::sync::Notify;
-use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use self::group_call::{GroupDecoder, GroupRequest};
 use self::groups::RetiredGroups;
 use self::offers::Offers;
 use self::turns::Turns;
-use crate::availability::pause::Deadline;
 use crate::availability::waits::{FinalRequest, Kind, Retry, Subject};
+use crate::engine::call::{self, Ended};
 use crate::engine::client_pool::Pool;
+use crate::engine::context::WorkerContext;
 use crate::engine::job::Intent;
 use crate::engine::lanes::{LaneId, Lanes, Permit};
 use crate::engine::wait_time::WaitTime;
-use crate::engine::worker::{MAX_KEPT_BYTES, WorkerContext, misfit, timed_out, unconnected};
 use crate::progress::Scoreboard;
 
 pub use crate::availability::waits::Part;
@@ -74,6 +74,7 @@ pub struct Session<M> {
 /// What the sessions of one driver have in common.
 struct Shared {
     worker_context: Arc<WorkerContext>,
+    writer: Writer,
     scoreboard: Scoreboard,
     serves: Serves,
     lanes: Mutex<Lanes>,
@@ -132,15 +133,6 @@ pub enum Answer<R> {
     Ok(R),
     Failed,
     Unknown,
-}
-
-/// A call that has been answered, or has timed out.
-struct Sent {
-    answer: record::Answer,
-    /// The client, if it can be reused.
-    client: Option<Box<dyn Client>>,
-    /// Ends with the operation, if that has been left open for a late reply. The workload never learns of the reply.
-    open: Option<JoinHandle<()>>,
 }
 
 impl<M: Listed> Session<M> {
@@ -320,7 +312,7 @@ impl<M: Listed> Session<M> {
         shared.note_issue(&subjects, final_request, permit.lane.node, permit.granted);
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
-        let Sent { answer, client, open } =
+        let Ended { answer, client, open, .. } =
             self.send(&start, permit.lane, lent, matches!(to, To::Connection(_)), annotate).await?;
         shared.settle(permit, &start, &answer, client.is_none());
         shared.note_answer(&subjects, final_request, permit.granted, &start.call, &answer);
@@ -351,90 +343,34 @@ impl<M: Listed> Session<M> {
         lent: Option<Box<dyn Client>>,
         has_state: bool,
         annotate: impl Fn(&mut GroupReply) + Send + 'static,
-    ) -> Result<Sent> {
-        let Shared { worker_context, scoreboard, awaiting_record, .. } = &*self.shared;
+    ) -> Result<Ended> {
+        let Shared { worker_context, writer, scoreboard, awaiting_record, .. } = &*self.shared;
         let Call::Group(call) = &start.call else { unreachable!("a session makes only group calls") };
-        let mut request = GroupCall::clone(call);
-        self.shared.offers.lock().note(Key(start.key), &mut request);
-        request.visit_values(&mut |value| worker_context.payloads.encode(value));
+        let mut request = GroupRequest::new(&self.shared, start, call, self.is_healed());
+        let decoder = GroupDecoder::new(self.shared.clone(), call.clone(), &mut request, annotate);
 
         scoreboard.issued();
         let abandonment = worker_context.pause.abandonment();
         let recording = awaiting_record.enter();
-        self.handle.start(start).await?;
+        let id = self.handle.start(start).await?;
         if !worker_context.follower.is_fresh() {
             worker_context.follower.fresh().await;
         }
         drop(recording);
 
-        let deadline = Deadline { at: Instant::now() + worker_context.timeout, abandonment };
-        // A new client would lack the state that the call was chosen for.
-        let mut client = match lent {
-            Some(mut client) if has_state => client
-                .is_open()
-                .then_some(client)
-                .ok_or_else(|| Failure::certain("the connection was closed")),
-            _ => deadline.run(worker_context.client(lent, start.node)).await.unwrap_or_else(unconnected),
+        let call = call::Call {
+            worker: id.worker,
+            key: Key(start.key),
+            lane,
+            client: lent,
+            needs_that_client: has_state,
+            is_load: !start.is_final,
+            is_timed: !start.call.is_buffered(),
+            abandonment,
         };
-        let record_send = worker_context.activity.record_send();
-        // The verdict does not count a final call as an overlap with a fault.
-        let outstanding = (!start.is_final).then_some(&worker_context.outstanding);
-        outstanding.inspect(|outstanding| outstanding.sent(record_send));
-        let sent = worker_context.clock.now();
-        let (mut reply, mut values) = with_received_values(async {
-            let call =
-                client.as_mut().map_err(|failure| failure.clone())?.perform_call(Key(start.key), &request);
-            deadline.run(call).await.unwrap_or_else(timed_out)
-        })
-        .await;
-        let received = worker_context.clock.now();
-        values.iter_mut().for_each(|it| worker_context.payloads.decode(&mut it.value));
-        worker_context.note_unrecorded_damage(&values, reply.as_mut().ok());
-        let mut has_logged_values = false;
-        match reply {
-            Err(_) => {
-                has_logged_values = self.shared.judge_unrecorded(Key(start.key), &values, self.is_healed())
-            }
-            Ok(_) if start.is_final => self.shared.offers.lock().close(Key(start.key)),
-            _ => {}
-        }
-        let mut kept = Vec::new();
-        if worker_context.keep_payloads {
-            request.visit_values(&mut |value| keep(&mut kept, value));
-        }
-        self.shared.keep_values_of(&mut reply, &mut kept);
-        let (answer, error_text) = self.shared.answer(call, reply, &annotate);
-        outstanding.inspect(|outstanding| outstanding.answered(record_send..Instant::now(), &answer));
-        // A poll waits for a message for as long as its client likes.
-        if !start.call.is_buffered() {
-            worker_context.delays.note(lane, record_send, &answer);
-        }
-        scoreboard.settled(&answer, error_text);
-        let finish = Finish { sent, received, answer, revisions: None };
-        // A driver may be killed at any time, so the values are durable before the outcome that lacks them.
-        if has_logged_values {
-            let _recording = awaiting_record.enter();
-            worker_context.replies.flush().await;
-        }
-        let open = worker_context.late_replies.expected_from(&mut client).map(|late| {
-            let (overdue, shared, call) = (self.handle.leave_open(), self.shared.clone(), call.clone());
-            let mut kept = std::mem::take(&mut kept);
-            worker_context.finish_late(Key(start.key), late, move |context, outcome| {
-                let received = context.clock.now();
-                let mut reply = outcome.and_then(|reply| match reply {
-                    LateReply::Group(reply) => Ok(reply),
-                    LateReply::Response(..) => Err(misfit()),
-                });
-                shared.keep_values_of(&mut reply, &mut kept);
-                let (answer, _) = shared.answer(&call, reply, annotate);
-                overdue.finish(&Finish { sent, received, answer, revisions: None }, &kept);
-            })
-        });
-        if open.is_none() {
-            self.handle.finish(&finish, &kept);
-        }
-        let client = client.ok().filter(|_| finish.answer != record::Answer::Unknown);
-        Ok(Sent { answer: finish.answer, client, open })
+        let mut ended = call.carry_out(worker_context, writer, &mut request, decoder).await;
+        scoreboard.settled(&ended.answer, ended.error_text.take());
+        Ok(ended)
     }
 }
 
@@ -443,80 +379,7 @@ pub fn serial_number(value: &Value) -> Option<u64> {
     if let Value::Int(value) = value { Some(OpId::writer_of(*value).seq) } else { None }
 }
 
-/// Adds a value to the bytes that a plan with `keep_payloads` records: those sent and then those read, one on each line.
-fn keep(kept: &mut Vec<u8>, value: &Value) {
-    if let Value::Text(text) = value {
-        let room = MAX_KEPT_BYTES - kept.len();
-        kept.extend(text.bytes().chain(*b"\n").take(room));
-    }
-}
-
-/// The workload sends requests to the nodes that a reply names.
-fn require_known_nodes(reply: GroupReply, nodes: usize) -> Result<GroupReply, Failure> {
-    if let GroupReply::Log(history::log::Reply::Opened { replicas }) = &reply
-        && let Some(NodeId(number)) = replicas.iter().flatten().find(|node| usize::from(node.0) >= nodes)
-    {
-        return Err(Failure::unknown(format!(
-            "the adapter named replica {number} of a store with {nodes} nodes; number the replicas from 0"
-        )));
-    }
-    Ok(reply)
-}
-
-/// A topic's final read must ask every replica that the record names, so a node that is lost for good is not named.
-fn without_lost_replicas(mut reply: GroupReply, lanes: &Mutex<Lanes>) -> GroupReply {
-    if let GroupReply::Log(history::log::Reply::Opened { replicas }) = &mut reply {
-        let lost = lanes.lock().lost.lock().clone();
-        replicas.iter_mut().for_each(|nodes| nodes.retain(|node| !lost.contains(node)));
-    }
-    reply
-}
-
 impl Shared {
-    fn keep_values_of(&self, reply: &mut Result<GroupReply, Failure>, kept: &mut Vec<u8>) {
-        if self.worker_context.keep_payloads
-            && let Ok(reply) = reply
-        {
-            reply.visit_values(&mut |value| keep(kept, value));
-        }
-    }
-
-    /// What to record of a reply, prompt or late, and the error's text.
-    fn answer(
-        &self,
-        call: &GroupCall,
-        reply: Result<GroupReply, Failure>,
-        annotate: impl Fn(&mut GroupReply),
-    ) -> (record::Answer, Option<String>) {
-        self.worker_context.outcome(reply.and_then(|reply| {
-            let mut reply = without_lost_replicas(require_known_nodes(reply, self.nodes)?, &self.lanes);
-            call.fits(&reply).then_some(()).ok_or_else(misfit)?;
-            reply.visit_values(&mut |value| self.worker_context.payloads.decode(value));
-            annotate(&mut reply);
-            Ok(Reply::Group(Arc::new(reply)))
-        }))
-    }
-
-    /// Rules out a pass if a call that failed had `received` a value that was never sent to its key. Once the store
-    /// `is_healed`, another driver may write to the group, so only the whole record can tell. Then this logs the
-    /// values, and returns whether there were any.
-    fn judge_unrecorded(&self, group: Key, received: &[Received], is_healed: bool) -> bool {
-        // Any other value is damaged, and has been reported.
-        let mut values = received.iter().filter_map(|Received { key, value }| match *value {
-            Value::Int(value) => Some(UnrecordedValue { group: group.0, value, key: *key }),
-            Value::Text(_) => None,
-        });
-        let offers = self.offers.lock();
-        if is_healed || !offers.is_open(group) {
-            self.worker_context.replies.note_values(Arrival::BeforeFailure, values);
-            return !received.is_empty();
-        }
-        if let Some(misplaced) = values.find(|&value| offers.rules_out(value)) {
-            self.worker_context.replies.note_lost_reply(misplaced.never_sent());
-        }
-        false
-    }
-
     /// Waits for a recent exchange of clocks, and for a node that can take the request.
     async fn admit(
         &self,

@@ -79,12 +79,13 @@ struct Unread(Mutex<VecDeque<Key>>);
 impl<W: SessionWorkload> Sessions<W> {
     pub fn open(
         workload: W,
-        Resources { settings, worker_context, handles, lanes, scoreboard, .. }: Resources,
+        Resources { settings, worker_context, writer, handles, lanes, scoreboard, .. }: Resources,
     ) -> Box<dyn Workload> {
         let (drivers, descriptors) =
             (settings.plan.role_counts().drivers, worker_context.host.max_open_files());
         let shared = Arc::new(Shared {
             worker_context,
+            writer,
             scoreboard,
             serves: settings.plan.serves(),
             lanes: Mutex::new(lanes),

@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use rand::Rng;
 use tokio::time::Instant;
 
+use crate::engine::context::WorkerContext;
 use crate::engine::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, Sessions, To};
-use crate::engine::worker::WorkerContext;
 use crate::generate::restores::{Heard, Restores};
 use crate::reads::settling::Stage;
 use crate::workload::{Resources, Workload};
