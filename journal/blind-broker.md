@@ -32,3 +32,8 @@ The plan was written before any bug was run, and neither it nor any bug has chan
 - **The author, a model, was not wholly blind.** It read none of the search's code or design. It did read the reference pages on faults and workloads, and the outline of the planned simulated search,
   which asked for these classes. Several bugs resemble a published report only in their symptom, and only excerpts of the reports were read.
 - **The halves share one store,** so a search that is fitted to its log lines or its threads gains on both.
+
+## What was checked
+
+A client saw each of the 16 bugs in its test, and none under load with no fault. The correct build passed all 19 tests under both workloads, and 8 of 8 runs of Faultline with `kinds = "all"`.
+[The first score](../bench/blind/README.md#the-baseline) is of one try for each bug, which is too few to compare the halves. The runs' folders were not kept, so nobody checked that each catch came from its planted bug.
