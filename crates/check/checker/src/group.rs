@@ -17,8 +17,11 @@ pub(crate) trait GroupRules {
         0
     }
 
-    /// Why a history whose groups are all legal is not a pass.
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason>;
+    /// Why a history whose groups are all legal is not a pass. What a run must have tested is no such reason, but one of its
+    /// model's [required counts](history::RequiredCount).
+    fn invalid_reasons(&self, _coverage: &Coverage) -> Vec<InvalidReason> {
+        Vec::new()
+    }
 
     /// If these settings let a read be stale by any amount, a sentence that says so, with what the `counts` show.
     fn allowed_staleness(&self, _counts: &Counts) -> Option<String> {
@@ -35,9 +38,6 @@ pub(crate) fn rules(model: &GroupModel) -> &dyn GroupRules {
 pub struct Coverage<'a> {
     /// The counters of each operation and of each whole group.
     pub counts: &'a Counts,
-    /// The counters of the operations that began while a fault was in force. `None` for a file, or a run with no
-    /// faults.
-    pub during_faults: Option<&'a Counts>,
     /// Whether Faultline's own workload made the history.
     pub is_run: bool,
     /// Whether the run was ended early on purpose, perhaps before its final reads.

@@ -42,7 +42,7 @@ pub use budget::Limits;
 pub use diagnosis::LOSS_UNDECIDED;
 pub use group::{Coverage, allowed_staleness, count, invalid_reasons, lost_writes};
 pub use log::each_broken_rule;
-pub use promises::{READS_AFTER_EXPIRY, first_expiry};
+pub use promises::first_expiry;
 pub use revisions::check_revisions;
 pub use unobserved::unobserved_writes;
 pub use values::{offered, seen, written};

@@ -401,8 +401,9 @@ fn a_store_that_withholds_what_is_checked_earns_no_pass() {
             counts.add(name, if name == changed { 0 } else { enough });
         }
         counts.add(counted::UNDELIVERED_UPDATES, number);
-        let coverage = Coverage { counts: &counts, during_faults: None, is_run: true, was_stopped: false };
-        checker::invalid_reasons(Settings::default().into(), &coverage).len()
+        let coverage = Coverage { counts: &counts, is_run: true, was_stopped: false };
+        let model = history::Model::from(Settings::default());
+        checker::invalid_reasons(model, &coverage).len() + model.missing_counts(&counts, None).len()
     };
     assert_eq!([reasons("", 5), reasons("", 6)], [0, 1]);
     for name in [counted::EVENTS, counted::REPLAYED_EVENTS, counted::PROGRESS_NOTICES, counted::COMPACTIONS] {

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Call, Model, Reply, Value};
+use crate::{Call, Counts, GroupModel, Model, Reply, Value};
 
 /// Requests that a store may serve or refuse together. One request may be in several classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub enum Feature {
 /// A counter that must be above 0 by the end of a run. A client can't produce these at will, so one is enough.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RequiredCount {
-    /// Its name in the run's [`Counts`](crate::Counts).
+    /// Its name in the run's [`Counts`].
     pub counter: &'static str,
     pub source: CountSource,
     /// The reason that a result gives if the counter is 0.
@@ -75,6 +75,11 @@ impl Feature {
         Feature::PartialWatch,
     ];
 
+    /// Whether a correct store may answer any number of such requests without showing the feature, as with an empty poll.
+    pub fn may_be_answered_in_vain(self) -> bool {
+        matches!(self, Feature::Delivery | Feature::WatchFromNow | Feature::PartialWatch)
+    }
+
     /// Whether such a request writes.
     pub fn writes(self) -> bool {
         matches!(self, Feature::SeveralKeys | Feature::Deletion)
@@ -90,6 +95,17 @@ impl Model {
             Model::FifoQueue | Model::AtLeastOnceQueue => vec!["enqueue", "dequeue"],
             Model::Group(model) => model.required(),
         }
+    }
+
+    /// The counts that a run of this model requires, and that are 0. `under_faults` is `None` if it had no faults.
+    pub fn missing_counts(&self, counts: &Counts, under_faults: Option<&Counts>) -> Vec<RequiredCount> {
+        let is_missing = |required: &RequiredCount| match required.source {
+            CountSource::Operations | CountSource::Groups => counts.get(required.counter) == 0,
+            CountSource::OperationsUnderFaults => {
+                under_faults.is_some_and(|it| it.get(required.counter) == 0)
+            }
+        };
+        self.group().iter().flat_map(GroupModel::required_counts).filter(is_missing).collect()
     }
 }
 

@@ -6,19 +6,19 @@
 //!
 //! This is the only definition. Drivers send what is still owed, the nemesis holds the next fault until it has been
 //! served, and the verdict and `faultline-verify` check the record. What a client can't produce at will is owed once in a
-//! run, as a [`RequiredCount`].
+//! run, as a [`RequiredCount`](history::RequiredCount).
 
+mod shards;
 #[cfg(test)]
 mod tests;
 
 use std::ops::RangeInclusive;
 
-use history::{
-    Call, Class, CountSource, Counts, Feature, GroupModel, Model, NodeId, Reply, RequiredCount, Value,
-};
+use history::{Call, Class, Feature, GroupModel, Model, NodeId, Reply, Value};
 use plan::Workload;
 use serde::{Deserialize, Serialize};
 
+pub use self::shards::ShardWrites;
 use crate::Payloads;
 
 /// Something that must succeed after each heal.
@@ -68,15 +68,6 @@ fn single_key_classes(workload: &Workload) -> (Vec<&'static str>, Vec<Feature>) 
     let operations = [("write", has_two_writes), ("cas", has_two_writes), ("delete", mix.delete > 0)];
     let operations = operations.into_iter().filter_map(|(name, is_owed)| is_owed.then_some(name));
     (operations.collect(), Vec::from_iter((mix.enqueue > 0 && mix.dequeue > 0).then_some(Feature::Delivery)))
-}
-
-/// The counts that the `model` requires and that are 0. `under_faults` is `None` for a run with no faults.
-pub fn missing_counts(model: Model, counts: &Counts, under_faults: Option<&Counts>) -> Vec<RequiredCount> {
-    let is_missing = |required: &RequiredCount| match required.source {
-        CountSource::Operations | CountSource::Groups => counts.get(required.counter) == 0,
-        CountSource::OperationsUnderFaults => under_faults.is_some_and(|it| it.get(required.counter) == 0),
-    };
-    model.group().iter().flat_map(GroupModel::required_counts).filter(is_missing).collect()
 }
 
 impl Classifier {

@@ -117,8 +117,7 @@ fn conclude(totals: Totals, summary: &Summary) -> Checked {
     }
     reasons.extend(summary.caveats.unchecked.iter().map(Reason::unknown));
     reasons.extend(summary.caveats.untested.iter().map(Reason::shortfall));
-    let coverage =
-        Coverage { counts: &totals.counts, during_faults: None, is_run: false, was_stopped: false };
+    let coverage = Coverage { counts: &totals.counts, is_run: false, was_stopped: false };
     reasons.extend(checker::invalid_reasons(model, &coverage).into_iter().map(Reason::from));
 
     let mut run_verdict = RunVerdict::reach(totals.tally, reasons).at_level_of(model);

@@ -261,7 +261,7 @@ impl<W: Write> GroupShard<W> {
         let mut analysis = Analysis { unread, ..Analysis::none(&self.check_config, questions) };
         // Values also expire while the final reads wait, and a pass needs one that did so before.
         let expired_late = questions.healed.is_some_and(|healed| healed.exact() < self.first_expiry);
-        let is_kept = |(name, _): &(&str, u64)| !(expired_late && *name == checker::READS_AFTER_EXPIRY);
+        let is_kept = |(name, _): &(&str, u64)| !(expired_late && *name == history::ttl::READS_AFTER_EXPIRY);
         for (name, number) in self.counted.counts.iter().filter(is_kept) {
             analysis.counts.add(name.to_owned(), number - self.replaced.counts.get(name));
         }
@@ -528,7 +528,7 @@ mod tests {
             shard.advance(Frontier { watermark: Moment::NEVER, gap: Moment::NEVER }, [].into_iter()).unwrap();
             let questions = Questions { healed: Some(Time(healed * SECOND)), ..Questions::default() };
             assert_eq!(
-                shard.conclude(&questions).unwrap().0.counts.get(checker::READS_AFTER_EXPIRY),
+                shard.conclude(&questions).unwrap().0.counts.get(history::ttl::READS_AFTER_EXPIRY),
                 counted
             );
         }

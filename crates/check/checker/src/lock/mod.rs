@@ -16,17 +16,6 @@ use crate::group::{Coverage, GroupRules};
 use crate::rules::{Decision, Effort, Rules, WitnessOp};
 use crate::{CheckResult, Limits, check_by};
 
-/// What a run must have counted, and what it means if it has not.
-const REQUIRED: [(&str, &str); 7] = [
-    ("grants", "no lock was granted"),
-    ("renewals", "no lease was renewed"),
-    ("releases", "no lock was released"),
-    ("writes", "no holder's write was accepted"),
-    ("refused_acquires", "no acquire found its lock held"),
-    ("fenced_writes", "no write with an old token was refused"),
-    ("takeovers", "no lock was granted again after its lease expired; run for several times the `ttl`"),
-];
-
 impl GroupRules for Settings {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
         check_by::<Lock>(history, limits)
@@ -36,7 +25,7 @@ impl GroupRules for Settings {
         let leases = Leases::of(ops.iter().map(|op| (op, true))).by_token;
         let granted: Vec<&Lease> = leases.values().filter(|lease| !lease.grants.is_empty()).collect();
         let expired = granted.windows(2).filter(|pair| pair[0].first_release > pair[1].grants[0].latest());
-        counts.add("takeovers", expired.count() as u64);
+        counts.add(history::lock::counted::TAKEOVERS, expired.count() as u64);
     }
 
     fn lost_writes(&self, ops: &[Op]) -> u64 {
@@ -44,12 +33,8 @@ impl GroupRules for Settings {
     }
 
     fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
-        let required = if coverage.is_run { &REQUIRED[..] } else { &REQUIRED[..1] };
-        required
-            .iter()
-            .filter(|(name, _)| coverage.counts.get(name) == 0)
-            .map(|(_, why)| InvalidReason::shortfall(*why))
-            .collect()
+        let lacks_grants = !coverage.is_run && coverage.counts.get(history::lock::counted::GRANTS) == 0;
+        Vec::from_iter(lacks_grants.then(|| InvalidReason::shortfall("no lock was granted")))
     }
 }
 

@@ -209,9 +209,8 @@ impl GroupRules for Settings {
         let stalled = total(counts::STALLED_PARTITIONS);
         let (excused, exposed) = (total(counts::EXCUSED_BY_JUMPS), total(counts::EXPOSED_TO_JUMPS));
         let has_groups = coverage.is_run && self.consumer_groups > 0;
-        let has_transactions = coverage.is_run && self.transactions;
         let rules = [
-            (acknowledged == 0, Shortfall, "no message was acknowledged".to_owned()),
+            (!coverage.is_run && acknowledged == 0, Shortfall, "no message was acknowledged".to_owned()),
             (
                 incomplete > 0,
                 coverage.unless_stopped(),
@@ -260,17 +259,6 @@ impl GroupRules for Settings {
                     "after the last heal, consumer groups did not deliver the last message of {}",
                     count(stalled, "partition")
                 ),
-            ),
-            (has_groups && total(counts::COMMITS) == 0, Shortfall, "no commit of offsets succeeded".into()),
-            (
-                has_transactions && total(counts::COMMITTED_TRANSACTIONS) == 0,
-                Shortfall,
-                "no transaction committed".into(),
-            ),
-            (
-                has_transactions && total(counts::ABORTED_TRANSACTIONS) == 0,
-                Shortfall,
-                "no transaction was aborted on purpose".into(),
             ),
         ];
         rules

@@ -53,16 +53,16 @@ impl Topic {
     /// The anomaly, or else the reasons that it is invalid.
     fn verdict(&self, settings: Settings) -> String {
         let history = KeyHistory { model: settings.into(), drained: true, ops: &self.0 };
-        let coverage = Coverage {
-            counts: &self.counts(settings),
-            during_faults: None,
-            is_run: true,
-            was_stopped: false,
-        };
+        let coverage = Coverage { counts: &self.counts(settings), is_run: true, was_stopped: false };
         match settings.check(history, &Limits::default()) {
             CheckResult::Illegal { kind, explanation, .. } => format!("{kind}: {explanation}"),
             CheckResult::Undecided { reason } => reason,
-            CheckResult::Legal { .. } => history::InvalidReason::join(&settings.invalid_reasons(&coverage)),
+            CheckResult::Legal { .. } => {
+                let missing = history.model.missing_counts(coverage.counts, None).into_iter();
+                let mut reasons = settings.invalid_reasons(&coverage);
+                reasons.extend(missing.map(|count| history::InvalidReason::shortfall(count.lack)));
+                history::InvalidReason::join(&reasons)
+            }
         }
     }
 }

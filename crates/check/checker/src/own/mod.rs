@@ -12,7 +12,7 @@ mod transitions;
 use std::cell::{Cell, RefCell};
 
 use history::own::{Datum, Settings};
-use history::{Anomaly, Counts, GroupModel, InvalidReason, KeyHistory, Model, Op, Outcome};
+use history::{Anomaly, Counts, GroupModel, KeyHistory, Model, Op, Outcome};
 use model_file::ModelFile;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -21,7 +21,7 @@ use self::search::{Found, STEP_WORK, Search, Strategy};
 use self::transitions::{StateId, Transitions};
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::Diagnosis;
-use crate::group::{Coverage, GroupRules};
+use crate::group::GroupRules;
 use crate::rules::{Decision, Effort, Rules, WitnessOp};
 use crate::span::Scale;
 use crate::{CheckResult, Limits, check_by};
@@ -38,8 +38,6 @@ const SHRINKING_WORK: u64 = 100_000 * STEP_WORK;
 const MAX_TOO_LARGE: u32 = 3;
 const TOTAL_SHRINKING_WORK: u64 = 50 * SHRINKING_WORK;
 const MAX_REPLIES_NAMED: usize = 5;
-/// How often a read's reply differed from that of the same call before it.
-const OBSERVED_CHANGES: &str = "observed_changes";
 
 impl GroupRules for Settings {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
@@ -61,15 +59,8 @@ impl GroupRules for Settings {
         });
         let changes = changes.count() as u64;
         if changes > 0 {
-            counts.add(OBSERVED_CHANGES, changes);
+            counts.add(history::own::OBSERVED_CHANGES, changes);
         }
-    }
-
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
-        let is_vacuous = coverage.is_run && coverage.counts.get(OBSERVED_CHANGES) == 0;
-        let why = "no read ever saw a key change, so a lost write would not have shown; give the model a `read` that \
-                   shows what its steps do";
-        Vec::from_iter(is_vacuous.then(|| InvalidReason::shortfall(why)))
     }
 }
 

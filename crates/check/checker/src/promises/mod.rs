@@ -14,12 +14,12 @@ mod unique_ids;
 use std::fmt;
 use std::ops::Deref;
 
-use history::{Anomaly, Counts, InvalidReason, KeyHistory, Listed, Model, Moment, Op, Outcome};
+use history::{Anomaly, Counts, KeyHistory, Listed, Model, Moment, Op, Outcome};
 
-pub use self::blind_writes::ttl::{READS_AFTER_EXPIRY, first_expiry};
+pub use self::blind_writes::ttl::first_expiry;
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::{Diagnosis, Named};
-use crate::group::{Coverage, GroupRules};
+use crate::group::GroupRules;
 use crate::rules::{Decision, Effort, Rules, WitnessOp};
 use crate::{CheckResult, Limits, check_by};
 
@@ -38,12 +38,8 @@ pub(crate) trait Promise: Listed {
         None
     }
 
-    /// See [`GroupRules`] for these three.
+    /// See [`GroupRules`] for these two.
     fn measure(&self, _ops: &[Typed<Self>], _counts: &mut Counts) {}
-
-    fn shortfall(&self, _counts: &Counts) -> Option<&'static str> {
-        None
-    }
 
     fn allowed_staleness(&self, _counts: &Counts) -> Option<String> {
         None
@@ -116,12 +112,6 @@ fn lost_or_stale<M: Listed>(ops: &[Typed<M>], lacks: impl Fn(&Op, &M::Reply) -> 
     if last.is_some_and(|(op, reply)| lacks(op, reply)) { Anomaly::LostWrite } else { Anomaly::StaleRead }
 }
 
-/// Writes that nothing reads are always legal.
-fn unobserved(Coverage { counts, is_run, .. }: &Coverage) -> Option<InvalidReason> {
-    (*is_run && counts.get(Counts::READS_OF_DATA) == 0)
-        .then(|| InvalidReason::shortfall("no read returned any data"))
-}
-
 impl<P: Promise> GroupRules for P {
     fn check(&self, history: KeyHistory, limits: &Limits) -> CheckResult {
         match (check_by::<Key<P>>(history, limits), self.weakened()) {
@@ -139,11 +129,6 @@ impl<P: Promise> GroupRules for P {
 
     fn count(&self, ops: &[Op], counts: &mut Counts) {
         self.measure(&typed(ops, |_| true), counts);
-    }
-
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
-        let shortfall = self.shortfall(coverage.counts).filter(|_| coverage.is_run);
-        unobserved(coverage).into_iter().chain(shortfall.map(InvalidReason::shortfall)).collect()
     }
 
     fn allowed_staleness(&self, counts: &Counts) -> Option<String> {

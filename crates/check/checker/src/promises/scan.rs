@@ -8,13 +8,13 @@ use std::ops::Range;
 use std::time::Instant;
 
 use history::scan::{Call, Name, Settings};
-use history::{Anomaly, Found, InvalidReason, KeyHistory, Model, Op, Outcome, Value};
+use history::{Anomaly, Found, KeyHistory, Model, Op, Outcome, Value};
 use rustc_hash::FxHashMap;
 
-use super::{Indexed, Stop, Typed, flaw, source_of, typed, unobserved};
+use super::{Indexed, Stop, Typed, flaw, source_of, typed};
 use crate::budget::Exhausted;
 use crate::diagnosis::{Diagnosis, Named};
-use crate::group::{Coverage, GroupRules};
+use crate::group::GroupRules;
 use crate::{CheckResult, Limits, check_values};
 
 struct Scan<'a> {
@@ -69,10 +69,6 @@ impl GroupRules for Settings {
             }
         }
         undecided.unwrap_or(CheckResult::Legal { order: certificate })
-    }
-
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
-        Vec::from_iter(unobserved(coverage))
     }
 }
 

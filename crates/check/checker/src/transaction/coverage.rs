@@ -3,14 +3,13 @@
 //! A store that aborts every transaction that could go wrong is serializable. So is one that loses a write and
 //! never shows it again, unless the level respects real time: the write can be ordered after the final read.
 
-use history::transaction::{self, Settings, Step, StepResult, Writes};
+use history::transaction::{self, Settings, Step, StepResult};
 use history::{Counts, InvalidReason, Moment, Value};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Transaction;
 use crate::group::Coverage;
 
-const CONTENDED_COMMITS: &str = "contended commits";
 const MISSING_WRITES: &str = "acknowledged writes missing from final reads";
 
 /// How many of the transactions that began next are examined for contention.
@@ -29,7 +28,7 @@ pub(super) fn count(settings: &Settings, transactions: &[Transaction], counts: &
             by_start[index + 1..].iter().take(NEIGHBOURS).take_while(|next| next.earliest <= txn.latest);
         txn.is_acknowledged_commit() && overlapping.any(|other| conflict(txn, other))
     };
-    counts.add(CONTENDED_COMMITS, (0..by_start.len()).filter(is_contended).count() as u64);
+    counts.add(transaction::CONTENDED_COMMITS, (0..by_start.len()).filter(is_contended).count() as u64);
     if !settings.isolation.respects_real_time() {
         let missing = final_reads(settings, &by_start)
             .into_iter()
@@ -48,34 +47,15 @@ pub(super) fn lost_writes(settings: &Settings, transactions: &[Transaction]) -> 
 }
 
 pub(super) fn invalid_reasons(settings: &Settings, coverage: &Coverage) -> Vec<InvalidReason> {
-    if !coverage.is_run {
-        return Vec::new();
-    }
-    let required = [
-        (transaction::APPEND_COMMITS, matches!(settings.writes, Writes::Append | Writes::Both)),
-        (transaction::CONDITIONAL_COMMITS, matches!(settings.writes, Writes::Conditional | Writes::Both)),
-        (transaction::BLIND_COMMITS, settings.writes == Writes::Blind),
-        (transaction::MULTI_KEY_COMMITS, true),
-        (transaction::READ_WRITE_COMMITS, settings.mix.is_none_or(|mix| mix.read_write > 0)),
-        (transaction::MULTI_KEY_READS, true),
-        (transaction::RANGE_READS, settings.ranges),
-        (CONTENDED_COMMITS, true),
-    ];
-    let absent =
-        required.into_iter().filter(|&(name, is_required)| is_required && coverage.counts.get(name) == 0);
-    let mut reasons: Vec<InvalidReason> = absent
-        .map(|(name, _)| format!("the run had no {name}, so it did not test {}", settings.isolation))
-        .map(InvalidReason::shortfall)
-        .collect();
-    if let missing @ 1.. = coverage.counts.get(MISSING_WRITES) {
-        reasons.push(InvalidReason::suspicion(format!(
+    let missing = coverage.counts.get(MISSING_WRITES);
+    Vec::from_iter((coverage.is_run && missing > 0).then(|| {
+        InvalidReason::suspicion(format!(
             "final reads did not show {}, which {} allows; to have a lost write proved, check a level that respects \
              real time",
             history::count(missing, "acknowledged write"),
             settings.isolation
-        )));
-    }
-    reasons
+        ))
+    }))
 }
 
 impl Transaction<'_> {

@@ -70,11 +70,7 @@ impl GroupRules for Settings {
         let [updates, undelivered] =
             [counted::UPDATES, counted::UNDELIVERED_UPDATES].map(|name| coverage.counts.get(name));
         let reasons = [
-            (coverage.counts.get(counted::EVENTS) == 0, Shortfall, "no watch delivered an event".to_owned()),
-            (
-                coverage.during_faults.is_some_and(|counts| counts.get(counted::EVENTS) == 0),
-                Shortfall, "no watch delivered an event while a fault was in force".to_owned(),
-            ),
+            (!coverage.is_run && coverage.counts.get(counted::EVENTS) == 0, Shortfall, "no watch delivered an event".to_owned()),
             (
                 undelivered * 100 > updates * MAX_UNDELIVERED_PERCENT,
                 coverage.unless_stopped(), format!(
@@ -88,15 +84,6 @@ impl GroupRules for Settings {
                 Shortfall, "the store compacted its history, and no read of keys succeeded, so a lost update would go unseen; \
                  have the adapter answer `watch-read`, or set `compact = false` and turn the store's own compaction off"
                     .to_owned(),
-            ),
-            (lacks(counted::REPLAYED_EVENTS), Shortfall, "no watch from an old revision delivered an event".to_owned()),
-            (
-                self.progress && lacks(counted::PROGRESS_NOTICES),
-                Shortfall, "no watch received a progress notice; if the store has none, set the model's `progress = false`".to_owned(),
-            ),
-            (
-                self.compact && lacks(counted::COMPACTIONS),
-                Shortfall, "no compaction succeeded; if the store has none, set the model's `compact = false`".to_owned(),
             ),
         ];
         reasons

@@ -10,10 +10,10 @@ mod witness;
 use std::fmt;
 
 use history::weak_reads::{Call, Reply, Settings};
-use history::{Counts, InvalidReason, KeyHistory, Op, Outcome, Value, count};
+use history::{Counts, KeyHistory, Op, Outcome, Value, count};
 
 use crate::diagnosis::Held;
-use crate::group::{Coverage, GroupRules};
+use crate::group::GroupRules;
 use crate::{CheckResult, Limits};
 
 impl GroupRules for Settings {
@@ -34,14 +34,6 @@ impl GroupRules for Settings {
 
     fn allowed_staleness(&self, counts: &Counts) -> Option<String> {
         Some(crate::staleness::describe("any amount", counts))
-    }
-
-    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
-        let mut reasons = Vec::new();
-        if coverage.is_run && coverage.counts.get(history::weak_reads::READS_OF_A_VALUE) == 0 {
-            reasons.push(InvalidReason::shortfall("no read returned a value"));
-        }
-        reasons
     }
 }
 

@@ -113,13 +113,16 @@ fn unread_appends_that_must_overlap_break_snapshot_isolation() {
 }
 
 fn invalid_reasons(isolation: Isolation, groups: &[Vec<Op>]) -> String {
-    let (model, mut counts) = (Settings { isolation, ..Settings::default() }.into(), Counts::default());
+    let (model, mut counts) =
+        (history::Model::from(Settings { isolation, ..Settings::default() }), Counts::default());
     for ops in groups {
         ops.iter().for_each(|op| op.count(&mut counts));
         checker::count(KeyHistory { model, drained: true, ops }, &mut counts);
     }
-    let coverage = Coverage { counts: &counts, during_faults: None, is_run: true, was_stopped: false };
-    history::InvalidReason::join(&checker::invalid_reasons(model, &coverage))
+    let coverage = Coverage { counts: &counts, is_run: true, was_stopped: false };
+    let missing =
+        model.missing_counts(&counts, None).into_iter().map(|it| history::InvalidReason::shortfall(it.lack));
+    history::InvalidReason::join(&Vec::from_iter(missing.chain(checker::invalid_reasons(model, &coverage))))
 }
 
 #[test]

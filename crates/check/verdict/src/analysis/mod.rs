@@ -204,10 +204,10 @@ impl Analysis {
         was_stopped: bool,
     ) -> Vec<history::InvalidReason> {
         let (counts, during_faults) = (&self.counts, had_faults.then_some(&self.counts_during_faults));
-        checker::invalid_reasons(
-            model,
-            &checker::Coverage { counts, during_faults, is_run: true, was_stopped },
-        )
+        let missing = model.missing_counts(counts, during_faults).into_iter();
+        let anomalies =
+            checker::invalid_reasons(model, &checker::Coverage { counts, is_run: true, was_stopped });
+        missing.map(|count| history::InvalidReason::shortfall(count.lack)).chain(anomalies).collect()
     }
 
     pub fn cover(&mut self, first: Time, last: Time) {

@@ -1,6 +1,6 @@
 //! Expiry, neither early nor late. `docs/models/ttl.md` has the rules.
 
-use history::ttl::Settings;
+use history::ttl::{READS_AFTER_EXPIRY, Settings};
 use history::{Anomaly, Counts, GroupModel, KeyHistory, Moment};
 
 use super::expiries::Expiries;
@@ -9,8 +9,6 @@ use crate::budget::Budget;
 use crate::diagnosis::Held;
 use crate::promises::{Promise, Stop, Typed, flaw, typed};
 use crate::rules::Effort;
-
-pub const READS_AFTER_EXPIRY: &str = "reads_after_expiry";
 
 impl Promise for Settings {
     fn judge(&self, ops: &[Typed<Self>], _: Effort, budget: Budget) -> Result<Vec<u32>, Stop> {
@@ -30,11 +28,6 @@ impl Promise for Settings {
         let Ok(register) = register(ops) else { return };
         counts.add_excused_writes(Expiries::of(self, &register).excused());
         counts.add(READS_AFTER_EXPIRY, reads_after_expiry(&register).count() as u64);
-    }
-
-    fn shortfall(&self, counts: &Counts) -> Option<&'static str> {
-        (counts.get(READS_AFTER_EXPIRY) == 0)
-            .then_some("no value was seen to expire during the load; run for several times the `ttl`")
     }
 }
 
