@@ -125,6 +125,14 @@ impl Classifier {
         Some(Class::Size(self.payloads?.band_of(value)))
     }
 
+    /// The class of the largest value that a call writes, if the plan has a range of sizes.
+    pub fn largest_size(&self, call: &Call) -> Option<Class> {
+        self.payloads?;
+        let mut largest = None;
+        call.written_values(&mut |value| largest = largest.max(self.size_of(value)));
+        largest
+    }
+
     /// The class of the operations of this [kind](Call::kind).
     #[inline]
     pub fn operation(&self, kind: &str) -> Option<Class> {

@@ -248,7 +248,11 @@ impl Run {
             .any(|slot| !has_reported(slot) && !self.roles.abandoned.borrow().contains(&slot));
         report.probed.take_if(|_| report.is_partial);
         report.last_incident = self.incidents().iter().map(|it| it.during()).max_by_key(|it| it.until.0);
-        self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
+        let replies = self.roles.poll(RoleKind::Nemesis, &report, POLL_TIMEOUT).await;
+        let owed = driver::Owed(replies.into_iter().flat_map(|(_, owed)| owed).collect());
+        if !owed.0.is_empty() {
+            self.roles.poll(RoleKind::Driver, &owed, POLL_TIMEOUT).await;
+        }
         !drivers.is_empty()
     }
 
@@ -360,6 +364,7 @@ fn report_of<'a>(drivers: impl Iterator<Item = &'a driver::RecentActivity>) -> n
         report.shard_writes.extend(shard_writes.filter_map(|(shard, sent)| Some((shard, (*sent)?))));
         report.shards = report.shards.max(served.shard_writes.len());
         report.nodes.extend(served.nodes.clone());
+        report.owed.extend(served.owed.clone());
         report.shard_waits.extend(served.shard_waits.clone());
         report.unserved_keys.extend(served.unserved_key);
         report.unreadable_keys.extend(served.unreadable_key);

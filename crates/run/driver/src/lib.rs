@@ -41,7 +41,7 @@ pub use progress::{Counts, ErrorCount, Progress};
 pub use queues::drain::{Drained, Searched, redelivery_time};
 pub use reads::saved_keys::without_replaced_values;
 pub use requests::{
-    Begin, Close, Disturbances, Drain, HangUp, HasUnanswered, Pacing, Poll, Prepare, Prepared, Publish,
+    Begin, Close, Disturbances, Drain, HangUp, HasUnanswered, Owed, Pacing, Poll, Prepare, Prepared, Publish,
     ReadFinally, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares, Stop, Suspend,
     Undelivered, UntriedWrites,
 };

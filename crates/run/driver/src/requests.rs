@@ -44,6 +44,10 @@ pub struct Pacing {
     pub is_paused: bool,
 }
 
+/// What the next fault is waiting for, and no driver has seen succeed. The driver sends a request for each.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Owed(pub Vec<results::obligations::Obligation>);
+
 /// Each driver slot's part of the plan's rate, where 1 is an equal part. The answer is the fraction of its recent time in which
 /// the driver was busy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,6 +182,7 @@ rpc::requests! {
     Prepare => Prepared, within LONG_CALL_TIMEOUT;
     Begin => RecentActivity;
     Pacing => ();
+    Owed => ();
     Shares => f64;
     Suspend => u64;
     Poll => Progress;

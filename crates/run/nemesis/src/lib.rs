@@ -121,10 +121,7 @@ pub async fn serve_in<W: World + 'static>(
             async move { Ok(agents.found().await) }
         })
         .on(|nemesis, load: Begin| async move { Ok(nemesis.begin(load)) })
-        .on(|nemesis, report: DriverReport| async move {
-            nemesis.note_report(report);
-            Ok(())
-        })
+        .on(|nemesis, report: DriverReport| async move { Ok(nemesis.note_report(report)) })
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
         .on(|nemesis, Hold { is_held }| async move { Ok(nemesis.hold(is_held)) })
         .on(|nemesis, AwaitOutage { since, lost }| async move { Ok(nemesis.await_outage(since, lost).await) })

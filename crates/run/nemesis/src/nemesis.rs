@@ -169,10 +169,12 @@ impl Nemesis {
     }
 
     /// Answers [`DriverReport`].
-    pub fn note_report(&self, report: DriverReport) {
-        if let Some(nodes) = self.executor.traffic.note_report(report, self.executor.cluster.now().latest) {
-            self.executor.windows.append_now(ServiceEvent::Members { nodes });
+    pub fn note_report(&self, report: DriverReport) -> Vec<results::obligations::Obligation> {
+        let Executor { traffic, windows, cluster, plan, .. } = &self.executor;
+        if let Some((nodes, shards)) = traffic.note_report(report, cluster.now().latest) {
+            windows.append_now(ServiceEvent::Members { nodes, shards });
         }
+        traffic.take_wanted(plan)
     }
 
     /// Answers [`AwaitsReport`](crate::AwaitsReport).

@@ -6,6 +6,7 @@ use history::{Interval, NodeId, Time};
 use plan::Plan;
 use results::StoreFailure;
 use results::journal::Nodes;
+use results::obligations::Obligation;
 use sandbox::Evidence;
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +45,7 @@ pub struct Begin {
     pub end: Time,
 }
 
-/// The drivers' latest requests, which the controller forwards.
+/// The drivers' latest requests, which the controller forwards. The reply lists what the drivers should now ask for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DriverReport {
     /// The intervals in which requests were sent.
@@ -60,6 +61,8 @@ pub struct DriverReport {
     pub shards: usize,
     /// Each node that should serve, with when it was sent a request that succeeded. A node may appear often.
     pub nodes: Vec<(NodeId, Option<Time>)>,
+    /// The same for each class of request and each shard that owes a success after a heal.
+    pub owed: Vec<(Obligation, Option<Time>)>,
     /// Keys on which a driver has been trying to write without success, and since when.
     pub unserved_keys: Vec<(u64, Time)>,
     /// The same for reads and dequeues.
@@ -172,7 +175,7 @@ pub struct Progress {
 rpc::requests! {
     FoundCluster => Result<Founding, String>, within Duration::from_secs(3600);
     Begin => Progress;
-    DriverReport => ();
+    DriverReport => Vec<Obligation>;
     AwaitsReport => bool;
     Finish => Evidence;
     ExamineCluster => Examined;

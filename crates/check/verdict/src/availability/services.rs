@@ -34,7 +34,9 @@ impl<'a> Services<'a> {
         let planned = store.groups().into_iter().filter(|group| group.serves).flat_map(|group| group.nodes);
         let mut members = vec![(Time(i64::MIN), planned.collect())];
         members.extend(facts.log.iter().filter_map(|logged| match &logged.event {
-            RunEvent::Service(ServiceEvent::Members { nodes }) => Some((logged.during.from, nodes.clone())),
+            RunEvent::Service(ServiceEvent::Members { nodes, .. }) => {
+                Some((logged.during.from, nodes.clone()))
+            }
             _ => None,
         }));
         members.sort_by_key(|(from, _)| from.0);

@@ -36,7 +36,14 @@ pub enum ServiceEvent {
     /// Writes, reads and each member owe a success from this time on.
     Sampled,
     /// The nodes that the adapter now finds in some shard.
-    Members { nodes: Nodes },
+    Members {
+        nodes: Nodes,
+        /// How many shards each owe a write after a heal. It is 0 unless the adapter places the keys in several.
+        #[serde(default)]
+        shards: usize,
+    },
+    /// Each of so many `shards` has taken a write that was sent within the interval. Operations don't name their shards.
+    ShardsWritten { shards: usize },
     /// A driver kept asking for `subject` throughout the interval, with no success. It is logged again as it grows.
     Unserved {
         subject: Subject,

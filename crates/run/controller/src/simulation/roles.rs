@@ -399,6 +399,7 @@ impl Driver {
                 driver.pace(is_paused);
                 Ok(())
             })
+            .on(|_, _: driver::Owed| async { Ok(()) })
             .on(|_, _: driver::Publish| async { Ok(()) })
             .on(move |driver, _: driver::Stop| stop(driver))
             .on(move |driver, _: driver::Close| stop(driver))

@@ -6,11 +6,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use adapters::{Adapter, Key};
-use history::{Call, NodeId, Service, Time};
+use history::{Call, NodeId, Time};
+use plan::Plan;
 use record::Answer;
+use results::obligations::{Classifier, Obligation, after_each_heal};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::availability::shard_keys::ShardKeys;
 use crate::availability::waits::{Kind, Waits};
 use crate::engine::lanes::{Lanes, Permit};
 
@@ -26,8 +29,10 @@ pub struct RecentSuccesses<T = Time> {
     /// The adapter's number for the busiest shard.
     #[serde(skip)]
     busiest_shard: usize,
-    /// Any operation that a client can't answer alone, for each node that the adapter says is part of a shard.
+    /// Any operation that a client can't answer alone, for each node that the adapter says is part of a shard with keys.
     pub nodes: BTreeMap<NodeId, Option<T>>,
+    /// The same for each class of request that the plan owes, and for each shard if keys are in several.
+    pub owed: BTreeMap<Obligation, Option<T>>,
     /// The key that has waited longest for a write to succeed, and since when.
     pub unserved_key: Option<(u64, T)>,
     /// The same for a read or a dequeue.
@@ -53,6 +58,7 @@ impl<T> Default for RecentSuccesses<T> {
             shard_writes: Vec::new(),
             busiest_shard: 0,
             nodes: BTreeMap::new(),
+            owed: BTreeMap::new(),
             unserved_key: None,
             unreadable_key: None,
             shard_waits: BTreeMap::new(),
@@ -65,34 +71,66 @@ impl<T> Default for RecentSuccesses<T> {
 }
 
 impl RecentSuccesses<Instant> {
+    pub(crate) fn of(plan: &Plan) -> Self {
+        let classes =
+            after_each_heal(&plan.workload).into_iter().filter(|it| matches!(it, Obligation::Class(_)));
+        RecentSuccesses { owed: classes.map(|class| (class, None)).collect(), ..Self::default() }
+    }
+
     /// The verdict does not count a call that `is_final` as service, so such a call must not end a recovery window.
-    pub(crate) fn settled(&mut self, permit: Permit, call: &Call, is_final: bool, answer: &Answer) {
+    pub(crate) fn settled(
+        &mut self,
+        classifier: &Classifier,
+        permit: Permit,
+        call: &Call,
+        is_final: bool,
+        answer: &Answer,
+    ) {
         let issued = Some(permit.granted);
         self.issued = self.issued.max(issued);
         let (Answer::Ok(reply), false) = (answer, is_final) else { return };
         self.needs_new_clients &= call.is_buffered();
-        if let Some(latest) = self.nodes.get_mut(&permit.lane.node).filter(|_| !call.is_buffered()) {
-            *latest = issued.max(*latest);
-        }
-        let Service { read, write } = call.service(reply);
-        self.read = self.read.max(issued.filter(|_| read));
-        self.write = self.write.max(issued.filter(|_| write));
-        if write && permit.lane.shard < self.shard_writes.len() {
-            let shard = self.rank(permit.lane.shard);
-            self.shard_writes[shard] = issued.max(self.shard_writes[shard]);
-        }
+        let note =
+            |latest: Option<&mut Option<Instant>>| latest.into_iter().for_each(|it| *it = issued.max(*it));
+        classifier.each(call, Some(reply), Some(permit.lane.node), |obligation| match obligation {
+            Obligation::Reads => note(Some(&mut self.read)),
+            Obligation::Node(node) => note(self.nodes.get_mut(&node)),
+            Obligation::Class(_) | Obligation::Shard(_) => note(self.owed.get_mut(&obligation)),
+            Obligation::Writes => {
+                note(Some(&mut self.write));
+                note(self.owed.get_mut(&Obligation::Shard(permit.lane.shard as u16)));
+                let rank =
+                    (permit.lane.shard < self.shard_writes.len()).then(|| self.rank(permit.lane.shard));
+                note(rank.map(|rank| &mut self.shard_writes[rank]));
+            }
+        });
     }
 
-    /// The nodes and the shards of these `lanes` should serve now.
-    pub(crate) fn expect(&mut self, lanes: &Lanes) {
+    /// The shards of these `lanes` that hold `keys` should serve now, and so should their nodes.
+    pub(crate) fn expect(&mut self, lanes: &Lanes, keys: &ShardKeys) {
+        let (shards, count) = (keys.reachable(), keys.reachable().count());
         if self.shard_writes.len() != lanes.shard_count() {
             (self.shard_writes, self.busiest_shard) =
                 (vec![None; lanes.shard_count()], lanes.shard_of(Key(0)));
+            self.owed.retain(|obligation, _| !matches!(obligation, Obligation::Shard(_)));
+            // With one shard, any write is a write to it.
+            self.owed
+                .extend(shards.clone().filter(|_| count > 1).map(|it| (Obligation::Shard(it as u16), None)));
         }
-        let nodes = lanes.members();
-        if !self.nodes.keys().eq(nodes) {
-            self.nodes = nodes.iter().map(|&node| (node, self.nodes.get(&node).copied().flatten())).collect();
+        let has_keys = |node: &&NodeId| {
+            count == lanes.shard_count()
+                || shards.clone().any(|shard| lanes.replicas_of(shard).contains(node))
+        };
+        let nodes = lanes.members().iter().filter(has_keys);
+        if !self.nodes.keys().eq(nodes.clone()) {
+            self.nodes = nodes.map(|&node| (node, self.nodes.get(&node).copied().flatten())).collect();
         }
+    }
+
+    /// Each node, class and shard, with its latest success.
+    pub(crate) fn obligations(&self) -> impl Iterator<Item = (Obligation, Option<Instant>)> {
+        let nodes = self.nodes.iter().map(|(&node, &latest)| (Obligation::Node(node), latest));
+        nodes.chain(self.owed.iter().map(|(&obligation, &latest)| (obligation, latest)))
     }
 
     /// Whether operations have failed since the last success, and that was over `time` ago.
@@ -133,6 +171,7 @@ impl RecentSuccesses<Instant> {
             shard_writes: self.shard_writes.iter().map(|latest| latest.map(place)).collect(),
             busiest_shard: self.busiest_shard,
             nodes: self.nodes.iter().map(|(&node, latest)| (node, latest.map(place))).collect(),
+            owed: self.owed.iter().map(|(&obligation, latest)| (obligation, latest.map(place))).collect(),
             unserved_key: waiting(self.unserved_key),
             unreadable_key: waiting(self.unreadable_key),
             shard_waits: self.shard_waits.iter().map(|(&shard, &since)| (shard, place(since))).collect(),

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use record::Answer;
 use results::Payloads;
 use results::event_log::EventLog;
+use results::obligations::Classifier;
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
@@ -19,6 +20,7 @@ use crate::Host;
 use crate::availability::activity::Activity;
 use crate::availability::delays::Delays;
 use crate::availability::outstanding::Outstanding;
+use crate::availability::owed::OwedRequests;
 use crate::availability::pause::Pause;
 use crate::availability::successes::RecentSuccesses;
 use crate::availability::waits::Waits;
@@ -61,6 +63,8 @@ pub struct WorkerContext {
     pub delays: Delays,
     pub unacknowledged: Unacknowledged,
     pub served: Mutex<RecentSuccesses<Instant>>,
+    pub classifier: Classifier,
+    pub owed: Mutex<OwedRequests>,
     pub waits: Mutex<Waits>,
     pub pause: Pause,
     /// The time that workers wait for the store, and not for the record or for a job.

@@ -29,6 +29,12 @@ pub trait Source {
     /// What an idle worker should do, if there is anything at the moment.
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job>;
 
+    /// Which of the free workers' next `ids` the job that was just taken should have, if it matters. An id is the value that
+    /// is written, and so decides its size.
+    fn choose_id(&mut self, _ids: &mut dyn Iterator<Item = OpId>) -> Option<usize> {
+        None
+    }
+
     /// A job that [could wait](Job::can_wait) is about to be sent, with a renewed permit.
     fn depart(&mut self, _job: &Job, _lanes: &Lanes) {}
 

@@ -224,8 +224,10 @@ impl WorkerPool {
             }
             let Job { key: Key(key), intent, permit, is_final, at_home, can_wait, .. } = job;
             let start = |id| Start { key, call: intent.call(id), node: permit.lane.node, is_final, at_home };
+            let chosen = source.choose_id(&mut self.free_numbers.iter().map(|&it| self.writer.next_id(it)));
             let number =
-                self.free_numbers.pop().expect("there is a number for each worker and each start ahead");
+                chosen.map(|index| self.free_numbers.swap_remove(index)).or_else(|| self.free_numbers.pop());
+            let number = number.expect("there is a number for each worker and each start ahead");
             let (id, end) = self.writer.start(number, !can_wait, start)?;
             if can_wait {
                 self.lanes.put_off(permit);

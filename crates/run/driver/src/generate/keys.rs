@@ -15,6 +15,8 @@ use crate::generate::home_keys::Home;
 
 /// The rate that is assumed when the plan sets no limit.
 const UNLIMITED_RATE: u32 = 50_000;
+/// No rank fills this many lists in a night.
+const UNUSED_LISTS: u64 = 1 << 24;
 
 pub struct Keys {
     count: u64,
@@ -44,6 +46,16 @@ impl Keys {
     /// Any of the `hottest` registers.
     pub fn draw_hot(&self, rng: &mut impl Rng, hottest: u64) -> Key {
         Key(self.home.claim(rng.random_range(0..hottest.min(self.count))))
+    }
+
+    /// Keys for the few requests that must reach one shard: the coldest ranks. A rank's list may be in any shard at a given
+    /// time, so for lists these are keys of one rank that the load does not come to.
+    pub fn out_of_turn(&self) -> impl Iterator<Item = Key> {
+        let are_lists = self.turnover > 0.0;
+        (0..if are_lists { u64::MAX } else { self.count }).map(move |index| match are_lists {
+            true => Key(self.home.claim(0) + self.count * (UNUSED_LISTS + index)),
+            false => Key(self.home.claim(self.count - 1 - index)),
+        })
     }
 
     /// Draws a key, `elapsed` after the load began.

@@ -1,10 +1,12 @@
 //! The main phase: generated operations, at the offered rate, until told to stop.
 
+mod owed;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use adapters::Key;
-use history::{NodeId, OpId, Time};
+use history::{Class, NodeId, OpId, Time};
 use plan::Serves;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -15,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Settings;
 use crate::availability::control_key::{Control, ControlKey};
 use crate::availability::pause::ProbeRate;
+use crate::availability::shard_keys::ShardKeys;
 use crate::availability::waits::{Due, Kind, Outcome, Retry, Subject};
 use crate::engine::context::WorkerContext;
 use crate::engine::job::{Intent, Job, Retries, Source};
@@ -51,6 +54,10 @@ pub struct Load {
     non_replicas: NonReplicas,
     old_keys: OldKeySample,
     retries: Retries,
+    shard_keys: ShardKeys,
+    /// The size that the last job's value should have, and the obligation that it is for, unless the job is a retry.
+    wanted_size: Option<(Class, Option<crate::availability::owed::Due>)>,
+    rng: SmallRng,
     /// When the load was paused, as of the last tick.
     paused: Option<Instant>,
     probe_rate: ProbeRate,
@@ -99,6 +106,9 @@ impl Load {
             non_replicas: NonReplicas::new(plan, rng(), now),
             old_keys: OldKeySample::new(&plan.store, rng()),
             retries: Retries::of(&plan.workload),
+            shard_keys: ShardKeys::default(),
+            wanted_size: None,
+            rng: rng(),
             paused: None,
             probe_rate: ProbeRate::new(plan, workers),
             control_key: ControlKey::new(plan.store.ready.heal, now),
@@ -211,6 +221,7 @@ impl Load {
             Some(self.job(key, intent, permit))
         };
         let job = self.worker_context.waits.lock().retry(now, send)?;
+        self.keep_size_of_retry(job);
         Some(self.sampled(job))
     }
 
@@ -246,10 +257,17 @@ impl Load {
     }
 
     fn probe_key(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
-        self.worker_context.waits.lock().probe(now, |Due { key, observes, .. }| {
+        let job = self.worker_context.waits.lock().probe(now, |Due { key, observes, .. }| {
             let intent = self.retries.intent(observes);
             Some(self.job(key, intent, lanes.regardless(None, key, intent, now)))
-        })
+        })?;
+        self.keep_size_of_retry(job);
+        Some(job)
+    }
+
+    fn keep_size_of_retry(&mut self, job: Job) {
+        let size = self.worker_context.owed.lock().size_of_retry(job.key);
+        self.wanted_size = size.filter(|_| job.intent.carries_a_value()).map(|size| (size, None));
     }
 
     /// Asks in turn for the kinds of operation, and the nodes, that have served nothing since the load was `paused`.
@@ -402,6 +420,9 @@ impl Source for Load {
     fn next(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         self.advance_pace(now);
         self.note_changes(lanes, now);
+        if let Some(job) = self.owed(lanes, now) {
+            return Some(job);
+        }
         if let Some(paused) = self.paused {
             return self.probe(lanes, paused, now).or_else(|| self.control(lanes, now));
         }
@@ -415,6 +436,15 @@ impl Source for Load {
             self.generator.sending(job.key, job.intent);
         }
         job
+    }
+
+    fn choose_id(&mut self, ids: &mut dyn Iterator<Item = OpId>) -> Option<usize> {
+        let (size, due) = self.wanted_size.take()?;
+        let WorkerContext { classifier, owed, .. } = &*self.worker_context;
+        let chosen = ids.map(|id| classifier.size_of(&id.value().into())).position(|it| it == Some(size));
+        // Each operation gives its worker a new id, which may fit.
+        due.filter(|_| chosen.is_none()).inspect(|&due| owed.lock().repeat(due));
+        chosen
     }
 
     fn depart(&mut self, job: &Job, lanes: &Lanes) {
@@ -447,7 +477,7 @@ impl Source for Load {
         }
         self.rereads.settled(key, permit.granted);
         self.worker_context.waits.lock().settled(subject(job), permit.granted, Outcome::of(answer), now);
-        self.worker_context.served.lock().settled(permit, &intent.call(id), job.is_final, answer);
+        self.worker_context.note_service(permit, key, &intent.call(id), job.is_final, answer);
     }
 
     fn tick(&mut self, lanes: &Lanes, now: Instant) {
@@ -459,7 +489,8 @@ impl Source for Load {
         }
         self.paused = self.worker_context.pause.since();
         self.scoreboard.set_suspects_a_loss(self.audit.suspects_a_loss(now));
-        self.worker_context.served.lock().expect(lanes);
+        self.shard_keys.update(lanes, self.generator.own_keys(), self.generator.write_once_keys());
+        self.worker_context.expect_service(lanes, &self.shard_keys, !self.is_over(now));
     }
 
     fn is_final(&self) -> bool {

@@ -33,6 +33,10 @@ impl WriteOnceKeys {
         self.keys.contains(&key.0)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = Key> {
+        self.keys.clone().map(Key)
+    }
+
     /// The key whose turn it is.
     pub fn next(&self) -> Key {
         self.key(self.turns)

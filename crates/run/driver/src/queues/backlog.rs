@@ -37,6 +37,11 @@ impl Backlog {
             .map(|(&key, _)| Key(key))
     }
 
+    pub fn any_with_a_surplus(&self, rng: &mut impl rand::Rng) -> Option<Key> {
+        let from = rng.random_range(0..=*self.surpluses.last_key_value()?.0);
+        self.surpluses.range(from..).next().map(|(&key, _)| Key(key))
+    }
+
     /// Records the reply to an enqueue or a dequeue.
     pub fn learn(&mut self, key: Key, reply: &Reply) {
         let before = self.surpluses.remove(&key.0).unwrap_or(0);

@@ -25,6 +25,13 @@ const RECORDING_WAIT: Duration = Duration::from_millis(100);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Driver {
+    pub(super) async fn send_owed(self: Arc<Self>, crate::Owed(wanted): crate::Owed) -> anyhow::Result<()> {
+        let WorkerContext { served, owed, .. } = &*self.worker_context;
+        let served = served.lock();
+        owed.lock().want(&wanted, &served, Instant::now());
+        Ok(())
+    }
+
     pub(super) async fn prepare(self: Arc<Self>, Prepare { within }: Prepare) -> anyhow::Result<Prepared> {
         let attempt = || async {
             match self.worker_context.adapter.prepare().await {

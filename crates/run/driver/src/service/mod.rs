@@ -23,6 +23,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use recorder::{RecordedLog, Writer};
 use results::Payloads;
+use results::obligations::Classifier;
 use rpc::Router;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::{Mutex, MutexGuard, Notify, mpsc};
@@ -32,6 +33,7 @@ use tokio_util::sync::CancellationToken;
 use crate::availability::activity::Activity;
 use crate::availability::delays::Delays;
 use crate::availability::outstanding::Outstanding;
+use crate::availability::owed::OwedRequests;
 use crate::availability::pause::Pause;
 use crate::availability::readiness::{CHECKING_DRIVERS, ReadinessCheck};
 use crate::availability::successes::RecentSuccesses;
@@ -108,6 +110,7 @@ async fn serve_as_given(
         .on(Driver::retire_queues)
         .on(Driver::when_taken)
         .on(Driver::stop)
+        .on(Driver::send_owed)
         .on(Driver::retry_unserved)
         .on(Driver::retry_writes)
         .on(Driver::untried_writes)
@@ -264,7 +267,9 @@ impl Driver {
                 (plan.serves() == plan::Serves::All).then_some(plan.workload.leader_share),
             ),
             unacknowledged: Unacknowledged::default(),
-            served: parking_lot::Mutex::default(),
+            served: RecentSuccesses::of(plan).into(),
+            classifier: Classifier::of(&plan.workload),
+            owed: OwedRequests::new(plan).into(),
             waits: parking_lot::Mutex::new(Waits::new(plan, Instant::now())),
             pause: Pause::default(),
             awaiting_store: WaitTime::default(),

@@ -168,7 +168,7 @@ impl Locks {
         }
         if may_wait && kind < ABANDONS + LONG_HOLDS {
             self.repeat(session, key, Call::Renew { token }, self.ttl * 3 / 2).await?;
-        } else if renews {
+        } else if renews || session.aim().is_some() {
             session.call(To::Any, key, Call::Renew { token }).await?;
         }
         for _ in 0..RELEASE_ATTEMPTS {
@@ -287,6 +287,17 @@ impl SessionWorkload for Locks {
             _ => return self.acquire(session, &lock, true).await,
         };
         session.call(To::Any, lock.key(), call).await.map(drop)
+    }
+
+    /// One short hold makes every kind of call that is owed.
+    async fn step_owed(&self, session: &mut LockSession, (): &mut ()) -> Result<()> {
+        let lock = self.short_lived.enter(session);
+        let granted = lock.state().latest;
+        self.acquire(session, &lock, false).await?;
+        // An acquire with an unknown outcome may hold the lock for a whole `ttl`.
+        let is_held = lock.state().latest == granted;
+        lock.count_writes(if is_held { SHORT_LIVED_ATTEMPTS / 2 } else { 1 });
+        Ok(())
     }
 
     /// Once the faults are healed, every node must answer. Before that, any may be down.

@@ -68,7 +68,10 @@ impl SessionWorkload for OwnModel {
         session.take_turn().await?;
         let key = self.keys.enter(session);
         let seen = key.state().clone();
-        let Some((call, is_seen)) = self.draw(session, seen, |_| true) else {
+        let (kind, must_write) = (session.aimed_kind(), session.must_write());
+        let suits =
+            |it: &Operation| kind.map_or(!(must_write && it.is_read), |kind| it.name.as_str() == kind);
+        let Some((call, is_seen)) = self.draw(session, seen, suits) else {
             return session.sleep(self.worker_context.timeout).await;
         };
         let is_write = !call.is_read;

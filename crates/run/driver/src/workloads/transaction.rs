@@ -108,6 +108,12 @@ impl Transactions {
     }
 
     fn draw(&self, session: &mut TransactionSession, group: Key, seen: &LastSeen) -> Vec<Step> {
+        if session.aim().is_some() {
+            let write_share = session.must_write().into();
+            let draw =
+                |session: &mut _| Call::Txn { steps: self.random_steps(session, group, seen, write_share) };
+            return session.draw_suited(draw).steps().to_vec();
+        }
         let shape = self.shape(group);
         let mix = self.settings.mix.unwrap_or(if shape == Shape::Random { RANDOM_MIX } else { SEPARATE_MIX });
         let [reads, writes, both] = [mix.read_only, mix.write_only, mix.read_write].map(u32::from);
@@ -227,11 +233,6 @@ fn groups_in_use(workload: &plan::Workload) -> (u64, u64) {
     (hot, (workload.keys - hot).min(COLD_GROUPS.max(workload.workers).into()))
 }
 
-fn writes_several_keys(steps: &[Step]) -> bool {
-    let keys = || steps.iter().filter_map(Step::written).map(|(key, _)| key);
-    keys().min() != keys().max()
-}
-
 impl Support {
     fn note(&self, has_succeeded: bool) {
         let mut ever = self.0.lock();
@@ -276,15 +277,18 @@ impl SessionWorkload for Transactions {
     async fn step(&self, session: &mut TransactionSession, (): &mut ()) -> Result<()> {
         // The expectations must be fresh, so the steps are drawn only once the turn has come.
         session.take_turn().await?;
-        let groups = if session.rng().random_bool(HOT_SHARE) { &self.hot } else { &self.cold };
+        let is_hot = session.aim().is_none() && session.rng().random_bool(HOT_SHARE);
+        let groups = if is_hot { &self.hot } else { &self.cold };
         let group = groups.enter(session);
         let steps = self.draw(session, group.key(), &group.state());
         group.count_writes(steps.iter().filter_map(Step::written).count() as u64);
-        let reply = session.call(To::Any, group.key(), Call::Txn { steps: steps.clone() }).await?.ok();
+        let call = Call::Txn { steps: steps.clone() };
+        let writes_several_keys = call.writes_several_keys();
+        let reply = session.call(To::Any, group.key(), call).await?.ok();
         if steps.iter().any(|step| matches!(step, Step::Range { .. })) {
             self.range_reads.note(reply.is_some());
         }
-        if writes_several_keys(&steps) {
+        if writes_several_keys {
             self.commits_of_several_keys.note(reply.as_ref().is_some_and(|reply| !reply.refused));
         }
         if let Some(reply) = reply {
@@ -371,7 +375,7 @@ impl SessionWorkload for Transactions {
     fn written_parts(call: &Call) -> Vec<Part> {
         let part =
             |(key, _): (&Value, _)| if let Value::Int(key) = key { Part::try_from(*key).ok() } else { None };
-        let several = writes_several_keys(call.steps()).then_some(SEVERAL_KEYS);
+        let several = call.writes_several_keys().then_some(SEVERAL_KEYS);
         call.steps().iter().filter_map(Step::written).filter_map(part).chain(several).collect()
     }
 

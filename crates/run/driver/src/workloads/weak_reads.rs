@@ -194,6 +194,13 @@ impl SessionWorkload for WeakReads {
         Ok(())
     }
 
+    /// The worker's own session stays at its node, since it shows most if it lasts through faults.
+    async fn step_owed(&self, session: &mut Session<Settings>, _: &mut Option<Client>) -> Result<()> {
+        let group = self.keys.enter(session);
+        group.count_write();
+        self.retry_write(session, group.key(), 0).await.map(drop)
+    }
+
     /// A node may have restarted since an earlier batch wrote its markers.
     fn begin_final_reads(&self) {
         self.markers.lock().clear();

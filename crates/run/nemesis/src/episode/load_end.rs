@@ -78,7 +78,8 @@ impl LoadEnd {
         let mut waits = 0;
         while !executor.has_stopped_waiting() {
             let recently = Time(now().0.saturating_sub_unsigned(plan.store.ready.heal.as_nanos() as u64 / 2));
-            if traffic.lingering_since(LINGER_TIME, now()).is_none() && traffic.has_served(plan, recently) {
+            let has_served = traffic.has_served(plan, recently) && traffic.has_met_every_class(recently);
+            if traffic.lingering_since(LINGER_TIME, now()).is_none() && has_served {
                 (*self.gate.lock(), waits) = (Gate::UnlessAKeyLingers, 0);
                 sleep(POLL_INTERVAL).await;
             } else if waits < MAX_WAITS {

@@ -1,8 +1,8 @@
 //! Extends a recovery window until the whole store serves.
 //!
 //! A store that the adapter finds ready may still have a node that refuses every client, or a shard that refuses every
-//! write. So the next fault waits until the drivers have seen each node answer, and have no key on which requests keep
-//! failing. A healthy store shows that within a few round trips. [`crate::wait_pace`] says how long another gets.
+//! write. So the next fault waits until the drivers have seen each [obligation](results::obligations) met, and have no key
+//! on which requests keep failing. A healthy store shows that within a few round trips. [`crate::wait_pace`] says how long another gets.
 
 use std::time::Duration;
 
@@ -95,7 +95,10 @@ impl Executor {
             if let Some(resumed) = self.traffic.last_paused().filter(|_| paused.is_none()) {
                 since = later(since, resumed + RESUME_MARGIN);
             }
+            // A node may have been restarted during this wait, which opens another window.
+            since = later(since, self.windows.ready_at().unwrap_or(since));
             if let Some((unserved, began)) = self.traffic.unserved(&self.plan, since, with_keys) {
+                self.traffic.want(since);
                 match self.pace(later(began, self.windows.ready_at().unwrap_or(began))) {
                     Pace::Stop => return Waited::InVain(unserved),
                     Pace::Probe if paused.is_none() => {
@@ -107,9 +110,16 @@ impl Executor {
                     Pace::Load | Pace::Probe => {}
                 }
             } else if self.traffic.has_every_sample() {
+                self.log_shards_written(since);
                 return paused.map_or(Waited::Served, |(_, unserved)| Waited::ServedWhilePaused(unserved));
             }
             timeout(POLL_INTERVAL, report.changed()).await.ok();
+        }
+    }
+
+    fn log_shards_written(&self, since: Time) {
+        if let shards @ 1.. = self.traffic.shard_count() {
+            self.windows.append(self.since(since), ServiceEvent::ShardsWritten { shards });
         }
     }
 
@@ -120,6 +130,7 @@ impl Executor {
             if self.traffic.has_been_sending_for(limit, &self.plan, self.since(since)) {
                 return false;
             }
+            self.traffic.want(since);
             timeout(POLL_INTERVAL, report.changed()).await.ok();
         }
         true

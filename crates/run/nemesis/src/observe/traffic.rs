@@ -17,12 +17,15 @@ use std::time::Duration;
 use adapters::Shard;
 use coordination::timeouts::LOAD_SILENCE_TIMEOUT;
 use history::{Interval, NodeId, Time};
+use parking_lot::Mutex;
 use plan::{Plan, Serves};
 use results::journal::{Nodes, names};
+use results::obligations::{Classifier, Obligation};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::requests::DriverReport;
+use crate::wait_pace::later;
 
 /// The error of the drivers' times. A request this close to the edge of an interval may lie outside it in the record.
 pub(crate) const MARGIN: Duration = Duration::from_millis(10);
@@ -45,6 +48,8 @@ pub(crate) enum Unserved {
     Reads,
     /// Any operation on these nodes.
     Nodes(Nodes),
+    /// A class of request, or a write to a shard, as in "no delete succeeded".
+    Owed(String),
     /// A write of this key.
     Key(u64),
     /// A read or a dequeue of this key.
@@ -57,6 +62,7 @@ impl fmt::Display for Unserved {
             Unserved::Writes => f.write_str("no write succeeded"),
             Unserved::Reads => f.write_str("no read succeeded"),
             Unserved::Nodes(nodes) => write!(f, "no operation succeeded on {}", names(nodes).join(" ")),
+            Unserved::Owed(lack) => f.write_str(lack),
             Unserved::Key(key) => write!(f, "no write of {} succeeded", adapters::Key(*key)),
             Unserved::ReadOfKey(key) => write!(f, "no read of {} succeeded", adapters::Key(*key)),
         }
@@ -67,6 +73,8 @@ impl fmt::Display for Unserved {
 pub(crate) struct Traffic {
     reports: watch::Sender<Reports>,
     subscribed: Notify,
+    /// Since when a wait that is going on needs each obligation to be met. It says so again after each report.
+    wanted_since: Mutex<Option<Time>>,
 }
 
 #[derive(Default)]
@@ -81,6 +89,8 @@ pub(crate) struct Reports {
     shard_writes: Vec<Option<Time>>,
     /// Each node that should serve now, and its last success.
     nodes: BTreeMap<NodeId, Option<Time>>,
+    /// The same for each class of request, and each shard.
+    owed: BTreeMap<Obligation, Option<Time>>,
     /// The keys that have waited longest, of the drivers that last answered, and since when.
     keys: Vec<(Unserved, Time)>,
     shard_waits: Vec<(usize, Time)>,
@@ -106,15 +116,40 @@ impl Traffic {
         self.reports.receiver_count() > 0 || timeout(within, self.subscribed.notified()).await.is_ok()
     }
 
-    /// Returns the nodes that should serve, if the report that arrives `now` has changed them.
-    pub fn note_report(&self, report: DriverReport, now: Time) -> Option<Nodes> {
+    /// Returns the nodes that should serve and the number of shards, if the report that arrives `now` has changed them.
+    pub fn note_report(&self, report: DriverReport, now: Time) -> Option<(Nodes, usize)> {
+        let members =
+            |reports: &Reports| (Nodes::from_iter(reports.nodes.keys().copied()), reports.shard_count());
         let mut changed = None;
         self.reports.send_modify(|reports| {
-            let before = Nodes::from_iter(reports.nodes.keys().copied());
+            let before = members(reports);
             reports.add(report, now);
-            changed = Some(Nodes::from_iter(reports.nodes.keys().copied())).filter(|after| *after != before);
+            changed = Some(members(reports)).filter(|after| *after != before);
         });
         changed
+    }
+
+    /// Has the drivers ask for whatever the load has not met `since` then, once the next report has arrived.
+    pub fn want(&self, since: Time) {
+        let mut wanted = self.wanted_since.lock();
+        *wanted = Some(wanted.map_or(since, |other| later(other, since)));
+    }
+
+    /// What the drivers should ask for. While the store takes no writes, more requests would only have unknown outcomes.
+    pub fn take_wanted(&self, plan: &Plan) -> Vec<Obligation> {
+        let (since, reports) = (self.wanted_since.lock().take(), self.reports.borrow());
+        let since = since.filter(|&since| is_after(reports.last_write, since));
+        since.map_or_else(Vec::new, |since| reports.unmet(plan, since).collect())
+    }
+
+    /// How many shards each owe a write.
+    pub fn shard_count(&self) -> usize {
+        self.reports.borrow().shard_count()
+    }
+
+    /// Whether every class of request, and every shard, has been served `since` then.
+    pub fn has_met_every_class(&self, since: Time) -> bool {
+        self.reports.borrow().owed.values().all(|&last| is_after(last, since))
     }
 
     /// Whether every driver has been reporting for long enough to have found the keys that are waiting.
@@ -192,15 +227,17 @@ impl Traffic {
     /// `with_keys`, that includes the keys that were waiting at `since`.
     pub fn unserved(&self, plan: &Plan, since: Time, with_keys: bool) -> Option<(Unserved, Time)> {
         let reports = self.reports.borrow();
-        let is_unserved = |last: Option<Time>| last.is_none_or(|last| last.since(since) <= MARGIN);
-        let silent = reports.nodes.iter().filter(|(_, last)| is_unserved(**last));
-        let silent: Nodes = silent.map(|(&node, _)| node).collect();
+        let is_unserved = |last: Option<Time>| !is_after(last, since);
+        let as_node = |obligation| if let Obligation::Node(node) = obligation { Some(node) } else { None };
+        let silent: Nodes = reports.unmet(plan, since).filter_map(as_node).collect();
         if is_unserved(reports.last_write) {
             Some((Unserved::Writes, since))
         } else if plan.workload.observes() && is_unserved(reports.last_read) {
             Some((Unserved::Reads, since))
-        } else if plan.serves() == Serves::All && !silent.is_empty() {
+        } else if !silent.is_empty() {
             Some((Unserved::Nodes(silent), since))
+        } else if let Some(obligation) = reports.unmet(plan, since).next() {
+            Some((Unserved::Owed(Classifier::of(&plan.workload).lack(obligation)), since))
         } else {
             // A driver that replaces another has to find the waiting keys again.
             let is_sampled = |tried: Time| {
@@ -233,7 +270,7 @@ impl Traffic {
 
 impl Reports {
     fn add(&mut self, report: DriverReport, now: Time) {
-        let DriverReport { stretches, outstanding, reads, writes, nodes, .. } = report;
+        let DriverReport { stretches, outstanding, reads, writes, nodes, owed, .. } = report;
         (self.as_of, self.probed) = (report.as_of.or(self.as_of), report.probed);
         self.last_stall = report.last_stall.or(self.last_stall);
         self.last_incident = report.last_incident.or(self.last_incident);
@@ -249,9 +286,14 @@ impl Reports {
             self.keys = reads.chain(writes).collect();
             self.keys.sort_by_key(|(_, tried)| tried.0);
             self.nodes.retain(|known, _| nodes.iter().any(|(node, _)| node == known));
+            self.owed.retain(|known, _| owed.iter().any(|(obligation, _)| obligation == known));
         }
         for (node, served) in nodes {
             let last = self.nodes.entry(node).or_default();
+            *last = served.into_iter().chain(*last).max_by_key(|time| time.0);
+        }
+        for (obligation, served) in owed {
+            let last = self.owed.entry(obligation).or_default();
             *last = served.into_iter().chain(*last).max_by_key(|time| time.0);
         }
         self.last_read = reads.into_iter().chain(self.last_read).max_by_key(|time| time.0);
@@ -264,6 +306,18 @@ impl Reports {
         }
         merge(&mut self.stretches, stretches, MARGIN, MAX_STRETCHES);
         merge(&mut self.outstanding, outstanding, RESOLUTION, MAX_OUTSTANDING_SPANS);
+    }
+
+    /// The nodes, classes and shards that have had no success `since` then.
+    fn unmet(&self, plan: &Plan, since: Time) -> impl Iterator<Item = Obligation> {
+        let nodes = self.nodes.iter().filter(|_| plan.serves() == Serves::All);
+        let all = nodes.map(|(&node, last)| (Obligation::Node(node), last));
+        let all = all.chain(self.owed.iter().map(|(&obligation, last)| (obligation, last)));
+        all.filter(move |(_, last)| !is_after(**last, since)).map(|(obligation, _)| obligation)
+    }
+
+    fn shard_count(&self) -> usize {
+        self.owed.keys().filter(|obligation| matches!(obligation, Obligation::Shard(_))).count()
     }
 
     /// A node from which the store has moved all of its data is sent nothing, and owes nothing.
@@ -304,6 +358,11 @@ impl Reports {
         let ends = stretches.map(|stretch| stretch.from).chain([wait.until]);
         begins.zip(ends).map(|(begin, end)| end.since(begin).saturating_sub(lull)).sum()
     }
+}
+
+/// Whether the record too will place the `last` success after `since`.
+fn is_after(last: Option<Time>, since: Time) -> bool {
+    last.is_some_and(|last| last.since(since) > MARGIN)
 }
 
 /// Adds `new` to the sorted `spans`, joins those that are less than `gap` apart, and keeps the latest `limit`.

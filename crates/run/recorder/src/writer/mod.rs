@@ -108,6 +108,11 @@ impl Writer {
         WorkerHandle { writer: self.clone(), worker }
     }
 
+    /// What the worker's next operation will be called, and so which value it writes.
+    pub fn next_id(&self, worker: i64) -> OpId {
+        self.buffer.next_id(worker)
+    }
+
     /// Nothing can be timed, and so nothing may [start](Self::start), before the first exchange.
     pub fn has_exchange(&self) -> bool {
         self.buffer.has_exchange()

@@ -250,6 +250,11 @@ impl Lanes {
         &self.members
     }
 
+    /// Empty if the store has no such `shard`.
+    pub fn replicas_of(&self, shard: usize) -> &[NodeId] {
+        self.shards.get(shard).map_or(&[], |shard| &shard.nodes)
+    }
+
     pub fn nodes_of(&self, key: Key) -> &[NodeId] {
         &self.shards[self.shard_of(key)].nodes
     }

@@ -3,7 +3,7 @@
 //! A group belongs to one driver, so that driver knows when the last call on it has ended, and then reads the group so
 //! that it can be checked. After the last heal some driver reads every group again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,6 +17,8 @@ use super::Session;
 /// The groups that one driver is using, each with a state `S` that its workers share.
 pub struct ActiveGroups<S> {
     slots: Mutex<Vec<Option<Member<S>>>>,
+    /// For the shards that owed a write while no group in the `slots` was theirs. Only aimed steps use these.
+    by_shard: Mutex<BTreeMap<usize, Member<S>>>,
     writes_per_group: u64,
 }
 
@@ -49,29 +51,64 @@ impl RetiredGroups {
 impl<S: Default> ActiveGroups<S> {
     /// Keeps `count` groups in use, and replaces each after so many writes.
     pub fn new(count: usize, writes_per_group: u64) -> ActiveGroups<S> {
-        ActiveGroups { slots: Mutex::new(vec![None; count.max(1)]), writes_per_group }
+        ActiveGroups {
+            slots: Mutex::new(vec![None; count.max(1)]),
+            by_shard: Mutex::default(),
+            writes_per_group,
+        }
     }
 
-    /// One of the groups: at random, unless the load is paused and this step is to probe a group that waits.
+    /// One of the groups: at random, unless the step is [aimed](Session::aim), or is to probe a group that waits.
     pub fn enter<M: Listed>(&self, session: &mut Session<M>) -> Member<S> {
-        let mut slots = self.slots.lock();
-        let slot_of = |group| slots.iter().position(|slot| slot.as_ref().map(Member::key) == Some(group));
-        let index = session.aim_probe(slot_of).unwrap_or_else(|| session.rng().random_range(0..slots.len()));
+        self.by_shard.lock().retain(|_, member| !member.is_retiring());
+        if let Some(member) = self.enter_aimed(session) {
+            return member;
+        }
+        let (mut slots, by_shard) = (self.slots.lock(), self.by_shard.lock());
+        let find =
+            |group| slots.iter().flatten().chain(by_shard.values()).find(|it| it.key() == group).cloned();
+        if let Some(waiting) = session.aim_probe(find).filter(|member| !member.is_retiring()) {
+            return waiting;
+        }
+        let index = session.rng().random_range(0..slots.len());
         slots[index].take_if(|member| member.is_retiring());
-        let new = || {
-            Member(Arc::new(Group {
-                key: session.fresh_group(),
-                state: Mutex::default(),
-                writes_left: self.writes_per_group.into(),
-                retired: session.shared.retired.clone(),
-            }))
-        };
-        slots[index].get_or_insert_with(new).clone()
+        slots[index].get_or_insert_with(|| self.new_group(session)).clone()
+    }
+
+    /// A group in the shard or on the node that the step is aimed at, if it is aimed at one.
+    fn enter_aimed<M: Listed>(&self, session: &mut Session<M>) -> Option<Member<S>> {
+        let shard = session.aimed_shard()?;
+        let (mut slots, mut by_shard) = (self.slots.lock(), self.by_shard.lock());
+        for slot in slots.iter_mut().filter(|slot| slot.as_ref().is_none_or(Member::is_retiring)).take(1) {
+            *slot = Some(self.new_group(session));
+        }
+        let mut in_use = slots.iter().flatten().chain(by_shard.values());
+        let found =
+            in_use.find(|member| !member.is_retiring() && session.can_reach_aim(member.key())).cloned();
+        found.or_else(|| {
+            session.skip_to_shard(shard);
+            Some(by_shard.entry(shard).insert_entry(self.new_group(session)).get().clone())
+        })
+    }
+
+    /// Whether the load's own steps come to this group.
+    pub fn is_in_the_load(&self, group: Key) -> bool {
+        self.slots.lock().iter().flatten().any(|member| member.key() == group)
+    }
+
+    fn new_group<M: Listed>(&self, session: &mut Session<M>) -> Member<S> {
+        Member(Arc::new(Group {
+            key: session.fresh_group(),
+            state: Mutex::default(),
+            writes_left: self.writes_per_group.into(),
+            retired: session.shared.retired.clone(),
+        }))
     }
 
     /// Takes every group out of use. Each retires when the caller drops it.
     pub fn take_all(&self) -> Vec<Member<S>> {
-        self.slots.lock().iter_mut().filter_map(Option::take).collect()
+        let by_shard = std::mem::take(&mut *self.by_shard.lock()).into_values();
+        self.slots.lock().iter_mut().filter_map(Option::take).chain(by_shard).collect()
     }
 }
 

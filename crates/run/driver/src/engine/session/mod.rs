@@ -4,6 +4,7 @@
 //! keeps to the plan's rate, makes the start durable before the request leaves, times the request, and exchanges
 //! values for payloads.
 
+mod aims;
 mod group_call;
 mod groups;
 mod offers;
@@ -18,14 +19,15 @@ use std::time::Duration;
 
 use adapters::{Client, Key};
 use anyhow::Result;
-use history::{Call, GroupCall, GroupReply, Listed, NodeId, OpId, Reply, Time, Value};
+use history::{Call, Class, GroupCall, GroupReply, Listed, NodeId, OpId, Reply, Time, Value};
 use parking_lot::Mutex;
 use plan::Serves;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use record::Start;
 use recorder::{WorkerHandle, Writer};
-use tokio::sync::Notify;
+use results::obligations::Obligation;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
@@ -33,6 +35,7 @@ use self::group_call::{GroupDecoder, GroupRequest};
 use self::groups::RetiredGroups;
 use self::offers::Offers;
 use self::turns::Turns;
+use crate::availability::shard_keys::ShardKeys;
 use crate::availability::waits::{FinalRequest, Kind, Retry, Subject};
 use crate::engine::call::{self, Ended};
 use crate::engine::client_pool::Pool;
@@ -66,6 +69,10 @@ pub struct Session<M> {
     has_turn: bool,
     /// Whether the last group that the session entered was [aimed at](Self::aim_probe).
     has_probed: bool,
+    /// The obligation that the current step is [aimed](aims) at. Its calls need no turns.
+    aim: Option<Obligation>,
+    /// During a retry, the size of the value whose write failed.
+    size_of_retry: Option<Class>,
     /// When the session's last call that may write ended.
     last_write: Instant,
     model: PhantomData<M>,
@@ -79,6 +86,9 @@ struct Shared {
     serves: Serves,
     lanes: Mutex<Lanes>,
     pool: Mutex<Pool>,
+    shard_keys: Mutex<ShardKeys>,
+    /// One permit for each session that may be in an aimed step. The rest are left to the load.
+    aimed_steps: Semaphore,
     awaiting_record: WaitTime,
     next_group: Mutex<u64>,
     retired: Arc<Mutex<RetiredGroups>>,
@@ -204,7 +214,7 @@ impl<M: Listed> Session<M> {
 
     /// Waits for the next call's turn at the plan's rate, for a workload that must choose that call as late as it can.
     pub async fn take_turn(&mut self) -> Result<()> {
-        if let Some((_, turns)) = self.phase.load.as_ref().filter(|_| !self.has_turn) {
+        if let Some((_, turns)) = self.phase.load.as_ref().filter(|_| !self.has_turn && self.aim.is_none()) {
             self.phase.unless_over(turns.take(self.is_urgent)).await?;
             self.has_turn = true;
         }
@@ -218,8 +228,13 @@ impl<M: Listed> Session<M> {
 
     /// A value that no other call of the run has.
     pub fn fresh_value(&mut self) -> Value {
-        self.values_made += 1;
-        Value::Int(OpId { worker: self.worker(), seq: self.values_made - 1 }.value())
+        loop {
+            self.values_made += 1;
+            let value = Value::Int(OpId { worker: self.worker(), seq: self.values_made - 1 }.value());
+            if self.has_wanted_size(&value) {
+                return value;
+            }
+        }
     }
 
     /// A fresh value whose [`serial_number`] is above that of the `earlier` one.
@@ -296,10 +311,16 @@ impl<M: Listed> Session<M> {
         annotate: impl Fn(&mut GroupReply) + Send + 'static,
     ) -> Result<Answer<M::Reply>> {
         self.take_turn().await?;
+        // A fault may have closed the connection long ago. No request can leave, so the store has refused nothing.
+        if let To::Connection(Connection { client, .. }) = &mut to
+            && client.take_if(|client| !client.is_open()).is_some()
+        {
+            return Ok(Answer::Failed);
+        }
         self.has_turn = false;
         let shared = self.shared.clone();
         let subjects = shared.subjects(&self.phase, group, &call);
-        let admitted = shared.admit(&self.phase, to.node(), group, call.observes(), &subjects);
+        let admitted = shared.admit(&self.phase, self.route(&to, group), group, call.observes(), &subjects);
         let permit = self.phase.unless_over(admitted).await?;
         let lent = match &mut to {
             To::Connection(connection) => connection.client.take(),
@@ -421,7 +442,7 @@ impl Shared {
         if keeps_refusing && has_lost_client {
             self.pool.lock().close_idle_of(permit.lane);
         }
-        self.worker_context.served.lock().settled(permit, &start.call, start.is_final, answer);
+        self.worker_context.note_service(permit, Key(start.key), &start.call, start.is_final, answer);
         let mut failing = self.failing.lock();
         if is_ok {
             failing.remove(&permit.lane.node)

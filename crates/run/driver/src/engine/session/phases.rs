@@ -11,7 +11,7 @@ use history::{Listed, NodeId, Operations, Time};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -40,6 +40,11 @@ pub trait SessionWorkload: Send + Sync + 'static {
 
     /// Repeated by every worker until the load ends. It must make a call, or sleep.
     async fn step(&self, session: &mut Session<Self::Model>, worker: &mut Self::Worker) -> Result<()>;
+
+    /// A step that should meet the session's [aim](Session::aim). It is repeated after a while if it does not.
+    async fn step_owed(&self, session: &mut Session<Self::Model>, worker: &mut Self::Worker) -> Result<()> {
+        self.step(session, worker).await
+    }
 
     /// Called before each batch of the final reads that follow the last heal.
     fn begin_final_reads(&self) {}
@@ -90,6 +95,8 @@ impl<W: SessionWorkload> Sessions<W> {
             serves: settings.plan.serves(),
             lanes: Mutex::new(lanes),
             pool: Mutex::new(Pool::for_workers(handles.len(), drivers, descriptors)),
+            shard_keys: Mutex::default(),
+            aimed_steps: Semaphore::new(handles.len().div_ceil(2)),
             awaiting_record: Default::default(),
             next_group: Mutex::new(u64::from(settings.number) * GROUPS_PER_DRIVER),
             retired: Arc::default(),
@@ -110,6 +117,8 @@ impl<W: SessionWorkload> Sessions<W> {
             is_urgent: false,
             has_turn: false,
             has_probed: false,
+            aim: None,
+            size_of_retry: None,
             last_write: Instant::now(),
             model: PhantomData,
         };
@@ -127,7 +136,12 @@ impl<W: SessionWorkload> Sessions<W> {
         F: Future<Output = (Session<W::Model>, Result<()>)> + Send + 'static,
     {
         let (phase, workers) = (Arc::new(phase), self.idle.len());
-        let sessions = self.idle.drain(..).map(|session| Session { phase: phase.clone(), ..session });
+        let sessions = self.idle.drain(..).map(|session| Session {
+            phase: phase.clone(),
+            aim: None,
+            size_of_retry: None,
+            ..session
+        });
         let mut busy: JoinSet<_> = sessions.map(|session| work(self.workload.clone(), session)).collect();
         let join = async {
             while let Some(done) = busy.join_next().await {
@@ -230,6 +244,7 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
 async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
     let mut worker = W::Worker::default();
     while !session.is_stopping() {
+        send_owed(workload, session, &mut worker).await?;
         retry_if_due(workload, session).await?;
         let retired = session.shared.retired.lock().take_due();
         retired.inspect(|&group| session.shared.worker_context.waits.lock().retire(group, Instant::now()));
@@ -245,6 +260,24 @@ async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::M
     Ok(())
 }
 
+async fn send_owed<W: SessionWorkload>(
+    workload: &W,
+    session: &mut Session<W::Model>,
+    worker: &mut W::Worker,
+) -> Result<()> {
+    let shared = session.shared.clone();
+    let Ok(_permit) = shared.aimed_steps.try_acquire() else { return Ok(()) };
+    // Obligations that stay unmet keep coming due, and must not keep the only worker from its retries.
+    let due = shared.worker_context.owed.lock().count_due();
+    for _ in 0..due {
+        let Some(due) = shared.worker_context.owed.lock().take_due() else { break };
+        session.aim = Some(due.obligation);
+        workload.step_owed(session, worker).await?;
+        (session.aim, session.is_urgent) = (None, false);
+    }
+    Ok(())
+}
+
 async fn retry_if_due<W: SessionWorkload>(workload: &W, session: &mut Session<W::Model>) -> Result<()> {
     let (shared, issued) = (session.shared.clone(), Instant::now());
     let Some(kind) = session.phase.writes else { return Ok(()) };
@@ -254,10 +287,11 @@ async fn retry_if_due<W: SessionWorkload>(workload: &W, session: &mut Session<W:
     };
     if let Some(Due { key, part, .. }) = due {
         session.make_urgent();
+        session.size_of_retry = shared.worker_context.owed.lock().size_of_retry(key);
         if workload.retry_write(session, key, part).await? {
             shared.worker_context.waits.lock().served(Subject::of(kind, key, part), issued, Instant::now());
         }
-        session.is_urgent = false;
+        (session.is_urgent, session.size_of_retry) = (false, None);
     }
     Ok(())
 }
@@ -294,7 +328,9 @@ impl Shared {
             self.pool.lock().keep_idle_clients(!is_paused);
             let mut lanes = self.lanes.lock();
             lanes.review(Instant::now());
-            self.worker_context.served.lock().expect(&lanes);
+            let mut shard_keys = self.shard_keys.lock();
+            shard_keys.update(&lanes, (0..).map(Key), std::iter::empty());
+            self.worker_context.expect_service(&lanes, &shard_keys, phase.load.is_some());
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
                 let waited = self.awaiting_record.take_share(workers);
                 let is_able = self.worker_context.follower.is_fresh() && !self.worker_context.is_saturated();

@@ -37,7 +37,7 @@ impl<M> Session<M> {
     /// knows. Steps that chose at random would ask one group of many too seldom for its wait to be judged. Under load,
     /// a step is aimed only at a group that the others neglect.
     pub(super) fn aim_probe<T>(&mut self, find: impl FnMut(Key) -> Option<T>) -> Option<T> {
-        if std::mem::take(&mut self.has_probed) {
+        if self.aim.is_some() || std::mem::take(&mut self.has_probed) {
             return None;
         }
         let is_paused = self.shared.is_paused(&self.phase);

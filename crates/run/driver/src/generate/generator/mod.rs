@@ -166,6 +166,34 @@ impl Generator {
         draw
     }
 
+    /// An operation with this `intent`, on `key` or else on a cold one. If it `is_careful`, it becomes a read where a write
+    /// would hide a value.
+    pub fn draw_as(&mut self, intent: Intent, key: Option<Key>, is_careful: bool, elapsed: Duration) -> Draw {
+        let chosen = key.unwrap_or_else(|| self.key_for(intent, &LoadShape::COLD, elapsed));
+        match intent {
+            Intent::Cas { .. } => {
+                Draw::of(chosen, Intent::Cas { expect: self.known_values.of(chosen).value })
+            }
+            Intent::Delete if !suits(intent, chosen) => self.fit(intent, chosen, elapsed),
+            Intent::Write | Intent::Delete if is_careful => self.fit(intent, chosen, elapsed),
+            _ => Draw::of(chosen, intent),
+        }
+    }
+
+    /// The keys that this driver may use out of turn.
+    pub fn own_keys(&self) -> impl Iterator<Item = Key> {
+        self.keys.out_of_turn()
+    }
+
+    pub fn write_once_keys(&self) -> impl Iterator<Item = Key> {
+        self.write_once.iter().flat_map(WriteOnceKeys::all)
+    }
+
+    /// A queue in which this driver has put more messages than it has taken out.
+    pub fn queue_with_a_message(&mut self) -> Option<Key> {
+        self.backlog.as_ref()?.any_with_a_surplus(&mut self.rng)
+    }
+
     /// Records that the drawn operation is being sent.
     pub fn issued(&mut self, key: Key) {
         if let Some(expiring) = self.write_once.as_mut().and_then(|keys| keys.advance(key)) {

@@ -10,6 +10,7 @@
 mod consumer;
 mod final_read;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ use crate::engine::session::{ActiveGroups, Answer, Member, Part, Session, Sessio
 const IN_A_TRANSACTION: Part = 1 << 15;
 /// Added to a consumer group's number to make the part that holds its offsets.
 const OFFSETS: Part = 1 << 14;
+/// The part that stands for a topic's transactions over several partitions, which also need a commit across shards.
+const SEVERAL_PARTITIONS: Part = Part::MAX;
 /// The share of steps that poll. The rest send.
 const POLLS: f64 = 0.5;
 /// The shares of polls that go back a few batches, that go back to any offset, and that read one replica's copy.
@@ -122,9 +125,10 @@ impl Logs {
         let open = Call::Open { partitions: self.settings.partitions };
         if let Answer::Ok(Reply::Opened { replicas }) = session.call(To::Any, topic.key(), open).await? {
             self.replication.get_or_init(|| replicas.iter().map(Vec::len).min().unwrap_or(0));
+            let is_in_the_load = self.topics.is_in_the_load(topic.key());
             let mut state = topic.state();
             state.opened(replicas, self.settings);
-            if !is_short(topic.key()) && state.outlasts_faults.is_none() {
+            if !is_short(topic.key()) && state.outlasts_faults.is_none() && is_in_the_load {
                 state.outlasts_faults = self.lasting.clone().try_acquire_owned().ok();
             }
         }
@@ -195,8 +199,7 @@ impl Logs {
         Poll { partition, from, replica, is_final: false }
     }
 
-    async fn poll(&self, session: &mut LogSession, topic: &Member<Topic>) -> Result<()> {
-        let poll = self.draw_poll(&topic.state(), session.rng());
+    async fn poll(&self, session: &mut LogSession, topic: &Member<Topic>, poll: Poll) -> Result<()> {
         if let Answer::Ok(Reply::Polled { messages }) =
             session.call(route(poll), topic.key(), Call::Poll(poll)).await?
             && let Some((last, _)) = messages.last()
@@ -278,10 +281,37 @@ impl SessionWorkload for Logs {
         }
         *consumer = Consumer::join(session, &topic);
         if session.rng().random_bool(POLLS) && topic.state().may_poll() {
-            return self.poll(session, &topic).await;
+            let poll = self.draw_poll(&topic.state(), session.rng());
+            return self.poll(session, &topic, poll).await;
         }
         let send = self.draw_send(session, None);
         self.send(session, To::Any, &topic, send).await.map(drop)
+    }
+
+    /// A worker that is a member of a consumer group stays one.
+    async fn step_owed(&self, session: &mut LogSession, _: &mut Option<Consumer>) -> Result<()> {
+        let topic = self.topics.enter(session);
+        if topic.state().partitions.is_empty() {
+            self.open(session, &topic).await?;
+        }
+        if topic.state().partitions.is_empty() {
+            return Ok(());
+        }
+        let draw = |session: &mut LogSession| {
+            let mut send = self.draw_send(session, None);
+            send.transaction.iter_mut().for_each(|transaction| transaction.abort = false);
+            Call::Send(send)
+        };
+        let Call::Send(send) = session.draw_suited(draw) else { unreachable!("only sends are drawn") };
+        let partitions = BTreeSet::from_iter(send.messages.iter().map(|&(partition, _)| partition));
+        // Retention would remove the messages unread.
+        if self.send(session, To::Any, &topic, send).await? && !self.topics.is_in_the_load(topic.key()) {
+            for partition in partitions {
+                let from = topic.state().partitions[usize::from(partition)].tail;
+                self.poll(session, &topic, Poll { partition, from, replica: None, is_final: false }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// A node may have restarted since an earlier batch read it.
@@ -308,7 +338,8 @@ impl SessionWorkload for Logs {
             Call::Open { .. } => vec![0],
             Call::Send(send) if call.commit().is_none() => {
                 let kind = if send.transaction.is_some() { IN_A_TRANSACTION } else { 0 };
-                send.messages.iter().map(|(partition, _)| partition | kind).collect()
+                let several = send.commits_several_partitions().then_some(SEVERAL_PARTITIONS);
+                send.messages.iter().map(|(partition, _)| partition | kind).chain(several).collect()
             }
             _ => Vec::new(),
         }
@@ -339,7 +370,12 @@ impl SessionWorkload for Logs {
             return Ok(false);
         }
         let transaction = (self.settings.transactions && part >= IN_A_TRANSACTION).then(Transaction::default);
-        let send = Send { messages: vec![(part % IN_A_TRANSACTION, session.fresh_value())], transaction };
+        let partitions = if part == SEVERAL_PARTITIONS {
+            0..self.settings.partitions.min(2)
+        } else {
+            part % IN_A_TRANSACTION..part % IN_A_TRANSACTION + 1
+        };
+        let send = Send { messages: partitions.map(|it| (it, session.fresh_value())).collect(), transaction };
         Ok(session.call(To::Any, topic, Call::Send(send)).await?.ok().is_some())
     }
 }

@@ -130,7 +130,7 @@ impl<M: Draw> Promises<M> {
 
     /// The load's next call, and its key.
     fn draw(&self, session: &mut Session<M>) -> (Member<KeyState<M::Known>>, M::Call) {
-        if !session.rng().random_bool(M::HOT_SHARE) {
+        if session.aim().is_none() && !session.rng().random_bool(M::HOT_SHARE) {
             let key = self.cold.enter(session);
             let call = self.model.draw(session, &mut key.state().known, false);
             let share_of_calls = f64::from(key.state().calls) / f64::from(MAX_CALLS_PER_KEY);
@@ -139,7 +139,7 @@ impl<M: Draw> Promises<M> {
             }
         }
         let key = self.hot.enter(session);
-        let call = self.model.draw(session, &mut key.state().known, true);
+        let call = session.draw_suited(|session| self.model.draw(session, &mut key.state().known, true));
         (key, call)
     }
 

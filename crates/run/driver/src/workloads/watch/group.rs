@@ -10,8 +10,8 @@ use rand::seq::{IndexedRandom, index};
 use tokio::time::Instant;
 
 /// The keys of each group.
-pub const KEYS: Key = 32;
-pub const ALL_KEYS: Keys = Keys(0, KEYS);
+pub const KEYS: Key = ALL_KEYS.1;
+pub const ALL_KEYS: Keys = Keys::WHOLE_GROUP;
 const MAX_KEYS_IN_UPDATE: usize = 5;
 /// How far beyond the latest known revision a watch of the future may begin.
 const MAX_REVISIONS_AHEAD: Revision = 500;
@@ -52,6 +52,27 @@ impl Group {
             }
         }
         update
+    }
+
+    /// An update of several keys, which puts `key`. If it `deletes`, it also deletes a key that can be, or else puts one
+    /// that the next such update can delete.
+    pub fn owed_update(&mut self, value: Value, key: Key, deletes: bool) -> Update {
+        let mut update = Update { value, puts: vec![key], deletes: Vec::new() };
+        let other_in =
+            |state| (0..KEYS).find(|&other| other != key && self.keys[usize::from(other)] == state);
+        match other_in(KeyState::Deletable).filter(|_| deletes) {
+            Some(other) => {
+                self.keys[usize::from(other)] = KeyState::DeleteSent;
+                update.deletes.push(other);
+            }
+            None => update.puts.push(other_in(KeyState::MayBeAbsent).unwrap_or((key + 1) % KEYS)),
+        }
+        update
+    }
+
+    /// Whether some key has yet to be deleted, besides the one that an update puts.
+    pub fn has_keys_to_delete(&self) -> bool {
+        self.keys.iter().filter(|&&state| state != KeyState::DeleteSent).count() > 1
     }
 
     pub fn acknowledge(&mut self, puts: &[Key], revision: Revision) {

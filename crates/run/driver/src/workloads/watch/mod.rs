@@ -17,16 +17,18 @@ use std::time::Duration;
 
 use adapters::{Key, async_trait};
 use anyhow::Result;
-use history::watch::{Call, Reply, Revision, Settings, Update};
+use history::watch::{Call, Keys, Reply, Revision, Settings, Update};
+use history::{Class, Feature};
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use results::obligations::Obligation;
 use tokio::time::Instant;
 
 pub use self::compaction::Compactions;
 use self::cursor::Cursor;
 use self::final_read::{Marker, StateReads};
-use self::group::{ALL_KEYS, Group, draw_keys};
+use self::group::{ALL_KEYS, Group, KEYS, draw_keys};
 use crate::engine::session::{ActiveGroups, Member, Part, Session, SessionWorkload, To};
 
 /// Workers outnumber groups, so that each update is seen by several watches, at different nodes.
@@ -37,12 +39,20 @@ const UPDATES: f64 = 0.35;
 const LIFETIME: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(20));
 /// How long a slow consumer leaves its watch unread.
 const STALL: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(4));
+/// How often an aimed step polls for the event of its update. The gaps double, and add up to 2.6 s.
+const OWED_POLLS: u32 = 10;
+const FIRST_POLL_GAP: Duration = Duration::from_millis(5);
+/// The parts of a group: any update, and one of several keys.
+const ANY_UPDATE: Part = 0;
+const SEVERAL_KEYS: Part = 1;
 
 type WatchSession = Session<Settings>;
 
 pub(super) struct Watches {
     settings: Settings,
     groups: ActiveGroups<Group>,
+    /// For the deletes that are owed when a long-lived group has no key left to delete.
+    for_deletes: ActiveGroups<Group>,
     /// For each group that awaits its final read, the revision of its first acknowledged update. A store may take
     /// long to search its whole history.
     origins: Mutex<HashMap<Key, Revision>>,
@@ -76,6 +86,7 @@ impl Watches {
         Watches {
             settings,
             groups: ActiveGroups::new(count as usize, settings.updates_per_group.into()),
+            for_deletes: ActiveGroups::new(1, KEYS.into()),
             origins: Mutex::default(),
             markers: Mutex::default(),
             compactions,
@@ -84,8 +95,7 @@ impl Watches {
         }
     }
 
-    async fn update(&self, session: &mut WatchSession, group: &Member<Group>) -> Result<()> {
-        let update = group.state().draw_update(session.fresh_value(), session.rng());
+    async fn update(&self, session: &mut WatchSession, group: &Member<Group>, update: Update) -> Result<()> {
         let puts = update.puts.clone();
         // A group is checked when it retires, so short ones show a bug soonest. Long ones have more to replay.
         group.count_writes(1 << (group.key().0 % 3));
@@ -114,6 +124,23 @@ impl Watches {
     async fn read(&self, session: &mut WatchSession, watcher: &mut Watcher) -> Result<()> {
         watcher.read(session).await?;
         self.compactions.lock().note_deliveries(watcher.group.key(), &watcher.group.state());
+        Ok(())
+    }
+
+    /// Reads until the watch has delivered the `revision`, or has had [`OWED_POLLS`].
+    async fn read_past(
+        &self,
+        session: &mut WatchSession,
+        watcher: &mut Watcher,
+        revision: Revision,
+    ) -> Result<()> {
+        for polls in 0..OWED_POLLS {
+            if !watcher.cursor.is_open() || watcher.cursor.has_passed(revision) {
+                break;
+            }
+            session.sleep(FIRST_POLL_GAP * ((1 << polls) / 2)).await?;
+            self.read(session, watcher).await?;
+        }
         Ok(())
     }
 
@@ -175,13 +202,16 @@ impl SessionWorkload for Watches {
     type Worker = Option<Watcher>;
 
     async fn step(&self, session: &mut WatchSession, watcher: &mut Option<Watcher>) -> Result<()> {
+        // With many workers the wait for a turn is long, and the watch may end meanwhile.
+        session.take_turn().await?;
         watcher.take_if(|watcher| watcher.is_finished());
         let watcher = watcher.get_or_insert_with(|| self.draw_watcher(session));
         if Instant::now() >= watcher.stalls_until && !session.rng().random_bool(UPDATES) {
             return self.read(session, watcher).await;
         }
         let group = self.groups.enter(session);
-        self.update(session, &group).await?;
+        let update = group.state().draw_update(session.fresh_value(), session.rng());
+        self.update(session, &group, update).await?;
         let overdue = group.state().take_overdue();
         if overdue.is_some() {
             let cursor = Cursor::new(group.key(), ALL_KEYS, overdue);
@@ -192,16 +222,47 @@ impl SessionWorkload for Watches {
         Ok(())
     }
 
+    async fn step_owed(&self, session: &mut WatchSession, watcher: &mut Option<Watcher>) -> Result<()> {
+        let is_aimed_at = |feature| session.aim() == Some(Obligation::Class(Class::Feature(feature)));
+        let deletes = is_aimed_at(Feature::Deletion);
+        let watches_first = is_aimed_at(Feature::WatchFromNow) || is_aimed_at(Feature::PartialWatch);
+        let mut group = self.groups.enter(session);
+        if deletes && !group.state().has_keys_to_delete() {
+            group = self.for_deletes.enter(session);
+        }
+        let key = session.rng().random_range(0..KEYS);
+        if watches_first {
+            let cursor = Cursor::new(group.key(), Keys(key, key + 1), None);
+            let watcher = watcher.insert(Watcher::new(group.clone(), cursor, session.rng()));
+            self.read(session, watcher).await?;
+        }
+        let update = group.state().owed_update(session.fresh_value(), key, deletes);
+        self.update(session, &group, update).await?;
+        let undelivered = group.state().oldest_undelivered();
+        let latest = group.state().latest();
+        // No other worker watches such a group, and no compaction may pass an update that has not been delivered.
+        if undelivered.is_some() && !self.groups.is_in_the_load(group.key()) {
+            let cursor = Cursor::new(group.key(), ALL_KEYS, undelivered);
+            let watcher = watcher.insert(Watcher::new(group, cursor, session.rng()));
+            self.read(session, watcher).await?;
+        } else if !watches_first {
+            return Ok(());
+        }
+        self.read_past(session, watcher.as_mut().expect("a watch has just been opened"), latest).await
+    }
+
     async fn final_read(&self, session: &mut WatchSession, group: Key) -> Result<bool> {
         self.replay_and_read(session, group).await
     }
 
     fn written_parts(call: &Call) -> Vec<Part> {
-        if matches!(call, Call::Update(_)) { vec![0] } else { Vec::new() }
+        let Call::Update(Update { puts, deletes, .. }) = call else { return Vec::new() };
+        [ANY_UPDATE].into_iter().chain((puts.len() + deletes.len() > 1).then_some(SEVERAL_KEYS)).collect()
     }
 
-    async fn retry_write(&self, session: &mut WatchSession, group: Key, _: Part) -> Result<bool> {
-        let update = Update { value: session.fresh_value(), puts: vec![0], deletes: Vec::new() };
+    async fn retry_write(&self, session: &mut WatchSession, group: Key, part: Part) -> Result<bool> {
+        let puts = if part == SEVERAL_KEYS { vec![0, 1] } else { vec![0] };
+        let update = Update { value: session.fresh_value(), puts, deletes: Vec::new() };
         Ok(session.call(To::Any, group, Call::Update(update)).await?.ok().is_some())
     }
 }
