@@ -1,18 +1,13 @@
 //! Drains an at-least-once queue during the load, as soon as one of its messages is overdue.
 //!
 //! Only a drain can show that a message is lost, and a drain proves nothing while a fault is in force or another consumer
-//! is open. So the controller holds the nemesis, suspends the load, and makes the [same drain](crate::drain) as at the
-//! end, of those queues alone. A correct store soon delivers the message. The load then resumes, and is extended by the
-//! time that it lost. Holding the faults also keeps a damaged replica in the place where it showed the damage. So they are
-//! held as soon as a driver suspects a loss, which is about a second before a checker does.
-//!
-//! The hold and the suspension are repeated, or else lifted, in every round, so a new controller needs no state for them.
+//! is open. So the controller lets the store [settle](crate::settled_reads), and makes the [same drain](crate::drain) as at
+//! the end, of those queues alone. A correct store soon delivers the message.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use coordination::RoleKind;
 use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use driver::{Drain, Drained, Search};
@@ -23,77 +18,22 @@ use tracing::info;
 
 use crate::OnFailure;
 use crate::drain::{DRIVER, Scope};
-use crate::placement::{RoleInstance, Slot};
+use crate::placement::Slot;
 use crate::run::Run;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const CONFIRMATION_WAIT: Duration = Duration::from_secs(2);
 /// The drain is put off if a clock jump may hide a message for longer than this from now.
 const LONGEST_CLOCK_WAIT: Duration = Duration::from_secs(10);
 /// The fault journal is read for such queues during at most one part in so many of the time.
 const JOURNAL_READING_SHARE: u32 = 20;
-/// After this many early drains have been given up, the rest is left to the last drain.
-const MAX_FAILURES: usize = 2;
-
-/// What must stay the same throughout a drain, for it to count.
-#[derive(PartialEq)]
-struct Suspension {
-    nemesis: RoleInstance,
-    /// With how often each one's load has been suspended.
-    drivers: Vec<(RoleInstance, u64)>,
-}
 
 impl Run {
-    pub(crate) async fn load_with_early_drains(&self) -> Result<()> {
-        tokio::select! {
-            biased;
-            done = self.load() => done,
-            Err(error) = self.drain_early() => Err(error),
+    pub(crate) async fn drain_overdue_queues(&self) -> Result<()> {
+        if !self.hold_while(|| async { Ok(self.overdue(None).await?.is_some()) }).await? {
+            return Ok(());
         }
-    }
-
-    /// One loss is enough for the verdict, so any others are left to the last drain.
-    async fn drain_early(&self) -> Result<Infallible> {
-        let mut failures = 0;
-        while self.run_spec.plan.workload.model.properties().redelivers {
-            let may_drain = failures < MAX_FAILURES && self.state().drained_at.is_empty();
-            let hold = nemesis::Hold { is_held: may_drain && self.is_a_loss_suspected().await };
-            tokio::join!(
-                self.roles.poll(RoleKind::Driver, &driver::Suspend { is_suspended: false }, POLL_TIMEOUT),
-                self.roles.poll(RoleKind::Nemesis, &hold, POLL_TIMEOUT),
-                sleep(POLL_INTERVAL)
-            );
-            self.reports().is_draining_early = false;
-            if may_drain && let Err(error) = self.drain_overdue_queues().await {
-                failures += 1;
-                self.note_event(format!("a drain during the load was given up: {error:#}")).await?;
-            }
-        }
-        std::future::pending().await
-    }
-
-    async fn is_a_loss_suspected(&self) -> bool {
-        let drivers = self.roles.poll(RoleKind::Driver, &driver::Poll, POLL_INTERVAL).await;
-        drivers.iter().any(|(_, progress)| progress.suspects_a_loss)
-    }
-
-    async fn drain_overdue_queues(&self) -> Result<()> {
-        let time = self.context.active_time();
-        let (holding, limit) = (time.stopwatch(), nemesis::finish_timeout(&self.run_spec.plan));
-        loop {
-            if self.overdue(None).await?.is_none() {
-                return Ok(());
-            }
-            self.reports().is_draining_early = true;
-            if self.hold_nemesis().await?.1 {
-                break;
-            }
-            ensure!(holding.elapsed() < limit, "the faults were not healed in time");
-            sleep(POLL_INTERVAL).await;
-        }
-        let began = time.stopwatch();
-        let outcome = self.drain_while_suspended().await;
+        let began = self.context.active_time().stopwatch();
+        let outcome = self.while_settled(self.find_losses()).await;
         let lost = outcome.as_ref().cloned().unwrap_or_default();
         self.update_state(|state| {
             state.suspended_for += began.elapsed();
@@ -117,30 +57,7 @@ impl Run {
     }
 
     /// For each queue that still lacks messages, returns when its drain began.
-    async fn drain_while_suspended(&self) -> Result<BTreeMap<u64, Time>> {
-        let (suspension, episodes) = (self.suspend().await?, self.ended_episodes().await?);
-        let check = async || {
-            ensure!(self.suspend().await? == suspension, "a driver or the nemesis was replaced or resumed");
-            Ok(())
-        };
-        let keep_checking = async {
-            loop {
-                sleep(POLL_INTERVAL).await;
-                check().await?;
-            }
-        };
-        let lost = tokio::select! {
-            biased;
-            lost = self.find_losses() => lost,
-            broken = keep_checking => broken,
-        }?;
-        check().await?;
-        ensure!(self.ended_episodes().await? == episodes, "an episode began");
-        Ok(lost)
-    }
-
     async fn find_losses(&self) -> Result<BTreeMap<u64, Time>> {
-        self.hang_up(true).await?;
         let at = self.stamp().await?;
         let Some(mut scope) = self.overdue(Some(at)).await? else { return Ok(BTreeMap::new()) };
         let keys = scope.only.clone().unwrap_or_default();
@@ -192,27 +109,6 @@ impl Run {
         let plan = &self.run_spec.plan;
         let left = self.state().load.map(|load| (load.start + plan.workload.duration).since(now));
         self.run_spec.on_failure == OnFailure::Stop || left > Some(plan.tester.final_reads_timeout)
-    }
-
-    /// Also returns whether every fault is healed, and the store has served since.
-    async fn hold_nemesis(&self) -> Result<(RoleInstance, bool)> {
-        self.roles.ask(Slot::NEMESIS, &nemesis::Hold { is_held: true }, ROLE_FAILOVER_TIMEOUT).await
-    }
-
-    async fn suspend(&self) -> Result<Suspension> {
-        let (nemesis, is_idle) = self.hold_nemesis().await?;
-        ensure!(is_idle, "the store stopped serving");
-        let request = driver::Suspend { is_suspended: true };
-        let drivers = Slot::all(RoleKind::Driver, &self.run_spec.plan)
-            .map(|slot| self.roles.ask(slot, &request, ROLE_FAILOVER_TIMEOUT));
-        Ok(Suspension { nemesis, drivers: try_join_all(drivers).await? })
-    }
-
-    /// Fails unless all have ended. No fault is ever in force that the journal does not name.
-    async fn ended_episodes(&self) -> Result<usize> {
-        let episodes = nemesis::read_journal(&self.store).await?.episodes;
-        ensure!(episodes.iter().all(|episode| episode.ending.is_some()), "an episode has not ended");
-        Ok(episodes.len())
     }
 }
 

@@ -153,10 +153,13 @@ impl Run {
         &self,
         reads: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let Model::Group(GroupModel::Eventual(_) | GroupModel::Ttl(_)) = self.run_spec.plan.workload.model
-        else {
-            return reads.await;
-        };
+        match self.run_spec.plan.workload.model.group() {
+            Some(GroupModel::Eventual(_) | GroupModel::Ttl(_)) => self.reporting_restarts(reads).await,
+            _ => reads.await,
+        }
+    }
+
+    pub(crate) async fn reporting_restarts<T>(&self, reads: impl Future<Output = Result<T>>) -> Result<T> {
         let reads_began = self.stamp().await?;
         let report = async {
             let mut stalls = 0;

@@ -43,6 +43,7 @@ mod saved_disks;
 mod saved_keys;
 mod segment_files;
 mod segments;
+mod settled_reads;
 mod shares;
 #[cfg(test)]
 mod simulation;

@@ -42,7 +42,7 @@ impl Run {
             let phase = self.phase();
             let (outcome, next) = match phase {
                 Phase::Starting => (self.unless_stopped(self.start()).await, Phase::Loading),
-                Phase::Loading => (self.unless_stopped(self.load_with_early_drains()).await, Phase::Healing),
+                Phase::Loading => (self.unless_stopped(self.load_with_settled_reads()).await, Phase::Healing),
                 Phase::Healing => (self.heal().await, Phase::Reading),
                 Phase::Reading => {
                     (self.unless_stopped(self.read_back_while_checked()).await, Phase::Checking)
@@ -142,9 +142,9 @@ impl Run {
             if nemesis.has_given_up || has_seen_enough {
                 return Ok(());
             }
-            let (is_draining, suspended_for) = (self.reports().is_draining_early, self.state().suspended_for);
-            let is_due = nemesis.done && !is_draining && now.0 >= (end + suspended_for).0;
-            let is_overdue = !is_draining && now.0 >= (end + longest_overrun + suspended_for).0;
+            let (is_settling, suspended_for) = (self.reports().is_settling, self.state().suspended_for);
+            let is_due = nemesis.done && !is_settling && now.0 >= (end + suspended_for).0;
+            let is_overdue = !is_settling && now.0 >= (end + longest_overrun + suspended_for).0;
             let counted = now.since(start).saturating_sub(uncounted);
             if is_due
                 && !self

@@ -54,7 +54,7 @@ pub(crate) struct State {
     pub drained_without: Vec<NodeId>,
     /// As [`Facts::drained_at`].
     pub drained_at: BTreeMap<u64, Time>,
-    /// For how long early drains have suspended the load.
+    /// For how long settled reads and early drains have suspended the load.
     pub suspended_for: Duration,
     /// Why the run is invalid. The first problem ends the load.
     pub problems: Vec<String>,
@@ -357,7 +357,7 @@ pub(crate) struct Reports {
     /// Why the first reply that was lost rules out a pass, and when that became known.
     pub lost_reply: Option<(String, tokio::time::Instant)>,
     pub gap_since: Option<Stopwatch>,
-    pub is_draining_early: bool,
+    pub is_settling: bool,
 }
 
 impl Reports {

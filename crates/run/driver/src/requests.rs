@@ -53,7 +53,7 @@ pub struct Owed(pub Vec<results::obligations::Obligation>);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shares(pub Vec<f64>);
 
-/// Suspends the load for an early drain, or resumes it and ends that drain. Unlike a pause, a suspension sends no probes.
+/// Suspends the load for settled reads or an early drain, or resumes it and ends those. Unlike a pause, a suspension sends no probes.
 /// The reply is how often the load has been suspended.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Suspend {
@@ -118,8 +118,13 @@ pub struct ReadFinally {
     pub silent: BTreeSet<NodeId>,
 }
 
+/// Reads the groups that look damaged until each looks sound, or has looked the same for the model's time to settle and has
+/// had its settled reads. The load and the faults must be suspended, and [`Disturbances`] reported.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadSettled;
+
 /// What begins a store's time to settle again, if it changes. For a model that has such a time, send it over and over during
-/// [`ReadFinally`], and ask the nemesis for each only after the last has been delivered.
+/// [`ReadFinally`] and [`ReadSettled`], and ask the nemesis for each only after the last has been delivered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disturbances {
     /// Follows the last heal and the last write.
@@ -195,6 +200,7 @@ rpc::requests! {
     RetryWrites => bool, within LONG_CALL_TIMEOUT;
     UntriedWrites => Vec<(u64, Part)>;
     ReadFinally => BTreeSet<NodeId>, within LONG_CALL_TIMEOUT;
+    ReadSettled => (), within LONG_CALL_TIMEOUT;
     Disturbances => ();
     HangUp => u64, within LONG_CALL_TIMEOUT;
     Drain => Drained, within LONG_CALL_TIMEOUT;

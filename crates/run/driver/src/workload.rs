@@ -41,6 +41,11 @@ pub trait Workload: Send {
         Ok(Searched::No { why: "the model has no queues".into() })
     }
 
+    /// Decides the [suspects](crate::reads::watchlist) while the load is suspended, or until it has `resumed`.
+    async fn read_settled(&mut self, _resumed: CancellationToken) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Gives each of these keys its final read. Returns `silent`, and any other node that was given up on.
     async fn read_finally(
         &mut self,

@@ -199,9 +199,15 @@ async def answer(request: Json) -> Json:
         return {"outcome": "failed", "error": "busy"}
     if "refuses-some-settled-reads" in MODES and request["f"] == "eventual-settled-read" and random.random() < 0.4:
         return {"outcome": "failed", "error": "busy"}
-    if "n3-empty-until-restart" in MODES and not wal.is_restart and request["f"] == "eventual-read":
+    is_read = request["f"] in ("eventual-read", "eventual-settled-read")
+    if "n3-empty-until-restart" in MODES and not wal.is_restart and is_read:
         if request["at"] == 3:
             return {"outcome": "ok", "reply": {"value": None}}
+    if "lags-under-load" in MODES and max(machine.written_at.values(), default=0.0) > time.monotonic() - 0.2:
+        if is_read and request["at"] == 3:
+            return {"outcome": "ok", "reply": {"value": None}}
+        if request["f"] == "log-committed":
+            return {"outcome": "ok", "reply": {"committed": {"offsets": []}}}
     if "holds-writes" in MODES and request["f"] == "eventual-write" and len(held_writes) < 4:
         held_writes[request["key"]] = request
         return {"outcome": "unknown", "error": "queued"}

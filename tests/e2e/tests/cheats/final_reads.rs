@@ -70,7 +70,14 @@ fn as_root_a_message_that_met_no_jump_is_owed_for_the_whole_retention() {
 }
 
 #[test]
-fn as_root_known_bug_w_31_a_replica_must_converge_between_faults_too() {
+fn as_root_a_replica_must_converge_between_faults_too() {
     let model = "model = { name = 'eventual', converges_within = '500ms', writes_per_key = 8 }";
     run("n3-empty-until-restart", "eventual", model, KILLS).assert_verdict(Violation);
+}
+
+/// The promise is only for a store that has been left alone, so the load must stop before the settled reads.
+#[test]
+fn as_root_a_replica_that_lags_only_under_load_passes() {
+    let model = "model = { name = 'eventual', converges_within = '1s', writes_per_key = 8 }";
+    run("lags-under-load", "eventual", model, KILLS).assert_pass();
 }

@@ -61,10 +61,9 @@ fn as_root_offsets_that_a_restart_loses_are_missed_in_an_idle_topic() {
     run("forgets-commits", "log", "topics = 2, consumer_groups = 1").assert_verdict(Violation);
 }
 
-/// By then the short topics have retired.
-/// The first long topic outlasts faults, so it gets more commits.
+/// The first long topic outlasts the faults, and its consumers go on committing.
 #[test]
-fn as_root_known_bug_g_402_offsets_that_a_restart_loses_are_missed_in_a_topic_that_outlasts_it() {
+fn as_root_offsets_that_a_restart_loses_are_missed_in_a_topic_that_outlasts_it() {
     run("forgets-commits-of-k1", "log", "topics = 2, consumer_groups = 1").assert_verdict(Violation);
 }
 

@@ -4,3 +4,4 @@ pub mod final_reads;
 pub mod rereads;
 pub mod saved_keys;
 pub mod settling;
+pub mod watchlist;

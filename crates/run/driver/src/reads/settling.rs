@@ -67,6 +67,11 @@ impl Settling {
         self.last_doubt = Some(now);
     }
 
+    /// When the reports last changed.
+    pub fn quiet_since(&self) -> Option<Instant> {
+        self.quiet.as_ref().map(|quiet| quiet.began)
+    }
+
     /// For a model that gives the store so much `time`.
     pub fn stage(&self, time: Duration, now: Instant) -> Stage {
         let Some(quiet) = &self.quiet else { return Stage::Unconfirmed };

@@ -8,7 +8,7 @@ use anyhow::Context;
 use history::NodeId;
 use tokio::time::Instant;
 
-use crate::{Disturbances, HasUnanswered, ReadFinally, Reconnect};
+use crate::{Disturbances, HasUnanswered, ReadFinally, ReadSettled, Reconnect};
 
 use super::Driver;
 
@@ -24,6 +24,13 @@ impl Driver {
         let silent = self.or_die(workload.read_finally(keys, silent).await)?;
         self.flush().await?;
         Ok(silent)
+    }
+
+    pub(super) async fn read_settled(self: Arc<Self>, _: ReadSettled) -> anyhow::Result<()> {
+        let resumed = self.suspension.turn_of_a_drain()?;
+        let mut idle = self.workload.lock().await;
+        let workload = idle.as_mut().context("the stream is closed")?;
+        self.or_die(workload.read_settled(resumed).await)
     }
 
     pub(super) async fn note_lost_nodes(&self) -> anyhow::Result<()> {

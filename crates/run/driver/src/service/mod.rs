@@ -115,6 +115,7 @@ async fn serve_as_given(
         .on(Driver::retry_writes)
         .on(Driver::untried_writes)
         .on(Driver::read_finally)
+        .on(Driver::read_settled)
         .on(Driver::note_disturbances)
         .on(Driver::hang_up)
         .on(Driver::drain)

@@ -320,6 +320,10 @@ impl SessionWorkload for Locks {
         Ok(is_read)
     }
 
+    fn whole_reads(&self, _: &mut LockSession, _: Key) -> Vec<Call> {
+        vec![Call::Read]
+    }
+
     fn written_parts(call: &Call) -> Vec<Part> {
         if *call == Call::Read { Vec::new() } else { vec![ANSWER] }
     }

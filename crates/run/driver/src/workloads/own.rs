@@ -87,11 +87,8 @@ impl SessionWorkload for OwnModel {
 
     /// Once the faults are healed, every node must answer. Before that, any may be down.
     async fn final_read(&self, session: &mut Session<Settings>, key: Key) -> Result<bool> {
-        let reads = self.with_file(|file| {
-            let reads = file.operations().iter().filter(|operation| operation.is_final_read());
-            reads.map(|read| file.draw(read, session.rng(), 0, None)).collect::<Result<Vec<_>, _>>()
-        });
-        let Some((last, others)) = reads.as_deref().and_then(<[Call]>::split_last) else { return Ok(false) };
+        let reads = self.whole_reads(session, key);
+        let Some((last, others)) = reads.split_last() else { return Ok(false) };
         let nodes = session.nodes_to_read(key);
         let at_each_node = nodes
             .into_iter()
@@ -103,6 +100,14 @@ impl SessionWorkload for OwnModel {
             }
         }
         Ok(session.call_final(To::Any, key, last.clone()).await?.ok().is_some())
+    }
+
+    fn whole_reads(&self, session: &mut Session<Settings>, _: Key) -> Vec<Call> {
+        let reads = self.with_file(|file| {
+            let reads = file.operations().iter().filter(|operation| operation.is_final_read());
+            reads.map(|read| file.draw(read, session.rng(), 0, None)).collect::<Result<Vec<_>, _>>()
+        });
+        reads.unwrap_or_default()
     }
 
     fn written_parts(call: &Call) -> Vec<Part> {

@@ -372,6 +372,11 @@ impl SessionWorkload for Transactions {
         Ok(false)
     }
 
+    fn whole_reads(&self, _: &mut TransactionSession, _: Key) -> Vec<Call> {
+        let keys = 0..=i64::from(self.settings.group_keys);
+        vec![Call::Txn { steps: keys.map(|key| Step::Read { key: key.into() }).collect() }]
+    }
+
     fn written_parts(call: &Call) -> Vec<Part> {
         let part =
             |(key, _): (&Value, _)| if let Value::Int(key) = key { Part::try_from(*key).ok() } else { None };

@@ -239,6 +239,11 @@ impl SessionWorkload for WeakReads {
         Ok(is_read)
     }
 
+    /// Each read is a session of its own, and so may go to any node.
+    fn whole_reads(&self, session: &mut Session<Settings>, _: Key) -> Vec<Call> {
+        vec![self.data.read(session.next_id().seq as u32)]
+    }
+
     fn written_parts(call: &Call) -> Vec<Part> {
         if matches!(call, Call::Cas { .. } | Call::Append { .. }) { vec![0] } else { Vec::new() }
     }

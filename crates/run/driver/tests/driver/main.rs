@@ -9,6 +9,7 @@ mod late;
 mod old_keys;
 mod pause;
 mod rig;
+mod settled_reads;
 mod store;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -97,6 +97,8 @@ pub struct State {
     pub drops_one_in: Option<u64>,
     /// This node reads every register as null, until the next swap.
     pub empty_node: Option<NodeId>,
+    /// This node has a value for every `eventual` key, and the others have none.
+    pub diverged_node: Option<NodeId>,
     /// Every node but the first reads every register as this, until the next swap.
     pub replicas_copy: Option<Bytes>,
     /// Like a built-in adapter, it leaves late replies to the driver.
@@ -372,8 +374,10 @@ impl Client for Connection {
             return Ok(history::counter::Reply::Count(0).into());
         }
         if let GroupCall::Eventual(_) = call {
+            let value =
+                (self.store.state().diverged_node == Some(self.node)).then(|| record::damaged(b"old"));
             return Ok(
-                if call.observes() { eventual::Reply::Value(None) } else { eventual::Reply::Done }.into()
+                if call.observes() { eventual::Reply::Value(value) } else { eventual::Reply::Done }.into()
             );
         }
         if let GroupCall::WeakReads(_) = call {

@@ -7,6 +7,7 @@
 mod aims;
 mod group_call;
 mod groups;
+mod inspections;
 mod offers;
 mod phases;
 mod turns;
@@ -33,6 +34,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::group_call::{GroupDecoder, GroupRequest};
 use self::groups::RetiredGroups;
+use self::inspections::Inspections;
 use self::offers::Offers;
 use self::turns::Turns;
 use crate::availability::shard_keys::ShardKeys;
@@ -47,6 +49,7 @@ use crate::progress::Scoreboard;
 
 pub use crate::availability::waits::Part;
 pub use groups::{ActiveGroups, Member};
+pub use inspections::Convergence;
 pub(crate) use phases::Sessions;
 pub use phases::{GROUPS_PER_DRIVER, SessionWorkload};
 
@@ -65,6 +68,8 @@ pub struct Session<M> {
     rng: SmallRng,
     values_made: u64,
     is_urgent: bool,
+    /// Whether the calls are [`inspections`]. One that fails is not repeated, so it begins no wait for service.
+    is_inspecting: bool,
     /// Whether the next call's turn has been taken already.
     has_turn: bool,
     /// Whether the last group that the session entered was [aimed at](Self::aim_probe).
@@ -95,6 +100,8 @@ struct Shared {
     offers: Mutex<Offers>,
     /// Nodes whose last request did not succeed.
     failing: Mutex<BTreeSet<NodeId>>,
+    last_failure: Mutex<Option<Instant>>,
+    inspections: Mutex<Inspections>,
     /// See [`SessionWorkload::written_parts`].
     written_parts: fn(&GroupCall) -> Vec<Part>,
     /// See [`SessionWorkload::part_written_once`].
@@ -319,7 +326,8 @@ impl<M: Listed> Session<M> {
         }
         self.has_turn = false;
         let shared = self.shared.clone();
-        let subjects = shared.subjects(&self.phase, group, &call);
+        let subjects =
+            if self.is_inspecting { Vec::new() } else { shared.subjects(&self.phase, group, &call) };
         let admitted = shared.admit(&self.phase, self.route(&to, group), group, call.observes(), &subjects);
         let permit = self.phase.unless_over(admitted).await?;
         let lent = match &mut to {
@@ -447,6 +455,7 @@ impl Shared {
         if is_ok {
             failing.remove(&permit.lane.node)
         } else {
+            *self.last_failure.lock() = Some(Instant::now());
             failing.insert(permit.lane.node)
         };
     }

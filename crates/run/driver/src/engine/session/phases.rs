@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
@@ -16,6 +17,7 @@ use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::inspections::{Convergence, decide_suspects, inspect_if_due};
 use super::turns::Turns;
 use super::{Part, Phase, PhaseOver, Session, Shared};
 use crate::Settings;
@@ -28,6 +30,8 @@ use crate::workload::{Resources, Workload};
 
 /// The pause before a failed final read is retried, once the load has ended.
 const FINAL_READ_RETRY: Duration = Duration::from_millis(25);
+/// A settled period lasts at most this long, beyond twice the model's time to settle. An unknown write may land in the first.
+const SETTLED_PERIOD_SLACK: Duration = Duration::from_secs(3);
 /// Each driver numbers its groups from its own number times this.
 pub const GROUPS_PER_DRIVER: u64 = 1_000_000_000;
 
@@ -52,6 +56,29 @@ pub trait SessionWorkload: Send + Sync + 'static {
     /// Reads all that the group holds, and ends with [`Session::call_final`]. It is tried again until it returns true.
     /// A group is read when it retires, and again after the last heal, when it may be another driver's.
     async fn final_read(&self, session: &mut Session<Self::Model>, group: Key) -> Result<bool>;
+
+    /// Ordinary reads that change nothing, and together show what one replica holds of a group. During the load a sample
+    /// of the retired groups gets them at every replica, and so does each [suspect](Session::suspect).
+    fn whole_reads(
+        &self,
+        session: &mut Session<Self::Model>,
+        group: Key,
+    ) -> Vec<<Self::Model as Operations>::Call>;
+
+    /// `None` unless the model lets those reads lag, and has others that must not once the store has settled.
+    fn convergence(&self) -> Option<Convergence> {
+        None
+    }
+
+    /// If a store that had settled could not have given these replies to the whole reads, their hash.
+    fn unsettled(&self, _group: Key, _replies: &[<Self::Model as Operations>::Reply]) -> Option<u64> {
+        None
+    }
+
+    /// The same read, as one that must not lag.
+    fn settled(read: <Self::Model as Operations>::Call) -> <Self::Model as Operations>::Call {
+        read
+    }
 
     /// The parts of its group that a call writes, if its failure may mean that their shards are down.
     fn written_parts(call: &<Self::Model as Operations>::Call) -> Vec<Part>;
@@ -102,6 +129,8 @@ impl<W: SessionWorkload> Sessions<W> {
             retired: Arc::default(),
             offers: Mutex::default(),
             failing: Mutex::default(),
+            last_failure: Mutex::default(),
+            inspections: Mutex::default(),
             written_parts: |call| W::Model::unwrap_call(call).map(W::written_parts).unwrap_or_default(),
             part_written_once: |call| W::Model::unwrap_call(call).and_then(W::part_written_once),
             part_of: |call| W::Model::unwrap_call(call).map(W::part_of).unwrap_or_default(),
@@ -115,6 +144,7 @@ impl<W: SessionWorkload> Sessions<W> {
             rng: SmallRng::from_rng(&mut seeds),
             values_made: 0,
             is_urgent: false,
+            is_inspecting: false,
             has_turn: false,
             has_probed: false,
             aim: None,
@@ -140,6 +170,7 @@ impl<W: SessionWorkload> Sessions<W> {
             phase: phase.clone(),
             aim: None,
             size_of_retry: None,
+            is_inspecting: false,
             ..session
         });
         let mut busy: JoinSet<_> = sessions.map(|session| work(self.workload.clone(), session)).collect();
@@ -199,6 +230,34 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         tokio::join!(retries, end).0
     }
 
+    async fn read_settled(&mut self, resumed: CancellationToken) -> Result<()> {
+        let Some(Convergence { within, .. }) = self.workload.convergence() else { return Ok(()) };
+        self.shared.survey().await;
+        let (over, is_first) = (resumed.child_token(), AtomicBool::new(true));
+        let phase = Phase { writes: Some(Kind::Write), over: over.clone(), ..Phase::default() };
+        let reads = self.run(phase, |workload, mut session| {
+            let is_reader = is_first.swap(false, Ordering::Relaxed);
+            async move {
+                let result =
+                    if is_reader { decide_suspects(&*workload, &mut session, within).await } else { Ok(()) };
+                (session, result)
+            }
+        });
+        let give_up = async {
+            sleep(2 * within + SETTLED_PERIOD_SLACK).await;
+            over.cancel();
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            done = reads => done?,
+            () = give_up => {}
+        }
+        self.shared.inspections.lock().watchlist.end_settled_period();
+        self.shared.scoreboard.set_suspects_a_loss(false);
+        Ok(())
+    }
+
     async fn read_finally(
         &mut self,
         mut keys: Vec<u64>,
@@ -248,10 +307,10 @@ async fn offer_load<W: SessionWorkload>(workload: &W, session: &mut Session<W::M
         retry_if_due(workload, session).await?;
         let retired = session.shared.retired.lock().take_due();
         retired.inspect(|&group| session.shared.worker_context.waits.lock().retire(group, Instant::now()));
-        if let Some(group) = retired
-            && !workload.final_read(session, group).await?
-        {
-            session.shared.retired.lock().unfinished.push_back(group);
+        match retired {
+            Some(group) if workload.final_read(session, group).await? => session.note_retired(group),
+            Some(group) => session.shared.retired.lock().unfinished.push_back(group),
+            None => inspect_if_due(workload, session).await?,
         }
         workload.step(session, &mut worker).await?;
         session.is_urgent = false;

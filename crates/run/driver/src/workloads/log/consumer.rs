@@ -14,7 +14,7 @@ use history::log::{Call, Commit, Group, Offset, Partition, Reply, Send, Transact
 use history::{GroupReply, Value};
 use rand::Rng;
 
-use super::{LogSession, Logs, Topic, keep_last_commits, offsets_part};
+use super::{LogSession, Logs, Topic, offsets_part};
 use crate::engine::session::{Connection, Member, To};
 
 /// Enough that a partition can move between two members while a third keeps its own.
@@ -119,12 +119,12 @@ impl Consumer {
 
     /// Returns whether it stays in the group.
     pub(super) async fn step(&mut self, logs: &Logs, session: &mut LogSession) -> Result<bool> {
-        let Some(has_received) = self.membership.consume(session).await? else {
-            keep_last_commits(session, &self.topic);
-            return Ok(false);
-        };
+        let Some(has_received) = self.membership.consume(session).await? else { return Ok(false) };
         let may_commit = has_received && !self.topic.is_retiring();
-        if may_commit && (self.refused().is_some() || session.rng().random_bool(COMMITS)) {
+        if may_commit
+            && (self.refused().is_some() || session.rng().random_bool(COMMITS))
+            && logs.missing_commits.may_commit(session, &self.topic, self.membership.group).await?
+        {
             self.commit(logs, session).await?;
         }
         let leaves = has_received && session.rng().random_bool(LEAVES);
@@ -140,6 +140,8 @@ impl Consumer {
         let (group, key) = (self.membership.group, self.topic.key());
         let in_a_transaction =
             self.refused().unwrap_or_else(|| logs.settings.transactions && session.rng().random());
+        let offsets = self.membership.uncommitted.clone();
+        self.topic.state().acknowledged.entry(group).or_default().note_sent(&offsets);
         // A store that has no coordinator for the offsets may still abort.
         let mut aborts = false;
         let is_ok = if in_a_transaction {
@@ -157,6 +159,7 @@ impl Consumer {
             session.note_refusal(key, part);
         } else if !aborts {
             self.topic.state().refused.remove(&group);
+            self.topic.state().acknowledged.entry(group).or_default().note_acknowledged(offsets);
             session.end_wait(key, part);
         }
         if session.rng().random_bool(READS_OF_OFFSETS) {

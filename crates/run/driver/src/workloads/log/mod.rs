@@ -3,15 +3,14 @@
 //! Most polls are at the end of a partition, where a store is most likely to show what it has not yet replicated. Some
 //! go back and read again, at one replica, what a fault may since have removed.
 //!
-//! Every other topic is *short*. Those retire soon, and no later commit then hides the loss of a group's offsets. Long ones
-//! soon take their places. So with consumer groups only half of the topics in use *outlast faults*. The others retire at a
-//! failure, which keeps the offsets that were committed just before it.
+//! Every other topic is *short*. Those retire soon, and so are idle when later faults come. Long ones take their places.
 
+mod commits;
 mod consumer;
 mod final_read;
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use adapters::{Key, async_trait};
@@ -22,12 +21,12 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use self::commits::{Acknowledged, MissingCommits};
 use self::consumer::Consumer;
 use self::final_read::FinalRead;
-use crate::engine::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, To};
+use crate::engine::session::{ActiveGroups, Answer, Convergence, Member, Part, Session, SessionWorkload, To};
 
 /// Added to a partition's number to make a part of its own, since a transaction also needs its coordinator.
 const IN_A_TRANSACTION: Part = 1 << 15;
@@ -50,18 +49,13 @@ const ABORTS: f64 = 0.2;
 /// A short topic retires after this many acknowledged commits, or without consumer groups after this many messages.
 const SHORT_TOPIC_COMMITS: u32 = 3;
 const SHORT_TOPIC_MESSAGES: u64 = 100;
-/// A failure retires no topic younger than this, or than this share of the load so far. Topics are never deleted, and
-/// this allows about 100 in a row in six hours.
-const MIN_TOPIC_AGE: Duration = Duration::from_millis(500);
-const MIN_TOPIC_AGE_SHARE: f64 = 0.1;
 /// The pause between two tries to open one topic.
 const OPEN_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Logs {
     settings: Settings,
     topics: ActiveGroups<Topic>,
-    /// One for each topic that outlasts faults.
-    lasting: Arc<Semaphore>,
+    missing_commits: MissingCommits,
     /// Final reads that have begun and must be tried again.
     unfinished: Mutex<FxHashMap<Key, FinalRead>>,
     /// The fewest readable replicas of any partition of the first topic that this driver opened.
@@ -77,7 +71,6 @@ struct Topic {
     /// Empty until the topic has been opened.
     partitions: Vec<Positions>,
     last_open: Option<Instant>,
-    outlasts_faults: Option<OwnedSemaphorePermit>,
     sent: u64,
     polled: u64,
     commits: u32,
@@ -86,6 +79,7 @@ struct Topic {
     /// For each group whose last commit did not succeed, whether that was in a transaction. Whichever member receives the
     /// next batch commits it in the same way.
     refused: FxHashMap<Group, bool>,
+    acknowledged: FxHashMap<Group, Acknowledged>,
 }
 
 struct Positions {
@@ -104,7 +98,7 @@ impl Logs {
         Logs {
             settings,
             topics,
-            lasting: Arc::new(Semaphore::new(usize::from(settings.topics) / 2)),
+            missing_commits: MissingCommits::default(),
             unfinished: Mutex::default(),
             replication: OnceLock::new(),
             replica_wait: driver.plan.tester.final_reads_timeout / 2,
@@ -125,12 +119,7 @@ impl Logs {
         let open = Call::Open { partitions: self.settings.partitions };
         if let Answer::Ok(Reply::Opened { replicas }) = session.call(To::Any, topic.key(), open).await? {
             self.replication.get_or_init(|| replicas.iter().map(Vec::len).min().unwrap_or(0));
-            let is_in_the_load = self.topics.is_in_the_load(topic.key());
-            let mut state = topic.state();
-            state.opened(replicas, self.settings);
-            if !is_short(topic.key()) && state.outlasts_faults.is_none() && is_in_the_load {
-                state.outlasts_faults = self.lasting.clone().try_acquire_owned().ok();
-            }
+            topic.state().opened(replicas, self.settings);
         }
         Ok(())
     }
@@ -162,9 +151,6 @@ impl Logs {
         let partitions: Vec<Partition> = send.messages.iter().map(|&(partition, _)| partition).collect();
         let commits = !send.aborts() && send.transaction.as_ref().is_some_and(|it| it.commit.is_some());
         let answer = session.call(to, topic.key(), Call::Send(send)).await?;
-        if !matches!(answer, Answer::Ok(_)) {
-            keep_last_commits(session, topic);
-        }
         let mut state = topic.state();
         if answer != Answer::Failed {
             topic.count_writes(partitions.len() as u64);
@@ -212,15 +198,6 @@ impl Logs {
             }
         }
         Ok(())
-    }
-}
-
-/// Call it when a call to the `topic` has failed.
-fn keep_last_commits(session: &LogSession, topic: &Member<Topic>) {
-    let (state, min_age) = (topic.state(), MIN_TOPIC_AGE.max(session.elapsed().mul_f64(MIN_TOPIC_AGE_SHARE)));
-    let is_old_enough = state.last_open.is_some_and(|opened| opened.elapsed() >= min_age);
-    if state.commits > 0 && state.outlasts_faults.is_none() && is_old_enough {
-        topic.count_writes(u64::MAX);
     }
 }
 
@@ -330,6 +307,27 @@ impl SessionWorkload for Logs {
             self.unfinished.lock().insert(topic, read);
         }
         is_done
+    }
+
+    /// A retired topic gets no commit and is read only at the end, since that takes a poll for each batch.
+    fn whole_reads(&self, session: &mut LogSession, topic: Key) -> Vec<Call> {
+        Vec::from_iter(self.missing_commits.read(topic).filter(|_| session.is_suspect(topic)))
+    }
+
+    fn convergence(&self) -> Option<Convergence> {
+        Some(commits::CONVERGENCE)
+    }
+
+    fn unsettled(&self, topic: Key, replies: &[Reply]) -> Option<u64> {
+        self.missing_commits.unsettled(topic, replies).filter(|_| !replies.is_empty())
+    }
+
+    fn settled(read: Call) -> Call {
+        if let Call::Committed { group, .. } = read {
+            Call::Committed { group, is_final: true }
+        } else {
+            read
+        }
     }
 
     /// Only a member with an assignment can retry a commit, so each [`Consumer`] tracks its own.

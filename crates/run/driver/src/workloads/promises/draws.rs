@@ -7,7 +7,7 @@ use rand::Rng;
 use tokio::time::Instant;
 
 use super::Draw;
-use crate::engine::session::Session;
+use crate::engine::session::{Convergence, Session};
 
 /// The checker searches among the subsets of a counter's or a bank's pending writes. Retries are all alike, which costs
 /// that search little.
@@ -200,8 +200,12 @@ impl Draw for eventual::Settings {
         eventual::Call::Read
     }
 
-    fn settling(&self) -> Option<(Duration, eventual::Call)> {
-        Some((self.converges_within, eventual::Call::SettledRead))
+    fn convergence(&self) -> Option<Convergence> {
+        Some(Convergence { within: self.converges_within, min_age: Duration::ZERO })
+    }
+
+    fn settled(_: eventual::Call) -> eventual::Call {
+        eventual::Call::SettledRead
     }
 
     fn can_settle_on(one: &eventual::Reply, other: &eventual::Reply) -> bool {
@@ -245,8 +249,12 @@ impl Draw for ttl::Settings {
         ttl::Call(eventual::Call::Read)
     }
 
-    fn settling(&self) -> Option<(Duration, ttl::Call)> {
-        Some((self.max_ttl(), ttl::Call(eventual::Call::SettledRead)))
+    fn convergence(&self) -> Option<Convergence> {
+        Some(Convergence { within: self.max_ttl(), min_age: self.max_ttl() })
+    }
+
+    fn settled(_: ttl::Call) -> ttl::Call {
+        ttl::Call(eventual::Call::SettledRead)
     }
 
     fn can_settle_on(one: &ttl::Reply, other: &ttl::Reply) -> bool {

@@ -7,6 +7,7 @@ mod draws;
 
 use std::collections::HashMap;
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,10 +16,13 @@ use anyhow::Result;
 use history::{Listed, NodeId};
 use parking_lot::Mutex;
 use rand::Rng;
+use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 
 use crate::engine::context::WorkerContext;
-use crate::engine::session::{ActiveGroups, Answer, Member, Part, Session, SessionWorkload, Sessions, To};
+use crate::engine::session::{
+    ActiveGroups, Answer, Convergence, Member, Part, Session, SessionWorkload, Sessions, To,
+};
 use crate::generate::restores::{Heard, Restores};
 use crate::reads::settling::Stage;
 use crate::workload::{Resources, Workload};
@@ -32,7 +36,7 @@ const SETTLING_READ_INTERVAL: Duration = Duration::from_secs(1);
 const REPORT_WAIT: Duration = Duration::from_millis(10);
 
 /// Implemented by a model's settings.
-pub(super) trait Draw: Listed {
+pub(super) trait Draw: Listed<Reply: Hash> {
     /// What a driver remembers of a key.
     type Known: Default + Send;
 
@@ -65,9 +69,14 @@ pub(super) trait Draw: Listed {
     /// Shows all that the key holds.
     fn read(&self) -> Self::Call;
 
-    /// If the store promises more once it has been left alone: for how long, and the read that says it has been.
-    fn settling(&self) -> Option<(Duration, Self::Call)> {
+    /// See [`SessionWorkload::convergence`].
+    fn convergence(&self) -> Option<Convergence> {
         None
+    }
+
+    /// See [`SessionWorkload::settled`].
+    fn settled(read: Self::Call) -> Self::Call {
+        read
     }
 
     /// Whether a store that has settled can give both replies.
@@ -170,9 +179,11 @@ impl<M: Draw> Promises<M> {
 
     /// The next call of a final read. After the last heal, that waits until the store has had its time to settle.
     async fn next_final_call(&self, session: &mut Session<M>, key: Key) -> Result<M::Call> {
-        let Some((time, settled_read)) = self.model.settling().filter(|_| session.is_healed()) else {
+        let Some(Convergence { within: time, .. }) = self.model.convergence().filter(|_| session.is_healed())
+        else {
             return Ok(self.model.read());
         };
+        let settled_read = M::settled(self.model.read());
         let (mut last_read, due) = (Instant::now(), self.unsettled.lock().get(&key).map(|&seen| seen + time));
         loop {
             let stage = self.worker_context.settling.lock().stage(time, Instant::now());
@@ -274,7 +285,7 @@ impl<M: Draw> SessionWorkload for Promises<M> {
             let Some(reply) = self.read_at(session, node, key).await? else {
                 return Ok(false);
             };
-            replies.extend(self.model.settling().map(|_| reply));
+            replies.extend(self.model.convergence().map(|_| reply));
         }
         let read = self.next_final_call(session, key).await?;
         let Some(last) = self.reply_in(session.call_final(To::Any, key, read).await?) else {
@@ -286,6 +297,24 @@ impl<M: Draw> SessionWorkload for Promises<M> {
         let is_second_time = self.unsettled.lock().insert(key, Instant::now()).is_some();
         session.note_progress();
         Ok(is_second_time)
+    }
+
+    /// The read of a sequence takes an id, so it has none.
+    fn whole_reads(&self, _: &mut Session<M>, _: Key) -> Vec<M::Call> {
+        Vec::from_iter(Some(self.model.read()).filter(M::observes))
+    }
+
+    fn convergence(&self) -> Option<Convergence> {
+        self.model.convergence()
+    }
+
+    fn unsettled(&self, _: Key, replies: &[M::Reply]) -> Option<u64> {
+        let last = replies.last()?;
+        replies.iter().any(|reply| !M::can_settle_on(reply, last)).then(|| FxBuildHasher.hash_one(replies))
+    }
+
+    fn settled(read: M::Call) -> M::Call {
+        M::settled(read)
     }
 
     fn written_parts(call: &M::Call) -> Vec<Part> {

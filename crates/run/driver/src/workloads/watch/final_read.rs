@@ -20,7 +20,7 @@ use crate::engine::session::{Answer, Connection, To};
 
 /// A marker has a key of its own, so that it overwrites nothing that could have been lost.
 const MARKER_KEY: watch::Key = KEYS;
-const KEYS_AND_MARKER: Keys = Keys(0, MARKER_KEY + 1);
+pub(super) const KEYS_AND_MARKER: Keys = Keys(0, MARKER_KEY + 1);
 /// During the load, a try ends once no node has delivered anything for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
 /// The pause after a round of polls that delivered nothing.

@@ -255,6 +255,10 @@ impl SessionWorkload for Watches {
         self.replay_and_read(session, group).await
     }
 
+    fn whole_reads(&self, _: &mut Session<Settings>, _: Key) -> Vec<Call> {
+        vec![Call::Read { keys: final_read::KEYS_AND_MARKER }]
+    }
+
     fn written_parts(call: &Call) -> Vec<Part> {
         let Call::Update(Update { puts, deletes, .. }) = call else { return Vec::new() };
         [ANY_UPDATE].into_iter().chain((puts.len() + deletes.len() > 1).then_some(SEVERAL_KEYS)).collect()
