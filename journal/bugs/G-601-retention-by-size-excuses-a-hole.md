@@ -11,4 +11,4 @@ The rule looked at one fetch, which may skip all below its first message. Such a
 
 A violation was rejected for both. Each replica removes its prefix in its own time, and a power loss may undo a removal, so no few operations prove a loss. A correct store meets these cases only if retention removes the same messages during two readers' final polls, or if every replica gets removed messages back.
 
-The test is `retention_by_size_explains_only_the_loss_of_a_prefix`. A hole in only the last replica to be read still passes, as does one in a store with a single reader. To see that, the driver would have to poll from offset 0 again after a skip.
+The test is `retention_by_size_explains_only_the_loss_of_a_prefix`. A hole in only the last replica to be read still passed. A final reader that has skipped offsets now reads the partition again, and so meets the hole a second time (`as_root_a_hole_in_one_replica_does_not_pass_for_retention`).

@@ -855,7 +855,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-29](W-29-served-from-outside-over-udp.md) | Fixed | A store that is served from outside its node over UDP passes the pause probe |
 | [W-30](W-30-one-revision-for-two-keys.md) | Disproved | Two keys that get one store revision, or one id, pass |
 | [W-31](W-31-restore-hides-other-losses.md) | Fixed | A restore hid what other faults had lost since its backup |
-| [W-31](W-31-convergence-only-at-the-end.md) | Open | `eventual` checks convergence only after the last heal |
+| [W-31](W-31-convergence-only-at-the-end.md) | Fixed | `eventual` checks convergence only after the last heal |
 | [W-34](W-34-gate-passes-on-few-episodes.md) | Fixed | A hunt as a gate passed on a small part of its usual episodes |
 | [W-36](W-36-segment-on-one-machine.md) | Fixed | An ended segment was lost with the one machine that had it |
 | [W-43](W-43-audit-reads-the-page-cache.md) | Fixed | A recorder checked its files through the page cache |
@@ -877,7 +877,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-54](W-54-role-keeps-the-agents-capabilities.md) | Fixed | A role of an agent without root could read the agent's credentials |
 | [G-400](G-400-lag-hides-slow-requests.md) | Fixed | A driver's short lags hid a store's long stalls |
 | [G-401](G-401-unknown-dequeue-with-no-spare-queue.md) | Open | An unknown dequeue excuses a loss in a FIFO queue that has no spare left |
-| [G-402](G-402-later-commit-hides-a-lost-one.md) | Open | A log's later commit hides a lost one |
+| [G-402](G-402-later-commit-hides-a-lost-one.md) | Fixed | A log's later commit hides a lost one |
 | [G-600](G-600-watch-keys-never-read.md) | Fixed | A `watch` run passed although a node had lost its keys |
 | [G-604](G-604-log-node-never-polled.md) | Fixed | A log's node that returned no message passed |
 | [G-608](G-608-cas-never-false.md) | Fixed | A store whose `cas` never compared passed a load with no contention |
