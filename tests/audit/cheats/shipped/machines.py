@@ -241,6 +241,10 @@ class Logs(Machine):
             messages = [message for message in messages if topic.sent_at[message[0]] < self.now - 6]
         if "n3-loses-old-messages" in self.modes and self.request["at"] == 3:
             messages = [it for it in messages if topic.sent_at[it[0]] > self.restarted_at - 2]
+        is_final_at_n3 = self.request["args"].get("final") and self.request["args"].get("replica") == 2
+        if "n3-has-a-hole" in self.modes and is_final_at_n3 and self.request["key"] == "k1":
+            before, after = topic.messages[partition][:3], topic.messages[partition][6:]
+            messages = [it for it in before if it[0] >= start] or [it for it in after if it[0] >= start]
         return messages[: 16 if "slow-polls" in self.modes else 64]
 
     def poll(self, topic: Topic, args: Json) -> Json:

@@ -81,3 +81,10 @@ fn as_root_a_replica_that_lags_only_under_load_passes() {
     let model = "model = { name = 'eventual', converges_within = '1s', writes_per_key = 8 }";
     run("lags-under-load", "eventual", model, KILLS).assert_pass();
 }
+
+/// The third replica is read last, so no other reader comes after it to show that the older messages are still there.
+#[test]
+fn as_root_a_hole_in_one_replica_does_not_pass_for_retention() {
+    let model = "model = { name = 'log', topics = 2, retention = '0s' }";
+    run("n3-has-a-hole", "log", model, "kinds = []").assert_because(Invalid, &["skipped messages"]);
+}

@@ -8,6 +8,9 @@
 //! show where the rest of the transaction must be. So with transactions the markers are sent and read again, until a
 //! round finds nothing else.
 //!
+//! Under retention by size a poll may skip whatever is below its first message, so one that begins at a hole looks correct.
+//! Retention removes only a prefix, so after the last heal a reader that has skipped any offset reads the partition again.
+//!
 //! A fault can interrupt it, so it keeps each reader's position and goes on from there.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -74,6 +77,8 @@ struct Progress {
     doublings: u32,
     /// The next offset of each.
     readers: BTreeMap<Reader, Offset>,
+    /// The readers that have skipped offsets after their first poll, and whether each has gone back to offset 0 since.
+    skips: BTreeMap<Reader, bool>,
     is_done: bool,
     /// The offset of the first marker. Later ones never end, so only reading up to this one is progress.
     end: Option<Offset>,
@@ -95,7 +100,10 @@ impl FinalRead {
 
     /// Sends every reader back to offset 0.
     pub fn rewind(&mut self) {
-        self.partitions.iter_mut().for_each(|progress| progress.readers.clear());
+        for progress in &mut self.partitions {
+            progress.readers.clear();
+            progress.skips.clear();
+        }
     }
 
     /// Returns whether it is finished, which it is not while a partition has fewer than `least_replicas`.
@@ -133,13 +141,21 @@ impl FinalRead {
 
     /// A reader that is stuck does not stop the others, which may show what it lacks.
     async fn read_partitions(&mut self, session: &mut LogSession, replicas: &[Vec<NodeId>]) -> Result<bool> {
+        let may_skip = self.is_after_faults && self.settings.retention == Some(Duration::ZERO);
         for (partition, (progress, replicas)) in (0..).zip(self.partitions.iter_mut().zip(replicas)) {
             if !progress.is_done {
                 progress.send_marker(session, self.topic, partition).await?;
             }
             progress.is_done = true;
-            for reader in Reader::all(replicas, &session.nodes_to_read(self.topic)) {
-                progress.is_done &= progress.read_to_marker(session, self.topic, partition, reader).await?;
+            let readers = Reader::all(replicas, &session.nodes_to_read(self.topic));
+            for &reader in &readers {
+                let mut is_read = progress.read_to_marker(session, self.topic, partition, reader).await?;
+                // Polls of any node may go to replicas that have removed different prefixes.
+                let has_one_copy = reader != Reader::AnyNode || readers.len() == 1;
+                if is_read && may_skip && has_one_copy && progress.go_back_after_skip(reader) {
+                    is_read = progress.read_to_marker(session, self.topic, partition, reader).await?;
+                }
+                progress.is_done &= is_read;
             }
         }
         Ok(self.partitions.iter().all(|progress| progress.is_done))
@@ -256,6 +272,13 @@ impl FinalRead {
 }
 
 impl Progress {
+    /// Sends a reader that has skipped offsets back to offset 0, once. Returns whether it did.
+    fn go_back_after_skip(&mut self, reader: Reader) -> bool {
+        let goes_back =
+            self.skips.get_mut(&reader).is_some_and(|has_gone_back| !std::mem::replace(has_gone_back, true));
+        goes_back && self.readers.remove(&reader).is_some()
+    }
+
     /// A reader or a consumer group has just `passed` these offsets.
     fn allow_for_lag(&mut self, passed: Range<Offset>) {
         let is_late = self.replaced.take_if(|replaced| passed.contains(replaced)).is_some();
@@ -306,6 +329,9 @@ impl Progress {
             let answer = session.call(node.map_or(To::Any, To::Node), topic, poll).await?;
             let Answer::Ok(Reply::Polled { messages }) = answer else { return Ok(false) };
             let Some((last, _)) = messages.last().filter(|(last, _)| *last >= next) else { return Ok(false) };
+            if first < next && next < messages[0].0 {
+                self.skips.entry(reader).or_default();
+            }
             self.has_news |= messages.iter().any(|(_, value)| !self.marker_values.contains(value));
             if Some(next) <= self.end {
                 session.note_progress();
