@@ -12,13 +12,14 @@ const ARCHITECTURE: &str = include_str!("../../../ARCHITECTURE.md");
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// Each layer, and the layers that its crates may import. `report` and `cli` are layers of one crate.
-const LAYERS: [(&str, &[&str]); 6] = [
+const LAYERS: [(&str, &[&str]); 7] = [
     ("core", &["core"]),
     ("check", &["core", "check"]),
     ("platform", &["core", "platform"]),
-    ("run", &["core", "check", "platform", "run"]),
+    ("sim", &["core", "sim"]),
+    ("run", &["core", "check", "platform", "sim", "run"]),
     ("report", &["core", "check"]),
-    ("cli", &["core", "check", "platform", "run", "report"]),
+    ("cli", &["core", "check", "platform", "sim", "run", "report"]),
 ];
 
 #[test]

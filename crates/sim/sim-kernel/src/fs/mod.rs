@@ -1,0 +1,56 @@
+//! The files that guests see.
+//!
+//! `/data` and `/config` are on the node's disk, which is the same model as on the real engine. `/tmp` and `/dev/shm` are a
+//! second instance of it, with no faults. `/proc`, `/sys`, `/dev` and a few files of `/etc` are invented. All else is the
+//! host's, and can only be read.
+
+mod contents;
+mod durability;
+mod fixed;
+mod invented;
+mod locks;
+mod names;
+mod open;
+mod paths;
+mod status;
+mod volumes;
+
+use std::rc::Rc;
+
+use disk_model::{Handle, Ino};
+use sim_protocol::NodeIndex;
+
+pub use self::durability::SyncState;
+pub use self::fixed::HostFiles;
+pub use self::locks::Locks;
+pub use self::paths::{Target, Viewer, join};
+pub use self::volumes::Volumes;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Volume {
+    Disk,
+    Scratch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inode {
+    pub node: NodeIndex,
+    pub volume: Volume,
+    pub ino: Ino,
+}
+
+/// A file, a directory or a link.
+#[derive(Clone)]
+pub enum Place {
+    Disk(Inode),
+    /// One that guests can't change.
+    Fixed(Rc<fixed::Fixed>),
+}
+
+/// An open file that has a path.
+pub struct PathFile {
+    pub place: Place,
+    /// In a directory, the position of the next entry.
+    pub offset: u64,
+    handle: Handle,
+}

@@ -1,0 +1,108 @@
+//! Making, removing and moving names. The disk model trusts its caller, so every check that Linux makes is here.
+
+use disk_model::{Kind, ROOT};
+use libc::*;
+
+use super::paths::Walk;
+use super::volumes::attributes;
+use super::{Inode, Place};
+use crate::Kernel;
+use crate::abi::{Outcome, ensure, fail};
+
+/// A directory's descriptor, and the address of a path.
+type PathAt = (i32, u64);
+
+fn writable(place: &Place) -> Outcome<Inode> {
+    if let &Place::Disk(inode) = place { Ok(inode) } else { fail(EROFS) }
+}
+
+impl Kernel {
+    pub(super) fn create(&mut self, walk: &Walk, verb: &str, kind: Kind, mode: u32) -> Outcome<Inode> {
+        ensure(walk.found.is_none(), EEXIST)?;
+        ensure(!walk.ends_with_slash || kind == Kind::Directory, ENOENT)?;
+        let (parent, umask) = (
+            writable(&walk.parent)?,
+            if matches!(kind, Kind::Symlink(_)) { 0 } else { self.process().umask },
+        );
+        let operation = self.operation(parent, verb, &[(parent.ino, Some(&walk.name))]);
+        let ino = self.disk_of(parent).change(&operation, |fs| {
+            fs.create(parent.ino, &walk.name, attributes(kind, mode & !umask, fs.image.storage.wall_time))
+        })?;
+        Ok(Inode { ino, ..parent })
+    }
+
+    pub(crate) fn mkdir(&mut self, directory: i32, path: u64, mode: u32) -> Outcome {
+        let walk = self.walk_at(directory, path, false)?;
+        self.create(&walk, "mkdir", Kind::Directory, mode & 0o1777).map(|_| 0)
+    }
+
+    pub(crate) fn symlink(&mut self, target: u64, directory: i32, path: u64) -> Outcome {
+        let target = self.read_path(target)?;
+        ensure(!target.is_empty(), ENOENT)?;
+        let walk = self.walk_at(directory, path, false)?;
+        self.create(&walk, "create", Kind::Symlink(target), 0o777).map(|_| 0)
+    }
+
+    pub(crate) fn unlink(&mut self, directory: i32, path: u64, flags: i32) -> Outcome {
+        ensure(flags & !AT_REMOVEDIR == 0, EINVAL)?;
+        let walk = self.walk_at(directory, path, false)?;
+        match (flags, self.is_directory(&self.existing(&walk)?)) {
+            (0, true) => return fail(EISDIR),
+            (AT_REMOVEDIR, false) => return fail(ENOTDIR),
+            _ => ensure(walk.name != b".", EINVAL).and(ensure(walk.is_entry(), ENOTEMPTY))?,
+        }
+        let parent = writable(&walk.parent)?;
+        let operation = self.operation(
+            parent,
+            if flags == 0 { "unlink" } else { "rmdir" },
+            &[(parent.ino, Some(&walk.name))],
+        );
+        self.disk_of(parent).change(&operation, |fs| fs.unlink(parent.ino, &walk.name))?;
+        Ok(0)
+    }
+
+    pub(crate) fn link(&mut self, from: PathAt, to: PathAt, flags: i32) -> Outcome {
+        ensure(flags & !AT_SYMLINK_FOLLOW == 0, EINVAL)?;
+        let source = self.walk_at(from.0, from.1, flags != 0).and_then(|walk| self.existing(&walk))?;
+        let walk = self.walk_at(to.0, to.1, false)?;
+        ensure(walk.found.is_none(), EEXIST).and(ensure(!walk.ends_with_slash, ENOENT))?;
+        let (parent, inode) = (writable(&walk.parent)?, writable(&source).map_err(|_| EXDEV)?);
+        ensure(inode.volume == parent.volume, EXDEV).and(ensure(!self.is_directory(&source), EPERM))?;
+        let operation = self.operation(parent, "link", &[(inode.ino, None), (parent.ino, Some(&walk.name))]);
+        self.disk_of(parent).change(&operation, |fs| fs.link(inode.ino, parent.ino, &walk.name))?;
+        Ok(0)
+    }
+
+    pub(crate) fn rename(&mut self, from: PathAt, to: PathAt, flags: u32) -> Outcome {
+        ensure([0, RENAME_NOREPLACE, RENAME_EXCHANGE].contains(&flags), EINVAL)?;
+        let (from, to) = (self.walk_at(from.0, from.1, false)?, self.walk_at(to.0, to.1, false)?);
+        ensure(from.is_entry() && to.is_entry(), EBUSY)?;
+        let (old_parent, new_parent) = (writable(&from.parent)?, writable(&to.parent)?);
+        ensure(old_parent.volume == new_parent.volume, EXDEV)?;
+        let source = from.found.as_ref().ok_or(ENOENT)?;
+        let (moved, replaced) = (writable(source)?, to.found.as_ref().map(writable).transpose()?);
+        let (moves_directory, exchanges) = (self.is_directory(source), flags == RENAME_EXCHANGE);
+        ensure(flags != RENAME_NOREPLACE || replaced.is_none(), EEXIST)
+            .and(ensure(!exchanges || replaced.is_some(), ENOENT))?;
+        ensure(moves_directory || !from.ends_with_slash && !to.ends_with_slash, ENOTDIR)?;
+        ensure(!self.is_within(new_parent, moved), EINVAL)?;
+        if let Some(replaced) = replaced {
+            ensure(!self.is_within(old_parent, replaced), if exchanges { EINVAL } else { ENOTEMPTY })?;
+            if replaced == moved {
+                return Ok(0);
+            }
+            let is_same_kind = self.is_directory(&Place::Disk(replaced)) == moves_directory;
+            ensure(exchanges || is_same_kind, if moves_directory { ENOTDIR } else { EISDIR })?;
+        }
+        let (old, new) = ((old_parent.ino, &from.name[..]), (new_parent.ino, &to.name[..]));
+        let operation = self.operation(moved, "rename", &[(old.0, Some(old.1)), (new.0, Some(new.1))]);
+        self.disk_of(moved).change(&operation, |fs| fs.rename(old, new, exchanges))?;
+        Ok(0)
+    }
+
+    /// Whether a directory is `ancestor`, or below it.
+    fn is_within(&self, directory: Inode, ancestor: Inode) -> bool {
+        let parent = |&ino: &u64| (ino != ROOT).then(|| self.fs_of(directory).inode(ino).parent);
+        std::iter::successors(Some(directory.ino), parent).any(|ino| ino == ancestor.ino)
+    }
+}

@@ -1,0 +1,130 @@
+//! Socket addresses in guests' memory, and which sockets have which ports.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
+
+use libc::*;
+use sim_protocol::NodeIndex;
+
+use super::{Socket, State};
+use crate::Kernel;
+use crate::abi::{Outcome, ensure};
+use crate::files::{FileId, Kind};
+
+const EPHEMERAL_PORTS: Range<u16> = 32768..61000;
+
+#[derive(Default)]
+pub struct Ports {
+    bound: BTreeMap<u16, Vec<(Ipv4Addr, FileId)>>,
+    next_ephemeral: u16,
+}
+
+impl Ports {
+    /// Connections are told apart by their number, so one that still has this port does no harm.
+    pub fn ephemeral(&mut self) -> Option<u16> {
+        EPHEMERAL_PORTS.into_iter().find_map(|_| {
+            self.next_ephemeral = (self.next_ephemeral + 1) % EPHEMERAL_PORTS.len() as u16;
+            Some(EPHEMERAL_PORTS.start + self.next_ephemeral).filter(|port| !self.bound.contains_key(port))
+        })
+    }
+
+    pub fn release(&mut self, port: u16, file: FileId) {
+        self.bound.entry(port).or_default().retain(|&(_, other)| other != file);
+        self.bound.retain(|_, sockets| !sockets.is_empty());
+    }
+}
+
+fn is_listening(socket: &Socket) -> bool {
+    matches!(socket.state, State::Listening { .. })
+}
+
+impl Kernel {
+    pub(super) fn read_address(&self, address: u64, length: u32) -> Outcome<SocketAddrV4> {
+        ensure(length as usize >= size_of::<sockaddr_in>(), EINVAL)?;
+        let [family, 0, high, low, a, b, c, d] = self.read_array(address)? else {
+            return Err(EAFNOSUPPORT.into());
+        };
+        ensure(i32::from(family) == AF_INET, EAFNOSUPPORT)?;
+        Ok(SocketAddrV4::new(Ipv4Addr::new(a, b, c, d), u16::from_be_bytes([high, low])))
+    }
+
+    /// `None` is the address of a Unix socket that has no name.
+    pub(super) fn write_address(
+        &mut self,
+        value: Option<SocketAddrV4>,
+        address: u64,
+        length_address: u64,
+    ) -> Outcome<()> {
+        let bytes = match value {
+            Some(value) => {
+                [&[AF_INET as u8, 0][..], &value.port().to_be_bytes(), &value.ip().octets(), &[0; 8]].concat()
+            }
+            None => vec![AF_UNIX as u8, 0],
+        };
+        let room = self.read_u32(length_address)?;
+        ensure(room as i32 >= 0, EINVAL)?;
+        self.write_bytes(address, &bytes[..bytes.len().min(room as usize)])?;
+        self.write_u32(length_address, bytes.len() as u32)
+    }
+
+    fn sockets_on(&self, node: NodeIndex, port: u16) -> impl Iterator<Item = (Ipv4Addr, FileId, &Socket)> {
+        self.nodes[node].ports.bound.get(&port).into_iter().flatten().filter_map(|&(ip, file)| {
+            match &self.files.get(file)?.kind {
+                Kind::Socket(socket) => Some((ip, file, socket)),
+                _ => None,
+            }
+        })
+    }
+
+    /// Fails if another socket's use of the address excludes this one's.
+    pub(super) fn check_address_is_free(&self, file: FileId, address: SocketAddrV4) -> Outcome<()> {
+        let socket = self.socket_in(file)?;
+        let both_have =
+            |other: &Socket, name| [socket, other].iter().all(|it| it.options.get((SOL_SOCKET, name)) != 0);
+        let conflicts = self.sockets_on(self.current.node, address.port()).any(|(ip, other_file, other)| {
+            let overlaps = ip == *address.ip() || ip.is_unspecified() || address.ip().is_unspecified();
+            let may_share =
+                both_have(other, SO_REUSEPORT) || both_have(other, SO_REUSEADDR) && !is_listening(other);
+            other_file != file && overlaps && !may_share
+        });
+        ensure(!conflicts, EADDRINUSE)
+    }
+
+    pub(super) fn bind_to(&mut self, file: FileId, mut address: SocketAddrV4) -> Outcome<()> {
+        let ip = *address.ip();
+        ensure(ip.is_unspecified() || ip.is_loopback() || ip == self.node().spec.address, EADDRNOTAVAIL)?;
+        ensure(
+            matches!(self.socket_in(file)?, Socket { bound: None, state: State::Unconnected, .. }),
+            EINVAL,
+        )?;
+        if address.port() == 0 {
+            address.set_port(self.node_mut().ports.ephemeral().ok_or(EADDRINUSE)?);
+        }
+        self.check_address_is_free(file, address)?;
+        self.node_mut().ports.bound.entry(address.port()).or_default().push((ip, file));
+        self.socket_mut(file)?.bound = Some(address);
+        Ok(())
+    }
+
+    /// Prefers a socket that names the address. Those that share a port take turns, by the connection's number.
+    pub(super) fn find_listener(
+        &self,
+        node: NodeIndex,
+        address: SocketAddrV4,
+        connection: u64,
+    ) -> Option<FileId> {
+        [*address.ip(), Ipv4Addr::UNSPECIFIED].into_iter().find_map(|wanted| {
+            let listeners = self
+                .sockets_on(node, address.port())
+                .filter(|(ip, _, socket)| *ip == wanted && is_listening(socket));
+            let listeners: Vec<FileId> = listeners.map(|(_, file, _)| file).collect();
+            Some(listeners[connection.checked_rem(listeners.len() as u64)? as usize])
+        })
+    }
+
+    pub(crate) fn listening_ports(&self, node: NodeIndex) -> Vec<u16> {
+        let ports = self.nodes[node].ports.bound.keys().copied();
+        ports.filter(|&port| self.sockets_on(node, port).any(|(.., socket)| is_listening(socket))).collect()
+    }
+}

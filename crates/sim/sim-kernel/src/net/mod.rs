@@ -1,0 +1,52 @@
+//! TCP over IPv4 between nodes, and pairs of Unix sockets.
+//!
+//! Rules act on single packets, as on the real engine. So a cut loses acknowledgements too, and a heal is noticed only at the
+//! next retransmission.
+
+mod addresses;
+mod connection;
+mod link;
+mod options;
+mod setup;
+mod streams;
+mod tcp;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use sim_protocol::NodeIndex;
+
+pub use self::addresses::Ports;
+pub use self::connection::EndId;
+pub use self::link::Packet;
+use crate::files::PipeEnds;
+
+#[derive(Default)]
+pub struct Network {
+    pub addresses: BTreeMap<Ipv4Addr, NodeIndex>,
+    links: link::Links,
+    ends: BTreeMap<EndId, connection::End>,
+    connections_begun: u64,
+}
+
+pub struct Socket {
+    state: State,
+    is_unix: bool,
+    /// The address that it has in its node's [`Ports`].
+    bound: Option<SocketAddrV4>,
+    options: options::Options,
+}
+
+enum State {
+    Unconnected,
+    Listening {
+        accepted: VecDeque<EndId>,
+        backlog: usize,
+    },
+    /// `is_reported` once `connect` or `accept` has returned success.
+    Connected {
+        end: EndId,
+        is_reported: bool,
+    },
+    Paired(PipeEnds),
+}

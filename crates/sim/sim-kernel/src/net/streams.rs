@@ -1,0 +1,147 @@
+//! Sending and receiving.
+
+use libc::*;
+
+use super::connection::{EndId, Phase, copy_out};
+use super::{Socket, State};
+use crate::Kernel;
+use crate::abi::{Buffers, Outcome, ensure, fail, only_flags, unsupported};
+use crate::files::{Events, HANGUP, PEER_HAS_SHUT, READABLE, Transfer, WRITABLE, events_if};
+
+// Offsets in a `msghdr`.
+const NAME_LENGTH: u64 = 8;
+const CONTROL_LENGTH: u64 = 40;
+const FLAGS: u64 = 48;
+
+impl Kernel {
+    pub(crate) fn socket_readiness(&self, socket: &Socket) -> Events {
+        match &socket.state {
+            State::Unconnected => WRITABLE | HANGUP,
+            State::Listening { accepted, .. } => events_if(!accepted.is_empty(), READABLE),
+            State::Connected { end, .. } => self.network.ends[end].readiness(),
+            &State::Paired(ends) => {
+                let (is_input_shut, is_output_shut) = self.shut_directions(ends);
+                events_if(is_input_shut && is_output_shut, HANGUP)
+                    | events_if(is_input_shut, READABLE | PEER_HAS_SHUT)
+                    | events_if(self.unread_in_pipe(ends) > 0, READABLE)
+                    | events_if(is_output_shut || self.has_room_in_pipe(ends), WRITABLE)
+            }
+        }
+    }
+
+    pub(crate) fn unread_in_socket(&self, socket: &Socket) -> Outcome<usize> {
+        match socket.state {
+            State::Unconnected => Ok(0),
+            State::Listening { .. } => fail(EINVAL),
+            State::Connected { end, .. } => Ok(self.network.ends[&end].incoming.len()),
+            State::Paired(ends) => Ok(self.unread_in_pipe(ends)),
+        }
+    }
+
+    pub(crate) fn sendto(&mut self, fd: i32, buffers: Buffers, flags: i32) -> Outcome {
+        only_flags(flags, MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE | MSG_EOR)?;
+        self.send(&Transfer { file: self.file_of_call(fd)?, buffers, offset: None, flags })
+    }
+
+    /// A stream has no sender's address, so the length of that is set to 0.
+    pub(crate) fn recvfrom(&mut self, fd: i32, buffers: Buffers, flags: i32, length_address: u64) -> Outcome {
+        only_flags(flags, MSG_DONTWAIT | MSG_NOSIGNAL | MSG_PEEK | MSG_WAITALL | MSG_CMSG_CLOEXEC)?;
+        let count = self.receive(&Transfer { file: self.file_of_call(fd)?, buffers, offset: None, flags })?;
+        if length_address != 0 {
+            self.write_u32(length_address, 0)?;
+        }
+        Ok(count)
+    }
+
+    pub(crate) fn sendmsg(&mut self, fd: i32, header: u64, flags: i32) -> Outcome {
+        let [_, _, vectors, count, _, control_length] = self.read_words(header)?;
+        if control_length != 0 {
+            return unsupported("control messages");
+        }
+        self.sendto(fd, self.read_iovecs(vectors, count)?, flags)
+    }
+
+    pub(crate) fn recvmsg(&mut self, fd: i32, header: u64, flags: i32) -> Outcome {
+        let [_, _, vectors, count] = self.read_words(header)?;
+        let count = self.recvfrom(fd, self.read_iovecs(vectors, count)?, flags, header + NAME_LENGTH)?;
+        self.write_words(header + CONTROL_LENGTH, [0]).and(self.write_u32(header + FLAGS, 0)).map(|()| count)
+    }
+
+    pub(crate) fn send(&mut self, transfer: &Transfer) -> Outcome {
+        match *self.socket_in(transfer.file)? {
+            Socket { state: State::Connected { end, .. }, .. } => {
+                let outcome = self.send_to_peer(transfer, end);
+                self.unless_partly_done(outcome)
+            }
+            Socket { state: State::Paired(ends), .. } => self.write_pipe(transfer, ends),
+            // No Unix socket has a name, so there is none to send to.
+            Socket { is_unix: true, .. } => fail(ENOENT),
+            _ => self.broken_pipe(transfer.flags & MSG_NOSIGNAL == 0),
+        }
+    }
+
+    fn send_to_peer(&mut self, transfer: &Transfer, id: EndId) -> Outcome {
+        let (done, total, end) = (self.call().progress, transfer.buffers.length(), self.end_at(id));
+        if end.error != 0 || end.is_write_shut() {
+            // A write that has sent something leaves the error for the next.
+            ensure(done == 0, EPIPE)?;
+            return match std::mem::take(&mut end.error) {
+                0 | EPIPE => self.broken_pipe(transfer.flags & MSG_NOSIGNAL == 0),
+                error => fail(error),
+            };
+        }
+        if end.phase == Phase::Established {
+            let length = end.room().min(total - done);
+            let bytes = self.gather(&transfer.buffers, done, length)?;
+            self.end_at(id).outgoing.extend(&bytes);
+            self.call_mut().progress += length;
+            self.flush(id);
+            if done + length == total {
+                return Ok(total as u64);
+            }
+        }
+        self.wait_for_file(transfer.file, transfer.may_wait(), self.timeout_of(transfer.file, SO_SNDTIMEO))
+    }
+
+    pub(crate) fn receive(&mut self, transfer: &Transfer) -> Outcome {
+        match self.socket_in(transfer.file)?.state {
+            State::Connected { end, .. } => {
+                let outcome = self.receive_from_peer(transfer, end);
+                self.unless_partly_done(outcome)
+            }
+            State::Paired(_) if transfer.flags & MSG_WAITALL != 0 => {
+                unsupported("MSG_WAITALL on a Unix socket")
+            }
+            State::Paired(ends) => self.read_pipe(transfer, ends),
+            _ => fail(ENOTCONN),
+        }
+    }
+
+    fn receive_from_peer(&mut self, transfer: &Transfer, id: EndId) -> Outcome {
+        let (done, total, end) = (self.call().progress, transfer.buffers.length(), self.end_at(id));
+        if !end.incoming.is_empty() {
+            let bytes = copy_out(&end.incoming, 0, end.incoming.len().min(total - done));
+            self.scatter(&transfer.buffers, done, &bytes)?;
+            if transfer.flags & MSG_PEEK != 0 {
+                return Ok(bytes.len() as u64);
+            }
+            let end = self.end_at(id);
+            end.incoming.drain(..bytes.len());
+            if end.phase == Phase::Established && end.has_window_to_announce() {
+                self.acknowledge(id, false, false);
+            }
+            self.call_mut().progress += bytes.len();
+            if transfer.flags & MSG_WAITALL == 0 || done + bytes.len() == total {
+                return Ok((done + bytes.len()) as u64);
+            }
+        }
+        let (done, end) = (self.call().progress, self.end_at(id));
+        if end.error != 0 && !end.has_peers_fin && done == 0 {
+            return fail(std::mem::take(&mut end.error));
+        }
+        if end.is_input_over() {
+            return Ok(done as u64);
+        }
+        self.wait_for_file(transfer.file, transfer.may_wait(), self.timeout_of(transfer.file, SO_RCVTIMEO))
+    }
+}

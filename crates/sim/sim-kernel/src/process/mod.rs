@@ -1,0 +1,110 @@
+//! Processes and threads.
+
+mod clone;
+mod exec;
+mod exit;
+mod frames;
+mod futex;
+mod identity;
+mod signals;
+mod sleep;
+
+use sim_protocol::{Exit, GuestId, NodeIndex};
+
+pub use self::exec::Executable;
+pub use self::futex::{FutexKey, Futexes};
+pub use self::identity::{MAX_DESCRIPTORS, MEMORY_BYTES, USER};
+pub use self::signals::{MAX_SIGNAL, SignalInfo};
+use crate::calls::Call;
+use crate::clock::Nanos;
+use crate::files::Descriptors;
+use crate::fs::Place;
+use crate::table::id;
+use crate::timers::TimerKey;
+use crate::{Context, Kernel, SpaceId};
+
+/// Low numbers are avoided, since programs treat 1 as init.
+pub const FIRST_PID: usize = 100;
+
+id!(
+    /// A thread's id. A process has that of its first thread.
+    Pid
+);
+
+pub struct Process {
+    pub node: NodeIndex,
+    pub guest: GuestId,
+    pub space: SpaceId,
+    /// `None` if the supervisor started it, or if its parent has ended.
+    pub parent: Option<Pid>,
+    /// The thread that waits in `vfork` for it.
+    vfork_caller: Option<Pid>,
+    group: Pid,
+    session: Pid,
+    pub threads: Vec<Pid>,
+    pub descriptors: Descriptors,
+    pub directory: Place,
+    pub umask: u32,
+    /// The path of its program, with no link.
+    pub program: Vec<u8>,
+    pub arguments: Vec<Vec<u8>>,
+    limits: identity::Limits,
+    actions: signals::Actions,
+    /// Signals that every thread blocked when they were sent.
+    pending: Vec<SignalInfo>,
+    alarm: sleep::Alarm,
+    pub cpu_time: Nanos,
+    /// Set once it has ended. It then stays until its parent waits for it.
+    pub exit: Option<Exit>,
+}
+
+pub struct Thread {
+    pub context: Context,
+    pub process: Pid,
+    pub is_runnable: bool,
+    pub timer: Option<TimerKey>,
+    pub call: Option<Call>,
+    /// How often it has spun or yielded since its last other call.
+    pub spins: u32,
+    /// Where its id is stored before it first runs.
+    pub id_to_store: Option<u64>,
+    /// The futex that is cleared when it exits, or 0.
+    id_to_clear: u64,
+    name: [u8; 16],
+    signals: signals::ThreadSignals,
+}
+
+impl Kernel {
+    /// Makes a runnable thread. Its id must be the next, or else that of a process which has no thread.
+    fn add_thread(&mut self, id: Pid, process: Pid, context: Context, mask: u64) {
+        let program = self.processes[process].program.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let thread = Thread {
+            context,
+            process,
+            is_runnable: false,
+            timer: None,
+            call: None,
+            spins: 0,
+            id_to_store: None,
+            id_to_clear: 0,
+            name: identity::thread_name(program),
+            signals: signals::ThreadSignals::blocking(mask),
+        };
+        self.threads.insert(id, thread);
+        self.processes[process].threads.push(id);
+        self.wake(id);
+    }
+
+    fn add_process(&mut self, pid: Pid, process: Process) {
+        self.nodes[process.node].processes.insert(pid);
+        self.hold_place(&process.directory);
+        self.processes.insert(pid, process);
+    }
+
+    /// A process of the current node. 0 means the current one.
+    fn find_process(&self, pid: i32) -> crate::abi::Outcome<Pid> {
+        let id = if pid == 0 { self.current.process } else { Pid(pid as u32) };
+        let pid = self.threads.get(id).map_or(id, |thread| thread.process);
+        Ok(self.node().processes.get(&pid).copied().ok_or(libc::ESRCH)?)
+    }
+}

@@ -1,0 +1,31 @@
+//! The seed's streams. They are apart, so that a guest which asks for more random bytes changes no latency.
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub type Random = ChaCha8Rng;
+
+pub struct Streams {
+    pub schedule: Random,
+    pub network: Random,
+    pub guests: Random,
+    /// For what a new node is given.
+    pub nodes: Random,
+}
+
+impl Streams {
+    pub fn new(seed: u64) -> Streams {
+        let stream = |number| {
+            let mut random = Random::seed_from_u64(seed);
+            random.set_stream(number);
+            random
+        };
+        Streams { schedule: stream(0), network: stream(1), guests: stream(2), nodes: stream(3) }
+    }
+}
+
+/// A number whose count of bits is uniform in `bits`. It uses no floating point, which libraries round differently.
+pub fn log_uniform(random: &mut Random, bits: std::ops::Range<u32>) -> u64 {
+    let least = 1_u64 << random.random_range(bits);
+    random.random_range(least..2 * least)
+}

@@ -1,0 +1,133 @@
+//! What happens when a guest's thread stops running: at a call, at a replaced instruction, or at a fault.
+
+use libc::{SI_KERNEL, SIGSEGV, SIGTRAP};
+use rand::Rng;
+use sim_loader::Replaced;
+use sim_protocol::Failure;
+
+use crate::abi::unsupported;
+use crate::clock::{Clock, MICROSECOND};
+use crate::context::{FIXED_FLAGS, R11, RAX, RBX, RCX, RDX, USER_FLAGS};
+use crate::{Kernel, cpu};
+
+const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+const CARRY_FLAG: u64 = 1;
+const ARITHMETIC_FLAGS: u64 = 0x8d5;
+/// A spinning thread sleeps for 1 µs, and twice as long each further time, up to 2 to this power.
+const MAX_SPIN_DOUBLINGS: u32 = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Trap {
+    /// A call from a site that has not been rewritten.
+    Call {
+        architecture: u32,
+    },
+    RewrittenCall,
+    /// A signal that an instruction raised, with its `si_code` and `si_addr`.
+    Fault {
+        signal: i32,
+        code: i32,
+        address: u64,
+    },
+    /// The thread has used up the configured CPU time with no other trap.
+    Spin,
+}
+
+impl Kernel {
+    pub fn handle(&mut self, trap: Trap) {
+        // Processors differ in the other flags that a trap leaves.
+        let context = self.context();
+        context.flags = context.flags & USER_FLAGS | FIXED_FLAGS;
+        self.counters.traps += u64::from(!matches!(trap, Trap::RewrittenCall | Trap::Spin));
+        match trap {
+            Trap::Call { architecture: AUDIT_ARCH_X86_64 } => {
+                let outcome = self.rewrite_call();
+                self.end_if_failed("a system call", outcome);
+                self.enter_call();
+            }
+            Trap::Call { .. } => self.end_if_failed("int 0x80", unsupported("32-bit system calls")),
+            Trap::RewrittenCall => self.enter_call(),
+            Trap::Fault { signal, code, address } => {
+                self.tick();
+                self.handle_fault(signal, code, address);
+            }
+            Trap::Spin => {
+                let (node, program) = self.whereabouts();
+                let (address, limit) = (self.thread().context.rip, self.config.spin_limit);
+                self.end_with(Failure::Spin { node, program, address, limit });
+            }
+        }
+    }
+
+    fn enter_call(&mut self) {
+        // As the `syscall` instruction does.
+        let context = self.context();
+        (context.registers[RCX], context.registers[R11]) = (context.rip, context.flags);
+        self.tick();
+        self.pace_breakpoints();
+        self.begin_call();
+    }
+
+    fn handle_fault(&mut self, signal: i32, code: i32, address: u64) {
+        let rip = self.thread().context.rip;
+        if signal == SIGTRAP && code == SI_KERNEL {
+            let site = rip.wrapping_sub(1);
+            if let Some((instruction, length)) = self.replaced_instruction(site) {
+                return self.emulate(instruction, site + u64::from(length));
+            }
+            if self.stall_at_atomic(site) {
+                return self.record("an atomic instruction", [0; 6], 0);
+            }
+        }
+        // Only generated code still has such an instruction, and the host makes that fault.
+        if signal == SIGSEGV
+            && code == SI_KERNEL
+            && let Some((instruction, length)) =
+                self.read_array::<3>(rip).ok().and_then(|it| Replaced::decode(&it))
+        {
+            return self.emulate(instruction, rip + u64::from(length));
+        }
+        self.record("a fault", [address, 0, 0, 0, 0, 0], signal as u64);
+        self.raise_fault(signal, code, address);
+    }
+
+    fn emulate(&mut self, instruction: Replaced, next: u64) {
+        let ticks = self.read_clock(Clock::Monotonic).wrapping_mul(cpu::TICKS_PER_NANOSECOND);
+        let context = &mut self.threads[self.current.thread].context;
+        let (registers, mut name) = (&mut context.registers, "a replaced instruction");
+        context.rip = next;
+        match instruction {
+            Replaced::Cpuid => {
+                let answer = cpu::cpuid(registers[RAX] as u32, registers[RCX] as u32);
+                [registers[RAX], registers[RBX], registers[RCX], registers[RDX]] = answer.map(u64::from);
+            }
+            Replaced::Xgetbv => (registers[RAX], registers[RDX]) = (cpu::ENABLED_STATE, 0),
+            Replaced::Rdtsc | Replaced::Rdtscp => {
+                (registers[RAX], registers[RDX]) = (ticks & 0xffff_ffff, ticks >> 32);
+                if instruction == Replaced::Rdtscp {
+                    registers[RCX] = 0;
+                }
+            }
+            Replaced::Rdpid { register } => registers[usize::from(register)] = 0,
+            Replaced::Random { register, bytes } => {
+                let register = &mut registers[usize::from(register)];
+                let kept = if bytes == 2 { *register & !0xffff } else { 0 };
+                *register = kept | self.random.guests.random::<u64>() >> (64 - 8 * bytes);
+                context.flags = context.flags & !ARITHMETIC_FLAGS | CARRY_FLAG;
+            }
+            Replaced::Pause => {
+                name = "pause";
+                self.back_off();
+            }
+        }
+        self.record(name, [0; 6], 0);
+    }
+
+    /// Lets others run while the current thread spins.
+    pub(crate) fn back_off(&mut self) {
+        let thread = self.thread_mut();
+        let delay = MICROSECOND << thread.spins.min(MAX_SPIN_DOUBLINGS);
+        thread.spins = thread.spins.saturating_add(1);
+        self.suspend(self.current.thread, self.now + delay);
+    }
+}

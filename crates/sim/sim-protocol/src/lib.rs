@@ -1,0 +1,26 @@
+//! The messages between a simulation's supervisor and its simulator.
+//!
+//! The supervisor sends a [`Config`]. From then on the two take turns: the simulator sends a [`Report`] and stands still, and the
+//! supervisor sends a [`Request`]. Times are virtual, and counted from the start of the simulation.
+//!
+//! Guests run inside the simulator's processes and can overwrite anything there. So the supervisor shares no memory with
+//! them, and these messages are all that it reads.
+
+mod command;
+mod config;
+mod framing;
+mod report;
+
+pub use command::{Answer, Command, NodeState, Request};
+pub use config::{Config, DiskSpec, GuestSpec, Mount, NodeSpec, Role, WorkLimit};
+pub use framing::{MAX_MESSAGE_BYTES, read_message, write_message};
+pub use report::{Counters, Event, Exit, Failure, Report, Stream, Timed, TraceRecord};
+use serde::{Deserialize, Serialize};
+
+/// A simulated computer, which runs a store's node or clients. They are numbered in the order in which they were added.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeIndex(pub u16);
+
+/// A program that the supervisor has started, with all of its descendants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GuestId(pub u32);

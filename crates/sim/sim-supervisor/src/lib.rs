@@ -1,0 +1,22 @@
+//! Runs a simulation from the tester's side.
+//!
+//! A [`Simulation`] stands still except within [`run_until`](Simulation::run_until). So a caller on a paused clock alternates:
+//! it runs its own tasks until all wait, runs the simulation until its next timer or the next event, and advances its clock
+//! to [`now`](Simulation::now). The same commands and inputs at the same times give the same [`trace`](Simulation::trace),
+//! wherever else the caller stops.
+//!
+//! Guests can take over the simulator, so nothing that it says is trusted. It is another program, which shares no memory
+//! with this one. Each of its messages has a limit on its size and on its time, and is checked before it is used.
+
+mod commands;
+mod difference;
+mod simulation;
+mod simulator;
+
+pub use difference::{Difference, first_difference};
+pub use sim_protocol::{
+    Config, Counters, DiskSpec, Event, Exit, Failure, GuestId, GuestSpec, Mount, NodeIndex, NodeSpec,
+    NodeState, Role, Stream, Timed, TraceRecord, WorkLimit,
+};
+pub use simulation::{Error, Simulation};
+pub use simulator::{Launcher, PROGRAM, pin_to_current_core};

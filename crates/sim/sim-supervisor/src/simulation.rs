@@ -1,0 +1,197 @@
+//! Advances a simulation, and checks each report.
+
+use std::time::Duration;
+
+use sim_protocol::{
+    Answer, Command, Config, Counters, Event, Failure, GuestId, Report, Request, Timed, TraceRecord,
+};
+
+use crate::Launcher;
+use crate::simulator::Simulator;
+
+/// A run may end this far past its time, since a call is not split.
+const MAX_OVERSHOOT: Duration = Duration::from_micros(1);
+/// Time passes with every call, so a simulator that reports this often at one instant is not running guests.
+const MAX_REPORTS_AT_ONE_TIME: u32 = 10_000;
+/// The most input in one request, which must fit in a message.
+const MAX_INPUT_BYTES: usize = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The simulation goes on.
+    #[error("{0}")]
+    Refused(String),
+    /// The simulation is over, and every later run fails in the same way.
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+/// Dropping it kills the simulator.
+pub struct Simulation {
+    simulator: Simulator,
+    lists_calls: bool,
+    now: Duration,
+    trace: u64,
+    counters: Counters,
+    calls: Vec<TraceRecord>,
+    events: Vec<Timed>,
+    inputs: Vec<(GuestId, Vec<u8>)>,
+    failure: Option<Failure>,
+    reports_at_this_time: u32,
+    /// How many of each have been asked for, and so may be named in a report.
+    pub(crate) nodes: u16,
+    pub(crate) guests: u32,
+}
+
+impl Simulation {
+    pub fn start(launcher: Launcher, config: &Config) -> Result<Simulation, Failure> {
+        let mut simulation = Simulation {
+            simulator: Simulator::start(launcher)?,
+            lists_calls: config.lists_calls,
+            now: Duration::ZERO,
+            trace: 0,
+            counters: Counters::default(),
+            calls: Vec::new(),
+            events: Vec::new(),
+            inputs: Vec::new(),
+            failure: None,
+            reports_at_this_time: 0,
+            nodes: 0,
+            guests: 0,
+        };
+        simulation.exchange(config, Duration::ZERO).map(|_| simulation)
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// A hash of every call, trap, input and written byte so far.
+    pub fn trace(&self) -> u64 {
+        self.trace
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.counters
+    }
+
+    /// The calls since this was last asked, if [`Config::lists_calls`].
+    pub fn take_calls(&mut self) -> Vec<TraceRecord> {
+        std::mem::take(&mut self.calls)
+    }
+
+    /// Appends to the guest's standard input, which has no limit on its size, before the next run.
+    pub fn write_stdin(&mut self, guest: GuestId, bytes: &[u8]) {
+        self.inputs.extend(bytes.chunks(MAX_INPUT_BYTES).map(|piece| (guest, piece.to_vec())));
+    }
+
+    pub fn close_stdin(&mut self, guest: GuestId) {
+        self.inputs.push((guest, Vec::new()));
+    }
+
+    /// Runs until the time, or until there are events. So it returns none only once the time has come.
+    ///
+    /// All events that came before a failure are returned before it.
+    pub fn run_until(&mut self, time: Duration) -> Result<Vec<Timed>, Failure> {
+        while self.events.is_empty() && (self.now < time || !self.inputs.is_empty() || self.failure.is_some())
+        {
+            let mut bytes = 0;
+            let fits = |(_, input): &&(GuestId, Vec<u8>)| {
+                bytes += input.len() + 8;
+                bytes <= 2 * MAX_INPUT_BYTES
+            };
+            let count = self.inputs.iter().take_while(fits).count();
+            let inputs = self.inputs.drain(..count).collect();
+            // All of the inputs arrive at the same instant.
+            let until = if self.inputs.is_empty() { time.max(self.now) } else { self.now };
+            self.reports_at_this_time += u32::from(until > self.now);
+            if let Err(failure) = self.exchange(&Request::Run { inputs, until }, until)
+                && self.events.is_empty()
+            {
+                return Err(failure);
+            }
+        }
+        Ok(std::mem::take(&mut self.events))
+    }
+
+    /// Ends every process in order, so that this process's children's CPU time includes the guests'.
+    pub fn finish(mut self) -> Result<(), Failure> {
+        match self.simulator.finish(&Request::Finish) {
+            true => Ok(()),
+            false => Err(self
+                .failure
+                .unwrap_or(Failure::Misbehaved("it did not exit when it was told to".to_owned()))),
+        }
+    }
+
+    /// `accept` picks out the answer that the command should have.
+    pub(crate) fn ask<T>(
+        &mut self,
+        command: Command,
+        accept: impl FnOnce(Answer) -> Option<T>,
+    ) -> Result<T, Error> {
+        match self.exchange(&Request::Command(command), self.now)? {
+            Some(Answer::Refused(reason)) => Err(Error::Refused(reason)),
+            answer => Ok(answer
+                .and_then(accept)
+                .ok_or_else(|| self.distrust("it gave an answer of the wrong kind"))?),
+        }
+    }
+
+    fn exchange(
+        &mut self,
+        message: &impl serde::Serialize,
+        until: Duration,
+    ) -> Result<Option<Answer>, Failure> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let report = self.simulator.exchange(message).inspect_err(|failure| self.stop(failure))?;
+        self.check(&report, until).map_err(|reason| self.distrust(reason))?;
+        if report.now > self.now {
+            self.reports_at_this_time = 0;
+        }
+        (self.now, self.trace, self.counters, self.failure) =
+            (report.now, report.trace, report.counters, report.failure);
+        self.events.extend(report.events);
+        self.calls.extend(report.calls);
+        self.failure.clone().map_or(Ok(report.answer), Err)
+    }
+
+    fn check(&self, report: &Report, until: Duration) -> Result<(), &'static str> {
+        let times = report.events.iter().map(|timed| timed.time);
+        let is_known = |timed: &Timed| match timed.event {
+            Event::Output { guest, .. } | Event::Exited { guest, .. } | Event::MayNotReplay { guest } => {
+                guest.0 < self.guests
+            }
+            Event::TriggerFired { node, .. } | Event::IoError { node } | Event::DiskTooSmall { node } => {
+                node.0 < self.nodes
+            }
+        };
+        if ![self.now]
+            .into_iter()
+            .chain(times)
+            .chain([report.now, until.saturating_add(MAX_OVERSHOOT)])
+            .is_sorted()
+        {
+            Err("it reported a time outside the one that it was to run for")
+        } else if !report.events.iter().all(is_known) {
+            Err("it reported an event of a node or a guest that does not exist")
+        } else if !report.calls.is_empty() && !self.lists_calls {
+            Err("it listed calls that were not asked for")
+        } else if self.reports_at_this_time > MAX_REPORTS_AT_ONE_TIME {
+            Err("its time has stopped")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn distrust(&mut self, reason: &str) -> Failure {
+        let failure = Failure::Misbehaved(reason.to_owned());
+        self.stop(&failure);
+        failure
+    }
+
+    fn stop(&mut self, failure: &Failure) {
+        self.simulator.kill();
+        self.failure = Some(failure.clone());
+    }
+}
