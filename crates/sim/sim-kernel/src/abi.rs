@@ -10,6 +10,7 @@ use crate::clock::{Nanos, SECOND};
 
 /// Linux transfers no more in one call.
 pub const MAX_TRANSFER: u64 = 0x7fff_f000;
+const LARGE_TRANSFER: usize = 1 << 20;
 const MAX_BUFFERS: u64 = 1024;
 
 /// Why a call has no value.
@@ -75,20 +76,28 @@ pub fn only_flags(flags: i32, emulated: i32) -> Outcome<()> {
 }
 
 /// The addresses and lengths of the guest's buffers for one transfer.
-pub struct Buffers(Vec<(u64, u64)>);
+pub struct Buffers {
+    pieces: Vec<(u64, u64)>,
+    /// What is written in place of the guest's memory, for `sendfile`.
+    own: Option<Vec<u8>>,
+}
 
 impl Buffers {
     pub fn one(address: u64, length: u64) -> Buffers {
-        Buffers(vec![(address, length.min(MAX_TRANSFER))])
+        Buffers { pieces: vec![(address, length.min(MAX_TRANSFER))], own: None }
+    }
+
+    pub fn of_bytes(bytes: Vec<u8>) -> Buffers {
+        Buffers { pieces: vec![(0, bytes.len() as u64)], own: Some(bytes) }
     }
 
     pub fn length(&self) -> usize {
-        self.0.iter().map(|&(_, length)| length).sum::<u64>().min(MAX_TRANSFER) as usize
+        self.pieces.iter().map(|&(_, length)| length).sum::<u64>().min(MAX_TRANSFER) as usize
     }
 
     /// The address and the length of each piece of the `length` bytes that follow the first `skip`.
     fn pieces(&self, mut skip: usize, mut length: usize) -> impl Iterator<Item = (u64, usize)> {
-        self.0.iter().map(move |&(address, size)| {
+        self.pieces.iter().map(move |&(address, size)| {
             let skipped = skip.min(size as usize);
             let taken = length.min(size as usize - skipped);
             (skip, length) = (skip - skipped, length - taken);
@@ -167,16 +176,31 @@ impl Kernel {
             let [base, length] = self.read_words(address.wrapping_add(16 * index))?;
             ensure(length as i64 >= 0, EINVAL).map(|()| (base, length.min(MAX_TRANSFER)))
         };
-        (0..count).map(buffer).collect::<Outcome<_>>().map(Buffers)
+        (0..count).map(buffer).collect::<Outcome<_>>().map(|pieces| Buffers { pieces, own: None })
+    }
+
+    /// Refuses a large transfer with a wild address before any memory is spent on it.
+    pub(crate) fn check_buffers(&self, buffers: &Buffers, skip: usize, length: usize) -> Outcome<()> {
+        let is_mapped = |(start, length)| {
+            self.space().layout.areas.covers(&(start..u64::saturating_add(start, length as u64)))
+        };
+        ensure(length <= LARGE_TRANSFER || buffers.pieces(skip, length).all(is_mapped), EFAULT)
     }
 
     /// Reads bytes that the guest sends or writes, and adds them to the trace.
     pub(crate) fn gather(&mut self, buffers: &Buffers, skip: usize, length: usize) -> Outcome<Vec<u8>> {
-        let (mut bytes, mut done) = (vec![0; length], 0);
-        for (address, length) in buffers.pieces(skip, length) {
-            ensure(self.host.read_memory(address, &mut bytes[done..done + length]), EFAULT)?;
-            done += length;
-        }
+        let bytes = match &buffers.own {
+            Some(own) => own[skip..skip + length].to_vec(),
+            None => {
+                self.check_buffers(buffers, skip, length)?;
+                let (mut bytes, mut done) = (vec![0; length], 0);
+                for (address, length) in buffers.pieces(skip, length) {
+                    ensure(self.host.read_memory(address, &mut bytes[done..done + length]), EFAULT)?;
+                    done += length;
+                }
+                bytes
+            }
+        };
         self.trace.add_bytes(&bytes);
         self.charge(length as u64 / crate::work::BYTES_PER_UNIT);
         Ok(bytes)

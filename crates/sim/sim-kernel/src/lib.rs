@@ -11,6 +11,7 @@
 //! `calls/refused.rs` has the exceptions.
 
 mod abi;
+mod busy_waits;
 mod calls;
 mod clock;
 mod context;
@@ -35,6 +36,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use sim_protocol::{Config, Counters, GuestId};
 
+pub use crate::busy_waits::{TICK, TRAP_FLAG};
 pub use crate::context::Context;
 pub use crate::host::{GUEST_ADDRESSES, Host, HostEntry, SHARED_PAGES_SIZE, Source};
 pub use crate::memory::SpaceId;
@@ -51,6 +53,7 @@ pub struct Kernel {
     scheduler: schedule::Scheduler,
     /// The thread that runs, or that ran last.
     current: schedule::Current,
+    busy_thread: busy_waits::BusyThread,
 
     nodes: node::Nodes,
     guests: BTreeMap<GuestId, control::Guest>,
@@ -82,6 +85,7 @@ impl Kernel {
             timers: Default::default(),
             scheduler: schedule::Scheduler::new(&mut random.schedule),
             current: Default::default(),
+            busy_thread: Default::default(),
             nodes: Default::default(),
             guests: BTreeMap::new(),
             processes: Table::starting_at(process::FIRST_PID),

@@ -54,12 +54,21 @@ pub struct Scheduler {
     keeps_thread: bool,
     /// One call in so many lets another thread run. Each seed has its own, since some races need long undisturbed stretches.
     calls_per_switch: u32,
+    /// One call in so many sets a breakpoint at an atomic instruction again.
+    pub calls_per_breakpoint: u32,
 }
 
 impl Scheduler {
     pub fn new(random: &mut Random) -> Scheduler {
-        let calls_per_switch = log_uniform(random, 1..6) as u32;
-        Scheduler { queue: VecDeque::new(), turn_ends: None, keeps_thread: false, calls_per_switch }
+        let [calls_per_switch, calls_per_breakpoint] =
+            [1..6, 5..9].map(|bits| log_uniform(random, bits) as u32);
+        Scheduler {
+            queue: VecDeque::new(),
+            turn_ends: None,
+            keeps_thread: false,
+            calls_per_switch,
+            calls_per_breakpoint,
+        }
     }
 }
 

@@ -1,9 +1,8 @@
 //! What happens when a guest's thread stops running: at a call, at a replaced instruction, or at a fault.
 
-use libc::{SI_KERNEL, SIGSEGV, SIGTRAP};
+use libc::{SI_KERNEL, SIGSEGV, SIGTRAP, TRAP_TRACE};
 use rand::Rng;
 use sim_loader::Replaced;
-use sim_protocol::Failure;
 
 use crate::abi::unsupported;
 use crate::clock::{Clock, MICROSECOND};
@@ -29,16 +28,19 @@ pub enum Trap {
         code: i32,
         address: u64,
     },
-    /// The thread has used up the configured CPU time with no other trap.
-    Spin,
+    /// The thread has run for a whole [`TICK`](crate::TICK) of real CPU time with no other trap.
+    Tick,
 }
 
 impl Kernel {
     pub fn handle(&mut self, trap: Trap) {
-        // Processors differ in the other flags that a trap leaves.
-        let context = self.context();
-        context.flags = context.flags & USER_FLAGS | FIXED_FLAGS;
-        self.counters.traps += u64::from(!matches!(trap, Trap::RewrittenCall | Trap::Spin));
+        // These two come at random, and so must leave no mark.
+        match trap {
+            Trap::Tick => return self.on_tick(),
+            Trap::Fault { signal: SIGTRAP, code: TRAP_TRACE, .. } if self.on_step() => return,
+            _ => self.settle_after_trap(),
+        }
+        self.counters.traps += u64::from(!matches!(trap, Trap::RewrittenCall));
         match trap {
             Trap::Call { architecture: AUDIT_ARCH_X86_64 } => {
                 let outcome = self.rewrite_call();
@@ -51,12 +53,15 @@ impl Kernel {
                 self.tick();
                 self.handle_fault(signal, code, address);
             }
-            Trap::Spin => {
-                let (node, program) = self.whereabouts();
-                let (address, limit) = (self.thread().context.rip, self.config.spin_limit);
-                self.end_with(Failure::Spin { node, program, address, limit });
-            }
+            Trap::Tick => {}
         }
+    }
+
+    pub(crate) fn settle_after_trap(&mut self) {
+        self.busy_thread = Default::default();
+        // Processors differ in the other flags that a trap leaves.
+        let context = self.context();
+        context.flags = context.flags & USER_FLAGS | FIXED_FLAGS;
     }
 
     fn enter_call(&mut self) {

@@ -7,10 +7,12 @@ mod code_ranges;
 mod program;
 mod sites;
 mod stack;
+mod stores;
 
 pub use program::{Program, Segment};
-pub use sites::{CallShape, CallSite, Replaced, ReplacedSite, Sites};
+pub use sites::{AtomicSite, CallShape, CallSite, Replaced, ReplacedSite, Sites};
 pub use stack::InitialStack;
+pub use stores::stores;
 
 pub const PAGE: u64 = 4096;
 

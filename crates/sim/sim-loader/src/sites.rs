@@ -17,8 +17,15 @@ const RT_SIGRETURN: u64 = 15;
 pub struct Sites {
     pub replaced: Vec<ReplacedSite>,
     pub calls: Vec<CallSite>,
-    /// Atomic read-modify-write instructions, at which threads may be switched.
-    pub atomics: Vec<u64>,
+    pub atomics: Vec<AtomicSite>,
+}
+
+/// An atomic read-modify-write instruction, at which threads may be switched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AtomicSite {
+    pub offset: u64,
+    /// What a breakpoint there replaces.
+    pub first_byte: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,7 +134,7 @@ impl Scan<'_> {
             } else if instruction.op0_kind() == OpKind::NearBranch64 {
                 self.note_branch(instruction.near_branch64());
             } else if is_atomic(&instruction) {
-                self.sites.atomics.push(offset);
+                self.sites.atomics.push(AtomicSite { offset, first_byte: self.bytes[offset as usize] });
             } else if let Some(replaced) = Replaced::of(&instruction)
                 && !(replaced == Replaced::Pause && is_counted_loop(offset, length, rest))
             {
@@ -147,7 +154,7 @@ impl Scan<'_> {
         let Sites { replaced, calls, atomics } = &mut self.sites;
         replaced.truncate(replaced.partition_point(|site| site.offset < start));
         calls.truncate(calls.partition_point(|site| site.offset < start));
-        atomics.truncate(atomics.partition_point(|&offset| offset < start));
+        atomics.truncate(atomics.partition_point(|site| site.offset < start));
     }
 
     fn finish(mut self) -> Sites {
@@ -207,7 +214,7 @@ mod tests {
     fn a_table_of_constants_between_functions_is_left_alone() {
         let table = [0x0f, 0xa2, 0xf0, 0xff, 0x07, 0x06, 0x06, 0x06];
         assert_eq!(sites(&table, true), Sites::default());
-        assert_eq!(sites(&table, false).atomics, [2]);
+        assert_eq!(sites(&table, false).atomics, [AtomicSite { offset: 2, first_byte: 0xf0 }]);
     }
 
     #[test]

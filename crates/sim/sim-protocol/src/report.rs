@@ -101,6 +101,8 @@ pub struct Counters {
     pub thread_switches: u64,
     pub process_switches: u64,
     pub stalls_at_atomics: u64,
+    /// How often a thread was found in a loop with no call that only another thread could end.
+    pub busy_waits: u64,
     pub packets: u64,
 }
 

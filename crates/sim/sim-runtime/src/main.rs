@@ -49,7 +49,7 @@ fn simulate() -> io::Result<std::convert::Infallible> {
     let config: Config = read_message(&mut supervisor)?;
     processes::prepare_root()?;
     traps::install()?;
-    let spin_limit = config.spin_limit;
+
     let kernel = Kernel::new(config, Box::new(host::RealHost::new()?));
     let world = Box::into_raw(Box::new(World { kernel, supervisor }));
 
@@ -67,7 +67,7 @@ fn simulate() -> io::Result<std::convert::Infallible> {
             Step::Fork(child) => {
                 if processes::fork(me)? == processes::Side::Child {
                     me = child;
-                    traps::intercept(spin_limit);
+                    traps::intercept();
                     baton::wait(me);
                 }
             }

@@ -8,7 +8,7 @@ use std::mem::offset_of;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use sim_kernel::{Context, Trap};
+use sim_kernel::{Context, TRAP_FLAG, Trap};
 
 /// The x87, SSE, AVX and AVX-512 state.
 const WANTED_COMPONENTS: u64 = 0xe7;
@@ -60,12 +60,27 @@ global_asm!(
     "mov {components}(%rip), %eax",
     "xor %edx, %edx",
     "xrstor64 {vector}(%rdi)",
+    "testq ${trap_flag}, {flags}(%rdi)",
+    "jnz 1f",
     "push {flags}(%rdi)",
     "popfq",
     "mov %rdi, %rsp",
     "each_register load",
     "mov {registers} + 32(%rsp), %rsp",
     "jmp *{guest_rip}(%rip)",
+    // Only `iretq` sets the trap flag so that the guest's instruction is the first to be stepped.
+    "1: mov %ss, %eax",
+    "push %rax",
+    "push {registers} + 32(%rdi)",
+    "push {flags}(%rdi)",
+    "mov %cs, %eax",
+    "push %rax",
+    "push {rip}(%rdi)",
+    "mov %rsp, {guest_stack}(%rip)",
+    "mov %rdi, %rsp",
+    "each_register load",
+    "mov {guest_stack}(%rip), %rsp",
+    "iretq",
     //
     "leave_guest_at_call:",
     "mov %rcx, {guest_rip}(%rip)",
@@ -98,6 +113,7 @@ global_asm!(
     flags = const offset_of!(Context, flags),
     fs = const offset_of!(Context, fs),
     vector = const offset_of!(Context, vector),
+    trap_flag = const TRAP_FLAG,
     components = sym COMPONENTS,
     default_mxcsr = sym DEFAULT_MXCSR,
     context = sym CONTEXT,

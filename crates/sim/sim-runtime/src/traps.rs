@@ -6,11 +6,12 @@
 use std::arch::global_asm;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicU64};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 
-use libc::{REG_RIP, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, SIGVTALRM, siginfo_t, ucontext_t};
-use sim_kernel::{GUEST_ADDRESSES, Trap};
+use libc::{
+    REG_EFL, REG_RIP, SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP, SIGVTALRM, siginfo_t, ucontext_t,
+};
+use sim_kernel::{GUEST_ADDRESSES, TICK, TRAP_FLAG, Trap};
 
 use crate::processes::{abort, check};
 use crate::switch;
@@ -18,15 +19,13 @@ use crate::switch;
 const PR_SET_SYSCALL_USER_DISPATCH: i32 = 59;
 const PR_SYS_DISPATCH_ON: u64 = 1;
 const SIGNAL_STACK_SIZE: usize = 64 << 10;
-/// A guest spins if so many ticks of its CPU time pass with no trap.
-const SPIN_TICKS: u32 = 4;
 
 /// 0 after a rewritten call.
 static SIGNAL: AtomicI32 = AtomicI32::new(0);
 static CODE: AtomicI32 = AtomicI32::new(0);
 static ADDRESS: AtomicU64 = AtomicU64::new(0);
 static ARCHITECTURE: AtomicU64 = AtomicU64::new(0);
-static TICKS_SINCE_TRAP: AtomicU64 = AtomicU64::new(0);
+static HAS_TRAPPED_SINCE_TICK: AtomicBool = AtomicBool::new(false);
 
 unsafe extern "C" {
     /// Returns how many bytes were not copied, because of a bad address.
@@ -72,9 +71,8 @@ pub fn install() -> io::Result<()> {
 }
 
 /// Makes the guest's calls raise SIGSYS, and starts to watch for a loop with no call. A fork inherits neither.
-pub fn intercept(spin_limit: Duration) {
-    let tick = (spin_limit / SPIN_TICKS).max(Duration::from_millis(1));
-    let tick = libc::timeval { tv_sec: tick.as_secs() as i64, tv_usec: tick.subsec_micros().into() };
+pub fn intercept() {
+    let tick = libc::timeval { tv_sec: 0, tv_usec: TICK.subsec_micros().into() };
     let timer = libc::itimerval { it_interval: tick, it_value: tick };
     // This program and its libraries are above the guest's addresses, and their calls go through.
     let (start, length) = (GUEST_ADDRESSES.end, u64::MAX / 2);
@@ -90,13 +88,13 @@ pub fn intercept(spin_limit: Duration) {
 
 /// Why the guest has just been left.
 pub fn take() -> Trap {
-    TICKS_SINCE_TRAP.store(0, Relaxed);
     let signal = SIGNAL.load(Relaxed);
+    HAS_TRAPPED_SINCE_TICK.store(signal != SIGVTALRM, Relaxed);
     SIGNAL.store(0, Relaxed);
     match signal {
         0 => Trap::RewrittenCall,
         SIGSYS => Trap::Call { architecture: ARCHITECTURE.load(Relaxed) as u32 },
-        SIGVTALRM => Trap::Spin,
+        SIGVTALRM => Trap::Tick,
         _ => Trap::Fault { signal, code: CODE.load(Relaxed), address: ADDRESS.load(Relaxed) },
     }
 }
@@ -108,7 +106,7 @@ extern "C" fn on_signal(signal: i32, info: &siginfo_t, context: &mut ucontext_t)
     let address = unsafe { info.si_addr() } as u64;
     let is_in_guest = (*rip as u64) < GUEST_ADDRESSES.end || signal == SIGSEGV && address == *rip as u64;
     if signal == SIGVTALRM {
-        if !is_in_guest || TICKS_SINCE_TRAP.fetch_add(1, Relaxed) < SPIN_TICKS.into() {
+        if HAS_TRAPPED_SINCE_TICK.swap(false, Relaxed) || !is_in_guest {
             return;
         }
     } else if info.si_code <= 0 {
@@ -126,4 +124,5 @@ extern "C" fn on_signal(signal: i32, info: &siginfo_t, context: &mut ucontext_t)
     ARCHITECTURE.store(unsafe { std::ptr::from_ref(info).cast::<u32>().add(7).read() }.into(), Relaxed);
     switch::GUEST_RIP.store(*rip as u64, Relaxed);
     *rip = switch::leave_guest as *const () as i64;
+    context.uc_mcontext.gregs[REG_EFL as usize] &= !(TRAP_FLAG as i64);
 }

@@ -131,8 +131,7 @@ impl Kernel {
             Sysno::timerfd_create => self.timerfd_create(ia, ib),
             Sysno::timerfd_settime => self.timerfd_settime(ia, ib, Some(c), d),
             Sysno::timerfd_gettime => self.timerfd_settime(ia, 0, None, b),
-            // As for a file that does not support them. Callers then copy through a buffer.
-            Sysno::sendfile | Sysno::splice => fail(EINVAL),
+            Sysno::sendfile => self.sendfile(ia, ib, c, d),
 
             // Waiting for descriptors.
             Sysno::epoll_create => ensure(ia > 0, EINVAL).and_then(|()| self.epoll_create(0)),

@@ -45,7 +45,7 @@ impl Kernel {
         self.node_mut().state.calls += 1;
         let thread = self.thread_mut();
         let number = thread.context.registers[RAX] as u32;
-        thread.call = Some(Call { number, ..Call::default() });
+        (thread.call, thread.cycles) = (Some(Call { number, ..Call::default() }), 0);
         if number != Sysno::sched_yield as u32 {
             thread.spins = 0;
         }

@@ -3,7 +3,7 @@
 //! A program that makes one of these has to cope with the error, since it would get it from Linux 4.2, which `uname`
 //! claims to be, or from a kernel that was built without that feature. Add a call only on those grounds.
 
-use libc::{ENOSYS, EOPNOTSUPP, EPERM};
+use libc::{EINVAL, ENOSYS, EOPNOTSUPP, EPERM};
 use syscalls::Sysno::{self, *};
 
 pub fn refusal(call: Sysno) -> Option<i32> {
@@ -19,6 +19,8 @@ pub fn refusal(call: Sysno) -> Option<i32> {
         // A file system with no extended attributes.
         setxattr | lsetxattr | fsetxattr | getxattr | lgetxattr | fgetxattr => Some(EOPNOTSUPP),
         listxattr | llistxattr | flistxattr | removexattr | lremovexattr | fremovexattr => Some(EOPNOTSUPP),
+        // Files that can't be spliced. Callers then copy through a buffer.
+        splice => Some(EINVAL),
         // A user with no privilege.
         mount | umount2 | chroot | pivot_root | swapon | swapoff | reboot | sethostname | setdomainname => {
             Some(EPERM)

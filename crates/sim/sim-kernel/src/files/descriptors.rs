@@ -192,7 +192,9 @@ impl Kernel {
             FIOCLEX | FIONCLEX => self.set_close_on_exec(fd, file, request as Ioctl == FIOCLEX),
             FIONREAD => {
                 let count = match &self.files[file].kind {
-                    Kind::Pipe(ends) => self.unread_in_pipe(*ends),
+                    Kind::Pipe(ends) => {
+                        self.pipe_at(ends.input.or(ends.output)).map_or(0, |pipe| pipe.bytes.len())
+                    }
                     Kind::Socket(socket) => self.unread_in_socket(socket)?,
                     Kind::Path(path) => self.status_of(&path.place).size.saturating_sub(path.offset) as usize,
                     Kind::Output(..) => 0,

@@ -22,6 +22,8 @@ pub struct Pipe {
     /// `None` once that end is closed, and for a guest's standard input.
     pub writer: Option<FileId>,
     pub is_write_closed: bool,
+    /// The writer was a socket that was closed with unread input, and the reader has yet to be told.
+    pub is_reset: bool,
 }
 
 /// The pipes that a file reads and writes. A pipe is removed once both of its ends are closed.
@@ -39,6 +41,7 @@ impl Kernel {
             reader: None,
             writer: None,
             is_write_closed: false,
+            is_reset: false,
         })
     }
 
@@ -53,7 +56,7 @@ impl Kernel {
         self.install_pair([reader, writer], flags & O_CLOEXEC != 0, address)
     }
 
-    fn pipe_at(&self, id: Option<PipeId>) -> Option<&Pipe> {
+    pub(crate) fn pipe_at(&self, id: Option<PipeId>) -> Option<&Pipe> {
         self.pipes.get(id?)
     }
 
@@ -92,6 +95,12 @@ impl Kernel {
         self.pipe_at(ends.input).map_or(0, |pipe| pipe.bytes.len())
     }
 
+    pub(crate) fn take_reset(&mut self, ends: PipeEnds) -> bool {
+        ends.input
+            .and_then(|id| self.pipes.get_mut(id))
+            .is_some_and(|pipe| std::mem::take(&mut pipe.is_reset))
+    }
+
     /// Whether nothing more can arrive, and whether nothing more can be sent.
     pub(crate) fn shut_directions(&self, ends: PipeEnds) -> (bool, bool) {
         let is_shut = |id| self.pipe_at(id).is_none_or(|pipe| pipe.is_write_closed || pipe.reader.is_none());
@@ -114,6 +123,7 @@ impl Kernel {
     pub(crate) fn read_pipe(&mut self, transfer: &Transfer, ends: PipeEnds) -> Outcome {
         let Some(id) = ends.input.filter(|_| self.unread_in_pipe(ends) > 0) else {
             return match self.shut_directions(ends) {
+                _ if self.take_reset(ends) => fail(ECONNRESET),
                 (true, _) => Ok(0),
                 _ => self.wait_for_file(
                     transfer.file,

@@ -8,8 +8,8 @@ use super::fixed::{Content, Device};
 use super::volumes::attributes;
 use super::{Inode, Place, SyncState, Target, Viewer};
 use crate::Kernel;
-use crate::abi::{Outcome, ensure, fail};
-use crate::files::Transfer;
+use crate::abi::{Buffers, Outcome, ensure, fail};
+use crate::files::{self, Transfer};
 
 /// The most that one read of a device, or one of the supervisor's, returns.
 const PIECE_BYTES: u64 = 1 << 20;
@@ -34,8 +34,20 @@ impl Kernel {
                 Ok(text.iter().skip(offset as usize).take(length as usize).copied().collect())
             }
             (_, Some(Content::Device(Device::Zero))) => Ok(vec![0; length.min(PIECE_BYTES) as usize]),
-            (_, Some(Content::Device(Device::Random))) => Ok(self.random_bytes(length)),
+            (_, Some(Content::Device(Device::Random))) => Ok(self.random_bytes(length.min(PIECE_BYTES))),
             _ => Ok(Vec::new()),
+        }
+    }
+
+    fn read_as_guest(&mut self, place: &Place, offset: u64, length: u64) -> Outcome<Vec<u8>> {
+        match *place {
+            Place::Disk(inode) if offset < self.size_of(inode) => {
+                let length = length.min(self.size_of(inode) - offset);
+                self.save_mapped_stores(inode, offset..offset + length)?;
+                let operation = self.operation(inode, "read", &[(inode.ino, None)]);
+                Ok(self.disk_of(inode).read(&operation, inode.ino, offset, length)?)
+            }
+            _ => self.read_place(place, offset, length),
         }
     }
 
@@ -43,15 +55,10 @@ impl Kernel {
         let file = self.path_file(transfer.file)?;
         let (place, offset, length) =
             (file.place.clone(), transfer.offset.unwrap_or(file.offset), transfer.buffers.length() as u64);
-        let bytes = match place {
-            Place::Disk(inode) if offset < self.size_of(inode) => {
-                let length = length.min(self.size_of(inode) - offset);
-                self.save_mapped_stores(inode, offset..offset + length)?;
-                let operation = self.operation(inode, "read", &[(inode.ino, None)]);
-                self.disk_of(inode).read(&operation, inode.ino, offset, length)?
-            }
-            _ => self.read_place(&place, offset, length)?,
-        };
+        let readable =
+            if let Place::Disk(inode) = place { self.size_of(inode).saturating_sub(offset) } else { 0 };
+        self.check_buffers(&transfer.buffers, 0, length.min(readable) as usize)?;
+        let bytes = self.read_as_guest(&place, offset, length)?;
         self.scatter(&transfer.buffers, 0, &bytes)?;
         self.charge(bytes.len() as u64 / crate::work::BYTES_PER_UNIT);
         if transfer.offset.is_none() {
@@ -87,8 +94,37 @@ impl Kernel {
         Ok(self.call().progress as u64)
     }
 
+    /// A retry reads the same bytes again, since the source's offset moves only at the end.
+    pub(crate) fn sendfile(&mut self, target: i32, source: i32, offset_address: u64, count: u64) -> Outcome {
+        let file = self.file_at(source)?;
+        ensure(
+            self.files[file].flags & O_ACCMODE != O_WRONLY && self.files[file].flags & O_PATH == 0,
+            EBADF,
+        )?;
+        let (place, position) =
+            self.path_file(file).map(|it| (it.place.clone(), it.offset)).map_err(|_| EINVAL)?;
+        let [offset] = if offset_address == 0 { [position] } else { self.read_words(offset_address)? };
+        ensure(offset as i64 >= 0 && self.status_of(&place).mode & S_IFMT == S_IFREG, EINVAL)?;
+        let bytes = self.read_as_guest(&place, offset, count.min(PIECE_BYTES))?;
+        if bytes.len() < self.call().progress {
+            return Ok(self.call().progress as u64);
+        }
+        let sent = self.write(target, Buffers::of_bytes(bytes), None)?;
+        match offset_address {
+            0 => self.path_file(file)?.offset += sent,
+            _ => self.write_words(offset_address, [offset + sent])?,
+        }
+        Ok(sent)
+    }
+
     pub(crate) fn lseek(&mut self, fd: i32, distance: i64, whence: i32) -> Outcome {
         let file = self.file_of_call(fd)?;
+        if matches!(
+            self.files[file].kind,
+            files::Kind::Event(_) | files::Kind::Timer(_) | files::Kind::Epoll(_)
+        ) {
+            return Ok(0);
+        }
         let (place, position) = self.path_file(file).map(|file| (file.place.clone(), file.offset))?;
         let size = self.status_of(&place).size;
         let offset = match whence {

@@ -5,7 +5,7 @@ use libc::*;
 
 use super::paths::Walk;
 use super::volumes::attributes;
-use super::{Inode, Place};
+use super::{Inode, Place, Target};
 use crate::Kernel;
 use crate::abi::{Outcome, ensure, fail};
 
@@ -63,7 +63,8 @@ impl Kernel {
 
     pub(crate) fn link(&mut self, from: PathAt, to: PathAt, flags: i32) -> Outcome {
         ensure(flags & !AT_SYMLINK_FOLLOW == 0, EINVAL)?;
-        let source = self.walk_at(from.0, from.1, flags != 0).and_then(|walk| self.existing(&walk))?;
+        let flags = if flags == 0 { AT_SYMLINK_NOFOLLOW } else { 0 };
+        let source = self.place_of(Target::Path { directory: from.0, path: from.1, flags })?;
         let walk = self.walk_at(to.0, to.1, false)?;
         ensure(walk.found.is_none(), EEXIST).and(ensure(!walk.ends_with_slash, ENOENT))?;
         let (parent, inode) = (writable(&walk.parent)?, writable(&source).map_err(|_| EXDEV)?);

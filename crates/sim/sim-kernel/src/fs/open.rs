@@ -7,12 +7,13 @@ use sim_protocol::NodeIndex;
 use super::fixed::{Content, Device};
 use super::{Inode, PathFile, Place};
 use crate::Kernel;
-use crate::abi::{Outcome, ensure, fail, only_flags};
+use crate::abi::{Outcome, ensure, fail, only_flags, unsupported};
 use crate::files::{self, FileId, LARGE_FILE};
 
 /// What `F_GETFL` shows. `O_DIRECT` changes nothing, since it promises no durability.
 const KEPT_FLAGS: i32 =
     O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DIRECT | O_NOATIME | O_DIRECTORY | O_NOFOLLOW | O_PATH;
+const MAX_MAPPED_BYTES: u64 = 2 << 30;
 /// The size of a `dirent64` before its name.
 const ENTRY_HEADER_BYTES: usize = 19;
 
@@ -72,12 +73,23 @@ impl Kernel {
         if let files::Kind::Path(path) = &mut self.files[file].kind { Ok(path) } else { fail(ESPIPE) }
     }
 
+    /// A file on a simulated disk is copied to be mapped or run, and a sparse one can be terabytes long.
+    pub(crate) fn check_size_for_mapping(&self, place: &Place) -> Outcome<()> {
+        match *place {
+            Place::Disk(inode) if self.size_of(inode) > MAX_MAPPED_BYTES => {
+                unsupported("mapping a file of over 2 GiB")
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// What a mapping of the file shows, or `None` for zeros.
     pub(crate) fn mappable_place(&mut self, file: FileId, is_written: bool) -> Outcome<Option<Place>> {
         let (flags, place) =
             (self.files[file].flags, self.path_file(file).map_err(|_| ENODEV)?.place.clone());
         ensure(flags & O_PATH == 0, EBADF)?;
         ensure(flags & O_ACCMODE == O_RDWR || flags & O_ACCMODE == O_RDONLY && !is_written, EACCES)?;
+        self.check_size_for_mapping(&place)?;
         match place.content() {
             Some(Content::Device(Device::Zero)) => Ok(None),
             None | Some(Content::HostFile { .. } | Content::Text(_)) if !self.is_directory(&place) => {

@@ -1,104 +1,77 @@
 //! Stalls threads at atomic instructions, so that a race between two locked sections can show with no call between them.
 //!
-//! A breakpoint fires once, and costs a real signal. So their number is tied to the guest's calls, each of which earns a
-//! fraction of one. Most atomic instructions never run, and so half of the breakpoints go to those that have.
+//! Once a process has a second thread, each of its atomic instructions gets a breakpoint that fires once. So a rare path
+//! stalls the first time that it is taken. A breakpoint costs a real signal, and so those that have fired are set again
+//! only at a pace that is tied to the guest's calls.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use sim_loader::AtomicSite;
 
 use super::areas::{Area, Backing};
 use super::code::BREAKPOINT;
 use crate::Kernel;
+use crate::abi::Outcome;
 use crate::random::log_uniform;
 
-const CALLS_PER_BREAKPOINT: u32 = 64;
-/// How many of a file's atomic instructions are drawn when it is mapped.
-const BREAKPOINTS_PER_FILE: usize = 32;
 /// A stall lasts from 1 µs to 2 ms, and each doubling is as likely.
 const STALL_BITS: Range<u32> = 10..21;
 
 #[derive(Clone, Default)]
 pub struct Breakpoints {
-    /// The byte that each has replaced, by its address.
-    armed: BTreeMap<u64, u8>,
-    /// The addresses of atomic instructions that have been seen to run, in order.
-    hot: Vec<u64>,
-    /// The mapped code that has atomic instructions.
-    code: Vec<Area>,
+    are_set: bool,
+    /// The addresses of those that have fired.
+    fired: Vec<u64>,
+    /// Calls since one was last set again.
     calls: u32,
 }
 
-impl Breakpoints {
-    pub fn forget(&mut self, range: &Range<u64>) {
-        let overlaps = |area: &Area| area.range.start < range.end && range.start < area.range.end;
-        if self.code.iter().any(overlaps) {
-            self.code.retain(|area| !overlaps(area));
-            self.hot.retain(|address| !range.contains(address));
-        }
-        self.armed.extract_if(range.clone(), |_, _| true).for_each(drop);
-    }
-}
-
-fn atomics(area: &Area) -> &[u64] {
-    if let Backing::Code(sites) = &area.backing { &sites.atomics } else { &[] }
-}
-
 impl Kernel {
-    pub(super) fn arm_new_code(&mut self, area: &Area) {
-        if !atomics(area).is_empty() {
-            self.layout().breakpoints.code.push(area.clone());
-            (0..BREAKPOINTS_PER_FILE.min(atomics(area).len())).for_each(|_| self.arm_within(area));
+    /// Call it when the current process gets a further thread.
+    pub(crate) fn set_all_breakpoints(&mut self) -> Outcome<()> {
+        if std::mem::replace(&mut self.layout().breakpoints.are_set, true) {
+            return Ok(());
         }
+        let areas: Vec<Area> = self.layout().areas.iter().cloned().collect();
+        areas.iter().try_for_each(|area| self.set_breakpoints(area))
+    }
+
+    pub(super) fn set_breakpoints(&mut self, area: &Area) -> Outcome<()> {
+        match &area.backing {
+            Backing::Code(sites) if self.layout().breakpoints.are_set => {
+                self.write_breakpoints(area, sites.atomics.iter().map(|site| site.offset))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn atomic_at(&self, address: u64) -> Option<AtomicSite> {
+        let (sites, offset) = self.sites_at(address)?;
+        Some(sites.atomics[sites.atomics.binary_search_by_key(&offset, |site| site.offset).ok()?])
     }
 
     /// Call it once for each call of the current thread.
     pub(crate) fn pace_breakpoints(&mut self) {
-        let has_threads = self.process().threads.len() > 1;
-        let (breakpoints, random) =
-            (&mut self.spaces[self.current.space].layout.breakpoints, &mut self.random.schedule);
-        breakpoints.calls += u32::from(has_threads);
-        if breakpoints.calls < CALLS_PER_BREAKPOINT {
-            return;
-        }
-        breakpoints.calls = 0;
-        if let Some(&address) = breakpoints.hot.choose(random).filter(|_| random.random()) {
-            self.arm(address);
-        } else if let Ok(area) =
-            breakpoints.code.choose_weighted(random, |area| atomics(area).len() as u64).cloned()
-        {
-            self.arm_within(&area);
-        }
-    }
-
-    fn arm_within(&mut self, area: &Area) {
-        let address =
-            atomics(area).choose(&mut self.random.schedule).map(|offset| offset.wrapping_add(area.origin));
-        if let Some(address) = address.filter(|address| area.range.contains(address)) {
-            self.arm(address);
-        }
-    }
-
-    fn arm(&mut self, address: u64) {
-        if let Ok([byte]) = self.read_array(address)
-            && byte != BREAKPOINT
-            && self.write_bytes(address, &[BREAKPOINT]).is_ok()
-        {
-            self.layout().breakpoints.armed.insert(address, byte);
+        let breakpoints = &mut self.spaces[self.current.space].layout.breakpoints;
+        breakpoints.calls += u32::from(!breakpoints.fired.is_empty());
+        if breakpoints.calls >= self.scheduler.calls_per_breakpoint {
+            breakpoints.calls = 0;
+            let address =
+                breakpoints.fired.swap_remove(self.random.schedule.random_range(0..breakpoints.fired.len()));
+            // The code may have been unmapped, or made inaccessible, since.
+            if self.atomic_at(address).is_some() {
+                let _ = self.write_bytes(address, &[BREAKPOINT]);
+            }
         }
     }
 
     /// Returns whether the breakpoint was one of these. The thread then stalls just before the instruction.
     pub(crate) fn stall_at_atomic(&mut self, address: u64) -> bool {
-        let breakpoints = &mut self.layout().breakpoints;
-        let Some(byte) = breakpoints.armed.remove(&address) else { return false };
-        if let Err(index) = breakpoints.hot.binary_search(&address) {
-            breakpoints.hot.insert(index, address);
-        }
-        let outcome = self.write_bytes(address, &[byte]);
+        let Some(site) = self.atomic_at(address) else { return false };
+        let outcome = self.write_bytes(address, &[site.first_byte]);
         self.end_if_failed("an atomic instruction", outcome);
+        self.layout().breakpoints.fired.push(address);
         self.context().rip = address;
         if self.process().threads.len() > 1 {
             self.counters.stalls_at_atomics += 1;

@@ -37,7 +37,7 @@ fn enter_kernel(from: u64, resume: u64, entry: u64) -> Vec<u8> {
 
 impl Kernel {
     /// The sites of the file that is mapped at an address, and the address's offset in that file.
-    fn sites_at(&self, address: u64) -> Option<(&Rc<Sites>, u64)> {
+    pub(super) fn sites_at(&self, address: u64) -> Option<(&Rc<Sites>, u64)> {
         let area = self.space().layout.areas.at(address)?;
         let Backing::Code(sites) = &area.backing else { return None };
         Some((sites, address.wrapping_sub(area.origin)))
@@ -45,12 +45,20 @@ impl Kernel {
 
     pub(super) fn replace_instructions(&mut self, area: &Area) -> Outcome<()> {
         let Backing::Code(sites) = &area.backing else { return Ok(()) };
-        let addresses = sites.replaced.iter().map(|site| site.offset.wrapping_add(area.origin));
-        for address in addresses.filter(|address| area.range.contains(address)) {
-            self.write_bytes(address, &[BREAKPOINT])?;
-        }
-        self.arm_new_code(area);
-        Ok(())
+        self.write_breakpoints(area, sites.replaced.iter().map(|site| site.offset))?;
+        self.set_breakpoints(area)
+    }
+
+    /// At those offsets of its file that the area maps. A guest that has taken away its right to run gets none.
+    pub(super) fn write_breakpoints(
+        &mut self,
+        area: &Area,
+        offsets: impl Iterator<Item = u64>,
+    ) -> Outcome<()> {
+        let addresses = offsets.map(|offset| offset.wrapping_add(area.origin));
+        let mut mapped =
+            addresses.filter(|address| area.range.contains(address) && area.protection & PROT_EXEC != 0);
+        mapped.try_for_each(|address| self.write_bytes(address, &[BREAKPOINT]))
     }
 
     /// The instruction that a breakpoint stands for, and its length.

@@ -84,7 +84,7 @@ impl Kernel {
 
     pub(super) fn map_area(&mut self, area: Area, source: Source) -> Outcome<()> {
         self.host.map(area.range.clone(), host_protection(area.protection, &area.backing), source)?;
-        self.layout().breakpoints.forget(&area.range);
+
         self.note_protection(&area);
         self.layout().areas.insert(area);
         self.drop_unused_shared_objects();
@@ -148,7 +148,7 @@ impl Kernel {
         if !range.is_empty() {
             self.host.unmap(range.clone())?;
             self.layout().areas.remove(&range);
-            self.layout().breakpoints.forget(&range);
+
             self.drop_unused_shared_objects();
         }
         Ok(0)

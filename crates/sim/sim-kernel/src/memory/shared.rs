@@ -13,7 +13,7 @@ use libc::ENOMEM;
 
 use super::areas::{Area, Backing};
 use crate::abi::{Outcome, ensure};
-use crate::fs::Inode;
+use crate::fs::{Inode, Place};
 use crate::{Kernel, SHARED_PAGES_SIZE, Source};
 
 const REGION_SIZE: u64 = 1 << 42;
@@ -106,6 +106,7 @@ impl Kernel {
 
     fn save_stores(&mut self, object: &SharedObject, offsets: Range<u64>) -> Outcome<()> {
         let Some((inode, _)) = object.file.filter(|_| object.is_writable.get()) else { return Ok(()) };
+        self.check_size_for_mapping(&Place::Disk(inode))?;
         let end = offsets.end.min(self.size_of(inode));
         for start in (offsets.start - offsets.start % BLOCK..end).step_by(CHUNK as usize) {
             let saved = self.disk_of(inode).fs.read(

@@ -153,6 +153,9 @@ impl Kernel {
             ((SOL_SOCKET, SO_ERROR), _, &State::Connected { end, .. }) => {
                 number(std::mem::take(&mut self.end_at(end).error))
             }
+            ((SOL_SOCKET, SO_ERROR), _, &State::Paired(ends)) => {
+                number(if self.take_reset(ends) { ECONNRESET } else { 0 })
+            }
             ((SOL_SOCKET, SO_ERROR), ..) => number(0),
             ((SOL_SOCKET, SO_TYPE), ..) => number(SOCK_STREAM),
             ((SOL_SOCKET, SO_DOMAIN), ..) => number(if *is_unix { AF_UNIX } else { AF_INET }),

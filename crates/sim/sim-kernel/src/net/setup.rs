@@ -231,7 +231,13 @@ impl Kernel {
                 }
             }
             State::Connected { end, .. } => self.disown(end),
-            State::Paired(ends) => self.close_pipe_ends(ends),
+            State::Paired(ends) => {
+                let has_unread_input = self.unread_in_pipe(ends) > 0;
+                if let Some(output) = ends.output.and_then(|id| self.pipes.get_mut(id)) {
+                    output.is_reset = has_unread_input;
+                }
+                self.close_pipe_ends(ends);
+            }
         }
     }
 }

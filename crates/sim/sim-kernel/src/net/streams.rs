@@ -6,7 +6,7 @@ use super::connection::{EndId, Phase, copy_out};
 use super::{Socket, State};
 use crate::Kernel;
 use crate::abi::{Buffers, Outcome, ensure, fail, only_flags, unsupported};
-use crate::files::{Events, HANGUP, PEER_HAS_SHUT, READABLE, Transfer, WRITABLE, events_if};
+use crate::files::{ERROR, Events, HANGUP, PEER_HAS_SHUT, READABLE, Transfer, WRITABLE, events_if};
 
 // Offsets in a `msghdr`.
 const NAME_LENGTH: u64 = 8;
@@ -24,6 +24,7 @@ impl Kernel {
                 events_if(is_input_shut && is_output_shut, HANGUP)
                     | events_if(is_input_shut, READABLE | PEER_HAS_SHUT)
                     | events_if(self.unread_in_pipe(ends) > 0, READABLE)
+                    | events_if(self.pipe_at(ends.input).is_some_and(|pipe| pipe.is_reset), ERROR)
                     | events_if(is_output_shut || self.has_room_in_pipe(ends), WRITABLE)
             }
         }

@@ -34,6 +34,7 @@ impl Kernel {
         ensure(flags & CLONE_THREAD == 0 || flags & CLONE_SIGHAND != 0, EINVAL)?;
         let process = if flags & THREAD_FLAGS == THREAD_FLAGS {
             only_flags(flags, THREAD_FLAGS | OPTIONAL_FLAGS | CSIGNAL)?;
+            self.set_all_breakpoints()?;
             self.current.process
         } else {
             only_flags(flags, OPTIONAL_FLAGS | CSIGNAL | CLONE_VFORK | if is_vfork { CLONE_VM } else { 0 })?;

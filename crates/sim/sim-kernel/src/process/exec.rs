@@ -9,7 +9,7 @@ use sim_loader::{InitialStack, PAGE, Program};
 use sim_protocol::{GuestId, GuestSpec};
 
 use super::{Process, USER, identity, signals};
-use crate::abi::{Outcome, Stop, ensure, fail, unsupported};
+use crate::abi::{Outcome, Stop, ensure, fail};
 use crate::context::RSP;
 use crate::control::Guest;
 use crate::fs::{Place, Viewer, join};
@@ -161,11 +161,10 @@ impl Kernel {
     }
 
     fn parse_image(&mut self, place: Place) -> Outcome<Image> {
+        ensure(self.read_place(&place, 0, 4)? == b"\x7fELF", ENOEXEC)?;
+        self.check_size_for_mapping(&place)?;
         let program = self.inspect_place(&place, Program::parse)?.map_err(|_| ENOEXEC)?;
         ensure(program.is_position_independent || program.span().start >= GUEST_ADDRESSES.start, ENOEXEC)?;
-        if matches!(place, Place::Disk(_)) && program.span().end - program.span().start > 1 << 30 {
-            return unsupported("a program of over 1 GiB on a simulated disk");
-        }
         Ok(Image { place, program })
     }
 

@@ -4,7 +4,7 @@ use libc::*;
 use rand::RngCore;
 
 use super::Pid;
-use crate::abi::{Outcome, ensure, fail, time_words, unsupported};
+use crate::abi::{Buffers, Outcome, ensure, fail, time_words, unsupported};
 use crate::clock::{Clock, MICROSECOND, MILLISECOND, SECOND};
 use crate::memory::STACK_SIZE;
 use crate::{GUEST_ADDRESSES, Kernel};
@@ -100,6 +100,7 @@ impl Kernel {
 
     pub(crate) fn getrandom(&mut self, address: u64, length: u64, flags: u32) -> Outcome {
         ensure(flags & !(GRND_NONBLOCK | GRND_RANDOM | GRND_INSECURE) == 0, EINVAL)?;
+        self.check_buffers(&Buffers::one(address, length), 0, length.min(MAX_RANDOM_BYTES) as usize)?;
         let bytes = self.random_bytes(length);
         self.write_bytes(address, &bytes).map(|()| bytes.len() as u64)
     }

@@ -66,6 +66,8 @@ pub struct Thread {
     pub call: Option<Call>,
     /// How often it has spun or yielded since its last other call.
     pub spins: u32,
+    /// How often it has been found in a busy wait since its last call.
+    pub cycles: u32,
     /// Where its id is stored before it first runs.
     pub id_to_store: Option<u64>,
     /// The futex that is cleared when it exits, or 0.
@@ -85,6 +87,7 @@ impl Kernel {
             timer: None,
             call: None,
             spins: 0,
+            cycles: 0,
             id_to_store: None,
             id_to_clear: 0,
             name: identity::thread_name(program),
