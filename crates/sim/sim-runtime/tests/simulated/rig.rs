@@ -40,7 +40,7 @@ impl Programs {
             compiler
                 .args(["-O1", "-Wall", "-D_GNU_SOURCE", "-pthread", &source, "-o"])
                 .arg(programs.path(name));
-            assert!(compiler.args(flags).status().unwrap().success(), "{name}.c does not compile");
+            assert!(compiler.arg("-lm").args(flags).status().unwrap().success(), "{name}.c does not compile");
         }
         programs
     }

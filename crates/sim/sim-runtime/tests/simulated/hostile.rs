@@ -1,0 +1,112 @@
+//! A guest can take over its simulator, so these tests put a script that misbehaves in the simulator's place.
+
+use std::process::Command;
+use std::time::Duration;
+
+use sim_protocol::{Answer, Report, write_message};
+use sim_supervisor::*;
+
+use crate::rig::{Programs, Rig, seconds};
+
+fn report_at(now: Duration) -> Report {
+    Report {
+        now,
+        answer: None,
+        events: Vec::new(),
+        trace: 0,
+        calls: Vec::new(),
+        counters: Counters::default(),
+        failure: None,
+    }
+}
+
+fn encode(reports: &[Report]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    reports.iter().for_each(|report| write_message(&mut bytes, report).unwrap());
+    bytes
+}
+
+/// The first failure, if the simulator sends a correct first report and these bytes, and then runs the script.
+fn failure_after(
+    bytes: &[u8],
+    script: &str,
+    timeout: Duration,
+    act: fn(&mut Simulation) -> Result<(), Error>,
+) -> String {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, [&encode(&[report_at(Duration::ZERO)]), bytes].concat()).unwrap();
+    let mut command = Command::new("/bin/sh");
+    command
+        .args(["-c", &format!("exec 3<&0; cat <&3 >/dev/null 2>&1 & cat \"$0\" >&0; {script}")])
+        .arg(file.path());
+    let outcome = Simulation::start(Launcher { command, timeout }, &Config::new(1)).map_err(Error::from);
+    outcome.and_then(|mut simulation| act(&mut simulation)).unwrap_err().to_string()
+}
+
+fn run(simulation: &mut Simulation) -> Result<(), Error> {
+    while !simulation.run_until(seconds(10))?.is_empty() {}
+    Ok(())
+}
+
+#[test]
+fn a_report_that_cannot_be_true_stops_the_simulator() {
+    let exit =
+        Timed { time: Duration::ZERO, event: Event::Exited { guest: GuestId(7), exit: Exit::Code(0) } };
+    for (bytes, reason) in [
+        (vec![0xff; 4], "over the limit"),
+        (vec![3, 0, 0, 0, 0xff, 0xff, 0xff], "not valid"),
+        (encode(&[report_at(seconds(11))]), "a time outside"),
+        (encode(&[report_at(seconds(2)), report_at(seconds(1))]), "a time outside"),
+        (encode(&[Report { events: vec![exit], ..report_at(seconds(1)) }]), "does not exist"),
+        (encode(&vec![report_at(seconds(1)); 20_000]), "its time has stopped"),
+    ] {
+        let failure = failure_after(&bytes, "wait", seconds(600), run);
+        assert!(failure.contains(reason), "{failure}");
+    }
+    let wrong_answer = encode(&[Report { answer: Some(Answer::Count(1)), ..report_at(Duration::ZERO) }]);
+    let failure =
+        failure_after(&wrong_answer, "wait", seconds(600), |simulation| simulation.pause(NodeIndex(0)));
+    assert!(failure.contains("the wrong kind"), "{failure}");
+}
+
+#[test]
+fn a_simulator_that_is_silent_or_trickles_cannot_hang_the_supervisor() {
+    for script in ["wait", "while printf x >&0; do sleep 0.01; done"] {
+        let failure = failure_after(&[0, 0, 16, 0], script, Duration::from_millis(300), run);
+        assert!(failure.contains("no answer in 300ms"), "{failure}");
+    }
+}
+
+#[test]
+fn a_simulator_that_ends_is_reported_with_its_last_words() {
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", "printf 'out of\\nmemory' >&2"]);
+    let failure = Simulation::start(Launcher { command, timeout: seconds(600) }, &Config::new(1)).err();
+    assert_eq!(failure, Some(Failure::Ended("out of memory".to_owned())));
+}
+
+#[test]
+fn a_guest_has_only_its_own_environment_and_descriptors_and_cannot_change_the_hosts_files() {
+    let programs = Programs::build(&[]);
+    let mut rig = Rig::of(&programs, 1, 1);
+    assert_eq!(rig.run(0, "env"), "HOME=/tmp\nPATH=/programs:/usr/local/bin:/usr/bin:/bin\n");
+    assert_eq!(rig.run(0, "ls /proc/self/fd"), "0\n1\n2\n3\n");
+    let touch = rig.spawn(0, Role::Store, "touch /programs/new");
+    assert_eq!(rig.await_exit(touch), Ok(Exit::Code(1)));
+    assert!(rig.transcript(touch).contains("Read-only file system") && !programs.path("new").exists());
+}
+
+#[test]
+fn calls_with_wild_arguments_never_bring_the_simulator_down() {
+    let programs = Programs::build(&["wild_calls"]);
+    let seeds = std::env::var("SIMULATED_WILD_SEEDS").map_or(40, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        let mut rig = Rig::of(&programs, 1, seed);
+        rig.spawn(0, Role::Store, &format!("wild_calls {seed}"));
+        let outcome = std::iter::repeat_with(|| rig.step(seconds(60))).find(|outcome| *outcome != Ok(true));
+        assert!(
+            matches!(outcome, Some(Ok(_) | Err(Failure::Unsupported { .. }))),
+            "seed {seed}: {outcome:?}"
+        );
+    }
+}
