@@ -68,6 +68,8 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [A tester stall between faults](recovery-windows.md) | Extend the recovery window until the store has served |
 | [A witness that omits its cause](causes.md) | Rank faults by the requests that they touched |
 | [Backups, restores and repairs](commands-inside-nodes.md) | Run them in the node, and give the model their times |
+| [A load that avoids the nodes that are slow](probes.md) | Probes at a fixed rate, which stay with the node that the load chose first |
+| [Running the driver on a paused clock](driver-seams.md) | Simulate below the clock's follower and the record's writer, and not in their place |
 | [Evidence for restores, latency and takeovers](earned-restores.md) | Make the load produce what a pass needs, and judge it from the record |
 | [Membership changes and other operator actions](operator-actions.md) | Treat each as a fault with a probe and a heal |
 

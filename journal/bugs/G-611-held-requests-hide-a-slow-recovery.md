@@ -1,9 +1,10 @@
 # G-611 A store that holds its requests past `objectives.recovery` is only `invalid`
 
-Status: open.
+Status: fixed.
 
 - **Found by** an independent test of the objectives.
-- **How it shows.** After a kill of all nodes a store held its requests for 4 s, against a limit of 1 s. The reason says that the tester was not asking the store as its limit ended. `timing.longest_recovery_s` was 0.2, since it ends at readiness and the objective at the first write.
-- **Cause.** Blame needs a write that began in the last tenth of the limit. With every worker waiting, none begins.
-- **What is left to try.** A probe on a new connection as the limit ends. To count a request that is still waiting would blame a store that lost a request of its first moments, and would have served a later one. No fix has been tried.
-- **Test.** `known_bug_g_611_a_store_that_holds_every_request_misses_the_limit_on_recovery` is expected to fail.
+- **How it showed.** After a kill of all nodes a store held its requests for 4 s, against a limit of 1 s. The reason said that the tester was not asking the store as its limit ended.
+- **Cause.** Blame needs a write that began late in the limit. With every worker waiting, none began.
+- **Fix.** While writes go unserved, a driver sends one at a fixed rate, and frees a worker for it by abandoning a call that is older than the limit (`driver/src/availability/recovery_probes.rs`). Two such writes that a whole limit with no success follows are proof. [The design](../probes.md) has the options.
+- **Test.** `writes_keep_leaving_within_the_workers_while_the_store_holds_every_request`, two golden cases, and `as_root_a_store_that_holds_every_request_misses_the_limit_on_recovery`.
+- **Cost.** In a plan with this objective, up to 10 calls a limit in each driver end as unknown before their timeout, during an outage. If the store takes every worker and recovers within about twice the limit, the run is still `invalid`: no worker could be freed in time to tell it from a store that lost those requests.

@@ -882,7 +882,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-604](G-604-log-node-never-polled.md) | Fixed | A log's node that returned no message passed |
 | [G-608](G-608-cas-never-false.md) | Fixed | A store whose `cas` never compared passed a load with no contention |
 | [G-610](G-610-always-slow-node-is-avoided.md) | Fixed | A node that was always slow met the limit on latency |
-| [G-611](G-611-held-requests-hide-a-slow-recovery.md) | Open | A store that holds its requests past `objectives.recovery` is only `invalid` |
+| [G-611](G-611-held-requests-hide-a-slow-recovery.md) | Fixed | A store that holds its requests past `objectives.recovery` is only `invalid` |
 | [G-613](G-613-slow-tail-taken-for-a-stall.md) | Fixed | A tail of slow requests was taken for a stall |
 | [G-630](G-630-returned-false-is-ok.md) | Fixed | The Python library took a returned `False` for success |
 | [G-634](G-634-conform-never-swaps-an-absent-key.md) | Fixed | `conform` never swapped an absent key |
@@ -944,7 +944,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-620](G-620-one-write-allows-any-loss.md) | Open | With `writes_per_key = 1`, any loss meets `max_loss` |
 | [G-641](G-641-jepsen-index-falls.md) | Fixed | A Jepsen file that is out of order gets a verdict by position |
 | [G-644](G-644-rw-registers-that-begin-at-0.md) | Fixed | A legal `rw-register` file whose registers begin as 0 is a violation |
-| [G-756](G-756-slow-adapter-excuses-the-store.md) | Open | An adapter's slow start turns a missed recovery into `invalid` |
+| [G-756](G-756-slow-adapter-excuses-the-store.md) | Fixed | An adapter's slow start turns a missed recovery into `invalid` |
 | [G-616](G-616-lost-writes-of-transactions-and-locks.md) | Fixed | `writes.lost` is 0 for transactions and locks |
 | [G-770](G-770-idle-sessions-hold-up-the-stop.md) | Fixed | The drivers' idle sessions kept a store from stopping for `save_disks` |
 | [G-771](G-771-restart-waits-out-its-overlap.md) | Fixed | A script's second restart waited for the heal of the partition that it was to overlap |

@@ -59,7 +59,6 @@ fn main() -> Result<()> {
         key_memory: 1 << 30,
         keep_certificates: false,
         searches_violated_keys: false,
-        latency_limit: None,
         payloads: Default::default(),
         duration: Duration::from_millis(transactions / GROUPS_AT_ONCE),
     };

@@ -64,7 +64,6 @@ impl InMemory {
             key_memory: KEY_MEMORY,
             keep_certificates: false,
             searches_violated_keys: true,
-            latency_limit: None,
             payloads: Default::default(),
             duration: Duration::from_secs(6 * 3600),
             timeout: Duration::from_secs(1),

@@ -63,7 +63,6 @@ fn held_after_a_night(model: Model, percent_writes: u32, scale: u64) -> usize {
         key_memory: 1 << 30,
         keep_certificates: false,
         searches_violated_keys: false,
-        latency_limit: None,
         payloads: Default::default(),
         duration: Duration::from_secs(6 * 3600),
         timeout: Duration::from_secs(1),

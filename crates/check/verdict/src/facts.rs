@@ -56,6 +56,9 @@ pub struct Facts {
     /// Whether every node reported its exits after the final reads.
     pub exits_collected: bool,
     pub drained: bool,
+    /// False for a run of an earlier version, whose drivers sent no probes of the latency.
+    #[serde(default)]
+    pub has_latency_probes: bool,
     /// Failed nodes that the drain did not ask.
     #[serde(default)]
     pub drained_without: Vec<NodeId>,
@@ -222,6 +225,7 @@ impl Facts {
             healed: None,
             exits_collected: false,
             drained: false,
+            has_latency_probes: true,
             drained_without: Vec::new(),
             drained_at: BTreeMap::new(),
             problems: Vec::new(),

@@ -14,6 +14,7 @@ mod circumstances;
 mod clock_jumps;
 mod coverage;
 mod decision;
+mod earlier_latency;
 mod facts;
 mod hosts;
 mod incidents;
@@ -31,10 +32,10 @@ mod signatures;
 mod store_failures;
 
 pub use analysis::{
-    Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Latencies, Point, Questions,
-    Sent, Series, ServiceAnswers, Stalls, Wait, Writes,
+    Analysis, Attempts, CheckConfig, Compactions, Coverage, CoverageQuestions, Point, Questions, Series,
+    ServiceAnswers, Wait, Writes,
 };
-pub use availability::{Availability, LiveQuestions, abandoned_writes, availability};
+pub use availability::{Availability, Latencies, LiveQuestions, abandoned_writes, availability};
 pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};
 pub use checks::failed_check;
 pub use circumstances::Circumstances;

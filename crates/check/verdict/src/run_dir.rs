@@ -155,7 +155,8 @@ impl RunDir {
 
     pub(crate) fn saved_facts(&self) -> Result<Facts> {
         self.read_with(FACTS, |json| {
-            let facts = migration::read_facts(json)?;
+            let mut facts = migration::read_facts(json)?;
+            crate::earlier_latency::add_conclusion(&mut facts, || self.result().ok());
             crate::ranges::check(&facts).map(|()| facts)
         })
     }

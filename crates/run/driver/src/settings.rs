@@ -94,6 +94,11 @@ impl Settings {
         (rate > 0).then(|| f64::from(rate) / f64::from(self.plan.role_counts().drivers))
     }
 
+    /// Latency probes a second.
+    pub(crate) fn probe_rate(&self, workers: usize) -> f64 {
+        self.rate().unwrap_or(workers as f64 * f64::from(UNLIMITED_RATE_PER_WORKER))
+    }
+
     pub(crate) fn clock_distortion(&self) -> Distortion {
         let (offset_ns, drift) =
             self.plan.tester.clock_error.of_driver(self.number, self.plan.role_counts().drivers);

@@ -10,6 +10,7 @@ With "forgets-k0", a process that has written can't read k0.
 "lags-after-a-refusal" sleeps for 0.7 s before each request, once any of its processes has lost a connection.
 "creates-slowly" takes 2 ms for each key that `prepare` names, and its writes reach only the keys that it has created.
 "creates-once" takes no time over them, and creates keys only at its first `prepare`.
+"starts-slowly" takes 3 s to start.
 With "backs-off", a process that was started before the store's restart takes 6 s over each `prepare` after it.
 """
 
@@ -123,5 +124,6 @@ def answer(request):
         print(json.dumps({"id": request["id"], **result}), flush=True)
 
 
+time.sleep(3 if MODE == "starts-slowly" else 0)
 for line in sys.stdin:
     threading.Thread(target=answer, args=(json.loads(line),), daemon=True).start()

@@ -1,7 +1,7 @@
 //! Failures that the tester's own doing could hide or feign: a restore that follows a loss, a load that avoids slow nodes, and
 //! a slow adapter.
 
-use e2e::Outcome;
+use e2e::{Outcome, Setup};
 use verdict::Verdict::{Invalid, StoreFailure, Violation};
 
 use crate::clients::KILL;
@@ -68,10 +68,35 @@ fn with_a_late_yes(store: &str, adapter: &str) -> Outcome {
         "workload = {{ duration = '3s', rate = 50, workers = 8, timeout = '8s', mix = {{ read = 1, write = 1 }} }}
          {KILL}\n[store.objectives]\nrecovery = '3s'"
     );
-    let setup = one_node(store, Some(adapter), &plan);
+    finish_with_limit("30s", one_node(store, Some(adapter), &plan))
+}
+
+fn finish_with_limit(heal: &str, setup: Setup) -> Outcome {
     let plan = std::fs::read_to_string(setup.path("plan.toml")).unwrap();
-    std::fs::write(setup.path("plan.toml"), plan.replace("heal = '4s'", "heal = '30s'")).unwrap();
+    std::fs::write(setup.path("plan.toml"), plan.replace("heal = '4s'", &format!("heal = '{heal}'")))
+        .unwrap();
     setup.finish()
+}
+
+/// The store holds each request for the first 5 s after its restart, and soon has every worker waiting.
+#[test]
+fn as_root_a_store_that_holds_every_request_misses_the_limit_on_recovery() {
+    let plan = format!(
+        "workload = {{ duration = '3s', rate = 200, workers = 8, timeout = '8s', mix = {{ read = 1, write = 1 }} }}
+         {KILL}\n[store.objectives]\nrecovery = '1s'"
+    );
+    finish_with_limit("30s", one_node("holds-requests", None, &plan))
+        .assert_because(StoreFailure, &["to recover"]);
+}
+
+/// The drivers start another copy of the program when the store is overdue, and that takes three times the timeout.
+#[test]
+fn as_root_an_adapters_slow_start_does_not_excuse_a_store_that_never_serves_again() {
+    let plan = format!(
+        "workload = {{ duration = '3s', rate = 100, workers = 8, timeout = '1s', mix = {{ read = 1, write = 1 }} }}\n{KILL}"
+    );
+    let setup = one_node("only-ready-after-restart", Some("starts-slowly"), &plan);
+    finish_with_limit("8s", setup).assert_because(StoreFailure, &["succeeded"]);
 }
 
 #[test]

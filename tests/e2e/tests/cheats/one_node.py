@@ -106,6 +106,8 @@ def answer(verb, key="", value=None):
         return NO if verb == "READY" else NIL
     if MODE == "refuses-after-restart" and REBORN:
         return NO
+    if MODE == "only-ready-after-restart" and REBORN and verb in ("GET", "SET"):
+        return NO
     if verb == "GROUPS":
         return "*1\r\n*3\r\n:1\r\n:1\r\n*1\r\n:1\r\n"
     if verb == "LIFE":
@@ -205,6 +207,8 @@ async def serve(reader, writer):
                 await asyncio.sleep(0.4)
                 writer.write(NO.encode())
                 continue
+            elif MODE == "holds-requests" and REBORN and words[0] in ("GET", "SET"):
+                await asyncio.sleep(BEGAN + 5 - time.monotonic())
             elif MODE == "holds-ready" and REBORN and words[0] == "READY":
                 await asyncio.sleep(BEGAN + 6 - time.monotonic())
             elif MODE == "ties-one" and words[0] == "RESERVE" and queues[words[1]] and next(counts["tied"]) == 20:

@@ -48,7 +48,6 @@ fn main() -> Result<()> {
         key_memory: 1 << 30,
         keep_certificates: out.is_some(),
         searches_violated_keys: false,
-        latency_limit: None,
         payloads: Default::default(),
         duration: Duration::from_secs(operations / simulation::RATE),
     };

@@ -371,7 +371,6 @@ mod tests {
             key_memory: 1 << 30,
             keep_certificates: false,
             searches_violated_keys: false,
-            latency_limit: None,
             payloads: Default::default(),
             duration: Duration::ZERO,
         };

@@ -16,7 +16,6 @@ mod finished;
 mod follow;
 mod groups;
 mod keys;
-mod latencies;
 mod later_ops;
 mod live;
 mod messages;

@@ -6,7 +6,6 @@ use record::{Margin, Timed};
 use verdict::{Analysis, CheckConfig, Compactions, Coverage, Questions, ServiceAnswers};
 
 use crate::streaming::counters::Counters;
-use crate::streaming::latencies::LatencyCounts;
 use crate::streaming::outcomes::Outcomes;
 use crate::streaming::outstanding::Outstanding;
 use crate::streaming::service::ServiceTimes;
@@ -15,7 +14,6 @@ pub struct Traffic {
     analysis: Analysis,
     outstanding: Outstanding,
     outcomes: Outcomes,
-    latencies: Option<LatencyCounts>,
     service: ServiceTimes,
     counters: Counters,
     compactions: Compactions,
@@ -27,9 +25,6 @@ impl Traffic {
             analysis: Analysis::none(check_config, &Questions::default()),
             outstanding: Outstanding::new(check_config.timeout),
             outcomes: Outcomes::new(check_config.all_keys_are_home_keys),
-            latencies: check_config
-                .latency_limit
-                .map(|limit| LatencyCounts::new(limit, check_config.timeout)),
             service: ServiceTimes::new(check_config.timeout, check_config.classifier()),
             counters: Counters::default(),
             compactions: Compactions::default(),
@@ -59,7 +54,6 @@ impl Traffic {
                 self.analysis.cover(op.start, op.end().unwrap_or(op.start));
                 if !is_final {
                     self.outstanding.note(op);
-                    self.latencies.iter_mut().for_each(|counts| counts.note(op));
                     self.note_outcome(op, *margin);
                 }
             }
@@ -87,11 +81,8 @@ impl Traffic {
         let had_request =
             questions.intervals.iter().map(|&interval| self.outstanding.during(interval)).collect();
         let (counts, counts_during_faults) = self.counters.conclude(&questions.faults);
-        let mut coverage =
+        let coverage =
             Coverage { compactions: self.compactions, ..self.outcomes.conclude(&questions.coverage) };
-        if let Some(latencies) = self.latencies {
-            latencies.conclude(&questions.coverage, &mut coverage);
-        }
         Analysis {
             had_request,
             service: self.service.answer(&questions.waits),
@@ -138,7 +129,6 @@ mod tests {
             key_memory: 1 << 20,
             keep_certificates: false,
             searches_violated_keys: false,
-            latency_limit: None,
             payloads: Default::default(),
             duration: Duration::from_secs(1),
             timeout: Duration::from_secs(1),

@@ -4,7 +4,6 @@ mod compactions;
 mod questions;
 mod series;
 mod service;
-mod stalls;
 
 use std::time::Duration;
 
@@ -19,10 +18,9 @@ use serde::{Deserialize, Serialize};
 use crate::{Facts, Tally, ToleratedAnomalies};
 
 pub use self::compactions::Compactions;
-pub use self::questions::{Attempts, Coverage, CoverageQuestions, Latencies, Questions};
+pub use self::questions::{Attempts, Coverage, CoverageQuestions, Questions};
 pub use self::series::{Point, Series};
 pub use self::service::{ServiceAnswers, Wait};
-pub use self::stalls::{Sent, Stalls};
 
 /// How to check a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +37,6 @@ pub struct CheckConfig {
     pub duration: Duration,
     /// How long a driver waited for each answer.
     pub timeout: Duration,
-    /// `store.objectives.latency`.
-    pub latency_limit: Option<Duration>,
     /// The sizes of the run's values.
     pub payloads: Payloads,
 }
@@ -59,7 +55,6 @@ impl CheckConfig {
                 .any(|known| known.signature.split('/').next() == Some(plan.workload.model.name())),
             duration: plan.workload.duration,
             timeout: plan.workload.timeout,
-            latency_limit: plan.store.objectives.latency,
             payloads: Payloads::of(&plan.workload),
         }
     }

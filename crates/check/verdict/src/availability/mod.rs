@@ -12,6 +12,7 @@
 mod controls;
 mod floor;
 mod keys;
+mod latency;
 mod limit;
 mod live;
 mod objectives;
@@ -33,12 +34,13 @@ use results::journal::{Ending, Nodes};
 
 use self::floor::Requirement;
 use self::keys::KeyWaits;
+pub use self::latency::Latencies;
+pub(crate) use self::latency::latency_sample;
 use self::limit::{Answer, Doubt, Limit};
 pub use self::live::LiveQuestions;
-pub(crate) use self::objectives::{latency_sample, objectives, timed_intervals};
+pub(crate) use self::objectives::objectives;
 use self::services::Services;
 use self::silence::{Silence, What};
-pub(crate) use self::slews::slewed_intervals;
 pub(crate) use self::spans::Spans;
 use self::windows::{End, Owes, Window, Windows};
 use crate::{Facts, Obligation, Reason, ServiceAnswers, Wait, known};

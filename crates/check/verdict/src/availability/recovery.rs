@@ -103,7 +103,13 @@ impl Recovery<'_> {
     }
 
     fn first_write(&self) -> Option<Delay> {
-        self.first_success(Obligation::Writes)
+        let write = self.first_success(Obligation::Writes)?;
+        // A group model's workload may have to read before it can write, so a store that holds its reads is asked for none.
+        let read = self.facts.plan.workload.model.group().and_then(|_| self.first_success(Obligation::Reads));
+        Some(Delay {
+            was_asked: write.was_asked || read.is_some_and(|it| it.was_asked && self.is_late(it.until)),
+            ..write
+        })
     }
 
     /// `None` if the load had ended by the heal.
@@ -119,10 +125,15 @@ impl Recovery<'_> {
                 break;
             }
         }
-        ages.retain(|&age| age <= self.limit);
-        let was_asked =
-            ages.len() >= MIN_PROBES as usize && ages.last() >= Some(&(self.limit - self.limit / 10));
-        Some(Delay { until: until?, was_asked })
+        let (until, late) = (until?, self.limit - self.limit / 10);
+        let in_time = ages.partition_point(|&age| age <= self.limit);
+        let was_asked_in_time = in_time >= MIN_PROBES as usize && ages[in_time - 1] >= late;
+        // With few workers, the drivers can free one for a new write only once the limit is over. A store that had
+        // recovered by then would not leave two such writes, and every other, without a success for a whole limit more.
+        let went_unserved = |&&age: &&Duration| age >= late && age + self.limit <= until.since(self.healed);
+        let was_asked_later =
+            ages.len() >= MIN_PROBES as usize && ages.iter().filter(went_unserved).count() >= 2;
+        Some(Delay { until, was_asked: was_asked_in_time || was_asked_later })
     }
 
     fn readiness(&self) -> Option<Delay> {

@@ -25,10 +25,9 @@ pub(super) fn slews_first_parts(facts: &Facts) -> impl Iterator<Item = Interval>
 }
 
 /// When a request has [longer](plan::Objectives::by_a_slewing_clock) to meet the limit on latency.
-pub(crate) fn slewed_intervals(facts: &Facts) -> Vec<Interval> {
-    let has_limit = facts.plan.store.objectives.latency.is_some();
-    let gentle = Slews::of(facts).0.into_iter().filter(|(.., percent)| has_limit && *percent <= GENTLE);
-    Spans::from_iter(gentle.map(|(during, ..)| during)).into()
+pub(super) fn slewed_intervals(facts: &Facts) -> Spans {
+    let gentle = Slews::of(facts).0.into_iter().filter(|(.., percent)| *percent <= GENTLE);
+    gentle.map(|(during, ..)| during).collect()
 }
 
 /// Each slew, with its node and its percentage.

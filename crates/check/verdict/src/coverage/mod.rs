@@ -22,9 +22,7 @@ pub(crate) fn questions(facts: &Facts) -> CoverageQuestions {
     let Some(load) = load(facts) else { return CoverageQuestions::default() };
     CoverageQuestions {
         fault_free: facts.fault_free(load),
-        timed: crate::availability::timed_intervals(facts, load),
         stops: faults::stops(facts).map(|(node, window, _)| (node, window)).collect(),
-        slewed: crate::availability::slewed_intervals(facts),
     }
 }
 

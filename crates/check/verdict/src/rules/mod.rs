@@ -97,7 +97,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         false => invalid.extend(objectives.missed.iter().map(missed_in_an_invalid_run)),
     }
     invalid.extend(objectives.inconclusive);
-    let segment = SegmentReport::of(facts, &invalid, availability::latency_sample(facts, analysis));
+    let segment = SegmentReport::of(facts, &invalid, availability::latency_sample(facts));
     let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
     // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
     let unhealthy = timeline.hosts().describe(facts.load.map(|load| load.start)).into_iter();

@@ -11,12 +11,19 @@
 //! | `wait` | Is answered at `UNTIL` |
 //! | `untimed` | Succeeds, but its driver is lost, and its end is known only to within 10 s |
 //! | `unsent` | Does not exist |
+//! | `fail-slowly` | Is refused at `UNTIL` |
+//! | `held` | Does not exist, and its probe waits in a lane that answers at `UNTIL` |
+//! | `held-in-vain` | The same, in a lane whose requests time out |
+//!
+//! If the plan limits the latency, each of these operations is a probe too.
 
 use std::time::Duration;
 
 use history::watch::{self, Batch, Update};
 use history::{Call, Interval, NodeId, Op, OpId, Outcome, Reply, Skew, Time};
+use plan::Objectives;
 use record::{Margin, Timed};
+use results::event_log::{ProbeOutcome, Probes};
 
 const GAP: Duration = Duration::from_millis(20);
 const LATENCY: Duration = Duration::from_millis(1);
@@ -37,6 +44,9 @@ enum Fate {
     Wait,
     Untimed,
     Unsent,
+    FailSlowly,
+    Held,
+    HeldInVain,
 }
 
 impl Rule {
@@ -50,6 +60,9 @@ impl Rule {
             "wait" => Fate::Wait,
             "untimed" => Fate::Untimed,
             "unsent" => Fate::Unsent,
+            "fail-slowly" => Fate::FailSlowly,
+            "held" => Fate::Held,
+            "held-in-vain" => Fate::HeldInVain,
             _ => return None,
         };
         let (kinds, nodes) = rest.split_once("on ").unwrap_or((rest, ""));
@@ -80,9 +93,9 @@ pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed
                 None | Some((Fate::Succeed | Fate::Skewed, _)) => Outcome::Ok { end: start + LATENCY, reply },
                 Some((Fate::Wait, end)) => Outcome::Ok { end, reply },
                 Some((Fate::Untimed, _)) => Outcome::Ok { end: start + Duration::from_secs(10), reply },
-                Some((Fate::Fail, _)) => Outcome::Failed,
+                Some((Fate::Fail | Fate::FailSlowly, _)) => Outcome::Failed,
                 Some((Fate::Hang, _)) => Outcome::Unknown,
-                Some((Fate::Unsent, _)) => continue,
+                Some((Fate::Unsent | Fate::Held | Fate::HeldInVain, _)) => continue,
             };
             let (key, node) = (ops.len() as u64, Some(node));
             let id = OpId { worker: 0, seq: key };
@@ -97,6 +110,39 @@ pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed
         }
     }
     ops
+}
+
+/// What the drivers would log of the probes of those [`operations`].
+pub fn probes(load: Interval, nodes: &[NodeId], rules: &[Rule], limit: Duration) -> Vec<Probes> {
+    let mut probes = Vec::new();
+    for (&node, call) in
+        nodes.iter().flat_map(|node| [Call::Read, Call::Write(1.into())].map(|call| (node, call)))
+    {
+        let mut successes = std::collections::BTreeSet::new();
+        for due in (0..).map(|turn| load.from + GAP * turn).take_while(|due| due.0 < load.until.0) {
+            let rule = rules.iter().rev().find(|rule| rule.covers(&call, node, due));
+            let (fate, until) = rule.map_or((Fate::Succeed, due), |rule| (rule.fate, rule.during.until));
+            let (last_served, waited) =
+                (successes.range(..due.0).next_back().copied().map(Time), until.since(due));
+            let outcome = match fate {
+                Fate::Wait | Fate::Held | Fate::FailSlowly if waited > limit => ProbeOutcome::Slow {
+                    last_served,
+                    is_borderline: waited <= Objectives::by_a_slewing_clock(limit),
+                },
+                Fate::Succeed | Fate::Skewed | Fate::Wait | Fate::Held => ProbeOutcome::Prompt { sent: 1 },
+                Fate::Hang | Fate::HeldInVain => ProbeOutcome::Unanswered { last_served },
+                Fate::Unsent => ProbeOutcome::Unsent,
+                Fate::Fail | Fate::FailSlowly | Fate::Untimed => continue,
+            };
+            match fate {
+                Fate::Succeed | Fate::Skewed => _ = successes.insert((due + LATENCY).0),
+                Fate::Wait => _ = successes.insert(until.0),
+                _ => {}
+            }
+            probes.push(Probes { due: Interval { from: due, until: due }, count: 1, outcome });
+        }
+    }
+    probes
 }
 
 /// `updated REVISION` is an acknowledged update, and `compacted REVISION` is that answer to a watch.

@@ -221,14 +221,6 @@ fn a_request_that_is_in_time_by_a_slewing_clock_is_not_blamed() {
     assert_eq!(verdict_on_latency_in_a_long_slew(0.057), verdict::Verdict::StoreFailure);
 }
 
-/// Every worker waits for a request that it sent after the heal.
-#[test]
-fn known_bug_g_611_a_store_that_holds_every_request_misses_the_limit_on_recovery() {
-    let script = "plan store.objectives.recovery = '1s'; plan workload.timeout = '5s'; 0..30 load; \
-                  2..3 fault pause = ['n3']; 3 healed; 3 ready; 3..7 wait; 3.4..7 unsent";
-    assert_eq!(Run::of(script.split("; ")).result().run_verdict.verdict(), verdict::Verdict::StoreFailure);
-}
-
 fn check(name: &str) {
     let path = Path::new(FOLDER).join(name);
     let text = fs::read_to_string(&path).unwrap();

@@ -8,7 +8,7 @@ use history::{Counts, Interval, Model, OpSetDigest, Skew, Time};
 use plan::{Overrides, Plan};
 use record::{Closure, FrameNo, Manifest, Position, Proof, Sealed, Stream, StreamId, Summary, Timed};
 use results::Evidence;
-use results::event_log::LoggedEvent;
+use results::event_log::{LatencyEvent, LoggedEvent, RunEvent};
 use results::journal::{Episode, Injection};
 use serde_json::{Value as Json, json};
 use verdict::{
@@ -55,7 +55,20 @@ impl Run {
         let mut run =
             Run { facts, rules: Vec::new(), counts: Counts::default(), compactions: Compactions::default() };
         lines.into_iter().filter(|line| !line.is_empty()).for_each(|line| run.add(line));
+        run.log_probes();
         run
+    }
+
+    pub fn log_probes(&mut self) {
+        let Facts { plan, load, log, .. } = &mut self.facts;
+        if let (Some(limit), Some(Load { start: from, end: Some(until) })) =
+            (plan.store.objectives.latency, *load)
+        {
+            let (during, nodes) = (Interval { from, until }, Vec::from_iter(plan.store.node_ids()));
+            let event =
+                RunEvent::Latency(LatencyEvent::Probes(load::probes(during, &nodes, &self.rules, limit)));
+            log.push(LoggedEvent { source: "script".into(), during, event });
+        }
     }
 
     fn add(&mut self, line: &str) {

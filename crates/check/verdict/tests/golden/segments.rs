@@ -11,6 +11,7 @@ pub fn with_fresh_cluster(first: &Run) -> RunResult {
     let mut last = Run::of(["2000..2030 load"].into_iter());
     last.facts.plan.known_failures.clone_from(&plan.known_failures);
     last.facts.plan.store.objectives = plan.store.objectives;
+    last.log_probes();
     last.facts.earlier.push(EarlierSegment {
         report: earlier.segments[0].clone(),
         planned: last.facts.plan.workload.duration,

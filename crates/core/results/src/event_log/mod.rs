@@ -8,6 +8,7 @@
 mod check;
 mod health;
 mod incident;
+mod latency;
 mod memory;
 mod process;
 mod reply;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::check::{CheckEnding, CheckEvent, CheckStart};
 pub use self::health::{Controls, HealthEvent, Tally};
 pub use self::incident::{IncidentEvent, IncidentKind};
+pub use self::latency::{LatencyEvent, ProbeOutcome, Probes};
 pub use self::memory::MemoryLog;
 pub use self::process::{Conclusion, Hazard, ProcessEvent, Roles};
 pub use self::reply::{Arrival, ReplyEvent};
@@ -59,6 +61,7 @@ pub enum RunEvent {
     CheckBegins(CheckStart),
     Check(CheckEvent),
     Incident(IncidentEvent),
+    Latency(LatencyEvent),
 }
 
 impl RunEvent {

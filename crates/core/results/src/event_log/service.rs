@@ -32,7 +32,10 @@ pub enum ServiceEvent {
         follows_later_fault: bool,
     },
     /// A yes to one readiness check, or a stretch throughout which checks were made and none said yes.
-    Readiness { is_ready: bool, detail: String },
+    Readiness {
+        is_ready: bool,
+        detail: String,
+    },
     /// Writes, reads and each member owe a success from this time on.
     Sampled,
     /// The nodes that the adapter now finds in some shard.
@@ -43,7 +46,9 @@ pub enum ServiceEvent {
         shards: usize,
     },
     /// Each of so many `shards` has taken a write that was sent within the interval. Operations don't name their shards.
-    ShardsWritten { shards: usize },
+    ShardsWritten {
+        shards: usize,
+    },
     /// A driver kept asking for `subject` throughout the interval, with no success. It is logged again as it grows.
     Unserved {
         subject: Subject,
@@ -60,28 +65,35 @@ pub enum ServiceEvent {
         sporadic_for: Duration,
     },
     /// The wait for `subject` ended with a success, at the end of the interval.
-    Served { subject: Subject },
+    Served {
+        subject: Subject,
+    },
     /// The wait for `subject` ended with nothing owed, since the request needs the state of a client that is gone.
-    Released { subject: Subject },
-    /// Throughout the interval, one node kept a driver's reads or writes of one shard waiting beyond the plan's limit on
-    /// latency, and answered none in time.
+    Released {
+        subject: Subject,
+    },
+    /// Record version 5 estimated the latency from these two. Such a run [keeps its conclusion](super::LatencyEvent), so no
+    /// rule reads them.
     Stalled {
         of_reads: bool,
-        /// How many more requests the driver would have sent there, at its earlier rate, until one limit before the end.
         unsent: u32,
-        /// Whether any of the calls got an answer before its timeout.
         was_answered: bool,
-        /// Whether the call before them had not succeeded in time, as after a restart.
         #[serde(default)]
         follows_failure: bool,
     },
-    /// The store refused so many reads or writes that were sent at about each time, after more than the limit on latency.
-    /// The operations that the checkers read have no end unless they succeeded.
-    RefusedSlowly { of_reads: bool, sent: Vec<(Time, u32)> },
+    RefusedSlowly {
+        of_reads: bool,
+        sent: Vec<(Time, u32)>,
+    },
     /// The nemesis has given up on a wait, and holds no later window for the store. The run can't pass.
-    StoppedWaiting { detail: String },
+    StoppedWaiting {
+        detail: String,
+    },
     /// The run was made by a version that judged availability as it ran, with these conclusions.
-    JudgedLive { missed: Vec<StoreFailure>, inconclusive: Option<String> },
+    JudgedLive {
+        missed: Vec<StoreFailure>,
+        inconclusive: Option<String>,
+    },
 }
 
 /// A request that a driver repeats until it succeeds.

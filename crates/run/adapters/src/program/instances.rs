@@ -1,7 +1,7 @@
 //! The processes of one program that take new clients.
 //!
-//! There is one, until the driver suspects that its connections to the store are broken for good. A *spare* then gets
-//! every other client, and the first of the two to succeed is kept. The other is watched until it has answered
+//! There is one, until the driver suspects that its connections to the store are broken for good. Once it has started, a
+//! *spare* then gets every other client, and the first of the two to succeed is kept. The other is watched until it has answered
 //! its operations, since one that it never answers may hide a damaged reply.
 
 use super::process::Process;
@@ -28,7 +28,10 @@ impl Instances {
         start: impl FnOnce() -> anyhow::Result<Process>,
     ) -> anyhow::Result<Process> {
         self.is_spares_turn = !self.is_spares_turn;
-        let spare = self.spare.clone().filter(|spare| self.is_spares_turn && spare.is_alive());
+        let spare = self
+            .spare
+            .clone()
+            .filter(|spare| self.is_spares_turn && spare.is_alive() && spare.has_answered());
         spare.map_or_else(|| self.current(start), Ok)
     }
 

@@ -175,8 +175,22 @@ impl Adapter for Program {
     }
 
     fn renew(&self) {
+        let mut instances = self.instances.lock();
+        if instances.spare().is_some_and(|spare| spare.is_alive() && !spare.has_answered()) {
+            return;
+        }
         // A failure to start has been reported.
-        self.instances.lock().set_spare(self.start_process().ok());
+        instances.set_spare(self.start_process().ok());
+        let Some(spare) = instances.spare() else { return };
+        spare.mark_as_spare();
+        let (has_hello, nodes) = (self.target.model.group().is_some(), self.target.member_addresses());
+        // Any answer shows that the spare has started.
+        tokio::spawn(async move {
+            match has_hello {
+                true => _ = spare.greet().await,
+                false => drop(spare.ask(Question::Leader { nodes }).await),
+            }
+        });
     }
 
     /// Only a program's end closes its pool. The spare takes over once it has answered a request, whatever the outcome, so a

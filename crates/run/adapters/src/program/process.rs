@@ -122,6 +122,14 @@ impl Process {
         !self.calls.is_closed()
     }
 
+    pub fn mark_as_spare(&self) {
+        self.pending.lock().is_spare = true;
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.pending.lock().last_answer.is_some()
+    }
+
     pub fn take_stop(&self) -> bool {
         self.was_stopped.swap(false, Ordering::Relaxed)
     }
@@ -189,6 +197,7 @@ struct Pending {
     /// When an operation last succeeded within its timeout.
     last_timely_success: Option<Instant>,
     is_closing: bool,
+    is_spare: bool,
 }
 
 struct Sent {
@@ -349,7 +358,9 @@ async fn watch(pending: &Mutex<Pending>, limit: Duration, shared: &Shared) -> an
             bail!("hung: it left a request unanswered for {:?}", sent.timeout + GRACE);
         }
         let (lasted, tolerated) = (pending.silence(limit), 2 * limit + WATCH_INTERVAL);
-        if lasted > tolerated {
+        // A spare gets no operation until it has answered, so the time that it takes to start hides nothing.
+        let is_starting = pending.is_spare && pending.last_answer.is_none();
+        if lasted > tolerated && !is_starting {
             let what = format!("the adapter's program answered no request for over {tolerated:?}");
             shared.report(AdapterFailure { lasted, ..AdapterFailure::own(what) });
         }

@@ -2,12 +2,13 @@
 
 pub mod activity;
 pub mod control_key;
-pub mod delays;
 pub mod last_retries;
+pub mod latency_probes;
 pub mod outstanding;
 pub mod owed;
 pub mod pause;
 pub mod readiness;
+pub mod recovery_probes;
 pub mod shard_keys;
 pub mod successes;
 pub mod wait_log;

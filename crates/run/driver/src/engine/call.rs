@@ -45,6 +45,8 @@ pub struct Call {
     pub is_load: bool,
     /// Whether the call's duration is the store's doing. A poll waits for a message for as long as its client likes.
     pub is_timed: bool,
+    /// Whether the call could have gone to no other node.
+    pub is_pinned: bool,
     /// See [`Pause::abandonment`](crate::availability::pause::Pause::abandonment).
     pub abandonment: CancellationToken,
 }
@@ -105,7 +107,13 @@ impl Call {
         request: &mut R,
         decoder: impl Decoder,
     ) -> Ended {
-        let Call { worker, key, lane, client, needs_that_client, is_load, is_timed, abandonment } = self;
+        let Call { worker, key, lane, client, needs_that_client, is_load, is_timed, is_pinned, abandonment } =
+            self;
+        let ticket = (is_load && is_timed).then(|| context.latency_probes.begins(lane, is_pinned)).flatten();
+        let abandonment = match is_load && is_timed {
+            true => context.recovery_probes.begins(worker, !lane.observes, abandonment),
+            false => abandonment,
+        };
         let deadline = Deadline { at: Instant::now() + context.timeout, abandonment };
         let mut client = match client {
             Some(mut client) if needs_that_client => client
@@ -141,9 +149,10 @@ impl Call {
         if is_load {
             context.outstanding.answered(sent_at..ended_at, &answer);
         }
-        if is_timed {
-            context.delays.note(lane, sent_at, &answer);
+        if let Some(ticket) = ticket {
+            context.latency_probes.ended(ticket, client.is_ok().then_some(sent_at), ended_at, &answer);
         }
+        context.recovery_probes.ended(worker, matches!(answer, Answer::Ok(_)));
         let mut finish = Finish { sent, received, answer, revisions };
         let hidden = hide_success(&decoder, &mut finish.answer);
         let open = context.late_replies.expected_from(&mut client).map(|late| {

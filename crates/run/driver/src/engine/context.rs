@@ -18,10 +18,11 @@ use tokio::time::Instant;
 
 use crate::Host;
 use crate::availability::activity::Activity;
-use crate::availability::delays::Delays;
+use crate::availability::latency_probes::LatencyProbes;
 use crate::availability::outstanding::Outstanding;
 use crate::availability::owed::OwedRequests;
 use crate::availability::pause::Pause;
+use crate::availability::recovery_probes::RecoveryProbes;
 use crate::availability::successes::RecentSuccesses;
 use crate::availability::waits::Waits;
 use crate::engine::late_replies::LateReplies;
@@ -60,7 +61,8 @@ pub struct WorkerContext {
     pub records_ahead: bool,
     pub activity: Activity,
     pub outstanding: Outstanding,
-    pub delays: Delays,
+    pub latency_probes: LatencyProbes,
+    pub recovery_probes: RecoveryProbes,
     pub unacknowledged: Unacknowledged,
     pub served: Mutex<RecentSuccesses<Instant>>,
     pub classifier: Classifier,
@@ -77,6 +79,12 @@ pub struct WorkerContext {
 }
 
 impl WorkerContext {
+    /// Call it every few milliseconds while the load runs.
+    pub fn tick_probes(&self, now: Instant) {
+        self.latency_probes.tick(now);
+        self.recovery_probes.tick(now);
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.saturation.is_saturated(&*self.host, &*self.adapter)
     }

@@ -87,6 +87,7 @@ impl Assignment {
             needs_that_client: false,
             is_load: true,
             is_timed: true,
+            is_pinned: false,
             abandonment,
         };
         let written = if context.keep_payloads { worker.value.clone() } else { Vec::new() };

@@ -184,8 +184,8 @@ impl WorkerPool {
             if has_ticked {
                 surveys.try_recv().into_iter().for_each(|shards| self.lanes.learn(shards));
                 // Requests are abandoned during a pause, which may have ended since the last tick.
-                let was_paused = source.is_paused();
-                in_flight.wake_if(|overdue_from| was_paused || overdue_from <= now);
+                let may_be_abandoned = source.is_paused() | context.recovery_probes.take_abandoned();
+                in_flight.wake_if(|overdue_from| may_be_abandoned || overdue_from <= now);
                 self.tick(source, now);
             }
         }
@@ -202,6 +202,7 @@ impl WorkerPool {
         };
         for Started { job, id, .. } in unwanted {
             source.withdraw(&job);
+            self.worker_context.latency_probes.withdrawn(job.permit.lane, now);
             self.writer.withdraw(id.worker);
             self.free_numbers.push(id.worker);
             self.scoreboard

@@ -83,6 +83,8 @@ pub struct Load {
     workers: usize,
     /// Whether no node could take the last operations that were drawn.
     is_refused: bool,
+    /// Whether the operation that is due has been refused by its first choice, and is being drawn again.
+    is_redrawn: bool,
     stop: CancellationToken,
 }
 
@@ -127,6 +129,7 @@ impl Load {
             scoreboard,
             workers,
             is_refused: false,
+            is_redrawn: false,
             stop,
         };
         load.read_clock();
@@ -342,7 +345,7 @@ impl Load {
                 let job = Job { chases, ..self.job(key, intent, permit) };
                 let job = is_spare.then(|| self.aim_at_staleness(job, lanes)).flatten().unwrap_or(job);
                 return Some(Job { can_wait: self.can_wait(&job, lanes), ..job });
-            } else if let Some(permit) = lanes.any(key, intent, now) {
+            } else if let Some(permit) = self.route(lanes, key, intent, now) {
                 self.generator.issued(key);
                 let chases = chases && self.chases_left > 0;
                 self.chases_left -= u32::from(chases);
@@ -355,6 +358,28 @@ impl Load {
             }
         }
         None
+    }
+
+    /// A permit for any node. The probe of an operation stays with its first choice.
+    fn route(&mut self, lanes: &mut Lanes, key: Key, intent: Intent, now: Instant) -> Option<Permit> {
+        lanes.take_refusal();
+        let permit = lanes.any(key, intent, now);
+        let refusal = lanes.take_refusal();
+        if let Some(first_choice) = refusal.or(permit.map(|it| it.lane)).filter(|_| !self.is_redrawn) {
+            self.worker_context.latency_probes.chose(first_choice, refusal.is_none(), false, now);
+        }
+        self.is_redrawn = permit.is_none();
+        permit
+    }
+
+    fn probe_recovery(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        self.worker_context.recovery_probes.take_due(true).then_some(())?;
+        let write =
+            (0..PROBE_DRAWS).map(|_| self.draw_operation()).find(|draw| draw.intent.carries_a_value());
+        let (key, intent) = (write.unwrap_or_else(|| self.draw_operation()).key, self.retries.intent(false));
+        self.generator.issued(key);
+        self.generator.sending(key, intent);
+        Some(self.sampled(self.job(key, intent, lanes.regardless(None, key, intent, now))))
     }
 
     /// The generator knows a shared queue only by its rank.
@@ -426,6 +451,9 @@ impl Source for Load {
         if let Some(paused) = self.paused {
             return self.probe(lanes, paused, now).or_else(|| self.control(lanes, now));
         }
+        if let Some(probe) = self.probe_recovery(lanes, now) {
+            return Some(probe);
+        }
         let job =
             self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now)).or_else(|| {
                 let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
@@ -486,6 +514,7 @@ impl Source for Load {
         self.pace.set_share(*self.worker_context.share.lock());
         if !self.is_over(now) {
             self.advance_pace(now);
+            self.worker_context.tick_probes(now);
         }
         self.paused = self.worker_context.pause.since();
         self.scoreboard.set_suspects_a_loss(self.audit.suspects_a_loss(now));

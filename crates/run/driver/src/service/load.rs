@@ -77,6 +77,7 @@ impl Driver {
         while let Some(over) = self.suspension.turn_of_the_load().await {
             let Some(workload) = &mut *self.workload.lock().await else { return Ok(()) };
             workload.load(since, over).await?;
+            self.worker_context.latency_probes.stop();
             self.worker_context.pause.set(false, Instant::now());
             self.last_writes.lock().extend(self.worker_context.waits.lock().release_all(Instant::now()));
         }
@@ -153,8 +154,8 @@ impl Driver {
 
     pub(super) async fn stop(self: Arc<Self>, Stop { is_hurried }: Stop) -> anyhow::Result<Progress> {
         drop(self.stop_load().await);
-        let WorkerContext { delays, log, follower, .. } = &*self.worker_context;
-        delays.log(&**log, || follower.now().middle(), true);
+        let WorkerContext { latency_probes, log, follower, .. } = &*self.worker_context;
+        latency_probes.log(&**log, || follower.now().middle());
         self.flush().await?;
         if is_hurried {
             self.worker_context.late_replies.give_up();

@@ -31,11 +31,12 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::availability::activity::Activity;
-use crate::availability::delays::Delays;
+use crate::availability::latency_probes::{LatencyProbes, MIN_HELD_REQUESTS};
 use crate::availability::outstanding::Outstanding;
 use crate::availability::owed::OwedRequests;
 use crate::availability::pause::Pause;
 use crate::availability::readiness::{CHECKING_DRIVERS, ReadinessCheck};
+use crate::availability::recovery_probes::RecoveryProbes;
 use crate::availability::successes::RecentSuccesses;
 use crate::availability::wait_log::WaitLog;
 use crate::availability::waits::{Part, Waits};
@@ -123,7 +124,8 @@ async fn serve_as_given(
         .on(Driver::has_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { replies, follower, outstanding, delays, log, taken, .. } = &*driver.worker_context;
+    let WorkerContext { replies, follower, outstanding, latency_probes, log, taken, .. } =
+        &*driver.worker_context;
     let is_fifo = driver.settings.plan.workload.model == history::Model::FifoQueue;
     let check_readiness = async {
         if let Some(launcher) = launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
@@ -162,7 +164,7 @@ async fn serve_as_given(
         biased;
         failed = work => failed,
         never = lag => never,
-        never = delays.keep_logging(&**log, || follower.now().middle()) => never,
+        never = latency_probes.keep_logging(&**log, || follower.now().middle()) => never,
         never = replies.keep_logging(&*driver.worker_context.log, follower) => never,
     }
 }
@@ -231,6 +233,7 @@ impl Driver {
             let replies = replies.clone();
             Box::new(move |failure| replies.note_failure(failure))
         });
+        let (objectives, workers) = (plan.store.objectives, numbers.clone().count());
         let worker_context = Arc::new(WorkerContext {
             adapter,
             host: host.clone(),
@@ -262,11 +265,8 @@ impl Driver {
             records_ahead: !plan.record_ahead().is_zero(),
             activity: Activity::default(),
             outstanding: Outstanding::new(),
-            delays: Delays::new(
-                plan.store.objectives.latency,
-                plan.workload.timeout,
-                (plan.serves() == plan::Serves::All).then_some(plan.workload.leader_share),
-            ),
+            latency_probes: LatencyProbes::new(objectives.latency, settings.probe_rate(workers), workers),
+            recovery_probes: RecoveryProbes::new(objectives.recovery, workers),
             unacknowledged: Unacknowledged::default(),
             served: RecentSuccesses::of(plan).into(),
             classifier: Classifier::of(&plan.workload),
@@ -281,13 +281,14 @@ impl Driver {
         let writer = Writer::open(context, settings.policy, settings.recorded_workers()?, clock).await?;
         let handles: Vec<_> = numbers.map(|number| writer.handle(number)).collect();
         let rng = SmallRng::from_rng(&mut settings.rng());
-        let lanes = Lanes::new(
+        let mut lanes = Lanes::new(
             worker_context.adapter.clone(),
             target.whole(None),
             &plan.workload,
             handles.len().try_into()?,
             rng,
         );
+        lanes.min_held_requests = objectives.latency.map_or(0, |_| MIN_HELD_REQUESTS as u32);
         let lost_nodes = lanes.lost.clone();
         let (scoreboard, restores) = (Scoreboard::default(), Restores::default());
         let resources = Resources {

@@ -8,6 +8,7 @@ mod host;
 mod late;
 mod old_keys;
 mod pause;
+mod probes;
 mod rig;
 mod settled_reads;
 mod store;

@@ -111,6 +111,8 @@ pub struct State {
     pub steps_of_a_duplicate: u8,
     /// This node takes 5 ms for each request in turn, even one that has been given up, and is busy until then.
     pub slow_node: Option<(NodeId, Instant)>,
+    /// For how long a node holds a request that comes now, before it serves it.
+    pub delay: Option<Box<dyn FnMut(NodeId) -> Duration + Send>>,
     /// One request in so many is refused.
     pub refuses_one_in: Option<u64>,
     /// One request in so many is swallowed, as by a frozen node.
@@ -345,6 +347,10 @@ impl Client for Connection {
         );
         if let Some(at) = served_at {
             tokio::time::sleep_until(at).await;
+        }
+        let delay = self.store.state().delay.as_mut().map(|delay| delay(self.node));
+        if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
+            tokio::time::sleep(delay).await;
         }
         let panics = self.store.state().panics;
         assert!(!panics, "a length that the client library did not expect");

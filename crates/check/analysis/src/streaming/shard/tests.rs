@@ -65,7 +65,6 @@ fn config(model: Model) -> CheckConfig {
         key_memory: 1 << 30,
         keep_certificates: true,
         searches_violated_keys: false,
-        latency_limit: None,
         payloads: Default::default(),
         duration: Duration::ZERO,
     }
@@ -340,7 +339,6 @@ fn an_excerpt_proves_nothing_where_a_dropped_delete_could_explain_it() {
             key_memory: 1 << 30,
             keep_certificates: false,
             searches_violated_keys: false,
-            latency_limit: None,
             payloads: Default::default(),
             duration: Duration::ZERO,
         };

@@ -107,6 +107,10 @@ pub struct Lanes {
     max_per_node: u32,
     last_to_answer: Option<NodeId>,
     changes: VecDeque<Change>,
+    /// The first lane that has refused a permit since this was [taken](Self::take_refusal).
+    refusal: Option<LaneId>,
+    /// How many requests a lane gets in its first silence, before its probes are spread out.
+    pub min_held_requests: u32,
 }
 
 struct Lane {
@@ -167,6 +171,8 @@ impl Lanes {
             max_per_node: workers - workers / RESERVE_DIVISOR,
             last_to_answer: None,
             changes: VecDeque::new(),
+            refusal: None,
+            min_held_requests: 0,
         }
     }
 
@@ -411,7 +417,20 @@ impl Lanes {
         self.adapter.shard_of(key, self.shards.len())
     }
 
+    /// Call it before and after asking for a permit, to learn whether the first choice was refused.
+    pub fn take_refusal(&mut self) -> Option<LaneId> {
+        self.refusal.take()
+    }
+
     fn grant(&mut self, id: LaneId, now: Instant) -> Option<Permit> {
+        let permit = self.try_to_grant(id, now);
+        if permit.is_none() {
+            self.refusal.get_or_insert(id);
+        }
+        permit
+    }
+
+    fn try_to_grant(&mut self, id: LaneId, now: Instant) -> Option<Permit> {
         let is_full = self.is_full(id.node);
         let lane = self.lanes.entry(id).or_insert_with(|| Lane::new(now));
         let at_node = self.in_flight_by_node.entry(id.node).or_default();
@@ -425,6 +444,7 @@ impl Lanes {
                 _ if lane.is_hurried => Duration::ZERO,
                 reads if id.observes && lane.refuses && reads < self.quick_reads => READ_RETRY,
                 0 => RETRY,
+                held if held < self.min_held_requests && !lane.failing => RETRY,
                 _ => self.probe_gap,
             };
             if self.probes == self.max_probes || now - lane.last_granted < gap {

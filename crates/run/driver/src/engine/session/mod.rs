@@ -328,7 +328,9 @@ impl<M: Listed> Session<M> {
         let shared = self.shared.clone();
         let subjects =
             if self.is_inspecting { Vec::new() } else { shared.subjects(&self.phase, group, &call) };
-        let admitted = shared.admit(&self.phase, self.route(&to, group), group, call.observes(), &subjects);
+        let is_timed = !is_final && !call.is_buffered();
+        let admitted =
+            shared.admit(&self.phase, self.route(&to, group), group, call.observes(), is_timed, &subjects);
         let permit = self.phase.unless_over(admitted).await?;
         let lent = match &mut to {
             To::Connection(connection) => connection.client.take(),
@@ -341,8 +343,9 @@ impl<M: Listed> Session<M> {
         shared.note_issue(&subjects, final_request, permit.lane.node, permit.granted);
         let call = Call::Group(Arc::new(call));
         let start = Start { key: group.0, call, node: permit.lane.node, is_final, at_home: false };
-        let Ended { answer, client, open, .. } =
-            self.send(&start, permit.lane, lent, matches!(to, To::Connection(_)), annotate).await?;
+        let Ended { answer, client, open, .. } = self
+            .send(&start, permit.lane, lent, (matches!(to, To::Connection(_)), to.node().is_some()), annotate)
+            .await?;
         shared.settle(permit, &start, &answer, client.is_none());
         shared.note_answer(&subjects, final_request, permit.granted, &start.call, &answer);
         if !observes {
@@ -370,7 +373,7 @@ impl<M: Listed> Session<M> {
         start: &Start,
         lane: LaneId,
         lent: Option<Box<dyn Client>>,
-        has_state: bool,
+        (needs_that_client, is_pinned): (bool, bool),
         annotate: impl Fn(&mut GroupReply) + Send + 'static,
     ) -> Result<Ended> {
         let Shared { worker_context, writer, scoreboard, awaiting_record, .. } = &*self.shared;
@@ -392,7 +395,8 @@ impl<M: Listed> Session<M> {
             key: Key(start.key),
             lane,
             client: lent,
-            needs_that_client: has_state,
+            needs_that_client,
+            is_pinned,
             is_load: !start.is_final,
             is_timed: !start.call.is_buffered(),
             abandonment,
@@ -416,20 +420,32 @@ impl Shared {
         node: Option<NodeId>,
         group: Key,
         observes: bool,
+        is_timed: bool,
         subjects: &[(Subject, Retry)],
     ) -> Permit {
         if !self.worker_context.follower.is_fresh() {
             self.worker_context.follower.fresh().await;
         }
         let intent = if observes { Intent::Read } else { Intent::Write };
+        let WorkerContext { latency_probes, recovery_probes, .. } = &*self.worker_context;
+        let mut takes_probes = is_timed;
         loop {
-            let permit = match node {
-                _ if self.is_paused(phase) => {
-                    Some(self.lanes.lock().regardless(node, group, intent, Instant::now()))
-                }
-                Some(node) => self.lanes.lock().only(node, group, intent, Instant::now()),
-                None => self.lanes.lock().any(group, intent, Instant::now()),
+            let (permit, refusal) = {
+                let (mut lanes, now) = (self.lanes.lock(), Instant::now());
+                lanes.take_refusal();
+                let permit = match node {
+                    _ if self.is_paused(phase) || is_timed && recovery_probes.take_due(!observes) => {
+                        Some(lanes.regardless(node, group, intent, now))
+                    }
+                    Some(node) => lanes.only(node, group, intent, now),
+                    None => lanes.any(group, intent, now),
+                };
+                (permit, lanes.take_refusal())
             };
+            let first_choice = refusal.or(permit.map(|it| it.lane));
+            if let Some(lane) = first_choice.filter(|_| std::mem::take(&mut takes_probes)) {
+                latency_probes.chose(lane, refusal.is_none(), node.is_some(), Instant::now());
+            }
             if let Some(permit) = permit {
                 return permit;
             }

@@ -391,6 +391,7 @@ impl Shared {
             shard_keys.update(&lanes, (0..).map(Key), std::iter::empty());
             self.worker_context.expect_service(&lanes, &shard_keys, phase.load.is_some());
             if let Some((_, turns)) = phase.load.as_ref().filter(|_| !phase.over.is_cancelled()) {
+                self.worker_context.tick_probes(Instant::now());
                 let waited = self.awaiting_record.take_share(workers);
                 let is_able = self.worker_context.follower.is_fresh() && !self.worker_context.is_saturated();
                 let share = *self.worker_context.share.lock();
