@@ -945,6 +945,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-641](G-641-jepsen-index-falls.md) | Fixed | A Jepsen file that is out of order gets a verdict by position |
 | [G-644](G-644-rw-registers-that-begin-at-0.md) | Fixed | A legal `rw-register` file whose registers begin as 0 is a violation |
 | [G-756](G-756-slow-adapter-excuses-the-store.md) | Fixed | An adapter's slow start turns a missed recovery into `invalid` |
+| [K-100](K-100-node-whose-writes-hang.md) | Fixed | A node whose writes hung after its restart passed |
+| [K-101](K-101-slow-from-its-restart.md) | Fixed | A node that was slow from its restart on met the limit on latency |
+| [K-102](K-102-lag-hides-a-slow-store.md) | Fixed | A lag of the tester could hide that the store missed its latency |
 | [G-616](G-616-lost-writes-of-transactions-and-locks.md) | Fixed | `writes.lost` is 0 for transactions and locks |
 | [G-770](G-770-idle-sessions-hold-up-the-stop.md) | Fixed | The drivers' idle sessions kept a store from stopping for `save_disks` |
 | [G-771](G-771-restart-waits-out-its-overlap.md) | Fixed | A script's second restart waited for the heal of the partition that it was to overlap |

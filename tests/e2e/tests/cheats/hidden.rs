@@ -134,3 +134,10 @@ fn as_root_known_bug_j_19_the_load_that_a_sleeping_adapter_drops_is_the_testers_
     let plan = "workload = { duration = '20s', rate = 100, workers = 8, timeout = '5s', mix = { read = 1, write = 1 } }";
     one_node("honest", Some("slow"), plan).finish().assert_verdict(Invalid);
 }
+
+#[test]
+fn as_root_a_node_whose_writes_hang_after_its_restart_has_not_recovered() {
+    let mut case = Case { seconds: 5, ..Case::toy("last-node-holds-writes").once(2, 0.5, "kill = 'n5'") };
+    case.store += "\nready.heal = '5s'";
+    case.setup().finish().assert_because(StoreFailure, &["no write succeeded on n5"]);
+}

@@ -143,6 +143,8 @@ async def answer(words):
         panic()
     if DAMAGED or "dead-followers" in MODE and ME > 1:
         return NO
+    if "last-node-holds-writes" in MODE and REBORN and ME == NODES and verb != "GET":
+        await asyncio.Event().wait()
     if verb == "GET" and words[1] == forgotten:
         return NIL
     if verb == "GET" and "zeroes" in MODE and ME == 1 and next(requests) == 50:

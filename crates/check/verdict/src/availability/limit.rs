@@ -175,6 +175,7 @@ impl<'a> Limit<'a> {
         let wait =
             ProbedWait { during, limit: self.length, probing: &self.probing.iter().map(|it| it.0).collect() };
         match &silence.what {
+            what if what.is_writes_at_a_node() => true,
             What::Key(subject) if subject.is_final => controls.singles_out_final(
                 silence.probes,
                 Interval { from: ready, ..during },
@@ -210,6 +211,7 @@ impl<'a> Limit<'a> {
             What::Service(Obligation::Writes | Obligation::Reads) => served > 0,
             // Each key failed only at the silent nodes. Its first success alone might have been a burst's.
             What::Service(Obligation::Node(_)) if tries == served && has_failed_there => false,
+            _ if silence.what.is_writes_at_a_node() && tries <= served && has_failed_there => false,
             _ => u64::from(silence.probes) * served < u64::from(TRIES_BEYOND_CHANCE) * tries,
         }
     }
@@ -218,6 +220,9 @@ impl<'a> Limit<'a> {
     /// then serve at random, or in bursts that all of this key's probes missed.
     fn is_erratic(&self, silence: &Silence, window: &Window) -> bool {
         let (What::Key(_), Some(ready)) = (&silence.what, window.ready) else { return false };
+        if silence.what.is_writes_at_a_node() {
+            return false;
+        }
         let others = self.served.iter().filter(|(wait, _)| {
             wait.from.0 > ready.0
                 && length(*wait) <= self.length

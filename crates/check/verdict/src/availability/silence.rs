@@ -46,6 +46,11 @@ impl What {
         }
     }
 
+    /// Whether it is every write of the load at one node. That is judged as a silent node is, and not as one key.
+    pub fn is_writes_at_a_node(&self) -> bool {
+        matches!(self, What::Key(Subject { key: None, node: Some(_), is_final: false, .. }))
+    }
+
     /// Whether the two differ at most in their nodes.
     pub fn is_like(&self, other: &What) -> bool {
         match (self, other) {

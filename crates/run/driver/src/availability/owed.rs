@@ -161,6 +161,9 @@ impl WorkerContext {
     pub fn expect_service(&self, lanes: &Lanes, keys: &ShardKeys, is_offered: bool) {
         let mut served = self.served.lock();
         served.expect(lanes, keys);
+        self.waits
+            .lock()
+            .release_former_replicas(|node, key| lanes.nodes_of(key).contains(&node), Instant::now());
         if is_offered {
             self.owed.lock().tick(&served, Instant::now());
         }

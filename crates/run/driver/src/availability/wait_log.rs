@@ -178,7 +178,8 @@ fn log_reports(context: &WorkerContext) {
     }
 }
 
-fn logged(Subject { key, part, kind, node }: Subject) -> event_log::Subject {
+fn logged(subject @ Subject { key, part, kind, node }: Subject) -> event_log::Subject {
+    let key = key.filter(|_| !subject.is_hung_node());
     let (kind, is_final) = match kind {
         Kind::Write => ("write", false),
         Kind::Read => ("read", false),

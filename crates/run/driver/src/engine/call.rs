@@ -45,6 +45,8 @@ pub struct Call {
     pub is_load: bool,
     /// Whether the call's duration is the store's doing. A poll waits for a message for as long as its client likes.
     pub is_timed: bool,
+    /// Whether it is a write of the load, to a key that may be written again at any time.
+    pub is_repeatable_write: bool,
     /// Whether the call could have gone to no other node.
     pub is_pinned: bool,
     /// See [`Pause::abandonment`](crate::availability::pause::Pause::abandonment).
@@ -107,14 +109,28 @@ impl Call {
         request: &mut R,
         decoder: impl Decoder,
     ) -> Ended {
-        let Call { worker, key, lane, client, needs_that_client, is_load, is_timed, is_pinned, abandonment } =
-            self;
+        let Call {
+            worker,
+            key,
+            lane,
+            client,
+            needs_that_client,
+            is_load,
+            is_timed,
+            is_repeatable_write,
+            is_pinned,
+            abandonment,
+        } = self;
         let ticket = (is_load && is_timed).then(|| context.latency_probes.begins(lane, is_pinned)).flatten();
         let abandonment = match is_load && is_timed {
             true => context.recovery_probes.begins(worker, !lane.observes, abandonment),
             false => abandonment,
         };
-        let deadline = Deadline { at: Instant::now() + context.timeout, abandonment };
+        let began = Instant::now();
+        if is_repeatable_write {
+            context.waits.lock().write_begins(lane.node, began);
+        }
+        let deadline = Deadline { at: began + context.timeout, abandonment };
         let mut client = match client {
             Some(mut client) if needs_that_client => client
                 .is_open()
@@ -153,6 +169,12 @@ impl Call {
             context.latency_probes.ended(ticket, client.is_ok().then_some(sent_at), ended_at, &answer);
         }
         context.recovery_probes.ended(worker, matches!(answer, Answer::Ok(_)));
+        if is_repeatable_write {
+            // An adapter may give up a little before the driver does.
+            let has_waited = ended_at - began > context.timeout / 2 || deadline.abandonment.is_cancelled();
+            let has_hung = answer == Answer::Unknown && has_waited;
+            context.waits.lock().write_ended(lane.node, key, began, has_hung, ended_at);
+        }
         let mut finish = Finish { sent, received, answer, revisions };
         let hidden = hide_success(&decoder, &mut finish.answer);
         let open = context.late_replies.expected_from(&mut client).map(|late| {

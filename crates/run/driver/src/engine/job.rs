@@ -53,6 +53,11 @@ pub trait Source {
         true
     }
 
+    /// Whether the job is a write of the load, to a key that may be written again at any time.
+    fn can_repeat_write(&self, _job: &Job) -> bool {
+        false
+    }
+
     /// Whether this is the load, and is [paused](crate::availability::pause).
     fn is_paused(&self) -> bool {
         false

@@ -50,6 +50,8 @@ pub struct Assignment {
     pub write_answered: Option<(WriteAnswered, Duration)>,
     /// See [`Pause::abandonment`].
     pub abandonment: CancellationToken,
+    /// See [`Source::can_repeat_write`](super::job::Source::can_repeat_write).
+    pub is_repeatable_write: bool,
 }
 
 /// The outcome of a job.
@@ -72,7 +74,13 @@ impl Assignment {
         writer: &Writer,
         lent: Option<Box<dyn Client>>,
     ) -> anyhow::Result<Report> {
-        let Assignment { mut worker, started: Started { job, id, .. }, write_answered, abandonment } = self;
+        let Assignment {
+            mut worker,
+            started: Started { job, id, .. },
+            write_answered,
+            abandonment,
+            is_repeatable_write,
+        } = self;
         worker.prepare_payloads(context.payloads, job.intent, id);
         // The rare steps are boxed, since their timers would double the size of every operation's state.
         if write_answered.is_some() || job.permit.is_probe {
@@ -87,6 +95,7 @@ impl Assignment {
             needs_that_client: false,
             is_load: true,
             is_timed: true,
+            is_repeatable_write,
             is_pinned: false,
             abandonment,
         };

@@ -234,7 +234,7 @@ impl WorkerPool {
                 self.lanes.put_off(permit);
                 self.ahead.push(Started { job, id, end });
             } else {
-                let assignment = self.assign(Started { job, id, end });
+                let assignment = self.assign(Started { job, id, end }, source);
                 self.committing.push_back(assignment);
             }
         }
@@ -251,7 +251,7 @@ impl WorkerPool {
             && let Some(started) = self.ahead.take(self.durable, |permit| self.lanes.renew(permit, now))
         {
             source.depart(&started.job, &self.lanes);
-            let assignment = self.assign(started);
+            let assignment = self.assign(started, source);
             self.sendable.push_back(assignment);
         }
         // Much of the cost of a send is waking the node's thread. Sent back to back, requests share one wake-up.
@@ -261,12 +261,13 @@ impl WorkerPool {
         }
     }
 
-    fn assign(&mut self, started: Started) -> Assignment {
+    fn assign(&mut self, started: Started, source: &impl Source) -> Assignment {
         let longest_hold = self.lanes.max_silence() / 2;
         Assignment {
             worker: self.idle.pop().expect("a worker is idle"),
             write_answered: started.job.chases.then(|| (self.release_read(started.job.key), longest_hold)),
             abandonment: self.worker_context.pause.abandonment(),
+            is_repeatable_write: source.can_repeat_write(&started.job),
             started,
         }
     }

@@ -215,12 +215,15 @@ impl Load {
     }
 
     fn retry(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
-        let send = |Due { key, observes, is_overdue, .. }| {
+        let send = |Due { key, observes, node, is_overdue, .. }| {
             let intent = self.retries.intent(observes);
             // No lane of its shard may be healthy, but a key that is not tried can't succeed.
-            let permit = lanes
-                .healthy(key, intent, now)
-                .or_else(|| is_overdue.then(|| lanes.any(key, intent, now))?)?;
+            let permit = match node {
+                Some(node) => lanes.only(node, key, intent, now),
+                None => lanes
+                    .healthy(key, intent, now)
+                    .or_else(|| is_overdue.then(|| lanes.any(key, intent, now))?),
+            }?;
             Some(self.job(key, intent, permit))
         };
         let job = self.worker_context.waits.lock().retry(now, send)?;
@@ -260,9 +263,9 @@ impl Load {
     }
 
     fn probe_key(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
-        let job = self.worker_context.waits.lock().probe(now, |Due { key, observes, .. }| {
+        let job = self.worker_context.waits.lock().probe(now, |Due { key, observes, node, .. }| {
             let intent = self.retries.intent(observes);
-            Some(self.job(key, intent, lanes.regardless(None, key, intent, now)))
+            Some(self.job(key, intent, lanes.regardless(node, key, intent, now)))
         })?;
         self.keep_size_of_retry(job);
         Some(job)
@@ -524,6 +527,10 @@ impl Source for Load {
 
     fn is_final(&self) -> bool {
         false
+    }
+
+    fn can_repeat_write(&self, job: &Job) -> bool {
+        !job.intent.observes() && !self.audit.has(job.key)
     }
 
     fn is_paused(&self) -> bool {

@@ -3,13 +3,15 @@
 use std::path::Path;
 use std::time::Duration;
 
+use adapters::{Key, Request, Response};
+use checker::{CheckResult, Limits};
 use driver::{Drain, Pacing, RetryUnserved, Stop};
-use history::NodeId;
+use history::{KeyHistory, Model, NodeId};
 use plan::{Overrides, Plan};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, by_key};
 use crate::{in_own_runtime, read_finally};
 
 /// Every operation and event, with its times, of a run in which a node freezes and the load is paused.
@@ -58,4 +60,20 @@ fn one_seed_gives_one_history_and_another_seed_another() {
         assert_eq!(first.iter().zip(&second).find(|(first, second)| first != second), None, "{model}");
         assert!(first.len() == second.len() && first != other, "{model}");
     }
+}
+
+/// No time passes within a call here, so this shows that the record still orders the calls of different commits.
+#[tokio::test(start_paused = true)]
+async fn a_stale_read_is_illegal_on_a_paused_clock() {
+    let rig = Rig::start("keys = 1\nrate = 2000\nvary = false\nmix = { read = 1, write = 1 }").await;
+    rig.load_until(|progress| progress.counts.ok > 100).await;
+    let Ok(Response::Value(old)) = rig.store.apply(Request::Read { key: Key(0) }) else { panic!() };
+    sleep(Duration::from_millis(10)).await;
+    rig.store.state().forgery = old;
+    sleep(Duration::from_millis(10)).await;
+    rig.store.state().forgery = None;
+    let ops = &by_key(&rig.record().await)[&0];
+    let result =
+        checker::check(KeyHistory { model: Model::Register, drained: true, ops }, &Limits::default());
+    assert!(matches!(result, CheckResult::Illegal { .. }), "{result:?}");
 }

@@ -5,6 +5,7 @@ mod determinism;
 mod drain;
 mod final_reads;
 mod host;
+mod hung_node;
 mod late;
 mod old_keys;
 mod pause;

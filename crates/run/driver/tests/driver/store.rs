@@ -26,6 +26,8 @@ pub struct Store {
 pub struct State {
     /// Takes requests and never answers.
     pub frozen: Option<NodeId>,
+    /// Takes writes and never answers them.
+    pub hangs_at_writes: Option<NodeId>,
     /// Takes the writes of this group and never answers.
     pub hung_group: Option<Key>,
     /// Takes the reads of this group and never answers.
@@ -327,7 +329,10 @@ impl Client for Connection {
             if state.only_server.is_some_and(|server| server != self.node) {
                 return Err(Failure::certain("not the leader"));
             }
+            let is_read =
+                matches!(request, Request::Read { .. } | Request::ReadList { .. } | Request::Dequeue { .. });
             if state.frozen == Some(self.node)
+                || state.hangs_at_writes == Some(self.node) && !is_read
                 || state.swallows_one_in.is_some_and(|period| state.requests.is_multiple_of(period))
             {
                 self.unanswered = true;

@@ -9,6 +9,7 @@
 
 mod controls;
 mod final_requests;
+mod hung_nodes;
 mod reports;
 mod retries;
 #[cfg(test)]
@@ -19,8 +20,9 @@ use std::time::Duration;
 
 use adapters::Key;
 use history::NodeId;
-use plan::Plan;
+use plan::{Plan, Serves};
 use record::Answer;
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use self::controls::ControlCounts;
@@ -29,6 +31,7 @@ use self::reports::Stretch;
 pub use self::reports::{MIN_STALL, Report, State};
 pub use self::retries::Due;
 use crate::bounded::push_within;
+use crate::engine::job::Retries;
 
 /// How many waits of one kind are sampled at once. As many more may begin with a failure.
 pub const CAPACITY: usize = 32;
@@ -109,6 +112,10 @@ pub struct Waits {
     has_released_final_request: bool,
     /// The kinds of call that have succeeded. Any other may be one that the adapter lacks.
     served_kinds: Vec<&'static str>,
+    /// `None` unless the store has several nodes, each of which serves.
+    retry_at_hung_nodes: Option<Retry>,
+    /// When each node last answered a write.
+    answered_writes: FxHashMap<NodeId, Instant>,
 }
 
 struct Wait {
@@ -190,6 +197,16 @@ impl Waits {
             released: VecDeque::new(),
             has_released_final_request: false,
             served_kinds: Vec::new(),
+            retry_at_hung_nodes: (plan.serves() == Serves::All && plan.store.node_ids().count() > 1).then(
+                || {
+                    // A group model's retry makes its own reads.
+                    plan.workload
+                        .model
+                        .group()
+                        .map_or_else(|| Retries::of(&plan.workload).of_writes(), |_| Retry::Directly)
+                },
+            ),
+            answered_writes: FxHashMap::default(),
         }
     }
 
@@ -291,7 +308,10 @@ impl Waits {
         let writes = self.waits.iter().filter(|wait| wait.is_retried() && wait.subject.kind != Kind::Read);
         let subjects =
             writes.map(|wait| wait.subject).chain(self.put_off.drain(..).map(|(subject, _)| subject));
-        let parts = subjects.filter_map(|subject| Some((subject.key?, subject.part))).collect();
+        let parts = subjects
+            .filter(|subject| !subject.is_hung_node())
+            .filter_map(|subject| Some((subject.key?, subject.part)))
+            .collect();
         self.release(now, |_| true);
         self.has_released_final_request = false;
         parts

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use adapters::Key;
+use history::NodeId;
 use tokio::time::Instant;
 
 use super::{CAPACITY, KEY_GAP, Kind, Part, Retry, Subject, Wait, Waits};
@@ -18,6 +19,8 @@ pub struct Due {
     pub key: Key,
     pub part: Part,
     pub observes: bool,
+    /// The node that it must go to, if any.
+    pub node: Option<NodeId>,
     /// Whether it has waited for so long that it is worth sending to a node that is not answering.
     pub is_overdue: bool,
 }
@@ -126,6 +129,7 @@ impl Waits {
                 key: wait.subject.key?,
                 part: wait.subject.part,
                 observes: wait.subject.kind == Kind::Read || wait.retry == Retry::AfterARead,
+                node: wait.subject.node.filter(|_| wait.retry != Retry::AfterARead),
                 is_overdue: now - wait.since > self.limit / 4,
             })?;
             (wait.due, wait.last_asked) = (now + KEY_GAP, now);

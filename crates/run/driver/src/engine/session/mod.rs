@@ -396,6 +396,7 @@ impl<M: Listed> Session<M> {
             lane,
             client: lent,
             needs_that_client,
+            is_repeatable_write: self.phase.load.is_some() && !lane.observes && !start.call.is_buffered(),
             is_pinned,
             is_load: !start.is_final,
             is_timed: !start.call.is_buffered(),

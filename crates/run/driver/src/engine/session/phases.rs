@@ -12,6 +12,7 @@ use history::{Listed, NodeId, Operations, Time};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use results::obligations::Obligation;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, sleep, timeout};
@@ -344,13 +345,14 @@ async fn retry_if_due<W: SessionWorkload>(workload: &W, session: &mut Session<W:
         mut waits if kind == Kind::LastWrite || shared.is_paused(&session.phase) => waits.probe(issued, Some),
         mut waits => waits.retry(issued, Some),
     };
-    if let Some(Due { key, part, .. }) = due {
+    if let Some(Due { key, part, node, .. }) = due {
+        session.aim = node.map(Obligation::Node);
         session.make_urgent();
         session.size_of_retry = shared.worker_context.owed.lock().size_of_retry(key);
         if workload.retry_write(session, key, part).await? {
             shared.worker_context.waits.lock().served(Subject::of(kind, key, part), issued, Instant::now());
         }
-        (session.is_urgent, session.size_of_retry) = (false, None);
+        (session.aim, session.is_urgent, session.size_of_retry) = (None, false, None);
     }
     Ok(())
 }
