@@ -7,9 +7,9 @@ use anyhow::{Context, Result};
 use history::{Anomaly, Interval, NodeId, Time};
 use plan::Plan;
 use record::{Gap, Record};
-use results::Harm;
 use results::event_log::LoggedEvent;
 use results::journal::{Incident, Journal};
+use results::{Harm, Problem};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -24,13 +24,15 @@ const MAX_LISTED_EXITS: usize = 1000;
 /// The nemesis finds a node stopped only at its next poll, which takes up to half of this.
 const DETECTION_NANOS: i64 = 500_000_000;
 
-/// The problem of a run that its user or a hunt ended early.
-pub const WAS_CANCELLED: &str = "the run was cancelled";
-
 /// Each field's first value prevents a pass, so a run that never got far enough to set it can't pass.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Facts {
+    /// The format in which these facts are saved.
     pub version: Version,
+    /// The record's version in the build that made the run, or 5 for any earlier one. A rule that needs the events of a
+    /// later version asks this. The absence of those events does not show that a run is old.
+    #[serde(default = "Version::unstated")]
+    pub ran_as: Version,
     pub run: String,
     pub plan: Plan,
     pub began: SystemTime,
@@ -67,7 +69,7 @@ pub struct Facts {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub drained_at: BTreeMap<u64, Time>,
     /// Why the run did not go as planned. Each makes it invalid.
-    pub problems: Vec<String>,
+    pub problems: Vec<Problem>,
     /// The health of each machine.
     #[serde(default)]
     pub hosts: Hosts,
@@ -143,7 +145,7 @@ impl Facts {
     /// Whether the run was ended early on purpose, by a cancellation or at its first violation. It then lacks evidence, such
     /// as its final reads, through no fault of the store's.
     pub(crate) fn was_stopped(&self) -> bool {
-        self.problems.first().is_some_and(|first| first == WAS_CANCELLED) || self.was_stopped_at_violation()
+        self.problems.first() == Some(&Problem::Cancelled) || self.was_stopped_at_violation()
     }
 
     pub(crate) fn was_stopped_at_violation(&self) -> bool {
@@ -212,6 +214,7 @@ impl Facts {
     pub fn new(run: String, plan: Plan, began: SystemTime, machines: usize) -> Facts {
         Facts {
             version: Version::default(),
+            ran_as: Version::default(),
             run,
             plan,
             began,

@@ -41,7 +41,7 @@ pub use checks::failed_check;
 pub use circumstances::Circumstances;
 pub use coverage::exceeds_allowance;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
-pub use facts::{Event, Facts, Load, WAS_CANCELLED};
+pub use facts::{Event, Facts, Load};
 pub use hosts::Hosts;
 pub use incidents::{INCIDENT_REPORT_LAG, too_many_incidents};
 pub use leads::Lead;
@@ -55,7 +55,7 @@ pub use rules::{
     clock_faults_outlasted_at, conclude, hidden_until, questions, rules_out_pass, unexplained_hangs,
     unrecorded_values,
 };
-pub use run_dir::{ConfirmedSoFar, NO_RESULT, RunDir, write_derived};
+pub use run_dir::{ConfirmedSoFar, RunDir, write_derived};
 pub use signatures::Failure;
 pub use store_failures::unrecovered_nodes;
 

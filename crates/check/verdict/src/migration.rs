@@ -5,7 +5,7 @@
 //! that an old folder lacks gets the value that prevents a pass. The operations need no migration, since each version of
 //! the record only adds kinds of entry.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use history::{Interval, Time};
 use plan::FaultKind;
 use results::event_log::{LoggedEvent, ReplyEvent, RunEvent, ServiceEvent};
@@ -16,9 +16,19 @@ use serde_json::{Value, json};
 
 use crate::{ConfirmedSoFar, Facts};
 
-/// The record version that a file was written for. Files have said so since version 5.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A version of the record. Files have named theirs since version 5.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Version(u32);
+
+impl Version {
+    pub const V5: Version = Version(5);
+    pub const V6: Version = Version(6);
+
+    /// What a run is taken to have run as if it does not say. Runs have said so since version 6.
+    pub fn unstated() -> Version {
+        Version::V5
+    }
+}
 
 impl Default for Version {
     fn default() -> Version {
@@ -59,15 +69,19 @@ fn read<T: DeserializeOwned>(json: &[u8], migrate: impl FnOnce(&mut Value) -> Re
     struct Versioned {
         version: Option<Version>,
     }
-    if let Some(Version(version)) = serde_json::from_slice::<Versioned>(json)?.version {
-        ensure!(
-            version == record::VERSION,
-            "the file has version {version}; use the version of Faultline that wrote it"
-        );
+    let version = serde_json::from_slice::<Versioned>(json)?.version;
+    if version == Some(Version::default()) {
         return Ok(serde_json::from_slice(json)?);
     }
     let mut old = Value::Object(serde_json::from_slice(json)?);
-    migrate(&mut old)?;
+    match version {
+        None => migrate(&mut old)?,
+        // Version 6 only adds fields.
+        Some(Version::V5) => {}
+        Some(Version(other)) => {
+            bail!("the file has version {other}; use the version of Faultline that wrote it")
+        }
+    }
     old["version"] = json!(Version::default());
     Ok(serde_json::from_value(old)?)
 }

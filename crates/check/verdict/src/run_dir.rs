@@ -9,7 +9,7 @@ use history::evidence::CheckSettings;
 use history::{Draft, NodeId, Time};
 use plan::Plan;
 use record::Record;
-use results::StoreFailureKind;
+use results::{Problem, StoreFailureKind};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -26,9 +26,6 @@ const CONFIRMED: &str = "confirmed.json";
 const SERIES: &str = "series.json";
 const PLAN: &str = "plan.toml";
 const SCHEDULE: &str = "schedule.toml";
-
-/// The reason in the verdict of a run that was found dead.
-pub const NO_RESULT: &str = "the run ended with no final result";
 
 /// A run's folder.
 #[derive(Clone, Debug)]
@@ -174,9 +171,9 @@ impl RunDir {
     pub fn was_decided_by_fetch(&self) -> bool {
         #[derive(Deserialize)]
         struct Problems {
-            problems: Vec<String>,
+            problems: Vec<Problem>,
         }
-        self.read(FACTS).is_ok_and(|Problems { problems }| problems.iter().any(|it| it == NO_RESULT))
+        self.read(FACTS).is_ok_and(|Problems { problems }| problems.contains(&Problem::NoResult))
     }
 
     /// What [`save_confirmed`](Self::save_confirmed) last saved, if anything.

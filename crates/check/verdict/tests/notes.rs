@@ -57,7 +57,7 @@ fn a_run_that_never_began_its_load_gives_the_cause_and_none_of_its_consequences(
         run_verdict.reasons().iter().any(|reason| reason.verdict == Verdict::Invalid && reason.why == why)
     };
     assert!(gives(&facts, "the load was never seen to begin"));
-    facts.problems.push("n1 ended".into());
+    facts.problems.push("n1 ended".to_owned().into());
     assert!(gives(&facts, "n1 ended") && !gives(&facts, "the load was never seen to begin"));
 }
 

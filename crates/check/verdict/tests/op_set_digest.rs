@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use clock::{Exchange, Local};
-use history::{Call, Model, Moment, NodeId, Op, Reply, Time};
+use history::{Call, Model, NodeId, Op, Reply, Time};
 use plan::{Overrides, Plan};
 use record::{
     Answer, Assembler, CHUNK_BYTES, Closure, Encoder, Finish, FrameNo, Frames, Gap, Manifest, Proof, Sealed,
@@ -99,8 +99,7 @@ fn a_violation_is_not_hidden_by_showing_another_operation_twice() {
 #[test]
 fn a_gap_at_the_seal_is_no_gap_once_its_stream_has_been_read_whole() {
     let mut run = Run::of_reads(&[EMPTY, EMPTY]);
-    let gap =
-        Gap { what: "stream 0: frame 0 of 1 is unreadable in every copy".into(), after: Moment::BEGINNING };
+    let gap = Gap { stream: Some(StreamId(0)), ..Gap::anywhere("frame 0 of 1 is unreadable in every copy") };
     (run.manifest.recorded, run.manifest.gaps) = (0, vec![gap.clone()]);
     assert_eq!(run.verdict_showing(&[0, 1]), Verdict::Pass);
 

@@ -151,7 +151,7 @@ pub async fn fetch(Fetch { run, out, archive, flags }: &Fetch, output: Output) -
     let run_dir = RunDir::at(&folder);
     let retrieved = Retrieved::bring(&access, run, run_spec.as_ref(), &run_dir, &[]).await?;
     let decided =
-        retrieved.decide(&access, run_spec.as_ref(), Default::default(), verdict::NO_RESULT.into()).await?;
+        retrieved.decide(&access, run_spec.as_ref(), Default::default(), results::Problem::NoResult).await?;
     // Such a pass gets no report. Nor is it archived again, since a trimmed run's new attempt would not show what it lacks.
     retrieved.refuse_unsealed_pass()?;
     let has_facts = decided.is_none_or(|decided| decided.has_facts);

@@ -111,7 +111,7 @@ async fn conduct(
         Ending::Broken(why) | Ending::Leaderless(why) => {
             facts =
                 latest_facts(run_dir, agreed, so_far.borrow().clone(), || Some(facts)).expect("one is given");
-            facts.problems.push(why);
+            facts.problems.push(why.into());
             for Report { problem, .. } in health.check() {
                 facts.hosts.record(Local::MACHINE, HostProblem { problem, after: None, until: None });
             }

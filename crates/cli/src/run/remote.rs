@@ -128,7 +128,7 @@ pub async fn attach(
         None => {
             let retrieved = fetch(fetch_limit, access, id, None, run_dir).await?;
             let decided =
-                retrieved.decide(access, None, Default::default(), verdict::NO_RESULT.into()).await?;
+                retrieved.decide(access, None, Default::default(), results::Problem::NoResult).await?;
             decided.map_or_else(|| result_of(&retrieved, run_dir), |decided| Ok(decided.result))
         }
     }
@@ -176,7 +176,7 @@ async fn follow(
             Ending::Done => "the run's result is on a machine that does not answer".to_owned(),
         };
         let seen = seen.borrow().clone();
-        let decided = retrieved.decide(access, Some(run_spec), seen, why).await?;
+        let decided = retrieved.decide(access, Some(run_spec), seen, why.into()).await?;
         let result = decided.map_or_else(|| result_of(&retrieved, run_dir), |decided| Ok(decided.result));
         if retrieved.retrieval.archived.is_none() {
             std::fs::remove_dir_all(run_dir.folder().join(controller::WORK)).ok();
@@ -262,6 +262,7 @@ mod tests {
     async fn an_interrupted_launch_keeps_the_keys_of_a_run_that_may_have_begun() {
         let text = "store = { nodes = 1, port = 1, command = ['db'], adapter.kind = 'refstore' }";
         let run_spec = RunSpec {
+            ran_as: Default::default(),
             plan: Plan::parse(text, Path::new("plan.toml"), &Default::default()).unwrap(),
             mode: Mode::Fleet,
             on_failure: Default::default(),

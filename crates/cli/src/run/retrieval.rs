@@ -10,6 +10,7 @@ use anyhow::{Result, bail};
 use controller::{RunSpec, fallback_copies};
 use coordination::{Access, MachineName, RunId};
 use record::Manifest;
+use results::Problem;
 use tracing::warn;
 use verdict::{ConfirmedSoFar, Facts, RESULT_FILE, RunDir, RunResult, Verdict};
 
@@ -116,7 +117,7 @@ impl Retrieved {
         access: &Access,
         run_spec: Option<&RunSpec>,
         seen: ConfirmedSoFar,
-        why: String,
+        why: Problem,
     ) -> Result<Option<Decided>> {
         let (id, run_dir, copies) = (&self.id, self.run_dir.clone(), fallback_copies(&self.run_dir));
         let outdated = self.outdated_facts(&copies);
@@ -138,8 +139,9 @@ impl Retrieved {
         self.add_superseded_violations(&mut facts);
         facts.problems.retain(|problem| *problem != why);
         facts.problems.push(why);
-        facts.problems.extend(self.retrieval.missing.iter().cloned());
-        facts.problems.extend(self.absence());
+        facts
+            .problems
+            .extend(self.retrieval.missing.iter().cloned().chain(self.absence()).map(Problem::Other));
         // On a thread that the runtime does not wait for, so that an interrupt ends the command at once.
         let (sender, receiver) = tokio::sync::oneshot::channel();
         std::thread::spawn(move || drop(sender.send(salvage(&facts, &run_dir))));

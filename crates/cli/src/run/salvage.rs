@@ -72,10 +72,10 @@ pub fn salvage(facts: &Facts, run_dir: &RunDir) -> Result<RunResult> {
     // A full disk may be what broke the run, and the verdict can still be printed.
     filed().or_else(|error| {
         let mut facts = facts.clone();
-        facts.problems.push(format!("the result could not be saved: {error:#}"));
+        facts.problems.push(format!("the result could not be saved: {error:#}").into());
         let checked = analysis::check_run(run_dir, &facts, &check_config, None);
         Ok(checked.map(|(result, _)| result).unwrap_or_else(|error| {
-            facts.problems.push(format!("the record could not be checked: {error:#}"));
+            facts.problems.push(format!("the record could not be checked: {error:#}").into());
             let last =
                 verdict::conclude(&facts, None, &Analysis::none(&check_config, &verdict::questions(&facts)));
             verdict::segments::join(last, &facts, Vec::new())

@@ -202,7 +202,8 @@ impl Assembler {
     /// Adds the remaining operations to `ops`, and compares what was read with the stream's closure.
     pub fn end(&mut self, closure: Option<&Closure>, ops: &mut Vec<Timed>) -> Summary {
         let (stream, after) = (self.pending.summary.stream, self.horizon());
-        let gap = self.shortfall(closure).map(|what| Gap { what: format!("{stream}: {what}"), after });
+        let gap = |what| Gap { what: format!("{stream}: {what}"), after, stream: Some(stream) };
+        let gap = self.shortfall(closure).map(gap);
         self.pending.flush(closure.and_then(|closure| closure.at), ops);
         self.summary(gap)
     }

@@ -4,8 +4,6 @@
 //! costs nothing for each operation. An event is JSON, whose meaning this crate does not know. So a new kind of event
 //! needs no new version of the record.
 
-use history::Moment;
-
 use crate::{Decoder, Entry, Frame, FrameNo, Gap, Malformed, Proof, Sealed};
 
 impl<'a> Frame<'a> {
@@ -39,6 +37,6 @@ impl Sealed {
         } else {
             return None;
         };
-        Some(Gap { what, after: Moment::BEGINNING })
+        Some(Gap { stream: Some(stream), ..Gap::anywhere(what) })
     }
 }

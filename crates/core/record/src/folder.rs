@@ -245,13 +245,12 @@ impl Record {
     pub fn reading(&self, mut streams: Vec<Summary>) -> Reading {
         streams.sort_by_key(|summary| summary.stream);
         let recorded = streams.iter().map(|summary| summary.recorded).sum();
-        let unbounded = |what| Gap { what, after: Moment::BEGINNING };
         let no_manifest =
             self.manifest.as_ref().err().map(|why| format!("the manifest is unreadable: {why}"));
         let unread =
             self.streams().into_iter().filter(|one| streams.iter().all(|read| read.stream != one.id));
         let gaps = (no_manifest.into_iter().chain(unread.map(|one| format!("{} was not read", one.id))))
-            .map(unbounded)
+            .map(Gap::anywhere)
             .chain(streams.iter().filter_map(|summary| summary.gap.clone()))
             .collect();
         Reading { issued: self.manifest().map_or(recorded, Manifest::issued), recorded, gaps, streams }
@@ -260,8 +259,7 @@ impl Record {
     /// One operation, as [`each`](Self::each) gives it, for the price of a few chunks. If it is not found,
     /// and may lie behind a gap, that is the error.
     pub fn fetch(&self, id: OpId) -> Result<Option<Timed>, Gap> {
-        let manifest =
-            self.manifest.as_ref().map_err(|why| Gap { what: why.clone(), after: Moment::BEGINNING })?;
+        let manifest = self.manifest.as_ref().map_err(Gap::anywhere)?;
         let Some(sealed) = manifest.streams.iter().find(|sealed| sealed.workers.contains(&id.worker)) else {
             return Ok(None);
         };
@@ -275,7 +273,7 @@ impl Record {
                 None if search.skip() => {}
                 None | Some(Err(_)) => {
                     let what = format!("{} of {} is unreadable", search.wanted(), sealed.stream.id);
-                    let gap = Gap { what, after: search.horizon() };
+                    let gap = Gap { what, after: search.horizon(), stream: Some(sealed.stream.id) };
                     return search.end(Some(&sealed.closure)).map(Some).ok_or(gap);
                 }
             }

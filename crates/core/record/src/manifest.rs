@@ -11,12 +11,12 @@ use std::path::Path;
 use history::{Moment, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Stream};
+use crate::{Position, Stream, StreamId};
 
 /// The version of the whole record. 2 added the calls and replies of group models, and revisions. 3 added the run's id,
-/// and closures without a time. 4 added what a refused `cas` of `weak-reads` found. 5 added event streams and late replies. Every
-/// earlier one is still read.
-pub const VERSION: u32 = 5;
+/// and closures without a time. 4 added what a refused `cas` of `weak-reads` found. 5 added event streams and late replies. 6
+/// added the controller's events, and the stream of a gap. Every earlier one is still read.
+pub const VERSION: u32 = 6;
 const COPIES: [&str; 2] = ["manifest.json", "manifest.spare.json"];
 const MAX_BYTES: u64 = 64 << 20;
 
@@ -75,6 +75,16 @@ pub struct Gap {
     pub what: String,
     /// Every missing operation provably began after this, so a witness that ends before it is valid.
     pub after: Moment,
+    /// The stream that lacks something. `None` if the gap concerns the whole record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<StreamId>,
+}
+
+impl Gap {
+    /// A gap that may hide an operation of any stream and any time.
+    pub fn anywhere(what: impl Into<String>) -> Gap {
+        Gap { what: what.into(), after: Moment::BEGINNING, stream: None }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,7 +123,7 @@ impl Manifest {
     fn load_copy(file: File) -> io::Result<Manifest> {
         let mut text = Vec::new();
         file.take(MAX_BYTES).read_to_end(&mut text)?;
-        let Envelope { format, crc32, manifest } = serde_json::from_slice(&text)?;
+        let Envelope { format, crc32, mut manifest } = serde_json::from_slice(&text)?;
         if !(1..=VERSION).contains(&format) {
             return Err(io::Error::other(format!(
                 "the manifest has format {format}; use the version that wrote it"
@@ -121,6 +131,9 @@ impl Manifest {
         }
         if crc32 != manifest.checksum()? {
             return Err(io::Error::other("the manifest's checksum does not match"));
+        }
+        if format < 6 {
+            manifest.migrate_gaps();
         }
         let misplaced = manifest.streams.iter().filter(|sealed| sealed.stream.id.holds_events());
         let mut all = manifest.streams.iter().chain(&manifest.event_streams);
@@ -133,6 +146,14 @@ impl Manifest {
         Ok(manifest)
     }
 
+    /// Before version 6 only the text of a gap named its stream.
+    fn migrate_gaps(&mut self) {
+        let streams = self.streams.iter().chain(&self.event_streams).map(|sealed| sealed.stream.id);
+        for gap in &mut self.gaps {
+            gap.stream = streams.clone().find(|stream| gap.what.starts_with(&format!("{stream}:")));
+        }
+    }
+
     fn checksum(&self) -> io::Result<u32> {
         Ok(crc32fast::hash(&serde_json::to_vec(self)?))
     }
@@ -142,17 +163,32 @@ impl Manifest {
 mod tests {
     use super::*;
 
-    /// A build that knows only version 4 would judge a run without its events.
-    #[test]
-    fn a_record_is_saved_as_version_5_and_only_a_later_one_is_refused() {
+    /// Saves `manifest` as a build with that `format` would, and loads it again.
+    fn reload(manifest: &Manifest, format: u32) -> io::Result<Manifest> {
         let folder = tempfile::tempdir().unwrap();
-        Manifest::default().save(folder.path()).unwrap();
+        manifest.save(folder.path()).unwrap();
         let path = folder.path().join(COPIES[0]);
         let text = fs::read_to_string(&path).unwrap();
-        let loads = [4, 5, 6].map(|format| {
-            fs::write(&path, text.replace(r#""format": 5"#, &format!(r#""format": {format}"#))).unwrap();
-            Manifest::load_copy(File::open(&path).unwrap()).is_ok()
-        });
-        assert_eq!(loads, [true, true, false]);
+        fs::write(&path, text.replace(r#""format": 6"#, &format!(r#""format": {format}"#))).unwrap();
+        Manifest::load_copy(File::open(&path).unwrap())
+    }
+
+    /// An earlier build would judge a run without the events that it does not know.
+    #[test]
+    fn a_record_is_saved_as_version_6_and_only_a_later_one_is_refused() {
+        assert_eq!([5, 6, 7].map(|format| reload(&Manifest::default(), format).is_ok()), [true, true, false]);
+    }
+
+    #[test]
+    fn a_gap_of_version_5_is_given_its_stream() {
+        let sealed = |id| Sealed {
+            stream: Stream { id: StreamId(id), salt: 0 },
+            driver: String::new(),
+            workers: 0..1,
+            closure: Closure { end: Position::default(), proof: Proof::Fenced, at: None },
+        };
+        let gaps = vec![Gap::anywhere("stream 12: frame 0 of 1 is unreadable in every copy")];
+        let old = Manifest { streams: vec![sealed(1), sealed(12)], gaps, ..Manifest::default() };
+        assert_eq!(reload(&old, 5).unwrap().gaps[0].stream, Some(StreamId(12)));
     }
 }

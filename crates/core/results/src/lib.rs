@@ -15,6 +15,7 @@ pub mod journal;
 mod node_files;
 pub mod obligations;
 mod payload;
+mod problem;
 mod progress;
 mod store_failure;
 pub mod transitions;
@@ -27,6 +28,6 @@ pub use node_files::{
     EXIT_LOG_LINE, FINAL_DISKS, LOG_GAP_LINE, LogSpan, SAVED_DISKS, exit_id, log_index, open_log, saved_disk,
 };
 pub use payload::{DamagedValue, Payloads, payload_digest};
-
+pub use problem::Problem;
 pub use progress::{Counts, DriverProgress, ErrorCount, Phase, Status, Usage, Waits};
 pub use store_failure::{StoreFailure, StoreFailureKind};

@@ -80,10 +80,7 @@ impl Source {
                     settings.drained &= segment.settings.drained;
                     segments.push(segment);
                 }
-                Err(error) => gaps.push(Gap {
-                    what: format!("segment {number} can't be read: {error}"),
-                    after: Moment::BEGINNING,
-                }),
+                Err(error) => gaps.push(Gap::anywhere(format!("segment {number} can't be read: {error}"))),
             }
         }
         segments.push(last);

@@ -18,7 +18,7 @@ use coordination::{MachineName, RoleKind, cancellation};
 use futures::future::{join_all, try_join_all};
 use live_check::Conclude;
 use record::{Manifest, Record};
-use results::{Phase, StoreFailure};
+use results::{Phase, Problem, StoreFailure};
 use tokio::time::timeout;
 use tracing::warn;
 use verdict::{Analysis, CheckConfig, Facts, Questions, RunDir};
@@ -145,7 +145,7 @@ impl Run {
             try_join_all(checkers.iter().map(|checker| self.gather_evidence(checker))).await?;
         }
         if saves_disks && let Err(error) = self.save_final_disks(&mut facts).await {
-            facts.problems.push(format!("the disks were not saved for tester.save_disks: {error:#}"));
+            facts.problems.push(format!("the disks were not saved for tester.save_disks: {error:#}").into());
             result = verdict::conclude(&facts, manifest.as_ref(), &analysis);
             self.gather_failed_nodes(result.failures_to_attach()).await;
             blocking(|| self.run_dir.attach_failure_files(&self.run_spec.plan, &mut result));
@@ -250,7 +250,7 @@ impl Run {
             None => !cancellation::close(&self.store).await?,
         };
         if is_cancelled {
-            self.note_problem(verdict::WAS_CANCELLED.into()).await?;
+            self.note_problem(Problem::Cancelled).await?;
         }
         let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts_without_events().await)? }
             .with_events_of(sealed);

@@ -10,12 +10,12 @@ use coordination::RoleKind;
 use coordination::timeouts::ROLE_FAILOVER_TIMEOUT;
 use futures::future::try_join_all;
 use history::{Interval, Time};
-use results::Phase;
 use results::event_log::{HealthEvent, RunEvent};
+use results::{Phase, Problem};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
-use verdict::{Load, WAS_CANCELLED};
+use verdict::Load;
 
 use crate::placement::Slot;
 use crate::run::Run;
@@ -55,8 +55,9 @@ impl Run {
             if self.phase() == Phase::Replacing {
                 continue;
             }
-            if let Err(problem) = outcome {
-                self.note_problem(format!("{problem:#}")).await?;
+            if let Err(error) = outcome {
+                let problem = error.downcast().unwrap_or_else(|error| Problem::Other(format!("{error:#}")));
+                self.note_problem(problem).await?;
             }
             if phase == Phase::Reading {
                 self.log_last_incident().await;
@@ -77,7 +78,7 @@ impl Run {
             () = is_over => Ok(()),
             cancelled = async { self.store.wait_for(&coordination::CANCELLED).await } => {
                 cancelled?;
-                bail!(WAS_CANCELLED)
+                bail!(Problem::Cancelled)
             }
             done = work => done,
         }

@@ -151,6 +151,7 @@ impl Setup<'_> {
             }
         }
         let run_spec = RunSpec {
+            ran_as: Default::default(),
             plan,
             mode,
             on_failure,

@@ -11,7 +11,7 @@ use history::{NodeId, Time};
 use live_check::Confirmed;
 use parking_lot::{Mutex, MutexGuard};
 use results::event_log::EventLog;
-use results::{Counts, Harm, Phase, Status};
+use results::{Counts, Harm, Phase, Problem, Status};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tracing::{info, warn};
@@ -57,7 +57,7 @@ pub(crate) struct State {
     /// For how long settled reads and early drains have suspended the load.
     pub suspended_for: Duration,
     /// Why the run is invalid. The first problem ends the load.
-    pub problems: Vec<String>,
+    pub problems: Vec<Problem>,
     pub hosts: Hosts,
     /// As [`Facts::missed`].
     pub missed: Vec<results::StoreFailure>,
@@ -78,6 +78,7 @@ pub(crate) struct State {
 impl State {
     pub async fn facts(self, run: &RunId, run_spec: &RunSpec, store: &Coordinator) -> Result<Facts> {
         let set_ups = run_spec.setup_notes.iter().map(|note| Event { at: None, what: note.clone() });
+        let crashes = driver_crashes(store).await?.into_iter().map(Problem::Other);
         Ok(Facts {
             load: self.load,
             ended_before_load: self.load.is_none(),
@@ -87,7 +88,7 @@ impl State {
             drained: self.drained,
             drained_without: self.drained_without,
             drained_at: self.drained_at,
-            problems: [self.problems, driver_crashes(store).await?].concat(),
+            problems: self.problems.into_iter().chain(crashes).collect(),
             hosts: self.hosts,
             missed: self.missed,
             events: set_ups.chain(self.events).collect(),
@@ -275,12 +276,15 @@ impl Run {
     }
 
     /// Records a problem, which makes the run invalid.
-    pub async fn note_problem(&self, why: String) -> Result<()> {
-        warn!("{why}");
-        let why = shorten(why);
+    pub async fn note_problem(&self, problem: impl Into<Problem>) -> Result<()> {
+        let problem = match problem.into() {
+            Problem::Other(why) => Problem::Other(shorten(why)),
+            problem => problem,
+        };
+        warn!("{problem}");
         self.update_state(|state| {
-            if !state.problems.contains(&why) && json_bytes(&state.problems) < PROBLEMS_BYTES {
-                state.problems.push(why);
+            if !state.problems.contains(&problem) && json_bytes(&state.problems) < PROBLEMS_BYTES {
+                state.problems.push(problem);
             }
         })
         .await

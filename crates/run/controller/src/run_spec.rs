@@ -9,6 +9,7 @@ use plan::Plan;
 use recorder::Policy;
 use serde::{Deserialize, Serialize};
 use verdict::Facts;
+use verdict::migration::Version;
 use verdict::segments::EarlierSegment;
 
 /// etcd takes 1.5 MiB in one request, and a piece may double in length as a JSON string.
@@ -18,6 +19,9 @@ const PIECE_COUNT: Key<usize> = Key::new("run-spec-piece-count");
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunSpec {
+    /// As [`Facts::ran_as`]. A later build reads the spec if the run has died.
+    #[serde(default = "Version::unstated")]
+    pub ran_as: Version,
     pub plan: Plan,
     pub mode: Mode,
     pub on_failure: OnFailure,
@@ -103,7 +107,7 @@ impl RunSpec {
     /// The facts of a run that has just begun.
     pub fn first_facts(&self, run: &RunId) -> Facts {
         let facts = Facts::new(run.to_string(), self.plan.clone(), self.began, self.machines.len());
-        Facts { earlier: self.past.segments.clone(), ..facts }
+        Facts { ran_as: self.ran_as, earlier: self.past.segments.clone(), ..facts }
     }
 
     pub fn machine_names(&self) -> Vec<MachineName> {

@@ -9,11 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use coordination::{Coordinator, Revision, RoleContext};
 use recorder::RecordedLog;
-use results::{Evidence, Status};
+use results::{Evidence, Problem, Status};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use verdict::segments::{EarlierSegment, MAX_SEGMENTS, SegmentReport, time_lost};
-use verdict::{ConfirmedSoFar, Facts, RunResult, Verdict, WAS_CANCELLED};
+use verdict::{ConfirmedSoFar, Facts, RunResult, Verdict};
 
 use crate::replacement::Replacement;
 use crate::run::{ENDED, Run, shorten};
@@ -84,7 +84,7 @@ impl Run {
             let replacement = Replacement::new(&self.context, &self.store, &self.run_spec).await?;
             tokio::select! {
                 biased;
-                Ok(()) = async { self.store.wait_for(&coordination::CANCELLED).await } => bail!(WAS_CANCELLED),
+                Ok(()) = async { self.store.wait_for(&coordination::CANCELLED).await } => bail!(Problem::Cancelled),
                 found = replacement.await_machines() => found.map(drop),
             }
         };

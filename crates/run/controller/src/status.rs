@@ -7,7 +7,7 @@ use anyhow::Result;
 use coordination::timeouts::{GAP_CERTAINTY, MAX_SILENCE};
 use coordination::{Key, RoleKind};
 use history::{Skew, Time};
-use results::{Phase, Status};
+use results::{Phase, Problem, Status};
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 
@@ -121,14 +121,14 @@ impl Run {
             store_failures,
             is_at_speed,
             has_suspicion: reports.failures_seen().has_lost_reply
-                || state.problems.iter().any(|why| why != verdict::WAS_CANCELLED),
+                || state.problems.iter().any(|problem| *problem != Problem::Cancelled),
             cannot_pass: is_at_speed
                 .then(|| "its clocks run at speed, and whatever it finds is only a lead".to_owned())
                 .or(gap)
                 .or(store_failure)
                 .or(reports.invalid_reason.clone())
                 .or(reports.lost_reply.clone().map(|(why, _)| why))
-                .or(state.problems.first().cloned())
+                .or(state.problems.first().map(Problem::to_string))
                 .or(reports.unexplained_hang.clone())
                 .or(skew)
                 .or(verdict::too_many_incidents(&self.run_spec.plan, uncounted))

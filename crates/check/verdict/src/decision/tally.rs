@@ -68,6 +68,9 @@ pub struct Tally {
     /// A key's further violations come after its first.
     pub(super) violations: Vec<Violation>,
     pub(super) undecided: Vec<UnknownKey>,
+    /// The undecided keys that have both a witness and a legal order.
+    #[serde(default)]
+    contradicted: Vec<String>,
     unchecked: u64,
     pub(super) some_unchecked: Vec<UnknownKey>,
 }
@@ -94,6 +97,7 @@ impl Tally {
             searched: 0,
             violations: Vec::new(),
             undecided: Vec::new(),
+            contradicted: Vec::new(),
             unchecked: 0,
             some_unchecked: Vec::new(),
         }
@@ -133,11 +137,11 @@ impl Tally {
         if is_listed || self.violations.len() >= self.limit {
             return true;
         }
+        if self.contradicted.contains(&violation.key) {
+            return false;
+        }
         let place = |unknown: &[UnknownKey]| unknown.iter().position(|unknown| unknown.key == violation.key);
         if let Some(place) = place(&self.undecided) {
-            if self.undecided[place].reason.ends_with("both a witness and a legal order") {
-                return false;
-            }
             self.undecided.remove(place);
         } else if let Some(place) = place(&self.some_unchecked) {
             self.some_unchecked.remove(place);
@@ -155,6 +159,13 @@ impl Tally {
     /// A key that was tried and not decided. Every one is listed.
     pub fn give_up(&mut self, key: UnknownKey) {
         self.undecided.push(key);
+    }
+
+    /// A key for which the verifier has confirmed both a witness and a legal order. No later witness can decide it.
+    pub fn contradict(&mut self, key: &str) {
+        let reason = "a bug in Faultline: the key has both a witness and a legal order".into();
+        self.give_up(UnknownKey { key: key.to_owned(), reason });
+        self.contradicted.push(key.to_owned());
     }
 
     /// A key that is unknown because there was no point in trying, as all are after a gap.
@@ -213,6 +224,7 @@ impl Tally {
         self.searched += other.searched;
         extend_to(self.limit, &mut self.violations, other.violations);
         self.undecided.extend(other.undecided);
+        self.contradicted.extend(other.contradicted);
         self.unchecked += other.unchecked;
         extend_to(self.limit, &mut self.some_unchecked, other.some_unchecked);
     }

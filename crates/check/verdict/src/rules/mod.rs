@@ -14,10 +14,10 @@ use std::collections::BTreeMap;
 use std::iter::once;
 use std::time::Duration;
 
-use history::{Anomaly, Moment, OpSetDigest, Skew, count, thousands};
+use history::{Anomaly, OpSetDigest, Skew, count, thousands};
 use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
-use results::StoreFailure;
+use results::{Problem, StoreFailure};
 
 pub use self::clients::{rules_out_pass, unrecorded_values};
 pub use self::hangs::unexplained_hangs;
@@ -28,7 +28,7 @@ use crate::rules::restored::Restored;
 use crate::segments::{self, SegmentReport};
 use crate::{
     Analysis, Availability, ClockReport, Facts, Questions, Reason, RecordReport, RunResult, RunVerdict,
-    WAS_CANCELLED, availability, coverage, incidents, signatures, store_failures,
+    availability, coverage, incidents, signatures, store_failures,
 };
 
 /// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
@@ -131,24 +131,23 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
 }
 
 fn gaps(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis) -> Vec<Gap> {
-    let anywhere = |what| Gap { what, after: Moment::BEGINNING };
     let mut gaps: Vec<Gap> = analysis.streams.iter().filter_map(|stream| stream.gap.clone()).collect();
     let Some(manifest) = manifest else {
-        gaps.insert(0, anywhere("the record has no manifest, so nothing proves where it ends".into()));
+        gaps.insert(0, Gap::anywhere("the record has no manifest, so nothing proves where it ends"));
         return gaps;
     };
     // The manifest's gaps are what no live recorder could deliver at the seal. A stream that has been read since, as
     // from the files of a lost recorder, has a summary that says what it really lacks.
     let events = manifest.event_streams.iter().map(|sealed| sealed.stream.id);
     let read = analysis.streams.iter().map(|read| read.stream).chain(events);
-    let was_read = |gap: &&Gap| read.clone().any(|stream| gap.what.starts_with(&format!("{stream}:")));
+    let was_read = |gap: &&Gap| read.clone().any(|stream| gap.stream == Some(stream));
     gaps.extend(manifest.gaps.iter().filter(|gap| !was_read(gap)).cloned());
     let unread =
         || manifest.event_streams.iter().filter_map(|sealed| sealed.missing_events(FrameNo(0))).collect();
     gaps.extend(facts.log_gaps.clone().unwrap_or_else(unread));
     let (issued, checked) = (manifest.issued(), analysis.tally.operations());
     if gaps.is_empty() && issued != checked {
-        gaps.push(anywhere(format!(
+        gaps.push(Gap::anywhere(format!(
             "{} were issued, but {checked} were checked",
             count(issued, "operation")
         )));
@@ -173,9 +172,9 @@ fn uncertified(manifest: &Manifest, analysis: &Analysis) -> Option<String> {
 
 /// The ways in which the run did not carry out its plan.
 fn invalid_reasons(facts: &Facts, analysis: &Analysis, inconclusive: Vec<Reason>) -> Vec<Reason> {
-    let of_problem = |why: &String| match why == WAS_CANCELLED {
-        true => Reason::shortfall(why),
-        false => Reason::suspicion(why),
+    let of_problem = |problem: &Problem| match problem {
+        Problem::Cancelled => Reason::shortfall(problem.to_string()),
+        Problem::NoResult | Problem::Other(_) => Reason::suspicion(problem.to_string()),
     };
     let problems = shortened(facts.problems.iter().map(of_problem));
     if facts.load.is_none() && !facts.problems.is_empty() {

@@ -30,9 +30,9 @@ impl RunDir {
         }
         match last_start {
             Some(start) if facts.load.is_none_or(|load| load.start.0 <= start.0) => {
-                let Facts { run, plan, began, machines, earlier, .. } = facts;
+                let Facts { ran_as, run, plan, began, machines, earlier, .. } = facts;
                 let plan = next_plan(&plan, &earlier, start);
-                Facts { earlier, ..Facts::new(run, plan, began, machines) }
+                Facts { ran_as, earlier, ..Facts::new(run, plan, began, machines) }
             }
             _ => facts,
         }

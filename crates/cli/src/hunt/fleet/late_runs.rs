@@ -62,7 +62,7 @@ impl Follower<'_> {
             return Ok(());
         };
         let had_saved_a_finding = agent::may_hold_a_finding(run_dir.folder());
-        retrieved.decide(access, None, Default::default(), verdict::NO_RESULT.into()).await?;
+        retrieved.decide(access, None, Default::default(), results::Problem::NoResult).await?;
         let result = run_dir.result().context("it has no result")?;
         let facts = run_dir.facts()?;
         let leads = Lead::all_of(&result, Some(&facts));

@@ -113,6 +113,7 @@ fn provision(fleet: &Fleet) {
     let testers: Vec<_> = machines[NODES..].iter().map(|machine| machine.name.clone()).collect();
     let placement = Placement::new(&fleet.plan, &testers).unwrap();
     let run_spec = RunSpec {
+        ran_as: Default::default(),
         plan: fleet.plan.clone(),
         mode: Mode::Fleet,
         on_failure: OnFailure::Continue,

@@ -45,7 +45,7 @@ struct Truth {
     /// Each time that a node's machine lost power.
     losses: Vec<(Time, usize)>,
     /// The problems that were committed before the checking phase began.
-    early_problems: Vec<String>,
+    early_problems: Vec<results::Problem>,
     /// The machine of the controller that committed the last phase.
     result_machine: Option<usize>,
     is_released: bool,
@@ -258,9 +258,9 @@ impl Oracle {
             (truth.phases, truth.episode) = (Vec::new(), None);
             return truth.earlier.extend(before.load.is_some().then_some(before));
         }
-        let events = state.events.iter().skip(before.events.len()).map(|event| &event.what);
+        let events = state.events.iter().skip(before.events.len()).map(|event| event.what.clone());
         events
-            .chain(state.problems.iter().skip(before.problems.len()))
+            .chain(state.problems.iter().skip(before.problems.len()).map(ToString::to_string))
             .for_each(|what| self.network.log(what));
         truth.require(state.problems.starts_with(&before.problems), || {
             "facts: a problem was forgotten".into()

@@ -19,7 +19,7 @@ use clock::Bounds;
 use coordination::timeouts::CLOCK_FRESHNESS;
 use coordination::{Access, Assignment, Coordinator, RoleContext, RoleKind};
 use futures::FutureExt;
-use history::{Anomaly, Interval, Moment, NodeId, Time};
+use history::{Anomaly, Interval, NodeId, Time};
 use live_check::Assembly;
 use parking_lot::Mutex;
 use plan::Topology;
@@ -613,7 +613,7 @@ impl crate::world::World for Process {
         self.reach(RoleKind::Recorder).await;
         let record = &mut *self.record.lock();
         record.is_sealed = true;
-        let gap = record.has_gap.then(|| Gap { what: "frames were lost".into(), after: Moment::BEGINNING });
+        let gap = record.has_gap.then(|| Gap::anywhere("frames were lost"));
         Ok(Manifest { gaps: gap.into_iter().collect(), machines: 2, ..Manifest::default() })
     }
 

@@ -221,6 +221,10 @@ impl Recheck {
             let key_verdict = match whole {
                 // The message that an early drain did not find was delivered afterwards.
                 Some(passed @ KeyVerdict::Passed { .. }) if ending.drained_at.contains_key(key) => passed,
+                Some(KeyVerdict::Passed { .. }) if violation.is_some() => {
+                    analysis.tally.contradict(&key_name(*key));
+                    continue;
+                }
                 whole => combine(violation, whole, *operations),
             };
             decided.push((unresolved_key, key_verdict));
@@ -423,15 +427,13 @@ fn number(name: &str) -> u64 {
 /// Combines a violation that was found during the run with the verdict on the key's whole history. Either may be
 /// absent.
 fn combine(violation: Option<KeyVerdict>, whole: Option<KeyVerdict>, operations: u32) -> KeyVerdict {
-    let reason = match (violation, whole) {
-        (Some(_), Some(KeyVerdict::Passed { .. })) => {
-            "a bug in Faultline: the key has both a witness and a legal order".into()
-        }
-        (Some(violation), None | Some(KeyVerdict::Unknown { .. })) => return violation,
-        (_, Some(key_verdict)) => return key_verdict,
-        (None, None) => {
-            format!("reached the memory limit: its {operations} operations must be checked as a whole")
-        }
-    };
-    KeyVerdict::Unknown { reason }
+    match (violation, whole) {
+        (Some(violation), None | Some(KeyVerdict::Unknown { .. })) => violation,
+        (_, Some(key_verdict)) => key_verdict,
+        (None, None) => KeyVerdict::Unknown {
+            reason: format!(
+                "reached the memory limit: its {operations} operations must be checked as a whole"
+            ),
+        },
+    }
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use super::Simulation;
 use super::fleet::write;
 
-fn write_result(folder: &Path, author: &str, problems: &[&str]) {
+fn write_result(folder: &Path, author: &str, problems: &[results::Problem]) {
     write(&folder.join("facts.json"), serde_json::json!({"problems": problems}).to_string());
     for name in ["result.json", "evidence/share.bin", &format!("evidence/{author}.bin")] {
         write(&folder.join(name), author);
@@ -19,7 +19,7 @@ async fn archive_without(simulation: &Simulation, away: &[usize]) {
     let (archive, to) = (simulation.world.archive(), simulation.world.scratch());
     let retrieval = archive.retrieve(None, to.path(), &[]).await.unwrap();
     if !to.path().join("result.json").exists() {
-        write_result(to.path(), "fetch", &[verdict::NO_RESULT]);
+        write_result(to.path(), "fetch", &[results::Problem::NoResult]);
     }
     archive.save_retrieved(&retrieval, to.path()).await.unwrap();
     simulation.tend_all().await;
