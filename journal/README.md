@@ -137,6 +137,13 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Trials of a fleet](fleet-trials.md) | The nightly plan on one-core machines, alone and 24 at once |
 | [A billion operations](high-volume.md) | Larger batches in the store, and a smaller index in the recorder |
 
+## The simulated engine
+
+| Problem | Decision |
+| --- | --- |
+| [Cheap calls, and guests that can't reach the tester](simulator-processes.md) | One `exec` and then forks that share a heap; the supervisor has only a socket |
+| [The same run on every machine](simulator-exactness.md) | Replace instructions when code is mapped, and stop busy waits at a canonical state |
+
 ## Testing the tester
 
 | Problem | Decision |

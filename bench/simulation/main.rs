@@ -31,6 +31,9 @@ struct Options {
     rate: u32,
     #[arg(long, default_value_t = 1, global = true)]
     seed: u64,
+    /// Another build of the store.
+    #[arg(long, global = true)]
+    program: Option<std::path::PathBuf>,
     /// Cargo passes this.
     #[arg(long, hide = true, global = true)]
     bench: bool,
@@ -65,12 +68,13 @@ enum Measure {
 
 fn main() {
     let options = Options::parse();
-    let store = match options.store {
+    let mut store = match options.store {
         StoreName::Refstore => Store::refstore(5),
         StoreName::Etcd => Store::etcd(),
         StoreName::Redis => Store::redis(),
         StoreName::Blind => Store::blind(),
     };
+    store.program = options.program.unwrap_or(store.program);
     let programs = Programs::build(&["client"]);
     let start = |seed| Cluster::start(&store, &programs, &Config::new(seed));
     let run_with_faults = |seed| {

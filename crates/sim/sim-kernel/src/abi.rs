@@ -202,7 +202,7 @@ impl Kernel {
             }
         };
         self.trace.add_bytes(&bytes);
-        self.charge(length as u64 / crate::work::BYTES_PER_UNIT);
+        self.charge_for_bytes(length);
         Ok(bytes)
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use fault_protocol::MAX_CLOCK_RATE_PERCENT;
 use sim_protocol::{
     Answer, Command, Event, Exit, Failure, GuestId, GuestSpec, NodeIndex, NodeSpec, NodeState, Report,
-    Request, Role, Stream, Timed,
+    Request, Role, Stream, Timed, WORK_PER_REPORT,
 };
 
 use crate::Kernel;
@@ -14,8 +14,7 @@ use crate::clock::{Nanos, nanos};
 use crate::files::PipeId;
 use crate::process::{MAX_SIGNAL, Pid, SignalInfo};
 
-/// A report is sent after this much work at the latest, so that the supervisor can tell a long run from a hang.
-const WORK_PER_REPORT: u64 = 50_000;
+const BYTES_PER_UNIT_OF_WORK: usize = 1024;
 const OUTPUT_BYTES_PER_REPORT: usize = 1 << 20;
 const MAX_NODES: usize = 2048;
 const MAX_CPUS: u8 = 64;
@@ -37,20 +36,36 @@ pub struct Outbox {
     answer: Option<Answer>,
     events: Vec<Timed>,
     output_bytes: usize,
+    work: u64,
     failure: Option<Failure>,
 }
 
 impl Kernel {
     pub(crate) fn is_report_due(&self) -> bool {
         let outbox = &self.outbox;
-        outbox.is_urgent || self.now >= outbox.until || self.work.since_report >= WORK_PER_REPORT
+        outbox.is_urgent || self.now >= outbox.until || outbox.work >= WORK_PER_REPORT
+    }
+
+    pub(crate) fn charge(&mut self, units: u64) {
+        self.outbox.work += units;
+        if !self.work.spend(units, Duration::from_nanos(self.now)) {
+            let busiest =
+                self.nodes.iter().max_by_key(|node| node.state.calls).map(|node| node.spec.name.clone());
+            self.end_with(Failure::Storm { busiest: busiest.unwrap_or_default() });
+        }
+    }
+
+    pub(crate) fn charge_for_bytes(&mut self, bytes: usize) {
+        self.charge((bytes / BYTES_PER_UNIT_OF_WORK) as u64);
     }
 
     pub fn report(&mut self) -> Report {
+        let idle_until = Duration::from_nanos(self.idle_until());
         let outbox = &mut self.outbox;
-        (outbox.is_urgent, outbox.output_bytes, self.work.since_report) = (outbox.failure.is_some(), 0, 0);
+        (outbox.is_urgent, outbox.output_bytes, outbox.work) = (outbox.failure.is_some(), 0, 0);
         Report {
             now: Duration::from_nanos(self.now),
+            idle_until,
             answer: outbox.answer.take(),
             events: std::mem::take(&mut outbox.events),
             trace: self.trace.hash,

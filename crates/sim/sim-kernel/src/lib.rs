@@ -30,11 +30,10 @@ mod table;
 mod timers;
 mod trace;
 mod traps;
-mod work;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use sim_protocol::{Config, Counters, GuestId};
+use sim_protocol::{Config, Counters, GuestId, WorkBudget};
 
 pub use crate::busy_waits::{TICK, TRAP_FLAG};
 pub use crate::context::Context;
@@ -71,7 +70,7 @@ pub struct Kernel {
 
     outbox: control::Outbox,
     trace: trace::Trace,
-    work: work::Budget,
+    work: WorkBudget,
     counters: Counters,
 }
 
@@ -100,7 +99,7 @@ impl Kernel {
             network: Default::default(),
             outbox: Default::default(),
             trace: Default::default(),
-            work: work::Budget::new(config.work_limit),
+            work: WorkBudget::new(config.work_limit),
             counters: Counters::default(),
             random,
             config,

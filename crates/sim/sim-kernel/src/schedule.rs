@@ -107,6 +107,13 @@ impl Kernel {
         &mut self.thread_mut().context
     }
 
+    pub(crate) fn idle_until(&self) -> Nanos {
+        match self.scheduler.queue.is_empty() {
+            true => self.timers.next_time().unwrap_or(NEVER).max(self.now),
+            false => self.now,
+        }
+    }
+
     /// Returns `false` if every thread waits.
     fn choose_thread(&mut self) -> bool {
         let scheduler = &mut self.scheduler;

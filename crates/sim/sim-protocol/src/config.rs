@@ -8,7 +8,7 @@ use disk_model::{Eviction, Persistence, Survival};
 use fault_protocol::Party;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeIndex;
+use crate::{NodeIndex, WorkLimit};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
@@ -23,14 +23,6 @@ pub struct Config {
     pub spin_limit: Duration,
     /// Whether reports list every call, to find where two runs differ. The hash is the same either way.
     pub lists_calls: bool,
-}
-
-/// A token bucket that ends a storm at the same point in every replay. A call, a trap and a timer are one unit each, as are
-/// 1,024 bytes that a guest writes.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct WorkLimit {
-    pub burst: u64,
-    pub per_virtual_second: u64,
 }
 
 impl Config {

@@ -10,12 +10,14 @@ mod command;
 mod config;
 mod framing;
 mod report;
+mod work;
 
 pub use command::{Answer, Command, NodeState, Request};
-pub use config::{Config, DiskSpec, GuestSpec, Mount, NodeSpec, Role, WorkLimit};
+pub use config::{Config, DiskSpec, GuestSpec, Mount, NodeSpec, Role};
 pub use framing::{MAX_MESSAGE_BYTES, read_message, write_message};
 pub use report::{Counters, Event, Exit, Failure, Report, Stream, Timed, TraceRecord};
 use serde::{Deserialize, Serialize};
+pub use work::{WORK_PER_REPORT, WorkBudget, WorkLimit};
 
 /// A simulated computer, which runs a store's node or clients. They are numbered in the order in which they were added.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -10,6 +10,8 @@ use crate::{Answer, GuestId, NodeIndex};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub now: Duration,
+    /// Nothing will happen before this time, unless the supervisor acts.
+    pub idle_until: Duration,
     pub answer: Option<Answer>,
     pub events: Vec<Timed>,
     /// A hash of every call, trap and written byte so far.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use sim_protocol::{
     Answer, Command, Config, Counters, Event, Failure, GuestId, Report, Request, Timed, TraceRecord,
+    WORK_PER_REPORT, WorkBudget, WorkLimit,
 };
 
 use crate::Launcher;
@@ -11,8 +12,6 @@ use crate::simulator::Simulator;
 
 /// A run may end this far past its time, since a call is not split.
 const MAX_OVERSHOOT: Duration = Duration::from_micros(1);
-/// Time passes with every call, so a simulator that reports this often at one instant is not running guests.
-const MAX_REPORTS_AT_ONE_TIME: u32 = 10_000;
 /// The most input in one request, which must fit in a message.
 const MAX_INPUT_BYTES: usize = 1 << 20;
 
@@ -37,7 +36,9 @@ pub struct Simulation {
     events: Vec<Timed>,
     inputs: Vec<(GuestId, Vec<u8>)>,
     failure: Option<Failure>,
-    reports_at_this_time: u32,
+    idle_until: Duration,
+    /// The least work that the simulator must have done to report as early as it has. It bounds how long a run takes.
+    work: WorkBudget,
     /// How many of each have been asked for, and so may be named in a report.
     pub(crate) nodes: u16,
     pub(crate) guests: u32,
@@ -45,6 +46,7 @@ pub struct Simulation {
 
 impl Simulation {
     pub fn start(launcher: Launcher, config: &Config) -> Result<Simulation, Failure> {
+        let burst = config.work_limit.burst;
         let mut simulation = Simulation {
             simulator: Simulator::start(launcher)?,
             lists_calls: config.lists_calls,
@@ -55,7 +57,12 @@ impl Simulation {
             events: Vec::new(),
             inputs: Vec::new(),
             failure: None,
-            reports_at_this_time: 0,
+            idle_until: Duration::ZERO,
+            // Work is charged here only when it is reported, which may be in a later second.
+            work: WorkBudget::new(WorkLimit {
+                burst: burst.saturating_add(WORK_PER_REPORT),
+                ..config.work_limit
+            }),
             nodes: 0,
             guests: 0,
         };
@@ -64,6 +71,11 @@ impl Simulation {
 
     pub fn now(&self) -> Duration {
         self.now
+    }
+
+    /// No event will come before this time, unless a command or an input causes one.
+    pub fn idle_until(&self) -> Duration {
+        if self.inputs.is_empty() && self.events.is_empty() { self.idle_until } else { self.now }
     }
 
     /// A hash of every call, trap, input and written byte so far.
@@ -104,7 +116,7 @@ impl Simulation {
             let inputs = self.inputs.drain(..count).collect();
             // All of the inputs arrive at the same instant.
             let until = if self.inputs.is_empty() { time.max(self.now) } else { self.now };
-            self.reports_at_this_time += u32::from(until > self.now);
+
             if let Err(failure) = self.exchange(&Request::Run { inputs, until }, until)
                 && self.events.is_empty()
             {
@@ -146,9 +158,11 @@ impl Simulation {
         self.failure.clone().map_or(Ok(()), Err)?;
         let report = self.simulator.exchange(message).inspect_err(|failure| self.stop(failure))?;
         self.check(&report, until).map_err(|reason| self.distrust(reason))?;
-        if report.now > self.now {
-            self.reports_at_this_time = 0;
+        let work = if report.events.is_empty() { WORK_PER_REPORT } else { 1 };
+        if report.now < until && report.failure.is_none() && !self.work.spend(work, report.now) {
+            return Err(self.distrust("it went on past its limit of work"));
         }
+        self.idle_until = report.idle_until.max(report.now);
         (self.now, self.trace, self.counters, self.failure) =
             (report.now, report.trace, report.counters, report.failure);
         self.events.extend(report.events);
@@ -177,8 +191,6 @@ impl Simulation {
             Err("it reported an event of a node or a guest that does not exist")
         } else if !report.calls.is_empty() && !self.lists_calls {
             Err("it listed calls that were not asked for")
-        } else if self.reports_at_this_time > MAX_REPORTS_AT_ONE_TIME {
-            Err("its time has stopped")
         } else {
             Ok(())
         }

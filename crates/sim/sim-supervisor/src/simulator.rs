@@ -30,7 +30,14 @@ pub struct Launcher {
 
 impl Launcher {
     pub fn new(program: impl AsRef<Path>) -> Launcher {
-        Launcher { command: Command::new(program.as_ref()), timeout: Duration::from_secs(600) }
+        let mut command = Command::new(program.as_ref());
+        command.env_clear();
+        Launcher::of_command(command)
+    }
+
+    /// A guest can read the simulator's environment, so the command's must hold no secret.
+    pub fn of_command(command: Command) -> Launcher {
+        Launcher { command, timeout: Duration::from_secs(600) }
     }
 }
 
@@ -96,7 +103,7 @@ impl Simulator {
     pub fn start(Launcher { mut command, timeout }: Launcher) -> Result<Simulator, Failure> {
         let mut start = || {
             let ((socket, stdin), (stderr, their_stderr)) = (UnixStream::pair()?, UnixStream::pair()?);
-            command.env_clear().current_dir("/").process_group(0);
+            command.current_dir("/").process_group(0);
             let child = command
                 .stdin(OwnedFd::from(stdin))
                 .stdout(Stdio::null())

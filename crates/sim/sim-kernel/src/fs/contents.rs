@@ -60,7 +60,7 @@ impl Kernel {
         self.check_buffers(&transfer.buffers, 0, length.min(readable) as usize)?;
         let bytes = self.read_as_guest(&place, offset, length)?;
         self.scatter(&transfer.buffers, 0, &bytes)?;
-        self.charge(bytes.len() as u64 / crate::work::BYTES_PER_UNIT);
+        self.charge_for_bytes(bytes.len());
         if transfer.offset.is_none() {
             self.path_file(transfer.file)?.offset += bytes.len() as u64;
         }

@@ -3,6 +3,9 @@
 //! Once a process has a second thread, each of its atomic instructions gets a breakpoint that fires once. So a rare path
 //! stalls the first time that it is taken. A breakpoint costs a real signal, and so those that have fired are set again
 //! only at a pace that is tied to the guest's calls.
+//!
+//! A process that generates code is not stalled. Its file's atomics are its virtual machine's and not the store's, and the
+//! JVM waits for them in loops that can't be interrupted.
 
 use std::ops::Range;
 
@@ -71,8 +74,11 @@ impl Kernel {
         let Some(site) = self.atomic_at(address) else { return false };
         let outcome = self.write_bytes(address, &[site.first_byte]);
         self.end_if_failed("an atomic instruction", outcome);
-        self.layout().breakpoints.fired.push(address);
         self.context().rip = address;
+        if self.layout().has_generated_code {
+            return true;
+        }
+        self.layout().breakpoints.fired.push(address);
         if self.process().threads.len() > 1 {
             self.counters.stalls_at_atomics += 1;
             let stall = log_uniform(&mut self.random.schedule, STALL_BITS);

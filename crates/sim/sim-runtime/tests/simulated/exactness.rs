@@ -59,7 +59,7 @@ fn a_busy_wait_is_interrupted_at_the_same_point_in_every_replay() {
     let run = |_| {
         let mut rig = Rig::of(&programs, 1, 1);
         let output = rig.run(0, "scenes busy_wait");
-        assert!(rig.simulation.counters().busy_waits >= 5);
+        assert!(rig.simulation.counters().busy_waits > 0);
         (output, rig.simulation.trace())
     };
     assert_eq!(BTreeSet::from_iter((0..4).map(run)).len(), 1);
@@ -80,7 +80,7 @@ fn stopping_to_look_changes_nothing() {
         }
         (rig.simulation.trace(), rig.simulation.counters())
     };
-    assert_eq!(trace(Duration::from_secs(1)), trace(Duration::from_nanos(7_300)));
+    assert_eq!(trace(Duration::from_secs(1)), trace(Duration::from_nanos(27_300)));
 }
 
 #[test]

@@ -1,16 +1,19 @@
 //! A guest can take over its simulator, so these tests put a script that misbehaves in the simulator's place.
 
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use fault_protocol::Party;
 use sim_protocol::{Answer, Report, write_message};
 use sim_supervisor::*;
 
-use crate::rig::{Programs, Rig, seconds};
+use crate::rig::{Programs, Rig, SIMULATOR, address, seconds};
 
 fn report_at(now: Duration) -> Report {
     Report {
         now,
+        idle_until: now,
         answer: None,
         events: Vec::new(),
         trace: 0,
@@ -58,7 +61,7 @@ fn a_report_that_cannot_be_true_stops_the_simulator() {
         (encode(&[report_at(seconds(11))]), "a time outside"),
         (encode(&[report_at(seconds(2)), report_at(seconds(1))]), "a time outside"),
         (encode(&[Report { events: vec![exit], ..report_at(seconds(1)) }]), "does not exist"),
-        (encode(&vec![report_at(seconds(1)); 20_000]), "its time has stopped"),
+        (encode(&Vec::from_iter((0..1000).map(Duration::from_nanos).map(report_at))), "limit of work"),
     ] {
         let failure = failure_after(&bytes, "wait", seconds(600), run);
         assert!(failure.contains(reason), "{failure}");
@@ -81,7 +84,7 @@ fn a_simulator_that_is_silent_or_trickles_cannot_hang_the_supervisor() {
 fn a_simulator_that_ends_is_reported_with_its_last_words() {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", "printf 'out of\\nmemory' >&2"]);
-    let failure = Simulation::start(Launcher { command, timeout: seconds(600) }, &Config::new(1)).err();
+    let failure = Simulation::start(Launcher::of_command(command), &Config::new(1)).err();
     assert_eq!(failure, Some(Failure::Ended("out of memory".to_owned())));
 }
 
@@ -109,4 +112,22 @@ fn calls_with_wild_arguments_never_bring_the_simulator_down() {
             "seed {seed}: {outcome:?}"
         );
     }
+}
+
+#[test]
+fn as_root_a_simulation_runs_in_the_sandbox_as_a_user_with_no_privilege() {
+    let init = Path::new(SIMULATOR).with_file_name("sandbox-fixture");
+    let shipped = [(PROGRAM.to_owned(), SIMULATOR.into())].into();
+    let program = sandbox::Program { command: vec![PROGRAM.to_owned()], shipped, ..Default::default() };
+    let confined = sandbox::confine(&sandbox::Host { init, hidden: Vec::new() }, &program).unwrap();
+    let outputs = [Launcher::of_command(confined), Launcher::new(SIMULATOR)].map(|launcher| {
+        let mut rig =
+            Rig::launch(launcher, &Config::new(1), [NodeSpec::new("n1", address(0), Party::Clients)]);
+        let script = "head -c 8 /dev/urandom | od > file; sleep 1000; cat file; date +%s";
+        let guest =
+            rig.simulation.spawn(GuestSpec::new(NodeIndex(0), Role::Store, ["sh", "-c", script])).unwrap();
+        assert_eq!(rig.await_exit(guest), Ok(Exit::Code(0)), "{}", rig.transcript(guest));
+        rig.stdout(guest)
+    });
+    assert!(outputs[0] == outputs[1] && outputs[0].ends_with("1800001000\n"), "{outputs:?}");
 }

@@ -73,7 +73,11 @@ pub struct Rig {
 
 impl Rig {
     pub fn new(config: &Config, nodes: impl IntoIterator<Item = NodeSpec>) -> Rig {
-        let mut simulation = Simulation::start(Launcher::new(SIMULATOR), config).unwrap();
+        Rig::launch(Launcher::new(SIMULATOR), config, nodes)
+    }
+
+    pub fn launch(launcher: Launcher, config: &Config, nodes: impl IntoIterator<Item = NodeSpec>) -> Rig {
+        let mut simulation = Simulation::start(launcher, config).unwrap();
         for node in nodes {
             simulation.add_node(node).unwrap();
         }

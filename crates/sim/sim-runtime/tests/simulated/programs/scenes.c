@@ -11,7 +11,7 @@ static long balance;
 
 // Reads and writes in two locked sections, with no call between them.
 static void *deposit(void *unused) {
-    for (int round = 0; round < 300; round++) {
+    for (int round = 0; round < 10000; round++) {
         pthread_mutex_lock(&mutex);
         long seen = balance;
         pthread_mutex_unlock(&mutex);
@@ -27,7 +27,7 @@ static void lost_update(void) {
     pthread_t threads[3];
     for (int index = 0; index < 3; index++) pthread_create(&threads[index], NULL, deposit, NULL);
     for (int index = 0; index < 3; index++) pthread_join(threads[index], NULL);
-    printf("%ld", 900 - balance);
+    printf("%ld", 30000 - balance);
 }
 
 static volatile long flag, phase;
