@@ -56,6 +56,11 @@ fn tried(host: &sandbox::Host) -> Vec<Ability> {
             can.fuse,
         ),
         Ability::new("traps", "keeping one node's sync from another's ext4 disk", sandbox::check_traps()),
+        Ability::new(
+            "BPF",
+            "telling a store's exit from its answer to the host's signal",
+            sandbox::check_signal_watch(),
+        ),
         Ability::new("sockets", "leaving no socket after a power-loss", sandbox::check_socket_removal()),
         Ability::new("tunnels", "serving in a fleet", can.overlay),
     ]

@@ -30,6 +30,8 @@ pub enum DeviationKind {
     UnfinishedRepair,
     /// A closed socket outlived a power loss, and kept the store from binding its port at a start.
     SurvivingSocket,
+    /// A signal stopped a process of the store, and the host does not show who sent it.
+    UnattributedStop,
 }
 
 impl DeviationKind {
@@ -61,6 +63,10 @@ impl fmt::Display for DeviationKind {
             Self::SurvivingSocket => {
                 "this kernel kept a closed socket through a power loss, and the store's port could not be bound \
                  again; use a kernel for which `faultline doctor` accepts the sockets, or bind with SO_REUSEADDR"
+            }
+            Self::UnattributedStop => {
+                "a signal stopped a process of the store, and the host may have sent it, which Faultline can rule out \
+                 only as root on a host that allows BPF"
             }
             Self::MixedFiles => {
                 "an upgrade replaced files of the old image that may be part of the store's data; add the store's \

@@ -78,7 +78,7 @@ pub struct IoError {
     pub is_its_own: bool,
 }
 
-/// Whether a process outside the node had asked the store to stop, since its start.
+/// What processes outside the node had sent the store since its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum OutsideSignal {
@@ -86,10 +86,15 @@ pub enum OutsideSignal {
     None,
     /// A SIGTERM or a SIGINT, or the SIGKILL, SIGHUP or SIGQUIT that ended the process.
     Seen,
-    /// None was seen, but only BPF shows them all, and the host does not allow it.
+    /// As `Unknown`, but the node had seen no SIGTERM reach a handler. Only records up to version 5 have this.
     Unwatched,
     /// A SIGTERM or a SIGINT after which the store went on listening. It may have ignored that, or been slow to obey.
     Survived,
+    /// A signal that need not end a store, and may: SIGHUP, SIGQUIT, SIGSTOP, SIGUSR1, SIGUSR2, or a SIGKILL of another
+    /// of its processes.
+    Other,
+    /// Only BPF shows who sends a signal. The host does not allow it, or the node has too many tasks to watch.
+    Unknown,
 }
 
 impl Exit {
@@ -136,6 +141,9 @@ type Signal = (&'static str, u8);
 const SIGHUP: Signal = ("SIGHUP", 1);
 const SIGINT: Signal = ("SIGINT", 2);
 const SIGQUIT: Signal = ("SIGQUIT", 3);
+const SIGILL: Signal = ("SIGILL", 4);
+const SIGABRT: Signal = ("SIGABRT", 6);
+const SIGBUS: Signal = ("SIGBUS", 7);
 const SIGFPE: Signal = ("SIGFPE", 8);
 const SIGKILL: Signal = ("SIGKILL", 9);
 const SIGSEGV: Signal = ("SIGSEGV", 11);
@@ -145,6 +153,11 @@ impl ExitStatus {
     /// Whether the cause is an invalid memory access or division, which is never a deliberate exit.
     pub fn is_hardware_exception(&self) -> bool {
         self.is_any_of(&[SIGSEGV, SIGFPE])
+    }
+
+    /// Whether the cause is a signal that stands for a crash, and that no daemon sends to stop a process.
+    pub fn is_crash_signal(&self) -> bool {
+        self.is_any_of(&[SIGILL, SIGABRT, SIGBUS, SIGFPE, SIGSEGV])
     }
 
     /// Whether the process succeeded, or was told to stop.

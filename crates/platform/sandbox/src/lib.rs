@@ -54,8 +54,8 @@ pub use exit_codes::ExitCodes;
 pub use fault_protocol::*;
 pub use image_modes::ImageModes;
 pub use inside::{
-    Incarnation, NodeArguments, check_volume, check_working_directory, confine, confine_within,
-    is_system_program, lacks_at_most_mapped_pages, node_main, seems_intact,
+    Incarnation, NodeArguments, check_signal_watch, check_volume, check_working_directory, confine,
+    confine_within, is_system_program, lacks_at_most_mapped_pages, node_main, seems_intact,
 };
 pub use isolation::{Isolation, ROLE_USER, give_to_roles};
 pub use launcher::{AdapterSpec, Confined, Launcher};

@@ -48,7 +48,7 @@ pub enum Account {
 pub enum Doubt {
     /// Linux does not tell a parent who sent the signal that ended its child.
     HostSignal,
-    /// The store ended as it does at a SIGTERM, on a host where the sender of one can't be seen.
+    /// The store may have been answering a signal, on a host where the sender of one can't be seen.
     UnwatchedSignal,
     /// The store answered the tester's SIGTERM with status 1. It failed as it stopped, or always stops so.
     UndeclaredStop,
@@ -94,15 +94,19 @@ pub(super) fn doubt(plan: &Plan, exit: &Exit) -> Option<Doubt> {
     // The tester's own restart is a SIGTERM, so a plan declares how its store answers one.
     let answers_sigterm =
         || *status == ExitStatus::Code(0) || is_expected(plan, exit, &[FaultKind::Action].into());
+    let may_answer_a_signal =
+        !status.is_crash_signal() && !matches!(status, ExitStatus::OverMemory { .. } | ExitStatus::Unknown);
     match status {
         _ if status.is_hardware_exception() => None,
+        ExitStatus::Code(1) if exit.was_terminating => Some(Doubt::UndeclaredStop),
+        _ if may_answer_a_signal && *outside_signal == OutsideSignal::Unknown => Some(Doubt::UnwatchedSignal),
+        _ if may_answer_a_signal && *outside_signal == OutsideSignal::Other => Some(Doubt::HostSignal),
         _ if status.is_sigkill_or_sigterm() && !exit.is_self_inflicted => Some(Doubt::HostSignal),
         _ if status.is_stop_signal()
             && matches!(outside_signal, OutsideSignal::Unwatched | OutsideSignal::Survived) =>
         {
             Some(Doubt::HostSignal)
         }
-        ExitStatus::Code(1) if exit.was_terminating => Some(Doubt::UndeclaredStop),
         // From 128 on, a code is a shell's report of a signal.
         ExitStatus::Code(..128)
             if matches!(outside_signal, OutsideSignal::Seen | OutsideSignal::Survived) =>
@@ -164,6 +168,9 @@ impl JudgedExit {
             {
                 format!("{node} ended with {status} after a SIGTERM from outside its node")
             }
+            Answer::Inconclusive(Doubt::HostSignal) if *outside_signal == OutsideSignal::Other => {
+                format!("{node} ended with {status} after a signal from outside its node")
+            }
             Answer::Inconclusive(Doubt::UnknownStatus) => format!("{node}'s server ended with {status}"),
             _ if *process == StoreProcess::Helper => format!("a process of {node} crashed with {status}"),
             _ => format!("{node} crashed with {status}"),
@@ -205,8 +212,8 @@ impl fmt::Display for Doubt {
         f.write_str(match self {
             Doubt::HostSignal => "a process on the host, such as earlyoom or systemd-oomd, may have sent the signal",
             Doubt::UnwatchedSignal => {
-                "a process on the host may have sent the store SIGTERM, which Faultline can rule out only as root on a \
-                 host that allows BPF"
+                "a process on the host may have sent the store a signal, which Faultline can rule out only as root on a \
+                 host that allows BPF, and for a node of up to 16,384 threads"
             }
             Doubt::UndeclaredStop => {
                 r#"some stores always stop like this, which a plan declares in store.expected_exits with { code = 1, after = ["action"] }"#

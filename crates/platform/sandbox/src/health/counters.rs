@@ -49,10 +49,6 @@ impl Counters {
         self.counters.iter().map(read).sum::<u64>().saturating_sub(self.earlier)
     }
 
-    pub fn reset(&mut self) {
-        self.take();
-    }
-
     /// Resets the count, and returns what it was.
     pub fn take(&mut self) -> u64 {
         let count = self.count();

@@ -10,7 +10,7 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sys::stat::{major, minor};
 use nix::sys::statvfs::statvfs;
 
-use super::{Cause, Problem};
+use super::{Cause, Counters, Problem};
 
 /// A write can fail while some space is left, since stores allocate their logs megabytes at a time.
 const MIN_FREE_BYTES: u64 = 16 << 20;
@@ -74,6 +74,14 @@ fn write_and_read(folder: &Path) -> io::Result<()> {
     posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
     file.read_exact_at(&mut read, 0)?;
     if read == written { Ok(()) } else { Err(io::Error::other("a synced block read back changed")) }
+}
+
+/// Counts the syncs that fail with `EIO`, in the calling thread and all that it starts later. It needs root.
+pub fn count_failed_syncs() -> nix::Result<Counters> {
+    use libc::{SYS_fdatasync, SYS_fsync, SYS_msync, SYS_sync_file_range, SYS_syncfs};
+    let syncs = [SYS_fsync, SYS_fdatasync, SYS_msync, SYS_sync_file_range, SYS_syncfs];
+    let is_sync = syncs.map(|call| format!("id == {call}")).join(" || ");
+    Counters::open([("raw_syscalls/sys_exit", format!("ret == {} && ({is_sync})", -libc::EIO))])
 }
 
 /// What is left on the file system of `folder` for a user other than root, if it is too little.

@@ -23,6 +23,7 @@ mod problem;
 mod refusals;
 
 pub(crate) use counters::Counters;
+pub(crate) use disk::count_failed_syncs;
 pub(crate) use image::{ImageHealth, image_shortage, low_space};
 pub(crate) use memory::Memory;
 pub use monitor::Monitor;

@@ -102,31 +102,3 @@ impl Sampler {
         }
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use nix::mount::{MsFlags, mount, umount};
-    use nix::sched::{CloneFlags, unshare};
-
-    use super::*;
-    use crate::health::Cause;
-
-    /// A sample may fall in the moment for which the disk is full, so five monitors try.
-    #[test]
-    fn as_root_known_bug_w_56_a_hosts_disk_that_is_full_for_a_moment_is_noticed() {
-        let (folder, none) = (tempfile::tempdir().unwrap(), None::<&str>);
-        unshare(CloneFlags::CLONE_NEWNS).unwrap();
-        mount(none, "/", none, MsFlags::MS_REC | MsFlags::MS_PRIVATE, none).unwrap();
-        mount(none, folder.path(), Some("tmpfs"), MsFlags::empty(), Some("size=20m")).unwrap();
-        let noticed = [(); 5].map(|()| {
-            let (monitor, filler) =
-                (Monitor::start(&[folder.path().into()]).unwrap(), folder.path().join("filler"));
-            assert_eq!(monitor.check(), []);
-            std::fs::write(&filler, vec![0; 21 << 20]).unwrap_err();
-            std::fs::remove_file(filler).unwrap();
-            monitor.check().iter().any(|report| report.problem.cause == Cause::DiskFull)
-        });
-        umount(folder.path()).unwrap();
-        assert_eq!(noticed, [true; 5]);
-    }
-}

@@ -5,6 +5,7 @@
 //! are in [`signals`](super::signals), `woken` and `clock::unconverted`.
 
 use std::cell::RefCell;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::os::fd::OwnedFd;
 use std::time::Instant;
@@ -43,6 +44,7 @@ struct SinceStart {
     kinds: BTreeSet<DeviationKind>,
     of_node: Option<DeviationKind>,
     of_processes: HashMap<Pid, Affected>,
+    newly_affected: Vec<Pid>,
 }
 
 struct Affected {
@@ -71,12 +73,11 @@ pub fn record(kind: DeviationKind, scope: Scope, at: Instant) {
         match scope {
             Scope::Process(process) if all.of_processes.len() < MAX_PROCESSES => {
                 let has_room = all.of_processes.len() < MAX_PIDFDS;
-                let pidfd = || has_room.then(|| open_pidfd(process).ok()).flatten();
-                all.of_processes.entry(process).or_insert_with(|| Affected {
-                    kind,
-                    may_have_failed: true,
-                    pidfd: pidfd(),
-                });
+                if let Entry::Vacant(entry) = all.of_processes.entry(process) {
+                    let pidfd = has_room.then(|| open_pidfd(process).ok()).flatten();
+                    entry.insert(Affected { kind, may_have_failed: true, pidfd });
+                    all.newly_affected.push(process);
+                }
             }
             _ => _ = all.of_node.get_or_insert(kind),
         }
@@ -93,6 +94,12 @@ pub fn record(kind: DeviationKind, scope: Scope, at: Instant) {
     if kind.may_lose_data() {
         report(Cause::Deviation, &kind.to_string());
     }
+}
+
+/// The processes that have met their first deviation since the last call. Before Linux 6.15, init must trace one to learn
+/// whether it ends well, and so passes nothing on.
+pub fn take_newly_affected() -> Vec<Pid> {
+    SINCE_START.with_borrow_mut(|all| std::mem::take(&mut all.newly_affected))
 }
 
 /// The deviation that this process has met. A server may stop because a worker has failed, and a wrapper because its server

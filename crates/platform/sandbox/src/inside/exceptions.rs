@@ -3,7 +3,8 @@
 //! Linux tells only a parent how a process ended. With root, a tracepoint counts each of the [`SIGNALS`] that is delivered
 //! with no handler, so a runtime that handles its own faults, as the JVM does, is not counted. Without root, init traps a
 //! call with which each process begins, and takes a pidfd for it, which gives the status on Linux 6.15 or later. On an older
-//! kernel it traces the process instead. On any kernel it traces a thread that forks without a C library.
+//! kernel it traces the process instead. On any kernel it traces a thread that forks in another way than glibc's `fork`.
+//! Where no call can be trapped it traces every process, and where that fails too it says so, which rules out a pass.
 //!
 //! A count does not say which process it was. The crashes of the first process and of the server are reported with their
 //! exits, so what is left over is a helper's. A correct helper may abort when it loses another process, so only a hardware
@@ -26,12 +27,12 @@ use nix::sys::signal::Signal::{self, SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGSEGV};
 use nix::unistd::{Pid, getpgid};
 
 use super::alerts::DiskKill;
-use super::processes::{self, Event};
+use super::processes::{self, Event, Thread};
 use super::seccomp::{Call, Test, compile};
 use super::supervised::{open_pidfd, wait_status, zombie_status};
-use super::tracee;
 use super::tracer::{self, Tracer};
-use crate::health::Counters;
+use super::{deviations, tracee};
+use crate::health::{Cause, Counters};
 use crate::{ExitStatus, WRAPPER_DELAY};
 
 const SIGNALS: [Signal; 5] = [SIGSEGV, SIGFPE, SIGABRT, SIGBUS, SIGILL];
@@ -44,13 +45,15 @@ const MAX_WATCHED: usize = 256;
 pub const FIRST_CALLS: &[i64] = &[libc::SYS_set_robust_list, libc::SYS_set_tid_address, libc::SYS_arch_prctl];
 #[cfg(not(target_arch = "x86_64"))]
 pub const FIRST_CALLS: &[i64] = &[];
-/// A child that no C library has made may make none of the [`FIRST_CALLS`].
+/// A child that glibc's `fork` has not made may crash before it makes any of the [`FIRST_CALLS`].
 #[cfg(target_arch = "x86_64")]
-pub const FORKS: &[i64] = &[libc::SYS_fork, libc::SYS_clone, libc::SYS_clone3];
+pub const FORKS: &[i64] = &[libc::SYS_fork, libc::SYS_vfork, libc::SYS_clone, libc::SYS_clone3];
 #[cfg(not(target_arch = "x86_64"))]
 pub const FORKS: &[i64] = &[];
-/// The flags of a thread, of a child that is about to load a program, and of glibc's `fork`.
-const MET_LATER: u32 = (libc::CLONE_VM | libc::CLONE_CHILD_SETTID) as u32;
+/// The flags of a thread, of glibc's `fork`, and of a child that no tracer may meet.
+const MET_LATER: u32 = (libc::CLONE_THREAD | libc::CLONE_CHILD_SETTID | libc::CLONE_UNTRACED) as u32;
+const UNTRACEABLE: &str = "ptrace is not allowed, so a crash of one of its processes could go unseen; run as root, or \
+    on Linux 6.15 or later";
 
 thread_local! {
     /// For each of [`SIGNALS`], whether a traced thread has ended by it since the last look.
@@ -148,6 +151,14 @@ impl NewProcesses {
         NewProcesses { needs_tracing, room: MAX_WATCHED, found: BTreeMap::new() }
     }
 
+    /// Call it while the store's first process waits to load its program.
+    pub fn begin(&self, first_process: Pid, has_traps: bool, tracer: &mut Tracer) {
+        if !has_traps || FIRST_CALLS.is_empty() {
+            tracer::attach_for_good(first_process, tracer);
+            report_unless_traced(first_process);
+        }
+    }
+
     pub fn filter(&self) -> Vec<sock_filter> {
         let trap = |call: &i64| compile(&[Test::Is(0, *call as u32)], libc::SECCOMP_RET_USER_NOTIF);
         let is_met_later = [Test::Is(0, libc::SYS_clone as u32), Test::HasBit(16, MET_LATER)];
@@ -179,7 +190,10 @@ impl NewProcesses {
             && processes::read(call.thread, "status").is_some_and(has_other_parent)
         {
             match self.needs_tracing || self.found.len() >= self.room {
-                true => tracer::attach(call.thread, tracer),
+                true => {
+                    tracer::attach(call.thread, tracer);
+                    report_unless_traced(call.thread)
+                }
                 false => _ = self.found.insert(call.thread, pidfd),
             }
         }
@@ -189,6 +203,15 @@ impl NewProcesses {
 
     pub fn has_found_any(&self) -> bool {
         !self.found.is_empty()
+    }
+}
+
+/// A process that the store itself traces is left to the store.
+fn report_unless_traced(process: Pid) {
+    if Thread::read(process, process).is_some_and(|it| it.tracer.is_none())
+        && !processes::has_begun_to_exit(process)
+    {
+        deviations::report(Cause::HiddenServer, UNTRACEABLE);
     }
 }
 

@@ -42,11 +42,11 @@ use super::tracer::Tracer;
 use super::traps::Traps;
 use super::triggers::Triggers;
 use super::unread_damage::UnreadDamage;
-use super::{damage, deviations, launch, log};
+use super::{damage, deviations, launch, log, tracer};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
-use crate::health::{Cause, Problem, Refusals, Report};
+use crate::health::{Cause, Counters, Problem, Refusals, Report, count_failed_syncs};
 use crate::network::{self, HalfOpen, HeldPorts, Outage, Resetter};
 use crate::{
     Action, Circumstance, Clock, Condition, Configuration, Disk, DiskFaultKind, Evidence, NodeCommand,
@@ -77,6 +77,8 @@ struct Init {
     health_checked: Instant,
     /// Counts only if the disk is a directory, whose room the host can take for less time than any sample would show.
     refusals: Refusals,
+    /// Likewise for the syncs that the host fails, of which only ext4 keeps a count.
+    failed_syncs: Counters,
 }
 
 #[derive(PartialEq)]
@@ -127,10 +129,11 @@ impl Init {
         command::add_shared_folder(&sandbox.folder, &root)?;
         // Tracepoints are slow to close, so a node that serves nobody does without.
         let deliveries = node.port.and_then(|_| Deliveries::open());
-        let mut refusals = Refusals::default();
+        let (mut refusals, mut failed_syncs) = (Refusals::default(), Counters::default());
         if node.port.is_some() && node.disk == Disk::Directory {
             // Without root, only the host's samples are left.
             refusals.count_calls(&[Pid::from_raw(0)]).ok();
+            failed_syncs = count_failed_syncs().unwrap_or_default();
         }
         let mut disk = NodeDisk::create(&node, installed, &sandbox.folder, &root, daemon, freezer.clone())?;
         let boot = Boot::open(node.persistent.as_deref(), &root)?;
@@ -174,6 +177,7 @@ impl Init {
             child_ended,
             health_checked: Instant::now(),
             refusals,
+            failed_syncs,
         })
     }
 
@@ -285,6 +289,11 @@ impl Init {
             }
         }
         self.traps.serve_one()?;
+        if self.store.needs_tracing() {
+            deviations::take_newly_affected()
+                .into_iter()
+                .for_each(|it| tracer::attach(it, &mut self.traps.tracer));
+        }
         self.traps.finish_slowed_syncs(|due| due <= Instant::now())?;
         if !self.is_store_stopped() {
             self.traps.look()?;
@@ -351,6 +360,9 @@ impl Init {
     /// A held store counts as running, since it goes on by itself.
     fn status(&mut self) -> Result<Status> {
         self.note_volatile_state()?;
+        if !self.is_store_stopped() {
+            self.store.note_unattributed_stop()?;
+        }
         let status = self.store.status()?;
         let is_held = self.triggers.hold.is_in_force() && status.state == State::Paused;
         Ok(if is_held { Status { state: State::Running, ..status } } else { status })
@@ -368,7 +380,9 @@ impl Init {
         let unlogged = log::error().map(|error| Problem::new(Cause::Log, error));
         let refused =
             self.refusals.take().then(|| Problem::new(Cause::DiskFull, "a call of the store's did not fit"));
-        let problems = unlogged.into_iter().chain(refused).chain(deviations::take_problems());
+        let failed = (self.failed_syncs.take() > 0)
+            .then(|| Problem::new(Cause::DiskError, "a sync of the store's got EIO"));
+        let problems = unlogged.into_iter().chain(refused).chain(failed).chain(deviations::take_problems());
         let reports = problems.map(|problem| Report { problem, absent_ago, seen_ago: Duration::ZERO });
         self.disk.check_health().into_iter().chain(reports).collect()
     }

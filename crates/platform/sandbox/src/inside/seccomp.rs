@@ -1,6 +1,6 @@
 //! System calls that a seccomp filter blocks until init has handled them.
 
-use std::io::{IoSlice, IoSliceMut};
+use std::io::{IoSlice, IoSliceMut, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::net::UnixStream;
 
@@ -21,7 +21,8 @@ pub struct Handover {
     /// If not, the store runs without the filter on a machine that refuses it.
     is_required: bool,
     init_end: UnixStream,
-    store_end: UnixStream,
+    /// Init closes its copy once it has forked.
+    store_end: Option<UnixStream>,
 }
 
 pub struct Listener(OwnedFd);
@@ -94,26 +95,31 @@ pub fn can_trap() -> bool {
 impl Handover {
     pub fn new(filter: Vec<sock_filter>, is_required: bool) -> Result<Handover> {
         let (init_end, store_end) = UnixStream::pair()?;
-        Ok(Handover { filter, is_required, init_end, store_end })
+        Ok(Handover { filter, is_required, init_end, store_end: Some(store_end) })
     }
 
-    /// Called in the child, before its first `exec`.
+    /// Called in the child, before its first `exec`. It returns once init has [released](Self::release) the child.
     pub fn trap_this_process(&self) -> Result<()> {
-        let listener = install(&self.filter, TRAP_FLAGS);
-        if listener.is_err() && !self.is_required {
-            return Ok(());
-        }
-        let listener = listener.context(
-            "cannot trap system calls: clock faults and the FUSE disk need Linux 5.19, and no other seccomp listener above us",
-        )?;
-        let rights = [ControlMessage::ScmRights(&[listener as RawFd])];
-        sendmsg::<()>(self.store_end.as_raw_fd(), &[IoSlice::new(b"!")], &rights, MsgFlags::empty(), None)?;
-        Ok(())
+        let mut store_end = self.store_end.as_ref().context("only the child can be trapped")?;
+        let listener = match install(&self.filter, TRAP_FLAGS) {
+            Err(_) if !self.is_required => None,
+            outcome => Some([outcome.context(
+                "cannot trap system calls: clock faults and the FUSE disk need Linux 5.19, and no other seccomp listener above us",
+            )? as RawFd]),
+        };
+        let rights = Vec::from_iter(listener.as_ref().map(|it| ControlMessage::ScmRights(it)));
+        sendmsg::<()>(store_end.as_raw_fd(), &[IoSlice::new(b"!")], &rights, MsgFlags::empty(), None)?;
+        Ok(store_end.read_exact(&mut [0])?)
+    }
+
+    /// Lets the child go on. That fails only if it has ended, which init learns by reaping it.
+    pub fn release(mut self) {
+        let _ = self.init_end.write_all(b"!");
     }
 
     /// Called in init. `None` if the child has no filter, or failed before it got that far.
-    pub fn receive(self) -> Result<Option<Listener>> {
-        drop(self.store_end);
+    pub fn receive(&mut self) -> Result<Option<Listener>> {
+        self.store_end = None;
         let (mut byte, mut space) = ([0], nix::cmsg_space!(RawFd));
         let mut buffers = [IoSliceMut::new(&mut byte)];
         let flags = MsgFlags::MSG_CMSG_CLOEXEC;

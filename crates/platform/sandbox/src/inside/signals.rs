@@ -19,7 +19,6 @@ use results::DeviationKind;
 use super::deviations::{self, Scope};
 use super::processes::{self, Process, status_field};
 use super::seccomp::{Call, Test, compile};
-use super::sigterms;
 use super::tracee::{self, Tracee};
 use super::tracer::{self, Tracer};
 
@@ -59,8 +58,6 @@ thread_local! {
 /// What is known since the store was last started. Sets of signals are as `/proc` shows them.
 #[derive(Default)]
 pub struct Signals {
-    /// Whether init traces each process that handles a request to stop, to [learn who sends one](sigterms).
-    pub traces_stop_handlers: bool,
     /// Those for which some process has set a handler without `SA_RESTART`.
     interrupting: u64,
     /// Those that have been sent, or may be at any time.
@@ -79,7 +76,6 @@ pub struct Signals {
 
 /// Call it as a traced thread is given a signal.
 pub fn note_delivery(thread: Pid, signal: i32) {
-    sigterms::note_delivery(thread, signal);
     if signal == libc::SIGABRT {
         ABORTING.set(processes::process_of(thread));
     }
@@ -187,9 +183,6 @@ impl Signals {
     fn note_handler(&mut self, call: &Call, tracer: &mut Tracer) {
         let signal = call.data.args[0] as i32;
         let Some([handler, flags]) = tracee::read_words(call.thread, call.data.args[1]) else { return };
-        if handler > libc::SIG_IGN as u64 && self.traces_stop_handlers && sigterms::is_stop_request(signal) {
-            tracer::attach(call.thread, tracer);
-        }
         if handler <= libc::SIG_IGN as u64 || flags & libc::SA_RESTART as u64 != 0 {
             return;
         }

@@ -16,10 +16,11 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
-use results::{EXIT_LOG_LINE, OutsideSignal, StoreProcess, exit_id};
+use results::{DeviationKind, EXIT_LOG_LINE, OutsideSignal, StoreProcess, exit_id};
 
 use super::command::{self, SideCommand};
 use super::core_dump::CoreDumps;
+use super::deviations::Scope;
 use super::exceptions::{Deliveries, Exceptions};
 use super::exits::Exits;
 use super::fuse::Daemon;
@@ -28,9 +29,9 @@ use super::io_errors::IoErrors;
 use super::limits::Limiter;
 use super::log::{self, Output};
 use super::orphans::{Orphans, StopRequest};
+use super::outside_signals::OutsideSignals;
 use super::pause::{Freezer, PauseBaseline, signal_all};
 use super::processes::{Event, dump_status, has_begun_to_exit};
-use super::sigterms::Sigterms;
 use super::supervised::SupervisedServer;
 use super::tracer::Tracer;
 use super::traps::Traps;
@@ -65,7 +66,7 @@ pub struct Store {
     stage: Stage,
     /// Set once that process has been sent SIGTERM.
     stop_request: Option<StopRequest>,
-    sigterms: Sigterms,
+    outside_signals: OutsideSignals,
     has_stopped: bool,
     /// How the first process ended, if it was reaped between the disk's kill and the trigger's reaction.
     end_after_disk_kill: Option<Event>,
@@ -106,8 +107,9 @@ impl Store {
         deliveries: Option<Arc<Deliveries>>,
     ) -> Result<Store> {
         let setup_cpu = cpu(UsageWho::RUSAGE_CHILDREN)?;
-        // Closing the counters is slow, so the survey's nodes, which serve nobody, have none.
-        let sigterms = node.port.map(|_| Sigterms::new(freezer.cgroup_id())).unwrap_or_default();
+        // Detaching the BPF programs is slow, so the survey's nodes, which serve nobody, have none.
+        let outside_signals =
+            node.port.map(|_| OutsideSignals::watch(freezer.cgroup_id())).unwrap_or_default();
         let exceptions = Exceptions::new(deliveries, daemon.as_ref().map(|daemon| daemon.kill.clone()));
         Ok(Store {
             program: node.program,
@@ -126,7 +128,7 @@ impl Store {
             orphans: None,
             stage: Stage::Store,
             stop_request: None,
-            sigterms,
+            outside_signals,
             has_stopped: false,
             end_after_disk_kill: None,
             dumps: CoreDumps::default(),
@@ -230,7 +232,7 @@ impl Store {
         self.exceptions.look_closely();
         // A store that is frozen has yet to get its signals.
         if let Some(port) = self.supervised.port.filter(|_| self.state() == State::Running) {
-            self.sigterms.look(port);
+            self.outside_signals.look(port);
         }
         let living: Duration =
             processes::list_processes()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
@@ -254,10 +256,29 @@ impl Store {
 
     /// A store that stops itself has hung.
     fn is_stopped_by_host(&self) -> Result<bool> {
-        let is_stopped = |process: &processes::Process| process.threads.iter().any(|it| it.is_stopped());
-        Ok(matches!(self.run_state, RunState::Running(_))
-            && self.sigterms.has_seen(Signal::SIGSTOP)
-            && processes::list_processes()?.iter().any(is_stopped))
+        Ok(self.outside_signals.has_seen(Signal::SIGSTOP) && !self.stopped_by_signal()?.is_empty())
+    }
+
+    /// Without BPF, a stopped store may have hung or been stopped by its host. Don't call it while init has it stopped.
+    pub fn note_unattributed_stop(&self) -> Result<()> {
+        let stopped =
+            if self.outside_signals.are_all_seen() { Vec::new() } else { self.stopped_by_signal()? };
+        for process in stopped.into_iter().filter(|_| !self.is_held_for_trigger()) {
+            deviations::record(DeviationKind::UnattributedStop, Scope::Process(process), Instant::now());
+        }
+        Ok(())
+    }
+
+    /// The processes of a running store that a signal has stopped.
+    fn stopped_by_signal(&self) -> Result<Vec<Pid>> {
+        let is_stopped = |process: &processes::Process| {
+            matches!(self.run_state, RunState::Running(_))
+                && process
+                    .threads
+                    .iter()
+                    .any(|thread| thread.is_stopped() || tracer::is_stopped_by_signal(thread))
+        };
+        Ok(processes::list_processes()?.into_iter().filter(is_stopped).map(|process| process.pid).collect())
     }
 
     /// Starts the store, and returns once its program has been loaded, so that a load failure is an error
@@ -270,7 +291,7 @@ impl Store {
         let (mut complaints, mut complain) = io::pipe()?;
         let error_pipe = complain.as_raw_fd();
         let handover = traps.handover(self.supervised.needs_tracing())?;
-        self.sigterms.reset();
+        self.outside_signals.reset();
         self.unread_damage.watch();
         (self.stage, self.stop_request) = (stage, None);
         let prelude = self.prelude.as_ref().filter(|_| stage == Stage::Init);
@@ -294,7 +315,7 @@ impl Store {
         self.daemon.iter().for_each(|daemon| daemon.kill.first_process.store(pid.as_raw(), SeqCst));
 
         if let Some(handover) = handover {
-            traps.serve_until(handover, complaints.as_fd())?;
+            traps.serve_until(handover, pid, complaints.as_fd())?;
         }
         let mut error_text = String::new();
         complaints.read_to_string(&mut error_text)?;
@@ -444,7 +465,7 @@ impl Store {
             wait::within(Duration::from_secs(2), || Ok(!self.is_stopped(&processes::list_processes()?)?))?;
         }
         if self.is_stopped_by_host()? {
-            self.sigterms.forget(Signal::SIGSTOP);
+            self.outside_signals.forget(Signal::SIGSTOP);
             signal_all(Signal::SIGCONT)?;
         }
         self.probe_running()
@@ -458,8 +479,12 @@ impl Store {
 
     /// Whether any of the `processes` is stopped, other than for a hold that has only just begun.
     fn is_stopped(&self, processes: &[processes::Process]) -> Result<bool> {
-        let is_holding = || self.daemon.as_ref().is_some_and(|daemon| daemon.kill.is_holding.load(SeqCst));
-        Ok(self.freezer.holds_any(processes)? && !is_holding())
+        Ok(self.freezer.holds_any(processes)? && !self.is_held_for_trigger())
+    }
+
+    /// Whether init's second thread has begun a hold that the first has yet to take over.
+    fn is_held_for_trigger(&self) -> bool {
+        self.daemon.as_ref().is_some_and(|daemon| daemon.kill.is_holding.load(SeqCst))
     }
 
     /// Does `work` while no process of the store can run, and leaves the store in the state that it was in. Any stalled
@@ -624,7 +649,7 @@ impl Store {
             return Ok(());
         }
         let status = self.dumps().restore(server, status);
-        let outside_signal = self.sigterms.at_exit(&status);
+        let outside_signal = self.outside_signals.at_exit(&status);
         let is_asked = match status.is_forced() {
             // Init itself has just killed every process.
             true => !self.is_alive() && outside_signal != OutsideSignal::Seen,
@@ -685,8 +710,8 @@ impl Store {
             uptime: self.booted_at.elapsed(),
             io_error: self.io_errors.at_exit(delivered_ago),
             was_terminating: self.stop_request.is_some(),
-            outside_signal: self.sigterms.at_exit(&status),
-            is_self_inflicted: self.stop_request.is_none() && self.sigterms.is_from_inside(&status),
+            outside_signal: self.outside_signals.at_exit(&status),
+            is_self_inflicted: self.stop_request.is_none() && self.outside_signals.is_from_inside(&status),
             was_memory_tight: self.limiter.was_memory_tight(),
             unread_damage: self.unread_damage.at_exit(Duration::ZERO),
             deviation: deviations::of(pid),

@@ -3,7 +3,7 @@
 //! Such a thread stops for each signal, each new thread or child, each `exec` and its exit. Init lets it go on at once, after
 //! undoing any interruption that Linux would not have made. [`signals`](super::signals) says which are traced.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::mem;
 use std::sync::Arc;
 use std::time::Instant;
@@ -14,7 +14,7 @@ use nix::sys::signal::{SigHandler, SigSet, Signal, kill, signal};
 use nix::unistd::Pid;
 
 use super::pause::Freezer;
-use super::processes::{self, Event};
+use super::processes::{self, Event, Thread};
 
 /// The kernel's own results for an interrupted call. The first becomes `EINTR` if a handler without `SA_RESTART` runs,
 /// the second never does, and the last two do if any handler runs.
@@ -31,6 +31,11 @@ pub const OPTIONS: Options = Options::PTRACE_O_TRACEEXEC
     .union(Options::PTRACE_O_TRACEVFORK);
 pub const AT_SYSCALL: i32 = libc::SIGTRAP | 0x80;
 
+thread_local! {
+    /// Whether a process stays traced when it loads a program.
+    static FOLLOWS_EXEC: Cell<bool> = const { Cell::new(false) };
+}
+
 /// What init needs in order to wait for a thread.
 pub struct Tracer {
     /// Children of init that ended meanwhile.
@@ -44,6 +49,20 @@ pub struct Tracer {
 /// Leaves out any thread that is ending or has a tracer already.
 pub fn attach(process: Pid, tracer: &mut Tracer) {
     seize_all(|| processes::numbered(&format!("/proc/{process}/task")).unwrap_or_default(), tracer)
+}
+
+/// As [`attach`], for a store's first process. From now on every traced process stays traced when it loads a program.
+pub fn attach_for_good(first_process: Pid, tracer: &mut Tracer) {
+    FOLLOWS_EXEC.set(true);
+    attach(first_process, tracer)
+}
+
+/// Whether init traces this thread, and has left it in the stop that a signal such as SIGSTOP began. Linux refuses
+/// requests for such a thread, unlike for one that waits for its tracer.
+pub fn is_stopped_by_signal(thread: &Thread) -> bool {
+    thread.is_in_trace_stop()
+        && thread.tracer == Some(Pid::this())
+        && ptrace::getevent(thread.id) == Err(Errno::ESRCH)
 }
 
 /// As [`attach`], for one thread.
@@ -106,7 +125,9 @@ pub fn is_at_exit(event: Event) -> bool {
 pub fn resume(stop: Event) {
     match stop.status >> 16 {
         // The new program has no handlers yet, but a server's may end at once.
-        libc::PTRACE_EVENT_EXEC if !super::supervised::is_traced_server(stop.pid) => detach(stop),
+        libc::PTRACE_EVENT_EXEC if !FOLLOWS_EXEC.get() && !super::supervised::is_traced_server(stop.pid) => {
+            detach(stop)
+        }
         // Or else its pidfd would be ready before its parent could reap it.
         libc::PTRACE_EVENT_EXIT => {
             super::deviations::note_exit(stop.pid);

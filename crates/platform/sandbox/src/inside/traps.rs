@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::time::{ClockId, clock_gettime};
-use nix::unistd::syncfs;
+use nix::unistd::{Pid, syncfs};
 
 use super::clock::NodeClock;
 use super::exceptions::NewProcesses;
@@ -102,9 +102,17 @@ impl Traps {
     }
 
     /// Receives a new store's seccomp listener, and serves it until `loaded` is readable.
-    pub fn serve_until(&mut self, handover: Handover, loaded: BorrowedFd) -> Result<()> {
+    pub fn serve_until(
+        &mut self,
+        mut handover: Handover,
+        first_process: Pid,
+        loaded: BorrowedFd,
+    ) -> Result<()> {
         (self.listener, self.signals) = (handover.receive()?, Signals::default());
-        self.signals.traces_stop_handlers = self.new_processes.is_some();
+        if let Some(new) = &self.new_processes {
+            new.begin(first_process, self.listener.is_some(), &mut self.tracer);
+        }
+        handover.release();
         self.slowed_syncs.clear();
         while let Some(listener) = &self.listener {
             let mut ready = [loaded, listener.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));

@@ -142,6 +142,36 @@ fn as_root_a_directory_whose_host_was_full_for_a_moment_reports_that() {
     shell(&format!("umount --lazy {}", host.path().display()));
 }
 
+/// A seccomp filter stands in for a file system that fails one sync and keeps no count of it.
+#[test]
+fn as_root_a_directory_whose_host_failed_one_sync_reports_that() {
+    let source = r#"int main(void) { int file = creat("log", 0600);
+        struct sock_filter fail[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_fdatasync, 0, 1),
+            BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EIO), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+        prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, fail});
+        fsync(file), fsync(-1), read(open("/proc/self/mem", O_RDONLY), fail, 1), write(1, "\n", 1);
+        while (access("/tmp/go", F_OK)) usleep(1000);
+        fdatasync(file), write(1, "\n", 1), pause(); }"#;
+    let headers = ["errno", "fcntl", "unistd", "sys/prctl", "sys/syscall", "linux/filter", "linux/seccomp"];
+    let program = crate::controls::compile(
+        "store",
+        source,
+        &format!("-w {}", headers.map(|it| format!("-include {it}.h")).join(" ")),
+    );
+    let node = NodeSpec { port: Some(7000), ..script("exec store") };
+    let rig = Rig::running(1, crate::controls::shipping(&program, "store", node));
+    let had_error = || {
+        let monitor = Monitor::start(&[]).unwrap();
+        rig.sandbox.check_health(&monitor);
+        monitor.check().iter().any(|report| report.problem.cause == Cause::DiskError)
+    };
+    rig.await_lines(N1, 1);
+    assert!(!had_error());
+    fs::write(rig.inside(N1, "/tmp/go"), "").unwrap();
+    rig.await_lines(N1, 2);
+    assert_eq!([had_error(), had_error()], [true, false]);
+}
+
 #[test]
 fn as_root_a_host_that_fills_up_reaches_neither_the_disk_nor_the_store() {
     let store = r#"set -e; echo "$(wc -c < big) bytes"

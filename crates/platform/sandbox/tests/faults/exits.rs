@@ -39,7 +39,7 @@ pub fn started_with_library(node: NodeSpec, source: &str) -> (Rig, [TempDir; 2])
     (rig, [init, library])
 }
 
-fn started_on_an_old_kernel(node: NodeSpec, flags: &str) -> (Rig, TempDir) {
+pub fn started_on_an_old_kernel(node: NodeSpec, flags: &str) -> (Rig, TempDir) {
     let flags = format!("'-DINIT={:?}' {flags}", fixture());
     let init = compile("init", include_str!("old_kernel.c"), &flags);
     let (folder, host) = (tempfile::tempdir().unwrap(), Host { init: init.path().join("init"), ..host() });
@@ -370,7 +370,7 @@ fn before_linux_6_15_the_status_of_a_server_that_ends_just_after_an_exec_is_know
 }
 
 #[test]
-fn as_root_known_bug_j_84_before_linux_6_15_a_child_that_ended_well_passes_no_deviation_on() {
+fn as_root_before_linux_6_15_a_child_that_ended_well_passes_no_deviation_on() {
     let source = r#"static void await(char *file) { while (access(file, F_OK)) time(0), usleep(1000); }
         int main(void) { await("slow");
             if (!fork()) signal(SIGALRM, SIG_IGN), ualarm(1000, 0), await("go"), _exit(0);
@@ -409,39 +409,7 @@ const HANDLES_SIGTERM: &str =
 
 #[test]
 fn as_root_an_exit_tells_of_a_sigterm_from_the_host_and_of_no_other() {
-    assert_only_the_hosts_sigterms_count(Rig::running(1, serving(HANDLES_SIGTERM)));
-}
-
-#[test]
-fn as_root_without_bpf_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_no_other() {
-    let (rig, _programs) = on_an_old_kernel(HANDLES_SIGTERM, "-DNO_BPF");
-    assert_only_the_hosts_sigterms_count(rig);
-}
-
-/// The handler has `SA_RESTART`, so init has no other reason to trace the store.
-#[test]
-fn without_tracepoints_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_no_other() {
-    let source = r#"#include <signal.h>
-        #include <unistd.h>
-        static void stop(int signal) { _exit(3); }
-        int main(void) { signal(SIGTERM, stop);
-            if (write(1, "\n", 1) != 1) return 100;
-            while (unlink("go")) usleep(10000);
-            return kill(getpid(), SIGTERM); }"#;
-    let (rig, _programs) = serving_on_an_old_kernel(source, "exec server", "-DNO_BPF -DNO_PERF");
-    assert_only_the_hosts_sigterms_count(rig);
-}
-
-/// Linux shows a sender outside a nested namespace as it does one on the host.
-#[test]
-fn as_root_without_tracepoints_a_sigterm_into_a_nested_namespace_excuses_nothing() {
-    let command = r#"unshare --user --pid --fork bash -c 'trap exit TERM; > up; while :; do sleep 0.01; done' &
-        until [ -e up ]; do sleep 0.01; done; kill $(< /proc/$!/task/$!/children); wait; exit 2"#;
-    let (rig, _programs) = on_an_old_kernel(command, "-DNO_BPF -DNO_PERF");
-    assert!(!had_outside_sigterm(&rig));
-}
-
-fn assert_only_the_hosts_sigterms_count(rig: Rig) {
+    let rig = Rig::running(1, serving(HANDLES_SIGTERM));
     for (round, sender) in ["store", "host", "tester", "host", "store"].into_iter().enumerate() {
         rig.await_lines(N1, round + 1);
         match sender {
@@ -457,6 +425,25 @@ fn assert_only_the_hosts_sigterms_count(rig: Rig) {
             "{round}"
         );
         rig.act(&[N1], Action::Start);
+    }
+}
+
+/// Whether the store handles the signal, waits for it or dies of it, and whoever sends it.
+#[test]
+fn without_bpf_no_exit_rules_out_a_signal_from_the_host() {
+    let source = listening(WAITS_FOR_SIGTERM);
+    for flags in ["-DNO_BPF", "-DNO_BPF -DNO_PERF"] {
+        let stores =
+            [(HANDLES_SIGTERM, 1), ("exec server", 2), ("exec server fd", 2), ("echo; exec sleep 1000", 1)];
+        for (command, lines) in stores {
+            let (rig, _programs) = serving_on_an_old_kernel(&source, command, flags);
+            rig.await_lines(N1, lines);
+            signal(rig.store(N1), "TERM");
+            assert_eq!(outside_signal(&rig), OutsideSignal::Unknown, "{command}, {flags}");
+        }
+        let (rig, _programs) = on_an_old_kernel(HANDLES_SIGTERM, flags);
+        fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        assert_eq!(outside_signal(&rig), OutsideSignal::Unknown, "{flags}");
     }
 }
 
@@ -478,9 +465,13 @@ fn assert_has_bpf(rig: &Rig) {
 }
 
 /// Waits for the store's first exit.
-fn had_outside_sigterm(rig: &Rig) -> bool {
+fn outside_signal(rig: &Rig) -> OutsideSignal {
     assert!(eventually(|| !exits(rig).is_empty()));
-    rig.sandbox.status(N1).unwrap().recent_exits[0].outside_signal == OutsideSignal::Seen
+    rig.sandbox.status(N1).unwrap().recent_exits[0].outside_signal
+}
+
+fn had_outside_sigterm(rig: &Rig) -> bool {
+    outside_signal(rig) == OutsideSignal::Seen
 }
 
 #[test]
@@ -507,17 +498,8 @@ fn as_root_without_bpf_an_exit_does_not_rule_out_a_sigterm_from_the_host_that_th
         signal(if is_first { rig.store(N1) } else { children(rig.store(N1))[0] }, "TERM");
         let reported = || rig.sandbox.status(N1).unwrap().recent_exits;
         assert!(eventually(|| !reported().is_empty()), "{command}");
-        assert_eq!(reported()[0].outside_signal, OutsideSignal::Unwatched, "{command}");
+        assert_eq!(reported()[0].outside_signal, OutsideSignal::Unknown, "{command}");
     }
-}
-
-/// Only an exit that tells of the signal excuses a status that the plan does not declare.
-#[test]
-fn as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host() {
-    let (rig, _programs) = serving_on_an_old_kernel(&listening(WAITS_FOR_SIGTERM), "exec server", "-DNO_BPF");
-    rig.await_lines(N1, 2);
-    signal(rig.store(N1), "TERM");
-    assert!(had_outside_sigterm(&rig));
 }
 
 /// Makes a program listen on the store's port, and print its id, before its `main`.
@@ -729,6 +711,50 @@ fn as_root_a_sighup_that_the_store_survived_does_not_account_for_its_exit() {
     fs::write(rig.inside(N1, "/data/go"), "").unwrap();
     assert!(eventually(|| exits(&rig) == [ExitStatus::Code(0)]));
     assert!(!had_outside_sigterm(&rig));
+}
+
+#[test]
+fn as_root_an_exit_tells_of_any_signal_from_the_host_that_it_may_answer() {
+    for name in ["HUP", "QUIT", "USR1", "USR2"] {
+        let store = format!(
+            r"exec perl -e '$| = 1; $SIG{{{name}}} = sub {{ exit 2 }}; print qq(\n); sleep 1 while 1'"
+        );
+        let rig = Rig::running(1, serving(&store));
+        assert_has_bpf(&rig);
+        rig.await_lines(N1, 1);
+        signal(rig.store(N1), name);
+        assert_eq!(outside_signal(&rig), OutsideSignal::Other, "{name}");
+    }
+}
+
+/// The handler lacks `SA_RESTART`, so a node with a FUSE disk traces the store.
+const TRACED: &str = r"exec perl -e '$| = 1; $SIG{ALRM} = sub {}; print qq(\n); sleep 1 while 1'";
+
+#[test]
+fn as_root_a_traced_store_that_the_host_has_stopped_counts_as_paused() {
+    let rig = Rig::running(1, NodeSpec { disk: fuse(Persistence::Journal), ..serving(TRACED) });
+    rig.await_lines(N1, 1);
+    let status = fs::read_to_string(format!("/proc/{}/status", rig.store(N1))).unwrap();
+    assert!(status.contains(&format!("TracerPid:\t{}\n", rig.init(N1))), "{status}");
+    signal(rig.store(N1), "STOP");
+    assert!(eventually(|| rig.sandbox.status(N1).unwrap().state == State::Paused));
+    rig.act(&[N1], Action::Resume);
+    assert_eq!(rig.sandbox.status(N1).unwrap().state, State::Running);
+}
+
+#[test]
+fn without_bpf_a_stop_by_a_signal_is_reported_unless_it_is_the_testers() {
+    for store in [TRACED, "echo; exec sleep 1000"] {
+        let (rig, _programs) = on_an_old_kernel(store, "-DNO_BPF");
+        rig.await_lines(N1, 1);
+        for action in [Action::Pause, Action::Resume, Action::SetCpuShare { percent: 5 }] {
+            rig.act(&[N1], action);
+            (0..20).for_each(|_| assert_eq!(rig.deviations(), [], "{store}"));
+        }
+        rig.act(&[N1], Action::SetCpuShare { percent: 100 });
+        signal(rig.store(N1), "STOP");
+        assert!(eventually(|| rig.deviations() == [results::DeviationKind::UnattributedStop]), "{store}");
+    }
 }
 
 #[test]

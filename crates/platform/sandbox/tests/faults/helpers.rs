@@ -7,7 +7,7 @@ use sandbox::{
 };
 
 use crate::controls::{compile, shipping};
-use crate::exits::{all_exits, on_an_old_kernel, serving};
+use crate::exits::{all_exits, on_an_old_kernel, serving, started_on_an_old_kernel};
 use crate::fuse::fuse;
 use crate::lifecycle::exits;
 use crate::rig::*;
@@ -121,9 +121,29 @@ fn the_crash_of_a_raw_clone_is_reported_without_tracepoints() {
 }
 
 #[test]
-fn known_bug_a_5_a_short_lived_helpers_crash_is_reported_without_tracepoints_or_traps() {
-    let command = format!("{}; {OVER}", crash("SEGV"));
+fn a_short_lived_helpers_crash_is_reported_without_tracepoints_or_traps() {
+    // The crash is two programs away from the node's first.
+    let command = format!("bash -c \"{}; true\"; {OVER}", crash("SEGV").replace('$', "\\$"));
     assert_eq!(exits_when_over(&on_an_old_kernel(&command, "-DNO_PERF -DLINUX_5_15").0), ["SIGSEGV"]);
+}
+
+#[test]
+fn the_crash_of_a_child_between_vfork_and_exec_is_reported_without_tracepoints() {
+    let source = r#"int main(void) { if (!vfork()) *(volatile int *)0 = 0;
+        wait(0), write(1, "over\n", 5), pause(); }"#;
+    let program = compile("store", source, "-w -include unistd.h -include sys/wait.h");
+    let node = shipping(&program, "store", serving("exec store"));
+    assert_eq!(exits_when_over(&Rig::running(1, node.clone())), ["SIGSEGV"]);
+    assert_eq!(exits_when_over(&started_on_an_old_kernel(node, "-DNO_PERF").0), ["SIGSEGV"]);
+}
+
+#[test]
+fn a_node_whose_processes_cannot_be_watched_in_any_way_says_so() {
+    for flags in ["-DNO_PERF -DNO_PTRACE", "-DNO_PERF -DNO_PTRACE -DLINUX_5_15"] {
+        let (rig, _programs) = on_an_old_kernel(&format!("{}; {OVER}", crash("SEGV")), flags);
+        assert!(eventually(|| rig.output(N1).contains(&"over".to_owned())));
+        assert_eq!(rig.problems(), [sandbox::health::Cause::HiddenServer], "{flags}");
+    }
 }
 
 #[test]
