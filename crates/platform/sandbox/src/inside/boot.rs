@@ -1,4 +1,5 @@
-//! What a node has only until its machine restarts: System V objects, memory-backed directories and the boot id.
+//! What a node has only until its machine restarts: System V objects, memory-backed directories, the boot id and
+//! the uptime.
 //!
 //! A kill keeps them all. A power loss or a wipe must take them all together, since a store may trust one of them to
 //! tell whether the others are still there.
@@ -6,12 +7,15 @@
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::rc::Rc;
 
 use anyhow::{Context, Result};
 use nix::errno::Errno;
 use nix::sched::{CloneFlags, unshare};
 
 use super::root::{self, Root};
+use super::uptime::Uptime;
+use super::volatile_state::Marker;
 use crate::Program;
 
 /// These are a `tmpfs` on a real machine. A node has them on its disk, so that they outlive a restart of its agent.
@@ -19,7 +23,7 @@ const IN_MEMORY: [&str; 2] = ["/run", "/dev/shm"];
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The name of the boot id's file in a persistent folder.
 const KEPT: &str = "boot-id";
-/// In a persistent folder, a file that is empty unless the node has System V memory.
+/// In a persistent folder, the [`Marker`] that the node has System V memory.
 const HAS_MEMORY: &str = "has-shared-memory";
 /// The size and the first word of the segment that PostgreSQL has only as a lock.
 const POSTGRESQL_LOCK: (usize, i32) = (56, 679_834_894);
@@ -30,7 +34,8 @@ const WHOLE_PROC: &str = "/dev/.faultline-proc/whole";
 
 pub struct Boot {
     id: File,
-    has_memory: Option<File>,
+    uptime: Uptime,
+    pub has_memory: Option<Rc<Marker>>,
     /// The id of the last segment that was found to be PostgreSQL's lock. It counts who is attached, so init looks once.
     lock: Option<i32>,
 }
@@ -42,7 +47,8 @@ impl Boot {
         let path = persistent.map_or_else(|| root.path(DRAFT), |folder| folder.join(KEPT));
         let boot = Boot {
             id: File::options().write(true).create(true).truncate(false).mode(0o644).open(&path)?,
-            has_memory: persistent.map(|folder| File::create(folder.join(HAS_MEMORY))).transpose()?,
+            uptime: Uptime::open(persistent)?,
+            has_memory: persistent.map(|folder| Marker::create(&folder.join(HAS_MEMORY))).transpose()?,
             lock: None,
         };
         if boot.id.metadata()?.len() == 0 {
@@ -62,13 +68,14 @@ impl Boot {
     pub fn again(&mut self) -> Result<()> {
         self.lock = None;
         unshare(CloneFlags::CLONE_NEWIPC).context("cannot replace the node's IPC namespace")?;
+        self.uptime.reset()?;
         self.draw_id()
     }
 
     /// Notes whether a kill would leave the store any System V memory, which init's end does not.
     pub fn note_shared_memory(&mut self) -> Result<()> {
         const IS_REMOVED: u32 = 0o1000;
-        let Some(file) = &self.has_memory else { return Ok(()) };
+        let Some(marker) = &self.has_memory else { return Ok(()) };
         let mut is_lock = |id| {
             if self.lock != Some(id) && first_word(id) == Some(POSTGRESQL_LOCK.1) {
                 self.lock = Some(id);
@@ -83,11 +90,7 @@ impl Boot {
                 && !(bytes.parse() == Ok(POSTGRESQL_LOCK.0) && id.parse().is_ok_and(&mut is_lock))
         };
         let segments = fs::read_to_string("/proc/sysvipc/shm").unwrap_or_default();
-        let length = u64::from(segments.lines().any(outlives_a_kill));
-        if file.metadata()?.len() != length {
-            file.set_len(length)?;
-        }
-        Ok(())
+        Ok(marker.set(segments.lines().any(outlives_a_kill))?)
     }
 
     /// Writes a random UUID, in the kernel's form.
@@ -111,7 +114,7 @@ fn first_word(segment: i32) -> Option<i32> {
 
 /// Whether the last node on this persistent folder took System V memory with it.
 pub fn has_lost_memory(folder: &Path) -> bool {
-    fs::metadata(folder.join(HAS_MEMORY)).is_ok_and(|file| file.len() > 0)
+    Marker::is_set_at(&folder.join(HAS_MEMORY))
 }
 
 /// The directories that a power loss empties. A volume is durable wherever it is, so one that holds a volume is left out.

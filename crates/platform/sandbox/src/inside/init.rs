@@ -42,6 +42,7 @@ use super::tracer::Tracer;
 use super::traps::Traps;
 use super::triggers::Triggers;
 use super::unread_damage::UnreadDamage;
+use super::volatile_state::VolatileState;
 use super::{damage, deviations, launch, log, tracer};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
@@ -159,7 +160,10 @@ impl Init {
         store.unread_damage = UnreadDamage::new(disk.is_new());
         let new_processes = meets_processes.then(|| NewProcesses::new(store.needs_tracing()));
         store.prelude = prelude;
-        let traps = Traps::new(clock, daemon, disk.space_watch().cloned(), new_processes, tracer);
+        let mapped_pages = mappings.as_ref().map(|it| it.marker.clone());
+        let volatile_state = boot.has_memory.clone().map(|memory| VolatileState::new(memory, mapped_pages));
+        let traps =
+            Traps::new(clock, daemon, disk.space_watch().cloned(), new_processes, volatile_state, tracer);
         Ok(Init {
             preparation,
             throttle: Throttle::new(freezer),
@@ -182,8 +186,10 @@ impl Init {
     }
 
     /// Notes what a kill would keep, and the node's end may not.
-    fn note_volatile_state(&mut self) -> Result<()> {
-        self.boot.note_shared_memory()?;
+    fn note_volatile_state(&mut self, is_ending: bool) -> Result<()> {
+        if is_ending || !self.traps.volatile_state.iter().any(VolatileState::may_have_unlisted_segment) {
+            self.boot.note_shared_memory()?;
+        }
         self.mappings.iter_mut().try_for_each(Mappings::note)
     }
 
@@ -201,7 +207,7 @@ impl Init {
             self.run_due_tasks()?;
             if cause == WakeCause::Request {
                 match channel.receive()? {
-                    None => return self.note_volatile_state(),
+                    None => return self.note_volatile_state(true),
                     Some(Request::Status) => reply(&mut channel, self.status())?,
                     Some(Request::Health) => reply(&mut channel, Ok(self.check_health()))?,
                     Some(Request::TakeTrace) => reply(&mut channel, self.take_trace())?,
@@ -359,7 +365,7 @@ impl Init {
 
     /// A held store counts as running, since it goes on by itself.
     fn status(&mut self) -> Result<Status> {
-        self.note_volatile_state()?;
+        self.note_volatile_state(false)?;
         if !self.is_store_stopped() {
             self.store.note_unattributed_stop()?;
         }
@@ -422,7 +428,7 @@ impl Init {
             Action::Wipe => {
                 let wiped = self.while_dead(|disk, _| disk.wipe())?;
                 if wiped.confirmed {
-                    self.boot.again()?;
+                    self.reboot()?;
                     self.store.prelude = None;
                     self.preparation.enter(Progress::Due, &self.store)?;
                 }
@@ -513,6 +519,13 @@ impl Init {
         Ok(evidence)
     }
 
+    /// The store must be dead.
+    fn reboot(&mut self) -> Result<()> {
+        self.boot.again()?;
+        self.traps.clock.iter_mut().for_each(NodeClock::note_reboot);
+        Ok(())
+    }
+
     fn lose_power(&mut self, seed: u64) -> Result<Evidence> {
         ensure!(self.disk.can_lose_power(), "the node's disk is a directory, which can't lose power");
         let _silence = network::silence()?;
@@ -520,7 +533,7 @@ impl Init {
         self.store.stop_as_fault()?;
         self.store.note_power_loss();
         log::note("cut the power");
-        self.boot.again()?;
+        self.reboot()?;
         // The disk comes back whatever the probe finds.
         let dead = self.store.probe_dead()?;
         let outage = Outage::begin(self.outage.take())?;

@@ -11,7 +11,7 @@ use nix::sys::ptrace;
 use nix::unistd::Pid;
 
 use super::tracer::{ERESTARTNOINTR, ERESTARTSYS, call_number};
-use super::{exceptions, space, woken};
+use super::{exceptions, space, volatile_state, woken};
 
 /// The thread must have stopped for a signal, or because init interrupted it.
 pub fn undo(thread: Pid, stays_traced: bool) -> nix::Result<()> {
@@ -60,6 +60,7 @@ fn was_withdrawn(thread: Pid, registers: &user_regs_struct) -> bool {
         && (ONLY_BY_A_TRAP.contains(&call)
             || space::FREEING.contains(&call)
             || exceptions::FIRST_CALLS.contains(&call)
+            || volatile_state::CALLS.contains(&call)
             || exceptions::FORKS.contains(&call)
             || locks_with_priority(registers)
             || truncates_a_file(thread, registers)

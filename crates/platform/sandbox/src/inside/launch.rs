@@ -43,9 +43,10 @@ pub fn fork(child: impl FnOnce() -> Result<Infallible>, report: impl FnOnce(Stri
     }
 }
 
-/// Becomes `nobody`. If this process's user is the only one, that needs a user namespace in which it has that
+/// Takes the node's uptime, and becomes `nobody`. If this process's user is the only one, that needs a user namespace in which it has that
 /// id. So does appearing as an image's user, whose id may be in use on the host.
 pub fn drop_privilege(program: &Program) -> Result<()> {
+    super::uptime::enter()?;
     let nobody = User { uid: NOBODY, gid: NOBODY };
     let user = program.image.as_ref().and_then(|image| image.user).unwrap_or(nobody);
     ensure!(user.uid != 0, "a store may not appear as root");

@@ -1,9 +1,10 @@
 //! Notes beside a persistent FUSE disk that its store may have dirty pages in a shared mapping.
 //!
 //! Such a page is in the kernel until it is written back, which a kill does. If the daemon dies first the page is lost, as
-//! in a power loss. FUSE tells the daemon of neither the mapping nor the write, so init looks for the mapping.
+//! in a power loss. FUSE tells the daemon of neither the mapping nor the write, so init
+//! [traps](super::volatile_state) each writable mapping, and looks for those that became writable later.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
 use std::rc::Rc;
 
@@ -14,29 +15,28 @@ use super::disk;
 use super::fuse::Daemon;
 use super::processes::{self, Process};
 use super::root::DISK;
+use super::volatile_state::Marker;
 use crate::daemon::protocol::SlowedSyncs;
 
-/// In a persistent folder, a file that is empty unless the disk may lack mapped pages.
+/// In a persistent folder, the [`Marker`] that the disk may lack mapped pages.
 const MARKER: &str = "has-mapped-pages";
 
 /// Drop it after the store, and before the disk.
 pub struct Mappings {
-    marker: File,
+    pub marker: Rc<Marker>,
     daemon: Rc<Daemon>,
-    is_marked: bool,
 }
 
 impl Mappings {
     /// Call it before the root is entered.
     pub fn open(folder: &Path, daemon: Rc<Daemon>) -> Result<Mappings> {
-        Ok(Mappings { marker: File::create(folder.join(MARKER))?, daemon, is_marked: false })
+        Ok(Mappings { marker: Marker::create(&folder.join(MARKER))?, daemon })
     }
 
     /// The mark stays until the node ends, since a mapping may have gone because the daemon has.
     pub fn note(&mut self) -> Result<()> {
-        if !self.is_marked && store_maps_the_disk()? {
-            self.marker.set_len(1)?;
-            self.is_marked = true;
+        if !self.marker.is_set() && store_maps_the_disk()? {
+            self.marker.set(true)?;
         }
         Ok(())
     }
@@ -49,15 +49,15 @@ impl Drop for Mappings {
         let is_store_gone = || processes::list_processes().is_ok_and(|left| left.is_empty());
         let sync_files = || Ok(disk::open_files()?.try_for_each(|file| file.sync_data())?);
         let sync = || self.daemon.expedited(SlowedSyncs::Abandon, sync_files);
-        if self.is_marked && is_store_gone() && sync().is_ok() {
-            self.marker.set_len(0).ok();
+        if self.marker.is_set() && is_store_gone() && sync().is_ok() {
+            self.marker.set(false).ok();
         }
     }
 }
 
 /// Whether the last node on this persistent folder may have taken mapped pages with it.
 pub fn may_be_lost(folder: &Path) -> bool {
-    fs::metadata(folder.join(MARKER)).is_ok_and(|file| file.len() > 0)
+    Marker::is_set_at(&folder.join(MARKER))
 }
 
 fn store_maps_the_disk() -> Result<bool> {

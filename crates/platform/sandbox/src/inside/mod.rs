@@ -56,6 +56,8 @@ mod tracer;
 mod traps;
 mod triggers;
 mod unread_damage;
+mod uptime;
+mod volatile_state;
 #[cfg(target_arch = "x86_64")]
 mod woken;
 

@@ -45,17 +45,24 @@ impl Target {
     }
 
     fn of_descriptor(process: Pid, thread: Pid, number: i32) -> Target {
-        // This makes no request to the disk, which may be stalled.
-        let identify = |path: &str| {
-            let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO);
-            found.map(|it| ((it.stx_dev_major, it.stx_dev_minor), it.stx_ino))
-        };
-        match (identify(&format!("/proc/{thread}/fd/{number}")), identify(DISK)) {
-            (Ok((device, _)), Ok((disk, _))) if device != disk => Target::Elsewhere(Ok(0)),
-            (Err(rustix::io::Errno::NOENT), _) => Target::Elsewhere(Err(Errno::EBADF)),
-            (file, _) => Target::Disk(file.ok().map(|(_, inode)| Descriptor { process, number, inode })),
+        let path = format!("/proc/{thread}/fd/{number}");
+        match identify(&path) {
+            _ if is_on_disk(&path) == Some(false) => Target::Elsewhere(Ok(0)),
+            Err(rustix::io::Errno::NOENT) => Target::Elsewhere(Err(Errno::EBADF)),
+            file => Target::Disk(file.ok().map(|(_, inode)| Descriptor { process, number, inode })),
         }
     }
+}
+
+/// Whether the file is on the node's disk. `None` if init may not look at it.
+pub fn is_on_disk(path: &str) -> Option<bool> {
+    Some(identify(path).ok()?.0 == identify(DISK).ok()?.0)
+}
+
+/// A file's device and inode. This makes no request to the disk, which may be stalled.
+fn identify(path: &str) -> rustix::io::Result<((u32, u32), u64)> {
+    let found = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    Ok(((found.stx_dev_major, found.stx_dev_minor), found.stx_ino))
 }
 
 impl Untold {

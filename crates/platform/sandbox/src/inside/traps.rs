@@ -4,7 +4,8 @@
 //! the kernel would report success without telling the daemon. On ext4, those that free space go to the [`SpaceWatch`], and
 //! `sync` is trapped since it would save every other node's disk too, and `syncfs` to tell it from the host's.
 //! Without tracepoints, the first calls of each process go to [`NewProcesses`].
-//! If any call is trapped, so are those that [`Signals`] needs.
+//! If any of these is trapped, so are those that [`Signals`] needs. On a persistent disk, a few rare calls go to
+//! [`VolatileState`], which is no reason to trace the store.
 
 use std::fs::File;
 use std::mem::offset_of;
@@ -28,7 +29,7 @@ use super::signals::{self, Signals};
 use super::space::{self, SpaceWatch};
 use super::syncfs::{Descriptor, Target, Untold};
 use super::tracer::Tracer;
-
+use super::volatile_state::VolatileState;
 use crate::daemon::protocol::Command;
 use crate::isolation::ARCHITECTURE;
 use crate::wait;
@@ -43,6 +44,7 @@ pub struct Traps {
     pub signals: Signals,
     pub tracer: Tracer,
     pub new_processes: Option<NewProcesses>,
+    pub volatile_state: Option<VolatileState>,
     daemon: Option<Rc<Daemon>>,
     space: Option<Rc<SpaceWatch>>,
     listener: Option<Listener>,
@@ -59,6 +61,7 @@ impl Traps {
         daemon: Option<Rc<Daemon>>,
         space: Option<Rc<SpaceWatch>>,
         new_processes: Option<NewProcesses>,
+        volatile_state: Option<VolatileState>,
         tracer: Tracer,
     ) -> Traps {
         Traps {
@@ -66,6 +69,7 @@ impl Traps {
             signals: Signals::default(),
             tracer,
             new_processes,
+            volatile_state,
             daemon,
             space,
             listener: None,
@@ -88,10 +92,13 @@ impl Traps {
             filter.extend(SYNCS.iter().flat_map(trap));
         }
         filter.extend(self.new_processes.iter().flat_map(NewProcesses::filter));
+        if !filter.is_empty() || may_be_traced {
+            filter.extend(signals::filter());
+        }
+        filter.extend(self.volatile_state.iter().flat_map(VolatileState::filter));
         if filter.is_empty() && !may_be_traced {
             return Ok(None);
         }
-        filter.extend(signals::filter());
         // A 32-bit program's calls have other numbers.
         let is_foreign = compile(
             &[Test::IsNot(offset_of!(libc::seccomp_data, arch) as u32, ARCHITECTURE)],
@@ -112,6 +119,7 @@ impl Traps {
         if let Some(new) = &self.new_processes {
             new.begin(first_process, self.listener.is_some(), &mut self.tracer);
         }
+        self.volatile_state.iter_mut().try_for_each(|it| it.begin(self.listener.is_some()))?;
         handover.release();
         self.slowed_syncs.clear();
         while let Some(listener) = &self.listener {
@@ -194,6 +202,10 @@ impl Traps {
         let call = match &mut self.new_processes {
             Some(new) => call.and_then(|call| new.serve(call, &mut self.tracer)),
             None => call,
+        };
+        let call = match (call, &mut self.volatile_state) {
+            (Some(call), Some(volatile_state)) => volatile_state.serve(call)?,
+            (call, _) => call,
         };
         self.clock.iter_mut().zip(&call).for_each(|(clock, call)| clock.note(call));
         let mut descriptor = None;

@@ -1,8 +1,12 @@
 //! A node's disk does only what Linux may do. Real ext4 is the control, where it can be given the fault.
 
+use std::time::{Duration, Instant};
+
+use nix::time::ClockId;
 use sandbox::health::{Cause, Monitor};
 use sandbox::{
-    Action, Disk, DiskFault, DiskFaultKind, DiskOperation, Eviction, FuseSpec, NodeSpec, Persistence,
+    Action, Disk, DiskFault, DiskFaultKind, DiskOperation, Eviction, FuseSpec, Incarnation, NodeSpec,
+    Persistence, seems_intact,
 };
 
 use crate::controls::{compile, shipping};
@@ -421,13 +425,38 @@ fn as_root_a_failed_syncs_pages_outlast_restarts_until_their_file_is_synced_or_t
     }
 }
 
+/// `/proc/uptime`, and then the monotonic clock, in seconds.
+fn uptimes(shell: &Shell) -> [f64; 2] {
+    ["cut -d ' ' -f 1 /proc/uptime", "python3 -c 'import time; print(time.monotonic())'"]
+        .map(|command| shell.run(command).strip_prefix("0 ").unwrap().parse().unwrap())
+}
+
+/// Each bound follows from the order of events, however long they take.
 #[test]
-fn as_root_known_bug_j_65_a_power_loss_resets_the_uptime() {
-    let shell = Shell::on(fuse(Persistence::Journal));
-    let uptime = |line: String| line.split(' ').nth(1).unwrap().parse::<f64>().unwrap();
-    let before = uptime(shell.run("sleep 2; cat /proc/uptime"));
-    shell.restart_after(POWER_LOSS);
-    assert!(uptime(shell.run("cat /proc/uptime")) < before);
+fn as_root_a_power_loss_resets_the_uptime_and_neither_a_kill_nor_a_new_agent_does() {
+    for (disk, variable_clock_rate) in both_disks().into_iter().zip([true, false]) {
+        let folder = tempfile::tempdir().unwrap();
+        let persistent = Some(folder.path().join("n1"));
+        let node = NodeSpec { disk, persistent, variable_clock_rate, ..script("") };
+        let (shell, before) = (Shell::of(node.clone()), Instant::now());
+        shell.restart_after(POWER_LOSS);
+        let after = Instant::now();
+        let assert_counts_from_the_loss = |shell: &Shell| {
+            let (least, [uptime, monotonic]) = (after.elapsed().as_secs_f64(), uptimes(shell));
+            assert!((least..before.elapsed().as_secs_f64()).contains(&(monotonic - 30.0)), "{monotonic}");
+            // The uptime also has the time for which the host was suspended.
+            let clock = |id| Duration::from(nix::time::clock_gettime(id).unwrap()).as_secs_f64();
+            let suspended = clock(ClockId::CLOCK_BOOTTIME) - clock(ClockId::CLOCK_MONOTONIC);
+            assert!(uptime >= 29.0 && uptime - suspended - 30.0 < before.elapsed().as_secs_f64(), "{uptime}");
+        };
+        assert_counts_from_the_loss(&shell);
+        shell.restart_after(Action::Kill);
+        assert_counts_from_the_loss(&shell);
+        drop(shell);
+        let persistent = node.persistent.as_deref().unwrap();
+        assert!(eventually(|| seems_intact(persistent, Incarnation::on(persistent).unwrap()).is_ok()));
+        assert_counts_from_the_loss(&Shell::of(node));
+    }
 }
 
 #[test]

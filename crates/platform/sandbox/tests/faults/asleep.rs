@@ -52,6 +52,14 @@ fn every_wait_and_timer_outlasts_the_slowing_of_its_clock() {
     }
 }
 
+/// A wipe resets the uptime, so the store's clocks are no longer init's. The fault outlasts the wipe.
+#[test]
+fn every_wait_and_timer_outlasts_the_slowing_of_a_clock_that_has_been_reset() {
+    let (rig, _program) = asleep("monotonic", 1500, &[rate(50), Action::Kill, Action::Wipe, Action::Start]);
+    rig.act(&[N1], rate(-50));
+    assert_all_end_in_time(&rig, MONOTONIC_WAYS);
+}
+
 /// A wait that began afresh at each change would never end.
 #[test]
 fn every_wait_and_timer_ends_although_the_rate_keeps_changing() {

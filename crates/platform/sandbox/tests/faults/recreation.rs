@@ -107,7 +107,7 @@ fn a_node_that_has_lost_a_small_segment_of_data_counts_as_a_lost_disk() {
 }
 
 #[test]
-fn known_bug_j_59_a_segment_that_is_made_after_the_last_poll_is_not_lost_unnoticed_with_init() {
+fn a_segment_that_is_made_after_the_last_poll_is_not_lost_unnoticed_with_init() {
     let harm = |rig: &Rig| {
         std::fs::write(rig.inside(N1, "/data/go"), "").unwrap();
         assert!(eventually(|| rig.inside(N1, "/data/made").exists()));
@@ -115,4 +115,27 @@ fn known_bug_j_59_a_segment_that_is_made_after_the_last_poll_is_not_lost_unnotic
     };
     let write = "(until [ -e go ]; do sleep 0.01; done; ipcmk --shmem 4096 > draft; mv draft made) >/dev/null 2>&1 & true";
     assert_eq!(after_recreation(script(""), write, harm, "true"), None);
+}
+
+#[test]
+fn as_root_a_mapping_that_is_made_after_the_last_poll_is_not_lost_unnoticed_with_the_daemon() {
+    let source = r#"int main(void) { int file = open("mapped", O_RDWR | O_CREAT, 0600); ftruncate(file, 1);
+        while (access("go", F_OK)) usleep(1000);
+        *(char *)mmap(0, 1, PROT_WRITE, MAP_SHARED, file, 0) = 'x'; creat("made", 0600); pause(); }"#;
+    let program = compile("map", source, "-w -include unistd.h -include fcntl.h -include sys/mman.h");
+    // The clock's shim maps a page too.
+    let node = NodeSpec { disk: fuse(Persistence::Journal), settable_clock: true, ..script("") };
+    let harm = |rig: &Rig| {
+        std::fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+        assert!(eventually(|| rig.inside(N1, "/data/made").exists()));
+        signal(rig.daemon(N1), "KILL");
+    };
+    let start = "map >/dev/null 2>&1 & true";
+    assert_eq!(after_recreation(shipping(&program, "map", node), start, harm, "true"), None);
+}
+
+#[test]
+fn a_node_with_no_segment_is_intact_although_its_init_is_killed() {
+    let harm = |rig: &Rig| signal(rig.init(N1), "KILL");
+    assert_eq!(after_recreation(script(""), "echo kept > file", harm, "cat file").as_deref(), Some("0 kept"));
 }

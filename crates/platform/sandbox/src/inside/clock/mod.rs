@@ -29,6 +29,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
+pub use self::page::STATE as SHARED_PAGE;
 use self::page::{Clocks, Page};
 use self::rate::Rate;
 use self::trap::Trapper;
@@ -106,6 +107,11 @@ impl NodeClock {
     /// filter.
     pub fn filter(&self) -> Vec<libc::sock_filter> {
         trap::filter(self.rate.is_some())
+    }
+
+    /// Call it when the node's [uptime](super::uptime) has been reset. A fault that is in force stays so.
+    pub fn note_reboot(&mut self) {
+        self.page.note_reboot();
     }
 
     pub fn next_jump(&self) -> Option<Instant> {

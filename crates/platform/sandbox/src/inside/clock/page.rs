@@ -19,6 +19,7 @@ use super::drift::{Drift, RATE_BITS};
 use super::speed::Speed;
 use crate::ClockSpeed;
 use crate::inside::processes::Process;
+use crate::inside::uptime;
 
 pub const PATH: &CStr = c"/dev/.faultline-clock";
 pub const SIZE: u64 = 4096;
@@ -178,6 +179,14 @@ impl Page {
         state.drift_sequence.fetch_add(1, SeqCst);
     }
 
+    /// What the monotonic clock has gained or lost until now goes with the old uptime.
+    pub fn note_reboot(&mut self) {
+        self.speed.monotonic.origin = monotonic_now();
+        self.state.monotonic_origin.store(self.speed.monotonic.origin, SeqCst);
+        self.state.rate_witness_given.store(0, SeqCst);
+        self.change_drift(Drift::after_reboot);
+    }
+
     /// Lets the shim convert waits, if the clock is fast and will keep its present rate.
     pub fn share_wait_scale(&self) {
         let (clocks, one) = (self.clocks(), 1_u128 << RATE_BITS);
@@ -233,11 +242,14 @@ impl Page {
     }
 }
 
-/// The true monotonic clock, in nanoseconds.
+/// The node's true monotonic clock, in nanoseconds.
 pub fn monotonic_now() -> i64 {
     now(ClockId::CLOCK_MONOTONIC)
 }
 
+/// What the kernel would tell the store.
 pub fn now(clock: ClockId) -> i64 {
+    let is_uptime = [ClockId::CLOCK_MONOTONIC, ClockId::CLOCK_BOOTTIME].contains(&clock);
     clock_gettime(clock).expect("Linux has this clock").num_nanoseconds()
+        - if is_uptime { uptime::lag() } else { 0 }
 }

@@ -22,6 +22,7 @@ use crate::inside::tracee::{self, Tracee};
 use crate::inside::tracer::{
     self, ERESTART_RESTARTBLOCK, ERESTARTNOHAND, ERESTARTNOINTR, ERESTARTSYS, Tracer,
 };
+use crate::inside::uptime;
 
 /// A deadline that would be no later than this is left as it is.
 const TOLERATED_LATENESS: i128 = 1_000_000;
@@ -204,12 +205,24 @@ impl Armed {
                 match setting {
                     None => libc::syscall(libc::SYS_timerfd_gettime, timer, &mut old),
                     Some((flags, new)) => {
+                        let new = self.for_init(flags, new);
                         libc::syscall(libc::SYS_timerfd_settime, timer, flags, &new, &mut old)
                     }
                 }
             };
             Errno::result(result).map(|_| old)
         })
+    }
+
+    /// The kernel takes a deadline by its caller's clock, and init's is [ahead](uptime) of the node's.
+    fn for_init(&self, flags: u64, setting @ [a, b, seconds, nanos]: [i64; 4]) -> [i64; 4] {
+        let is_by_uptime = matches!(self.request.kind, Timeout::MonotonicDeadline | Timeout::BootDeadline);
+        if !is_by_uptime || flags & libc::TFD_TIMER_ABSTIME as u64 == 0 {
+            return setting;
+        }
+        let [seconds, nanos] =
+            waits::timespec(i128::from(seconds) * waits::NANOS + i128::from(nanos + uptime::lag()));
+        [a, b, seconds, nanos]
     }
 
     /// `exchange` gives the timer any flags and setting, and returns the time that it had left.
