@@ -430,6 +430,7 @@ impl Init {
                 if wiped.confirmed {
                     self.reboot()?;
                     self.store.prelude = None;
+                    self.store.unread_damage = UnreadDamage::new(true);
                     self.preparation.enter(Progress::Due, &self.store)?;
                 }
                 Ok(wiped)

@@ -60,3 +60,19 @@ fn damage_that_is_opened_by_another_name_or_needs_no_open_may_have_been_read() {
     let truncation = Action::Truncate { bytes: 1, files: Vec::new(), seed: 0 };
     assert_eq!(is_unread_after(Disk::Directory, truncation, &[""]), [false]);
 }
+
+#[test]
+fn a_restore_leaves_no_damage_that_could_excuse_an_exit() {
+    let store = "[ -e f ] && { : < f; exit 3; }; seq 2000 > f; echo; exec sleep 1000";
+    let rig = Rig::running(1, script(store));
+    rig.await_lines(N1, 1);
+    let restore = Action::Command(sandbox::NodeCommand::Restore(vec!["touch".into(), "f".into()]));
+    rig.act(&[N1], Action::Kill);
+    for (earlier, action) in [flip(), restore].into_iter().enumerate() {
+        rig.act(&[N1], action);
+        drop(rig.attempt(Action::Start));
+        assert!(eventually(|| exits(&rig).len() > earlier));
+    }
+    let exits = rig.sandbox.status(N1).unwrap().recent_exits;
+    assert_eq!(Vec::from_iter(exits.iter().map(|exit| exit.unread_damage == Duration::MAX)), [false, true]);
+}
