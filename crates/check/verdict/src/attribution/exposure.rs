@@ -63,6 +63,11 @@ impl Exposures {
         })
     }
 
+    /// The nodes whose disks may still hold corruption at this `time`, found or not.
+    pub fn with_corruption(&self, time: Time) -> Nodes {
+        self.nodes_where(|each| each.hazard == Hazard::Corruption && each.lasts_beyond(time))
+    }
+
     /// The nodes that have not exited since their disks were damaged, and still may.
     pub fn with_unnoticed_damage(&self, time: Time) -> Nodes {
         self.nodes_where(|each| each.is_unnoticed_damage(time) && each.awaits_repair.is_none())

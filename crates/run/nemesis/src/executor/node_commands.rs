@@ -63,7 +63,7 @@ impl Executor {
             }
         };
         self.spread_shared_change(node).await?;
-        if action == BACKUP {
+        if action == BACKUP && !self.failures.may_back_up_damage(node) {
             self.store.put(&LAST_BACKUP, &Some(Backup { node, began })).await?;
         }
         Ok(seen)

@@ -225,8 +225,9 @@ fn is_scripted_under_a_fault(step: &StepContext<'_>) -> bool {
 async fn restore(step: &StepContext<'_>) -> Result<String> {
     let (executor, store) = (step.executor, &step.executor.plan.store);
     if executor.last_backup().await?.is_none() {
-        let node =
-            store.node_ids().find(|node| store.runs_inside(BACKUP, *node)).context("no node has a backup")?;
+        let is_sound =
+            |node: &NodeId| store.runs_inside(BACKUP, *node) && !executor.failures.may_back_up_damage(*node);
+        let node = store.node_ids().find(is_sound).context("no node with an undamaged disk has a backup")?;
         executor.carry_out(BACKUP, node, limit(step)).await?;
     }
     let backup = executor.last_backup().await?.context("the backup was lost")?;

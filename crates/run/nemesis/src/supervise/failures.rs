@@ -325,6 +325,13 @@ impl Failures {
         self.timeline.lock().exposures().nodes_with(is_wanted)
     }
 
+    /// Whether a backup of this node may hold damage, which a restore would copy to every node.
+    pub fn may_back_up_damage(&self, node: NodeId) -> bool {
+        let now = self.cluster.now().earliest;
+        self.damaged().contains(&node)
+            || self.timeline.lock().exposures().with_corruption(now).contains(&node)
+    }
+
     /// The nodes whose disks have failed or been full since their processes started.
     pub fn owed_a_restart(&self) -> Nodes {
         self.timeline.lock().exposures().owed_a_restart()

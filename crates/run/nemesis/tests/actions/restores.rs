@@ -88,3 +88,22 @@ async fn no_command_begins_inside_a_node_while_another_is_being_restored() {
     sleep(Duration::from_millis(500)).await;
     assert_eq!(run.model.facts().victims_of(&backup).len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_never_uses_the_backup_of_a_damaged_node() {
+    let steps = r#"{ at = "0s", until = "1s", fault.bit-flip = { nodes = "n1", bits = 1 } },
+        { at = "2s", until = "3s", fault.action = { name = "backup", nodes = "n1" } },
+        { at = "4s", until = "5s", fault.action = { name = "restore", nodes = "all" } }"#;
+    let tables = r#"[store.actions]
+        backup = { inside = true, run = ["save"] }
+        restore.run = ["load"]
+        [workload.model]
+        name = "eventual"
+        max_staleness = "0s""#;
+    let run = Run::new(&format!("{}{tables}", script("", steps))).await;
+    let _nemesis = run.start_nemesis().await;
+    sleep(Duration::from_secs(30)).await;
+    let backup = Action::Command(sandbox::NodeCommand::Begin(vec!["save".into()]));
+    let [n1, n2] = [0, 1].map(|id| results::journal::Nodes::from([history::NodeId(id)]));
+    assert_eq!(run.model.facts().victims_of(&backup), [n1, n2]);
+}
