@@ -117,6 +117,15 @@ impl Kills {
                     &format!("{node} was killed since it did not stop at SIGTERM"),
                 );
             }
+            // Many servers take a second SIGTERM for an order to exit at once.
+            ProcessEvent::Deviated { node, kind: results::DeviationKind::SecondSigterm, .. } => {
+                let nodes = &(&self.killed | &Nodes::from([*node]));
+                let kill = Kill { nodes, roles: None, since: during.from, is_such: FaultKind::kills };
+                let what = format!(
+                    "{node}'s server may have had a second SIGTERM, since its wrapper did not wait for it"
+                );
+                self.count_unplanned(plan, kill, &what);
+            }
             ProcessEvent::DiedInOutage { nodes, lost_power, roles } => {
                 let cuts_power: fn(FaultKind) -> bool = |kind| kind == FaultKind::PowerLoss;
                 let is_such = if *lost_power { cuts_power } else { FaultKind::kills };

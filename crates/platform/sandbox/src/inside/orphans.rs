@@ -21,6 +21,7 @@ use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
 use results::DeviationKind;
 
+use super::deviations::{self, Scope};
 use super::processes::{self, status_field};
 use crate::{ExitStatus, STOP_TIMEOUT};
 
@@ -64,7 +65,6 @@ pub struct Orphans {
     pub next_due: Option<Instant>,
     /// With their programs, since a shell's child loses a signal that comes just before it runs its own.
     signalled: BTreeMap<Pid, Option<PathBuf>>,
-    may_have_repeated: bool,
     /// Whether init has signalled a server that may answer the signal, and so pass it on to the rest.
     may_server_pass_on: bool,
 }
@@ -77,7 +77,6 @@ impl Orphans {
             request,
             next_due: None,
             signalled: BTreeMap::new(),
-            may_have_repeated: false,
             may_server_pass_on: false,
         }
     }
@@ -85,11 +84,6 @@ impl Orphans {
     /// How long after the request the latest time to stop begins.
     pub fn delay(&self) -> Duration {
         self.next_due.unwrap_or(self.last_asked_at).duration_since(self.request.at)
-    }
-
-    /// What the server may have met that a service manager would have spared it.
-    pub fn deviation(&self) -> Option<DeviationKind> {
-        self.may_have_repeated.then_some(DeviationKind::SecondSigterm)
     }
 
     pub fn are_reaped(&self) -> bool {
@@ -124,7 +118,11 @@ impl Orphans {
         for pid in due {
             if self.note_signal(pid) {
                 self.last_asked_at = Instant::now();
-                self.may_have_repeated |= server.is_some() && self.request.may_be_passed_on;
+                if let Some(server) =
+                    server.filter(|it| self.request.may_be_passed_on && self.request.may_be_answered_by(*it))
+                {
+                    deviations::record(DeviationKind::SecondSigterm, Scope::Process(server), Instant::now());
+                }
                 self.request.may_be_passed_on |= Some(pid) != server && catches_sigterm(pid);
                 self.may_server_pass_on |= Some(pid) == server && self.request.may_be_answered_by(pid);
                 // Init has not reaped its child, so the id is still that child's.

@@ -661,9 +661,8 @@ impl Store {
             return Ok(());
         }
         let exit = self.exit(StoreProcess::Server, server, status.clone())?;
-        let deviation = exit.deviation.or_else(|| self.orphans.as_ref()?.deviation());
         let unread_damage = self.unread_damage.at_exit(age);
-        let exit = Exit { age, uptime: exit.uptime.saturating_sub(age), unread_damage, deviation, ..exit };
+        let exit = Exit { age, uptime: exit.uptime.saturating_sub(age), unread_damage, ..exit };
         if status.is_orderly() && outside_signal != OutsideSignal::None {
             self.exits.note_alone(exit);
             return Ok(());

@@ -394,6 +394,10 @@ fn a_server_whose_wrapper_catches_sigterm_gets_one_in_the_end_and_its_exit_code_
         let rig = terminated_behind(&format!("trap '{trap}' TERM; SERVER & p=$!; wait"), "exit 3");
         let exit = rig.sandbox.status(N1).unwrap().recent_exits.remove(0);
         assert_eq!((exit.status, exit.deviation.is_some()), (ExitStatus::Code(3), is_in_doubt), "{trap}");
+        assert_eq!(
+            rig.deviations(),
+            Vec::from_iter(is_in_doubt.then_some(results::DeviationKind::SecondSigterm))
+        );
     }
 }
 
