@@ -12,6 +12,9 @@ pub enum Eviction {
     /// usually does on Linux, and may build on them.
     OnceSkipped,
     All,
+    /// `All` until that has dropped something, then `OnceSkipped` until that has, and so on. The first soon exposes a store
+    /// that acknowledged the pages, and only the second one that trusts them after its restart.
+    Alternating,
 }
 
 /// What a power loss may keep of the changes that were not synced.

@@ -197,8 +197,8 @@ fn eviction_of(plan: &Plan) -> Eviction {
         // A store that acknowledges before it syncs would lose acknowledged writes, on more disks than its plan tolerates.
         (false, _) => Eviction::None,
         (true, true) => Eviction::OnceSkipped,
-        // Nothing else would show what the disk lacks.
-        (true, false) => Eviction::All,
+        // Only an eviction can show what the disk lacks.
+        (true, false) => Eviction::Alternating,
     }
 }
 
@@ -443,8 +443,8 @@ mod tests {
         for (syncs, faults, expected) in [
             (true, "kinds = ['disk-error', 'power-loss']".into(), Eviction::OnceSkipped),
             (true, script("power-loss"), Eviction::OnceSkipped),
-            (true, script("kill"), Eviction::All),
-            (true, "kinds = ['disk-error', 'kill']".into(), Eviction::All),
+            (true, script("kill"), Eviction::Alternating),
+            (true, "kinds = ['disk-error', 'kill']".into(), Eviction::Alternating),
             (false, "kinds = ['disk-error', 'kill']".into(), Eviction::None),
         ] {
             let text = format!(

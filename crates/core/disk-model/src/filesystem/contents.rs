@@ -134,7 +134,7 @@ impl Contents {
         match eviction {
             Eviction::None => false,
             Eviction::OnceSkipped => !self.unsaved.is_empty(),
-            Eviction::All => self.has_failed_sync(),
+            Eviction::All | Eviction::Alternating => self.has_failed_sync(),
         }
     }
 

@@ -92,7 +92,15 @@ impl<S: Storage> FileSystem<S> {
     }
 
     pub fn has_failed_syncs(&self, eviction: Eviction) -> bool {
-        self.inodes.values().any(|inode| inode.contents.is_due_for(eviction))
+        self.inodes.values().any(|inode| inode.contents.is_due_for(self.turn_of(eviction)))
+    }
+
+    fn turn_of(&self, eviction: Eviction) -> Eviction {
+        if eviction == Eviction::Alternating && self.evictions % 2 == 1 {
+            Eviction::OnceSkipped
+        } else {
+            eviction
+        }
     }
 
     /// Writes back old changes. Call it a few times a second, with the time on a monotonic clock.
@@ -165,6 +173,8 @@ impl<S: Storage> FileSystem<S> {
     /// Drops the data that failed syncs left only in the cache, as Linux may at any time. No inode may be
     /// held.
     pub fn evict_failed_syncs(&mut self, eviction: Eviction) {
+        let (is_due, eviction) = (self.has_failed_syncs(eviction), self.turn_of(eviction));
+        self.evictions += u64::from(is_due);
         self.image.storage.invalidate_index();
         for (ino, inode) in self.inodes.iter_mut().filter(|(_, inode)| inode.contents.is_due_for(eviction)) {
             self.synced_writes.forget(*ino);

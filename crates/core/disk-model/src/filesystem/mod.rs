@@ -65,6 +65,8 @@ pub struct FileSystem<S> {
     /// What the last change was at recent times, oldest first.
     ages: VecDeque<(Duration, Seq)>,
     synced_writes: SyncedWrites,
+    /// How often the pages of failed syncs have been dropped.
+    evictions: u64,
 }
 
 impl<S: Storage> FileSystem<S> {
@@ -95,6 +97,7 @@ impl<S: Storage> FileSystem<S> {
             committed: 0,
             ages: VecDeque::new(),
             synced_writes: SyncedWrites::default(),
+            evictions: 0,
         };
         fs.keep_reachable();
         fs.image.storage.rewrite_index(&fs.inodes);

@@ -155,6 +155,25 @@ fn a_failed_sync_never_leaves_a_sector_that_was_not_in_the_file_nor_harms_a_page
 }
 
 #[test]
+fn every_other_failed_sync_outlasts_a_restart_and_is_lost_once_the_store_has_built_on_it() {
+    let (mut fs, top) = new(Persistence::Journal);
+    let ino = make(&mut fs, top, "log", Kind::File);
+    sync(&mut fs, ino);
+    let after_death = |fs: &mut FileSystem| {
+        fs.evict_failed_syncs(crate::Eviction::Alternating);
+        fs.read(ino, 0, 1).contains(&1)
+    };
+    for outlasts in [false, true, false, true] {
+        fs.write(ino, 0, &[1]).unwrap();
+        assert!(fs.fail_sync(ino, fs.last_seq()));
+        assert_eq!([after_death(&mut fs), after_death(&mut fs)], [outlasts; 2]);
+        fs.write(ino, BLOCK, &[2]).unwrap();
+        sync(&mut fs, ino);
+        assert!(!after_death(&mut fs));
+    }
+}
+
+#[test]
 fn names_survive_as_each_model_promises_and_no_file_that_was_only_moved_is_lost() {
     for (seed, model) in (0..3000).zip(MODELS.into_iter().cycle()) {
         let (mut random, (mut fs, top)) = (ChaCha8Rng::seed_from_u64(seed), new(model));
