@@ -309,7 +309,7 @@ impl NodeDisk {
         let root = Beneath::open("/")?;
         saved_disk::pack(
             &root,
-            &saved_disk::Contents::of(&root, &self.installed.files, &self.volumes)?,
+            &saved_disk::Contents::of(&root, &self.installed.files, &self.volumes, &self.in_memory)?,
             limit,
             to,
         )

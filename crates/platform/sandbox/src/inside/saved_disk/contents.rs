@@ -18,6 +18,9 @@ pub struct Contents {
     pub rendered: BTreeMap<PathBuf, String>,
     /// The image's data that the store has removed. A directory stands for all that it held.
     pub removed: Vec<PathBuf>,
+    /// The [`checksum`] of each other part of the image that the store has removed. It may be part of the build, so a later
+    /// image loses it only if it is the same there.
+    pub removed_if_same: BTreeMap<PathBuf, u32>,
     /// The directories that take the place of the later image's.
     pub data_directories: BTreeSet<PathBuf>,
     /// The [`checksum`] in the image of each outermost one that is in no volume. It may hold part of the build, so a later
@@ -26,17 +29,20 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// A later run is a reboot, so it gets nothing from the directories that are `in_memory`.
     pub fn of(
         root: &Beneath,
         rendered: &BTreeMap<PathBuf, String>,
         volumes: &[PathBuf],
+        in_memory: &[&Path],
     ) -> io::Result<Contents> {
         let mut contents = Contents { rendered: rendered.clone(), ..Contents::default() };
         contents.rendered.retain(|path, text| {
             let read = |file: File| io::read_to_string(file.take(text.len() as u64 + 1));
             !root.read(path).and_then(read).is_ok_and(|found| found == *text)
         });
-        for directory in writable() {
+        let saved = || writable().filter(|directory| !in_memory.contains(directory));
+        for directory in saved() {
             contents.paths.push(directory.to_owned());
             contents.paths.extend(root.tree(directory)?);
         }
@@ -49,13 +55,21 @@ impl Contents {
             let of_image = BTreeSet::from_iter(ownership.of_image);
             contents.paths.retain(|path| !of_image.contains(path) || is_directory(root, path));
             let is_removed = |path: &PathBuf| {
-                root.inspect(path).is_err()
-                    && path.parent().is_some_and(|parent| is_directory(root, parent))
-                    && (is_in_volume(path)
-                        || ownership.data_directories.iter().any(|it| it.starts_with(path)))
+                root.inspect(path).is_err() && path.parent().is_some_and(|parent| is_directory(root, parent))
             };
-            for directory in writable() {
-                contents.removed.extend(image.tree(directory)?.into_iter().filter(is_removed));
+            let is_data = |path: &Path| {
+                is_in_volume(path) || ownership.data_directories.iter().any(|it| it.starts_with(path))
+            };
+            for directory in saved() {
+                for path in image.tree(directory)?.into_iter().filter(is_removed) {
+                    if is_data(&path) {
+                        contents.removed.push(path);
+                    } else if !rendered.contains_key(&path)
+                        && !path.ancestors().any(|it| ownership.data_directories.contains(it))
+                    {
+                        contents.removed_if_same.insert(path.clone(), checksum(&image, &path)?);
+                    }
+                }
             }
             for directory in ownership.data_directories.iter().filter(|it| !is_in_volume(it)) {
                 if !contents.seeds.keys().any(|above| directory.starts_with(above)) {
@@ -68,10 +82,11 @@ impl Contents {
     }
 }
 
-/// Covers the names, contents and links under `directory`.
-pub fn checksum(root: &Beneath, directory: &Path) -> io::Result<u32> {
+/// Covers the names, contents and links under `top`, or those of `top` itself if it is no directory.
+pub fn checksum(root: &Beneath, top: &Path) -> io::Result<u32> {
     let (mut sum, mut chunk) = (crc32fast::Hasher::new(), vec![0; 1 << 16]);
-    for path in BTreeSet::from_iter(root.tree(directory)?) {
+    let paths = if is_directory(root, top) { root.tree(top)? } else { vec![top.to_owned()] };
+    for path in BTreeSet::from_iter(paths) {
         for name in [&path, &root.read_link(&path).unwrap_or_default()] {
             sum.update(name.as_os_str().as_encoded_bytes());
         }

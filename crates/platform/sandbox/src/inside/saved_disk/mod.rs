@@ -1,10 +1,11 @@
 //! A node's whole disk as a tar archive, from which a later run starts.
 //!
-//! A store may depend on any of its links, modes and times, so an archive has them all or is not written. Sockets are left
+//! A store may depend on any of its links, modes, times and extended attributes, so an archive has them all or is not written. Sockets are left
 //! out: one is of no use without its process. An archive is unpacked inside the node and with the store's privileges, so a
 //! link in it leads nowhere that the store could not write itself.
 
 mod contents;
+mod extended_attributes;
 mod merge;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 use tar::{Entry, EntryType, Header};
 
 pub use self::contents::Contents;
+use self::extended_attributes::ExtendedAttribute;
 use self::merge::merge;
 use super::archive::plain_path;
 use super::disk::{OMITTED, TAR_BLOCK, place};
@@ -38,6 +40,11 @@ const REMOVED: (&str, &str) = ("comment", "removed");
 const RENDERED: &str = "rendered ";
 /// In a pax comment, this comes before one of [`Contents::seeds`].
 const SEED: &str = "seed ";
+/// In a pax comment, this comes before one of [`Contents::removed_if_same`].
+const IF_SAME: &str = "if-same ";
+/// In a pax comment, this comes before a list of extended attributes, as JSON. Their usual records hold raw bytes, and the
+/// library can't read one that has a newline.
+const EXTENDED: &str = "xattrs ";
 /// The unit in which a sparse file's zeros become holes again.
 const HOLE_BYTES: u64 = 64 << 10;
 
@@ -46,9 +53,11 @@ pub fn pack(root: &Beneath, contents: &Contents, limit: u64, to: impl Write) -> 
     let (mut archive, mut room) = (tar::Builder::new(to), limit);
     let mut first_names = HashMap::new();
     let as_comment = |text: &String| format!("{RENDERED}{}", serde_json::json!(text));
-    for path in contents.rendered.keys().filter(|path| root.inspect(path).is_err()).chain(&contents.removed) {
+    let removed = contents.rendered.keys().filter(|path| root.inspect(path).is_err());
+    for path in removed.chain(&contents.removed).chain(contents.removed_if_same.keys()) {
         let rendered = contents.rendered.get(path).map(as_comment);
-        let records = rendered.as_deref().map(|text| ("comment", text)).into_iter().chain([REMOVED]);
+        let if_same = contents.removed_if_same.get(path).map(|sum| format!("{IF_SAME}{sum}"));
+        let records = rendered.iter().chain(&if_same).map(|text| ("comment", text.as_str())).chain([REMOVED]);
         archive.append_pax_extensions(records.map(|(key, value)| (key, value.as_bytes())))?;
         let mut header = Header::new_gnu();
         header.set_mode(0);
@@ -70,7 +79,11 @@ pub fn pack(root: &Beneath, contents: &Contents, limit: u64, to: impl Write) -> 
         let whole = contents.data_directories.contains(path).then_some(WHOLE);
         let rendered = contents.rendered.get(path).map(as_comment);
         let seed = contents.seeds.get(path).map(|sum| format!("{SEED}{sum}"));
+        let extended = extended_attributes::read(root, path)?;
+        let extended = (first_name == name && !extended.is_empty())
+            .then(|| format!("{EXTENDED}{}", serde_json::json!(extended)));
         let comments = [
+            extended.as_deref().map(|text| ("comment", text)),
             sparse,
             whole,
             seed.as_deref().map(|text| ("comment", text)),
@@ -152,6 +165,11 @@ fn unpack(
         }
         let attributes = Attributes::of(&mut entry, previous)?;
         previous = attributes.modified;
+        if let Some(sum) = attributes.if_same
+            && contents::checksum(&Beneath::open(root)?, &Path::new("/").join(&name)).ok() != Some(sum)
+        {
+            continue;
+        }
         if attributes.is_removed && rendered.iter().any(|file| file.starts_with(&path) && *file != path) {
             empty_except(&path, rendered)?;
             continue;
@@ -182,6 +200,9 @@ fn unpack(
             );
             fs::write(&path, merged.context(conflict)?)?;
         }
+        extended_attributes::write(&path, &attributes.extended).with_context(|| {
+            format!("cannot give {name:?} its extended attributes; the FUSE disk has none, so set store.persistence = \"ext4\"")
+        })?;
         match is_directory {
             true => directories.push((path, attributes)),
             false if attributes.is_removed => {}
@@ -249,6 +270,8 @@ pub(super) struct Attributes {
     is_removed: bool,
     rendered: Option<String>,
     seed: Option<u32>,
+    if_same: Option<u32>,
+    extended: Vec<ExtendedAttribute>,
 }
 
 impl Attributes {
@@ -257,7 +280,7 @@ impl Attributes {
         let (mode, seconds) = (entry.header().mode()? & 0o7777, entry.header().mtime().unwrap_or(0));
         let mut modified = (seconds != 0).then(|| within_second(seconds.cast_signed(), previous));
         let (mut is_sparse, mut is_whole, mut is_removed, mut rendered) = (false, false, false, None);
-        let mut seed = None;
+        let (mut seed, mut if_same, mut extended) = (None, None, Vec::new());
         for record in entry.pax_extensions()?.into_iter().flatten().flatten() {
             match (record.key().unwrap_or_default(), record.value().unwrap_or_default()) {
                 ("mtime", text) => modified = Some(parse_time(text).context("an entry's time is malformed")?),
@@ -265,13 +288,19 @@ impl Attributes {
                 WHOLE => is_whole = true,
                 REMOVED => is_removed = true,
                 ("comment", text) if text.starts_with(SEED) => seed = Some(text[SEED.len()..].parse()?),
+                ("comment", text) if text.starts_with(IF_SAME) => {
+                    if_same = Some(text[IF_SAME.len()..].parse()?)
+                }
+                ("comment", text) if text.starts_with(EXTENDED) => {
+                    extended = serde_json::from_str(&text[EXTENDED.len()..])?
+                }
                 ("comment", text) if text.starts_with(RENDERED) => {
                     rendered = Some(serde_json::from_str(&text[RENDERED.len()..])?);
                 }
                 _ => {}
             }
         }
-        Ok(Attributes { mode, modified, is_sparse, is_whole, is_removed, rendered, seed })
+        Ok(Attributes { mode, modified, is_sparse, is_whole, is_removed, rendered, seed, if_same, extended })
     }
 
     pub fn apply_to(&self, path: &Path) -> Result<()> {

@@ -28,6 +28,7 @@ fn packed(script: &str, limit: u64) -> (TempDir, Result<Vec<u8>>) {
         paths,
         rendered,
         removed: vec!["/data/seed".into()],
+        removed_if_same: Default::default(),
         data_directories: [data.to_owned()].into(),
     };
     (folder, pack(&root, &contents, limit, &mut archive).map(|()| archive))
@@ -47,6 +48,38 @@ fn every_file_link_mode_and_time_comes_back() {
     assert_eq!(shell(&copy, list), shell(&original, list));
     let allocated = |name| copy.path().join(name).metadata().unwrap().blocks() * 512;
     assert!(allocated("data/holes") <= HOLE_BYTES && allocated("data/ahead") >= 128 << 10);
+}
+
+#[test]
+fn extended_attributes_come_back_whatever_their_bytes() {
+    let (folder, mut archive) = (tempdir().unwrap(), Vec::new());
+    shell(&folder, "mkdir data; echo one > data/log");
+    let attributes = [(b"user.version".to_vec(), b"7\n\0\xff".to_vec())];
+    let paths = ["/data", "/data/log"].map(PathBuf::from).to_vec();
+    for path in ["data", "data/log"] {
+        extended_attributes::write(&folder.path().join(path), &attributes).unwrap();
+    }
+    shell(&folder, "chmod 400 data/log");
+    let contents = Contents { paths: paths.clone(), ..Contents::default() };
+    pack(&Beneath::open(&folder).unwrap(), &contents, 1 << 20, &mut archive).unwrap();
+    let copy = unpacked(&archive).unwrap();
+    for path in paths {
+        assert_eq!(extended_attributes::read(&Beneath::open(&copy).unwrap(), &path).unwrap(), attributes);
+    }
+}
+
+#[test]
+fn what_the_store_removed_from_its_image_goes_from_a_later_image_only_if_it_is_the_same_there() {
+    let (old, later, mut archive) = (tempdir().unwrap(), tempdir().unwrap(), Vec::new());
+    shell(&old, "mkdir -p data/setup; cd data; echo 1 | tee first-run changed setup/step gone");
+    shell(&later, "mkdir -p data/setup; cd data; echo 1 | tee first-run setup/step; echo 2 > changed");
+    let root = Beneath::open(&old).unwrap();
+    let removed = ["first-run", "changed", "setup", "gone"].map(|name| Path::new("/data").join(name));
+    let removed_if_same =
+        removed.map(|path| (path.clone(), contents::checksum(&root, &path).unwrap())).into();
+    pack(&root, &Contents { removed_if_same, ..Contents::default() }, 1 << 20, &mut archive).unwrap();
+    unpack(&archive[..], later.path(), &[], |_| true).unwrap();
+    assert_eq!(shell(&later, "ls data"), "changed\n");
 }
 
 #[test]
