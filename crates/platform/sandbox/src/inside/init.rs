@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use disk_model::Fate;
 use history::count;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -464,13 +465,15 @@ impl Init {
             Action::Arm { id, trigger } => {
                 self.triggers.note_armed(id);
                 self.disk.ask_daemon::<()>(Command::Arm(id, trigger.clone()))?;
+                let (is_crash_point, armed) =
+                    (trigger.reaction.fate() != Fate::Survives, Evidence::confirmed("the trigger is armed"));
                 self.triggers.watch.arm(id, trigger);
-                Ok(Evidence::confirmed("the trigger is armed"))
+                if is_crash_point { self.unless_served_from_outside(armed) } else { Ok(armed) }
             }
             Action::Disarm { id } => self.disarm(Some(id)),
             Action::DisarmAll => self.disarm(None),
             Action::Command(command) => self.command(command),
-            Action::InjectDiskFault(fault) => self.disk.inject(fault),
+            Action::InjectDiskFault(fault) => self.unless_served_from_outside(self.disk.inject(fault)?),
             Action::HealDiskFault(kind) => match self.disk.fuse() {
                 Some(fuse) => {
                     let healed = fuse.heal(kind)?;
@@ -479,6 +482,11 @@ impl Init {
                 None => Ok(Evidence::confirmed("this disk can't misbehave")),
             },
         }
+    }
+
+    /// For a fault that waits to be met. Whether or not it is met in time, it can't reach a server outside the node.
+    fn unless_served_from_outside(&self, injected: Evidence) -> Result<Evidence> {
+        Ok(self.store.unless_served_from_outside(injected.into())?.evidence)
     }
 
     /// Puts the next build's image and files in place, durably, since a power loss must not undo half of an upgrade.
