@@ -8,7 +8,7 @@ Init now notes that (`sandbox/src/inside/deviations.rs`). If that very process i
 
 A problem of the host would have been the simpler way to report this. It was rejected because it withdraws the failures of every node. It would also have covered any process: PostgreSQL's backends all use `setitimer`, and its server does not. Only the exposures that ordinary stores never have are reported in that way ([D-132](D-132-self-traced-thread.md), [D-436](D-436-deadline-in-a-ring.md)).
 
-The tests are `a_crash_at_a_timer_that_a_slow_clock_ended_early_is_not_the_stores` in `e2e/tests/runs/store_failures.rs`, and those with `in_doubt` in their names in `sandbox/tests/faults/`. Their controls must still be blamed: a converted timer, a profiler's, a child's, a fast clock, a `SIGSEGV`, signals that are handled or far apart, and a crash reporter's one dump.
+The tests are `as_root_a_crash_at_a_timer_that_a_slow_clock_ended_early_is_not_the_stores` in `e2e/tests/runs/store_failures.rs`, and those with `in_doubt` in their names in `sandbox/tests/faults/`. Their controls must still be blamed: a converted timer, a profiler's, a child's, a fast clock, a `SIGSEGV`, signals that are handled or far apart, and a crash reporter's one dump.
 
 In a short run under `strace`, the servers of etcd, Redis and PostgreSQL set none of these timers, nor did the runtimes of Java and Erlang for a socket's timeout.
 

@@ -6,4 +6,4 @@ Status: fixed.
 - **Cause.** That fix carried the damage over with the excuse that it has within a run, so this was [W-9](W-9-unread-damage-excuses-a-crash.md) across two runs.
 - **Fix.** If all of a disk's damage is unread when it is saved, the archive lists those files in `config/.faultline-unread-damage`. The later run's init takes the list, and watches the files as in W-9.
 - **What keeps its excuse.** A disk with no list: an earlier version saved it, or its store had opened a damaged file, and may have copied the damage anywhere.
-- **Test.** The last run of `a_store_may_find_the_damage_that_an_earlier_run_left_on_its_disk`. The finder's script no longer shows the bug.
+- **Test.** The last run of `as_root_a_store_may_find_the_damage_that_an_earlier_run_left_on_its_disk`. The finder's script no longer shows the bug.

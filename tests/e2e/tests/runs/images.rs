@@ -164,7 +164,7 @@ fn an_upgrade_replaces_what_the_old_image_had_in_var() {
 }
 
 #[test]
-fn a_new_image_that_crashes_on_the_old_ones_data_is_a_store_failure() {
+fn as_root_a_new_image_that_crashes_on_the_old_ones_data_is_a_store_failure() {
     let crash_once = "[ -e /srv/state/crashed ] || { echo > /srv/state/crashed; exit 3; }\nexec ";
     upgrade_to(&ENTRY_POINT.replace("exec ", crash_once)).assert_verdict(verdict::Verdict::StoreFailure);
 }

@@ -126,7 +126,7 @@ fn a_store_that_refuses_a_damaged_disk_is_repaired() {
 }
 
 #[test]
-fn a_crash_on_a_sound_disk_is_not_repaired() {
+fn as_root_a_crash_on_a_sound_disk_is_not_repaired() {
     let outcome = with_repair("kill", "mkdir /data/ran || ! mkdir /data/crashed || exit 3");
     outcome.assert_verdict(Verdict::StoreFailure);
     assert!(!log(&outcome, "n1").contains("started the command"));

@@ -28,7 +28,7 @@ fn the_nodes_are_killed_for_their_disks_only_if_the_plan_kills_them_all() {
 }
 
 #[test]
-fn a_store_may_find_the_damage_that_an_earlier_run_left_on_its_disk() {
+fn as_root_a_store_may_find_the_damage_that_an_earlier_run_left_on_its_disk() {
     let store = "store.tolerates.repairs = false
         store.init = ['sh', '-c', 'seq 2000 > table']
         store.repair = ['sh', '-c', 'seq 2000 > table']";

@@ -41,7 +41,7 @@ fn a_lost_write_is_a_lead_at_speed_and_a_violation_when_its_schedule_runs_at_tru
 }
 
 #[test]
-fn a_crash_at_speed_is_only_a_lead() {
+fn as_root_a_crash_at_speed_is_only_a_lead() {
     let plan = r#"store.command = ["sh", "-c", """if [ -e /data/ran ] && mkdir /data/crashed; then exit 3; fi; touch /data/ran
             exec faultline-refstore --node={{ node.number }} --peers={{ nodes | each('{address}') | join(',') }} --data=/data/db"""]
         store.speed = 2

@@ -26,7 +26,7 @@ fn exits_once() -> String {
 }
 
 #[test]
-fn a_crash_is_reported_in_every_format_with_its_log_and_its_disk() {
+fn as_root_a_crash_is_reported_in_every_format_with_its_log_and_its_disk() {
     let outcome = Setup::new(&(exits_once() + "tester.keep_disks = '2 MB'")).finish();
     outcome.assert_because(Verdict::StoreFailure, &["n2 crashed with exit code 9", "before any fault"]);
     let [crash] = &outcome.result.store_failures[..] else { panic!("{:#?}", outcome.result.store_failures) };
@@ -95,7 +95,7 @@ fn assert_loss_is_found(workload: &str) {
 
 /// Linux never ends a timer early, so this store is correct.
 #[test]
-fn a_crash_at_a_timer_that_a_slow_clock_ended_early_is_not_the_stores() {
+fn as_root_a_crash_at_a_timer_that_a_slow_clock_ended_early_is_not_the_stores() {
     let plan = format!(
         r#"store.command = ["python3", "-c", """
 import signal, subprocess, time
