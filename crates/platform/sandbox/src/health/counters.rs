@@ -29,10 +29,10 @@ impl Counters {
         Ok(Counters { counters: tracepoints.into_iter().filter_map(open).collect(), earlier: 0 })
     }
 
-    /// Also counts this tracepoint, in these threads and all that they start later.
-    pub fn add(&mut self, name: &str, filter: &str, threads: &[Pid]) -> nix::Result<()> {
+    /// Also counts this tracepoint, in the calling thread and all that it starts later.
+    pub fn add(&mut self, name: &str, filter: &str) -> nix::Result<()> {
         let tracefs = mount_tracefs()?;
-        self.counters.extend(threads.iter().filter_map(|&thread| open(&tracefs, name, filter, thread)));
+        self.counters.extend(open(&tracefs, name, filter, Pid::from_raw(0)));
         Ok(())
     }
 

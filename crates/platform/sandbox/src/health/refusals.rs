@@ -2,10 +2,9 @@
 //!
 //! No sample of the free space need see these. Ext4 gives back a direct write's blocks before the call returns, and a ring
 //! that the kernel polls frees space with no system call. No tracepoint of ext4's has the result of a buffered write, so
-//! a node that has such a ring also has [the results of its system calls](Refusals::count_calls) counted.
+//! a node also has [the results of its system calls](Refusals::count_calls) counted.
 
 use nix::sys::stat::{major, minor};
-use nix::unistd::Pid;
 
 /// Calls whose `ENOSPC` is about a limit of the kernel's, and not about a disk.
 const FULL_FOR_OTHER_REASONS: [i64; 8] = [
@@ -39,11 +38,11 @@ impl Refusals {
         Ok(Refusals { counters: Counters::open(tracepoints)?, seen: 0 })
     }
 
-    /// Also counts the system calls that fail with `ENOSPC`, in these threads and all that they start later. While such a
+    /// Also counts the system calls that fail with `ENOSPC`, in the calling thread and all that it starts later. While such a
     /// counter exists, every system call on the machine passes a tracepoint.
-    pub fn count_calls(&mut self, threads: &[Pid]) -> nix::Result<()> {
+    pub fn count_calls(&mut self) -> nix::Result<()> {
         let others = FULL_FOR_OTHER_REASONS.map(|call| format!(" && id != {call}")).concat();
-        self.counters.add("raw_syscalls/sys_exit", &format!("ret == {}{others}", -libc::ENOSPC), threads)
+        self.counters.add("raw_syscalls/sys_exit", &format!("ret == {}{others}", -libc::ENOSPC))
     }
 
     /// Whether there has been one since the last call.

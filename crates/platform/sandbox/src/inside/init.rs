@@ -19,7 +19,7 @@ use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::stat::{Mode, umask};
-use nix::unistd::{Pid, dup2_stdin, setsid};
+use nix::unistd::{dup2_stdin, setsid};
 use results::DeviationKind;
 use serde::Serialize;
 
@@ -134,10 +134,11 @@ impl Init {
         let (mut refusals, mut failed_syncs) = (Refusals::default(), Counters::default());
         if node.port.is_some() && node.disk == Disk::Directory {
             // Without root, only the host's samples are left.
-            refusals.count_calls(&[Pid::from_raw(0)]).ok();
+            refusals.count_calls().ok();
             failed_syncs = count_failed_syncs().unwrap_or_default();
         }
         let mut disk = NodeDisk::create(&node, installed, &sandbox.folder, &root, daemon, freezer.clone())?;
+        disk.space_watch().into_iter().for_each(|space| space.count_failed_calls());
         let boot = Boot::open(node.persistent.as_deref(), &root)?;
         let mappings = node.persistent.as_deref().zip(disk.fuse());
         let mappings =

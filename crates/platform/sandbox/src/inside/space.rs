@@ -2,11 +2,10 @@
 //!
 //! Ext4 keeps no count of the requests that it refuses, but it stays full until something is freed. So init reads the free
 //! space before anything is. It traps the calls that free blocks. A file is also freed when its last descriptor closes, and
-//! for that a fanotify event holds each file that was open until init has looked. A ring that the kernel polls frees
-//! space unseen, so from the first of those init has the kernel count the node's failed calls.
+//! for that a fanotify event holds each file that was open until init has looked. Not every kernel has the traps, and a
+//! ring that the kernel polls frees space unseen, so init also has the kernel count the node's failed calls.
 
 use std::cell::{Cell, RefCell};
-use std::collections::HashSet;
 use std::ffi::CString;
 use std::fs::File;
 use std::io::Read;
@@ -17,13 +16,13 @@ use libc::{fanotify_event_metadata, sock_filter};
 use nix::errno::Errno;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
+use super::log;
 use super::root::DISK;
 use super::seccomp::{Call, Test, compile};
-use super::{log, processes, tracee};
 use crate::health::{Refusals, image_shortage};
 
 /// The calls that may free blocks or an inode. `madvise` is trapped only with `MADV_REMOVE`, and `io_uring_enter` only if it
-/// has requests to submit. `io_uring_setup` is here for the ring that it may start.
+/// has requests to submit.
 #[cfg(target_arch = "x86_64")]
 pub const FREEING: &[i64] = &[
     libc::SYS_unlink,
@@ -37,7 +36,6 @@ pub const FREEING: &[i64] = &[
     libc::SYS_fallocate,
     libc::SYS_madvise,
     libc::SYS_io_uring_enter,
-    libc::SYS_io_uring_setup,
 ];
 /// The calls that truncate a file if they have `O_TRUNC`, and the argument with their flags if a filter can read those.
 #[cfg(target_arch = "x86_64")]
@@ -58,8 +56,7 @@ pub struct SpaceWatch {
     /// The fanotify group. `None` if the kernel refused one.
     closes: Option<File>,
     shortage: Cell<Option<String>>,
-    /// `None` until the node has had a polled ring.
-    failed_calls: RefCell<Option<Refusals>>,
+    failed_calls: RefCell<Refusals>,
 }
 
 pub fn filter() -> Vec<sock_filter> {
@@ -87,7 +84,7 @@ impl SpaceWatch {
             group.inspect_err(|error| log::note(format_args!("cannot watch the disk's closes: {error}")));
         // SAFETY: the descriptor is new, so nothing else owns it.
         let closes = group.ok().map(|group| unsafe { File::from_raw_fd(group) });
-        SpaceWatch { closes, shortage: Cell::new(None), failed_calls: RefCell::new(None) }
+        SpaceWatch { closes, shortage: Cell::new(None), failed_calls: RefCell::default() }
     }
 
     /// Call it after each mount.
@@ -138,16 +135,20 @@ impl SpaceWatch {
         // A file that was closed earlier is then freed by this call, as it would be in Linux.
         self.release_closed();
         self.sample();
-        if starts_a_polled_ring(&call) {
-            self.failed_calls.borrow_mut().get_or_insert_with(count_failed_calls);
-        }
         call.proceed();
         None
     }
 
-    /// Whether a call has failed with `ENOSPC` since the last look, on a node that has had a polled ring.
+    /// Covers all that init starts later. Call it once the disk is formatted, so that only its own refusals count.
+    pub fn count_failed_calls(&self) {
+        if let Err(error) = self.failed_calls.borrow_mut().count_calls() {
+            log::note(format_args!("cannot count the calls that find the disk full: {error}"));
+        }
+    }
+
+    /// Whether a call has failed with `ENOSPC` since the last look.
     pub fn take_refusal(&self) -> bool {
-        self.failed_calls.borrow_mut().as_mut().is_some_and(Refusals::take)
+        self.failed_calls.borrow_mut().take()
     }
 
     fn sample(&self) {
@@ -160,30 +161,4 @@ impl SpaceWatch {
     pub fn take_shortage(&self) -> Option<String> {
         self.shortage.take()
     }
-}
-
-fn starts_a_polled_ring(call: &Call) -> bool {
-    const SQPOLL: u64 = 1 << 1;
-    // An `io_uring_params` has two sizes in its first word, and then its flags.
-    i64::from(call.data.nr) == libc::SYS_io_uring_setup
-        && tracee::read_words(call.thread, call.data.args[1]).is_some_and(|[_, flags]| flags & SQPOLL != 0)
-}
-
-/// Covers every thread of the node. Init's own are among them, so it covers each later start of the store too.
-fn count_failed_calls() -> Refusals {
-    // Each thread takes a descriptor.
-    let _ = getrlimit(Resource::RLIMIT_NOFILE)
-        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
-    let list = |directory: &str| processes::numbered(directory).unwrap_or_default();
-    let (mut refusals, mut covered) = (Refusals::default(), HashSet::new());
-    // A thread may start another before its own counter is open.
-    for _ in 0..3 {
-        let threads = list("/proc").into_iter().flat_map(|process| list(&format!("/proc/{process}/task")));
-        let new: Vec<_> = threads.filter(|&thread| covered.insert(thread)).collect();
-        if let Err(error) = refusals.count_calls(&new) {
-            log::note(format_args!("cannot count the calls that find the disk full: {error}"));
-            break;
-        }
-    }
-    refusals
 }
