@@ -10,7 +10,8 @@ pub struct Status {
     pub state: State,
     /// How many times the store has exited without being killed.
     pub unplanned_exits: u32,
-    /// How many times a supervised server has stopped in good order with no signal from outside, which is no such exit.
+    /// Grows when a supervised server stops in good order with no signal from outside, which is no such exit, and when a
+    /// server is found in the place of another.
     #[serde(default)]
     pub own_restarts: u32,
     /// The first error in writing the node's log, which lacks lines from then on. The store did not see the

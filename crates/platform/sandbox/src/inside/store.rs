@@ -74,6 +74,8 @@ pub struct Store {
     dumps: CoreDumps,
     exits: Exits,
     own_restarts: u32,
+    /// Whether a server has been found since the store was last started.
+    has_had_server: bool,
     exceptions: Exceptions,
     io_errors: IoErrors,
     /// When the node was created, or last lost power.
@@ -134,6 +136,7 @@ impl Store {
             dumps: CoreDumps::default(),
             exits,
             own_restarts: 0,
+            has_had_server: false,
             exceptions,
             io_errors: IoErrors::default(),
             booted_at: Instant::now(),
@@ -293,7 +296,7 @@ impl Store {
         let handover = traps.handover(self.supervised.needs_tracing())?;
         self.outside_signals.reset();
         self.unread_damage.watch();
-        (self.stage, self.stop_request) = (stage, None);
+        (self.stage, self.stop_request, self.has_had_server) = (stage, None, false);
         let prelude = self.prelude.as_ref().filter(|_| stage == Stage::Init);
         let program = match stage {
             Stage::Init => {
@@ -625,7 +628,12 @@ impl Store {
         self.watch_helpers();
         let Some(supervisor) = self.supervisor() else { return Ok(()) };
         self.note_servers_exit()?;
+        let was_known = self.supervised.is_known();
         self.supervised.search(supervisor, tracer)?;
+        // Any number of short-lived servers may have come and gone unseen since the last one.
+        if !was_known && self.supervised.is_known() && std::mem::replace(&mut self.has_had_server, true) {
+            self.own_restarts += 1;
+        }
         self.daemon.iter().for_each(|daemon| daemon.kill.watch(self.supervised.pid()));
         // A socket that listened when the disk failed is not that of a server which was started in answer.
         if let Some(daemon) = self.daemon.as_ref().filter(|_| self.io_errors.is_pending())

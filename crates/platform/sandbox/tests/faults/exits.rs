@@ -617,7 +617,7 @@ fn as_root_a_supervised_servers_orderly_stop_is_reported_only_after_a_sigterm_fr
     (1..=2).for_each(|lines| end_server(&rig, lines));
     await_server(&rig, 3);
     assert_eq!(exits(&rig), []);
-    assert_eq!(rig.sandbox.status(N1).unwrap().own_restarts, 2);
+    assert_eq!(rig.sandbox.status(N1).unwrap().own_restarts, 4, "two stops, and two new servers");
 
     signal(children(rig.store(N1))[0], "TERM");
     rig.await_lines(N1, 4);
