@@ -372,3 +372,15 @@ fn a_node_that_broadcasts_while_the_first_rule_is_set_stays_reachable() {
         assert_confirmed(rig.sandbox.probe_network(&rules).unwrap());
     }
 }
+
+#[test]
+fn known_bug_w_56_a_network_failure_between_two_heartbeats_is_noticed() {
+    let (rig, monitor) = (Rig::running(2, script(IDLE)), sandbox::health::Monitor::start(&[]).unwrap());
+    let set_links =
+        |state| within(&rig.network_of(N2), || shell(&format!("ip link set group default {state}")));
+    set_links("down");
+    socket_in(&rig.network_of(N1)).send_to(b"lost", (node_address(N2), 9)).unwrap();
+    set_links("up");
+    rig.sandbox.check_health(&monitor);
+    assert!(monitor.check().iter().any(|report| report.problem.cause == sandbox::health::Cause::Network));
+}
