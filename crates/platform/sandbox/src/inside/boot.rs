@@ -64,11 +64,11 @@ impl Boot {
         Ok(boot)
     }
 
-    /// The store must be dead. The caller empties the [`memory_directories`].
-    pub fn again(&mut self) -> Result<()> {
+    /// The store must be dead. The caller empties the [`memory_directories`]. `time_lost` is as for [`Uptime::reset`].
+    pub fn again(&mut self, time_lost: i64) -> Result<()> {
         self.lock = None;
         unshare(CloneFlags::CLONE_NEWIPC).context("cannot replace the node's IPC namespace")?;
-        self.uptime.reset()?;
+        self.uptime.reset(time_lost)?;
         self.draw_id()
     }
 

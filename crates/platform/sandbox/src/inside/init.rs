@@ -531,7 +531,7 @@ impl Init {
 
     /// The store must be dead.
     fn reboot(&mut self) -> Result<()> {
-        self.boot.again()?;
+        self.boot.again(self.traps.clock.as_ref().map_or(0, NodeClock::time_lost))?;
         self.traps.clock.iter_mut().for_each(NodeClock::note_reboot);
         Ok(())
     }

@@ -1,8 +1,8 @@
-//! The node's monotonic clock and uptime, which a power loss or a wipe starts again.
+//! The node's uptime, which a power loss or a wipe starts again.
 //!
-//! A store may detect a reboot by its uptime. So from the first reboot on, each program that init starts gets a time
-//! namespace whose clocks are behind the host's. Init stays outside it, since its own timers must go on. Wherever it deals
-//! in the store's deadlines, it subtracts [`lag`].
+//! A store may detect a reboot by it. So from the first reboot on, each program that init starts gets a time namespace whose
+//! `CLOCK_BOOTTIME` is behind the host's. Init stays outside it, and subtracts [`lag`] wherever it deals in the store's
+//! deadlines. The monotonic clock goes on: `journal/bugs/J-65-uptime-survives-a-power-loss.md` says why.
 
 use std::convert::Infallible;
 use std::fs::{self, File};
@@ -45,9 +45,10 @@ impl Uptime {
         Ok(Uptime { kept })
     }
 
-    /// The store must be dead.
-    pub fn reset(&self) -> Result<()> {
-        let lag = clock_gettime(ClockId::CLOCK_MONOTONIC)?.num_nanoseconds() - UPTIME_AT_BOOT;
+    /// The store must be dead. `lost` are the nanoseconds by which a fault has left its clocks behind, which must not take
+    /// its uptime below 0.
+    pub fn reset(&self, lost: i64) -> Result<()> {
+        let lag = clock_gettime(ClockId::CLOCK_BOOTTIME)?.num_nanoseconds() - UPTIME_AT_BOOT - lost;
         if LAG.swap(lag, SeqCst) == 0 && !can_enter()? {
             LAG.store(0, SeqCst);
             log::note("the uptime goes on, since this kernel gives the node no time namespace");
@@ -57,12 +58,12 @@ impl Uptime {
     }
 }
 
-/// The nanoseconds by which the node's `CLOCK_MONOTONIC` and `CLOCK_BOOTTIME` are behind init's.
+/// The nanoseconds by which the node's `CLOCK_BOOTTIME` is behind init's.
 pub fn lag() -> i64 {
     LAG.load(SeqCst)
 }
 
-/// Gives the node's clocks to a [fork](launch::fork) that still has its privileges.
+/// Gives the node's uptime to a [fork](launch::fork) that still has its privileges.
 pub fn enter() -> Result<()> {
     if lag() == 0 {
         return Ok(());
@@ -71,12 +72,14 @@ pub fn enter() -> Result<()> {
     unshare(time_namespace)?;
     // The new namespace begins with init's own offsets, which are 0 unless the tester runs in a container that has some.
     let shifted = |line: &str| {
-        let [clock, seconds, nanos] = line.split_whitespace().collect::<Vec<_>>()[..] else { return None };
+        let ["boottime", seconds, nanos] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+            return None;
+        };
         let offset = seconds.parse::<i64>().ok()? * NANOS + nanos.parse::<i64>().ok()? - lag();
-        Some(format!("{clock} {} {}\n", offset.div_euclid(NANOS), offset.rem_euclid(NANOS)))
+        Some(format!("boottime {} {}\n", offset.div_euclid(NANOS), offset.rem_euclid(NANOS)))
     };
-    let offsets: Option<String> = fs::read_to_string(OFFSETS)?.lines().map(shifted).collect();
-    fs::write(OFFSETS, offsets.with_context(|| format!("cannot understand {OFFSETS}"))?)?;
+    let offset = fs::read_to_string(OFFSETS)?.lines().find_map(shifted);
+    fs::write(OFFSETS, offset.with_context(|| format!("cannot understand {OFFSETS}"))?)?;
     setns(File::open("/proc/self/ns/time_for_children")?, time_namespace).context("cannot reset the uptime")
 }
 

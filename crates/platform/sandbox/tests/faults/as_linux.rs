@@ -1,8 +1,7 @@
 //! A node's disk does only what Linux may do. Real ext4 is the control, where it can be given the fault.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use nix::time::ClockId;
 use sandbox::health::{Cause, Monitor};
 use sandbox::{
     Action, Disk, DiskFault, DiskFaultKind, DiskOperation, Eviction, FuseSpec, Incarnation, NodeSpec,
@@ -425,10 +424,13 @@ fn as_root_a_failed_syncs_pages_outlast_restarts_until_their_file_is_synced_or_t
     }
 }
 
-/// `/proc/uptime`, and then the monotonic clock, in seconds.
+/// `/proc/uptime`, and then `CLOCK_BOOTTIME`, in seconds.
 fn uptimes(shell: &Shell) -> [f64; 2] {
-    ["cut -d ' ' -f 1 /proc/uptime", "python3 -c 'import time; print(time.monotonic())'"]
-        .map(|command| shell.run(command).strip_prefix("0 ").unwrap().parse().unwrap())
+    [
+        "cut -d ' ' -f 1 /proc/uptime",
+        "python3 -c 'import time; print(time.clock_gettime(time.CLOCK_BOOTTIME))'",
+    ]
+    .map(|command| shell.run(command).strip_prefix("0 ").unwrap().parse().unwrap())
 }
 
 /// Each bound follows from the order of events, however long they take.
@@ -442,12 +444,10 @@ fn as_root_a_power_loss_resets_the_uptime_and_neither_a_kill_nor_a_new_agent_doe
         shell.restart_after(POWER_LOSS);
         let after = Instant::now();
         let assert_counts_from_the_loss = |shell: &Shell| {
-            let (least, [uptime, monotonic]) = (after.elapsed().as_secs_f64(), uptimes(shell));
-            assert!((least..before.elapsed().as_secs_f64()).contains(&(monotonic - 30.0)), "{monotonic}");
-            // The uptime also has the time for which the host was suspended.
-            let clock = |id| Duration::from(nix::time::clock_gettime(id).unwrap()).as_secs_f64();
-            let suspended = clock(ClockId::CLOCK_BOOTTIME) - clock(ClockId::CLOCK_MONOTONIC);
-            assert!(uptime >= 29.0 && uptime - suspended - 30.0 < before.elapsed().as_secs_f64(), "{uptime}");
+            // `/proc/uptime` is rounded down to 10 ms.
+            let (least, uptimes) = (after.elapsed().as_secs_f64() - 0.01, uptimes(shell));
+            let is_within = |uptime: &f64| (least..before.elapsed().as_secs_f64()).contains(&(uptime - 30.0));
+            assert!(uptimes.iter().all(is_within), "{uptimes:?}");
         };
         assert_counts_from_the_loss(&shell);
         shell.restart_after(Action::Kill);

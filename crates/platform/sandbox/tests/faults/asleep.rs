@@ -52,12 +52,25 @@ fn every_wait_and_timer_outlasts_the_slowing_of_its_clock() {
     }
 }
 
-/// A wipe resets the uptime, so the store's clocks are no longer init's. The fault outlasts the wipe.
+/// A wipe resets the uptime, so the store's `CLOCK_BOOTTIME` is no longer init's. The fault outlasts the wipe.
 #[test]
-fn every_wait_and_timer_outlasts_the_slowing_of_a_clock_that_has_been_reset() {
-    let (rig, _program) = asleep("monotonic", 1500, &[rate(50), Action::Kill, Action::Wipe, Action::Start]);
-    rig.act(&[N1], rate(-50));
-    assert_all_end_in_time(&rig, MONOTONIC_WAYS);
+fn a_deadline_by_an_uptime_that_has_been_reset_outlasts_the_slowing_of_its_clock() {
+    let source = r#"static long now(void) { struct timespec time; clock_gettime(CLOCK_BOOTTIME, &time);
+            return time.tv_sec * 1000000000 + time.tv_nsec; }
+        int main(void) { while (access("go", F_OK)) now(), usleep(1000);
+            long due = now() + 1500000000, ticks; struct timespec at = {due / 1000000000, due % 1000000000};
+            int timer = timerfd_create(CLOCK_BOOTTIME, 0);
+            timerfd_settime(timer, TFD_TIMER_ABSTIME, &(struct itimerspec){{0}, at}, 0), write(1, "asleep\n", 7);
+            fork() ? read(timer, &ticks, 8) : clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &at, 0);
+            dprintf(1, now() >= due ? "ok\n" : "early\n"), pause(); }"#;
+    let program = compile("store", source, "-w -include stdio.h -include unistd.h -include sys/timerfd.h");
+    let node = NodeSpec { variable_clock_rate: true, ..script("exec store") };
+    let rig = Rig::running(1, shipping(&program, "store", node));
+    [rate(50), Action::Kill, Action::Wipe, Action::Start].into_iter().for_each(|it| rig.act(&[N1], it));
+    fs::write(rig.inside(N1, "/data/go"), "").unwrap();
+    rig.await_lines(N1, 1);
+    drop(rig.attempt(rate(-50)));
+    assert_all_end_in_time(&rig, 2);
 }
 
 /// A wait that began afresh at each change would never end.

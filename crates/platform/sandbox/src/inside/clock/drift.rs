@@ -33,11 +33,6 @@ impl Drift {
         Drift { from: now, ahead, rate: -ahead.signum() * speed, span: span as i64 }
     }
 
-    /// For a clock that has started again, and reads `now`. A fault keeps its rate, and a slew has nothing left to undo.
-    pub fn after_reboot(self, now: i64) -> Drift {
-        if self.span == i64::MAX { Drift { from: now, ahead: 0, ..self } } else { Drift::default() }
-    }
-
     /// What the node's clock reads at the true time `now`.
     pub fn reading(self, now: i64) -> i64 {
         let elapsed = now.saturating_sub(self.from).clamp(0, self.span);

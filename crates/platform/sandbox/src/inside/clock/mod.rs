@@ -109,9 +109,15 @@ impl NodeClock {
         trap::filter(self.rate.is_some())
     }
 
-    /// Call it when the node's [uptime](super::uptime) has been reset. A fault that is in force stays so.
+    /// Call it when the node's [uptime](super::uptime) has been reset.
     pub fn note_reboot(&mut self) {
         self.page.note_reboot();
+    }
+
+    /// The nanoseconds by which a slow rate has left the monotonic clock behind.
+    pub fn time_lost(&self) -> i64 {
+        let now = page::monotonic_now();
+        (now - self.page.drift().reading(now)).max(0)
     }
 
     pub fn next_jump(&self) -> Option<Instant> {

@@ -48,7 +48,7 @@ pub struct State {
     pub drift_ahead: AtomicI64,
     pub drift_rate: AtomicI64,
     pub drift_span: AtomicI64,
-    /// How far `CLOCK_BOOTTIME` is ahead of `CLOCK_MONOTONIC`.
+    /// How far `CLOCK_BOOTTIME` is ahead of `CLOCK_MONOTONIC`. Negative once the uptime has been reset.
     pub suspended: AtomicI64,
     /// While this is 1, the first thread to swap it for 0 writes the next two fields, in order.
     pub rate_witness_wanted: AtomicU64,
@@ -115,7 +115,7 @@ impl Page {
         // atomics, so any bytes are valid, and other processes may change them at any time.
         let state =
             unsafe { mmap(None, length, access, MapFlags::MAP_SHARED, &file, SIZE as i64)?.cast().as_ref() };
-        let suspended = (now(ClockId::CLOCK_BOOTTIME) - monotonic_now()).max(0);
+        let suspended = boot_offset();
         let speed = Speed::new(speed, now(ClockId::CLOCK_REALTIME), monotonic_now())?;
         let page = Page { state, identity: rand::random(), drift: Drift::default(), suspended, speed };
         page.state.speed.store(speed.wall.factor, SeqCst);
@@ -179,12 +179,9 @@ impl Page {
         state.drift_sequence.fetch_add(1, SeqCst);
     }
 
-    /// What the monotonic clock has gained or lost until now goes with the old uptime.
     pub fn note_reboot(&mut self) {
-        self.speed.monotonic.origin = monotonic_now();
-        self.state.monotonic_origin.store(self.speed.monotonic.origin, SeqCst);
-        self.state.rate_witness_given.store(0, SeqCst);
-        self.change_drift(Drift::after_reboot);
+        self.suspended = boot_offset();
+        self.state.suspended.store(self.suspended, SeqCst);
     }
 
     /// Lets the shim convert waits, if the clock is fast and will keep its present rate.
@@ -242,14 +239,18 @@ impl Page {
     }
 }
 
-/// The node's true monotonic clock, in nanoseconds.
+fn boot_offset() -> i64 {
+    (now(ClockId::CLOCK_BOOTTIME) + uptime::lag() - monotonic_now()).max(0) - uptime::lag()
+}
+
+/// The true monotonic clock, in nanoseconds.
 pub fn monotonic_now() -> i64 {
     now(ClockId::CLOCK_MONOTONIC)
 }
 
 /// What the kernel would tell the store.
 pub fn now(clock: ClockId) -> i64 {
-    let is_uptime = [ClockId::CLOCK_MONOTONIC, ClockId::CLOCK_BOOTTIME].contains(&clock);
+    let is_uptime = clock == ClockId::CLOCK_BOOTTIME;
     clock_gettime(clock).expect("Linux has this clock").num_nanoseconds()
         - if is_uptime { uptime::lag() } else { 0 }
 }

@@ -214,10 +214,9 @@ impl Armed {
         })
     }
 
-    /// The kernel takes a deadline by its caller's clock, and init's is [ahead](uptime) of the node's.
+    /// The kernel takes a deadline by its caller's clock, and init's uptime is [ahead](uptime) of the node's.
     fn for_init(&self, flags: u64, setting @ [a, b, seconds, nanos]: [i64; 4]) -> [i64; 4] {
-        let is_by_uptime = matches!(self.request.kind, Timeout::MonotonicDeadline | Timeout::BootDeadline);
-        if !is_by_uptime || flags & libc::TFD_TIMER_ABSTIME as u64 == 0 {
+        if self.request.kind != Timeout::BootDeadline || flags & libc::TFD_TIMER_ABSTIME as u64 == 0 {
             return setting;
         }
         let [seconds, nanos] =
