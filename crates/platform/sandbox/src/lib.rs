@@ -10,7 +10,7 @@
 //! the host. Descriptors hold them, so the kernel frees them when their owner dies, even by SIGKILL. The one
 //! exception is a [persistent](NodeSpec::persistent) disk.
 //!
-//! Every call blocks. This crate holds all of the project's `unsafe`.
+//! Every call blocks.
 
 #![allow(unsafe_code)]
 
