@@ -101,6 +101,8 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Episodes side by side](side-by-side.md) | Episodes replace each other on free shards for 10 s, and then the whole store must recover |
 | [The fixed cost of a run](fixed-cost.md) | Try only the abilities that the plan needs, and hurry the watermark while it is awaited |
 | [An exit that was judged three times](attribution.md) | Log what was seen, and join exits to exposure in one function |
+| [Exits and hosts, with and without root](exits-and-hosts.md) | Attribute an exit with BPF, or call it inconclusive |
+| [One disk model for two engines](disk-model.md) | A crate with no system calls, whose storage cannot fail |
 | [Where the sandbox departs from Linux](deviations.md) | Record each deviation, and apply one rule with no timing windows |
 | [Attributing a crash to the store](store-failures.md) | Record every exit, and rule out the tester first |
 | [Telling a failing host from a failing store](host-health.md) | Monitor each host, and withdraw only the later failures |

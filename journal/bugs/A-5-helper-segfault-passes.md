@@ -1,6 +1,6 @@
 # A-5 A segmentation fault in a process that does not listen passed
 
-Status: open.
+Status: fixed.
 
 PostgreSQL's WAL writer died of SIGSEGV, its parent started another, and the run passed with no note. Init watched only the first process and the one that listens.
 
@@ -18,5 +18,8 @@ Cost: without root every store has the seccomp filter, and the tracing that goes
 A raw `fork` or `clone` that loads no program makes none of those calls. So init also traps a fork that is not glibc's and shares no memory, and traces the thread that makes it, whose child is then traced from its start.
 The test is `the_crash_of_a_raw_clone_is_reported_without_tracepoints`. Cost, without root: one more trap for each thread that `clone3` makes, and a program that forks with musl is traced.
 
-**Left open:** without root and without the traps, only the polls remain, as `known_bug_a_5_a_short_lived_helpers_crash_is_reported_without_tracepoints_or_traps` shows. So do they for a child that shares its parent's memory and crashes before it loads a program.
-Tracing every process was tried, and broke stores that trace their own children.
+Two cases were still left to the polls: a host without the traps, and a child that crashes between `vfork` and `exec`. Init now traces a thread that calls `vfork`, as it did one that calls a raw `clone`.
+Without the traps it traces the store's first process and all its descendants, through every `exec`. That breaks a store that traces its own children, but its exit is then [inconclusive](../exits-and-hosts.md), and the alternative on such a host was a wrong pass.
+Where `ptrace` is forbidden too, init says so, and the run can't pass.
+
+The tests are `a_short_lived_helpers_crash_is_reported_without_tracepoints_or_traps`, `the_crash_of_a_child_between_vfork_and_exec_is_reported_without_tracepoints` and `a_node_whose_processes_cannot_be_watched_in_any_way_says_so`.

@@ -4,7 +4,7 @@ Status: fixed.
 
 A review of the limits found it. [N-21](N-21-signal-from-the-host.md) excuses only an exit by the signal itself, but most stores catch SIGTERM and exit with 0.
 
-Init now counts, by two tracepoints, the SIGTERMs that the node's processes send and those that their handlers are given (`sandbox/src/inside/sigterms.rs`). An excess came from outside the node. An exit with a code under 128 after one is then treated as N-21's are: the run is `invalid`, and the loss of data is not blamed if the plan has no kills. An abort is still a crash. [D-435](D-435-sigterm-that-no-counter-sees.md) has what the counters miss, and what replaces them where BPF is allowed.
+Init now counts, by two tracepoints, the SIGTERMs that the node's processes send and those that their handlers are given (since replaced: see [D-620](D-620-host-signal-without-bpf.md)). An excess came from outside the node. An exit with a code under 128 after one is then treated as N-21's are: the run is `invalid`, and the loss of data is not blamed if the plan has no kills. An abort is still a crash. [D-435](D-435-sigterm-that-no-counter-sees.md) has what the counters miss, and what replaces them where BPF is allowed.
 
 Excusing every exit of a store that catches SIGTERM was rejected, since every Go program does. Tracing every store for the sender's id would put init in the path of all its signals.
 

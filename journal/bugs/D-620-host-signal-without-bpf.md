@@ -1,6 +1,6 @@
 # D-620 Without root or BPF, a store that a signal from its host has stopped can be blamed
 
-Status: open.
+Status: fixed.
 
 This is what [D-435's fix](D-435-sigterm-that-no-counter-sees.md) leaves, and its author found it. That fix needs root, Linux 5.7, and a host that allows BPF, which a container may not.
 
@@ -22,4 +22,6 @@ Calling every exit code inconclusive would have made each panic `invalid` for a 
 **A second fix (J-49, W-59)** covers a store that has a handler. Where there are no tracepoints, init traces each process as it sets a handler for SIGTERM or SIGINT, and reads the sender at the delivery. A sender on the host has no id in the node.
 The test is `without_tracepoints_an_exit_tells_of_a_handled_sigterm_from_the_host_and_of_no_other`, which failed before it. Its cost is that without root nearly every store is traced, and stops for init at each signal. That was not measured.
 
-**Left open:** a signal that `sigwait` or a `signalfd` takes, as `as_root_known_bug_d_620_without_bpf_an_exit_tells_of_a_sigterm_from_the_host` shows. What is left to try is an experiment: send the store SIGTERM at the end of such a run, and doubt the crash only if it answers with the same status.
+Both fixes missed a signal that `sigwait` or a `signalfd` takes, and both are gone. [One rule](../exits-and-hosts.md) has replaced them: without BPF, or beyond 16,384 tasks, no exit is blamed unless a crash signal caused it.
+The tests are `without_bpf_no_exit_rules_out_a_signal_from_the_host`, `without_bpf_a_stop_by_a_signal_is_reported_unless_it_is_the_testers`, and the cases with `outside_signal = "unknown"` in `verdict/tests/golden/scripts/attribution/exits.txt`.
+No test makes 16,384 tasks. Cost: without root a panic with an exit code is `invalid`.

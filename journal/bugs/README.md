@@ -120,7 +120,7 @@ The letter of an id names the review that found the bug.
 | [D-736](D-736-example-sql-clients-hide-damage.md) | Fixed | The example clients for Patroni and Galera called every damaged reply unknown |
 | [D-737](D-737-stale-pass-around-a-check.md) | Fixed | A refused check left an earlier pass, an index left out a failed check, and a run killed in its check could not be exported |
 | [D-761](D-761-late-incident-excuses-a-wait.md) | Fixed | An incident late in the final reads can excuse a read that had missed its limit before it |
-| [A-5](A-5-helper-segfault-passes.md) | Open | A segmentation fault in a process that does not listen passed |
+| [A-5](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
 | [A-6](A-6-key-field-ignored.md) | Fixed | `check` ignored a `:key` field, and merged all keys |
 | [A-7](A-7-data-group-meets-no-fault.md) | Fixed | The group that holds the data met almost no fault, and the run passed |
 | [A-8](A-8-saturated-adapter-passes.md) | Fixed | A saturated adapter sent a fraction of the load, and the run passed |
@@ -271,7 +271,7 @@ The letter of an id names the review that found the bug.
 | [D-610](D-610-final-read-misses-bursts.md) | Fixed | A store that serves in bursts can be blamed for a final read that misses them all |
 | [D-611](D-611-excuse-lost-with-etcd.md) | Fixed | An excuse that is committed just before etcd is lost is lost too, while its violation is kept |
 | [D-612](D-612-earlier-copy-hides-an-excuse.md) | Fixed | An earlier copy of a run's facts could hide an excuse that a later one had |
-| [D-620](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [D-620](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [D-662](D-662-follower-kill-and-a-node-in-no-shard.md) | Fixed | A kill of followers stood for the restart of a node that is in no shard, and a correct store was blamed |
 | [D-613](D-613-planned-kill-after-host-kill.md) | Fixed | A planned kill that closely follows a kill from the host makes a correct store lose data |
 | [D-614](D-614-crash-after-excess-kill.md) | Fixed | A crash that follows a kill which the plan does not cover is a store failure |
@@ -757,7 +757,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-1 = W-1](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
 | [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Cannot be fixed | A hunt can pass although a machine that is out of reach holds a failure |
-| [J-4 = W-7](A-5-helper-segfault-passes.md) | Open | A segmentation fault in a process that does not listen passed |
+| [J-4 = W-7](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
 | [J-5 = W-8](J-5-helper-abort-passes.md) | Fixed | A helper process could abort, and the run passed |
 | [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
 | [J-7](J-7-built-in-adapters-read-nothing-after-the-timeout.md) | Fixed | A built-in adapter read nothing after its timeout |
@@ -795,7 +795,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-45 = W-47](B-802-check-and-compare-follow-links.md) | Fixed | `check` and `compare` read through links in someone else's folder |
 | [J-47](J-47-consistent-forgeries.md) | Cannot be fixed | A folder that is forged consistently is believed |
 | [J-48 = W-66](J-48-zookeeper-repair-is-a-violation.md) | Disproved | `zookeeper-repair.toml` gave a violation where a pass was expected |
-| [J-49 = W-59](D-620-host-signal-without-bpf.md) | Open | Without root or BPF, a store that a signal from its host has stopped can be blamed |
+| [J-49 = W-59](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [J-50](J-50-host-signal-missed-with-bpf.md) | Fixed | With BPF, a signal from the host can still be missed |
 | [J-51](J-51-death-in-an-outage-that-outlasts-the-run.md) | Fixed | A violation stood although a node may have died in an outage that outlasted the run |
 | [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Open | A kept violation loses its excuse if etcd and the record are both lost |
@@ -804,11 +804,11 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-55](J-55-inherited-socket-timeout.md) | Fixed | A socket's timeout was forgotten when the process that set it closed the socket |
 | [J-56](J-56-deadline-in-an-unread-ring.md) | Fixed | A wrong answer after an early deadline in a ring that init can't read is blamed |
 | [J-57 = W-60](J-57-watermark-above-40-percent.md) | Cannot be fixed | A store that stops writing with over 40% of its disk free is blamed |
-| [J-59 = W-45](J-59-memory-lost-with-the-agent.md) | Open | Memory that a kill would keep can be lost with the agent, while the node counts as only killed |
+| [J-59 = W-45](J-59-memory-lost-with-the-agent.md) | Fixed | Memory that a kill would keep can be lost with the agent, while the node counts as only killed |
 | [J-60](J-60-message-hidden-beyond-the-drain.md) | Cannot be fixed | A queue that hides a message for longer than the drain waits is blamed |
 | [J-61](J-61-rabbitmq-policy-limits-deliveries.md) | Disproved | A RabbitMQ policy with a low delivery limit makes messages count as lost |
 | [J-63 = W-62](J-63-late-adapter-blames-the-store.md) | Fixed | An adapter that answered every call after its timeout got the store blamed |
-| [J-65](J-65-uptime-survives-a-power-loss.md) | Open | A power loss does not reset the uptime |
+| [J-65](J-65-uptime-survives-a-power-loss.md) | Fixed | A power loss does not reset the uptime |
 | [J-66](J-66-clock-strays-between-exchanges.md) | Cannot be fixed | A driver's clock that strays and returns between two exchanges can give a false violation |
 | [J-69 = W-73](J-69-every-run-of-a-hunt-owes-a-sample.md) | Fixed | Each of a hunt's runs owed a sample of latencies and a checked restore |
 | [J-70](J-70-last-segment-owes-the-whole-sample.md) | Fixed | The last segment alone owed the sample of latencies |
@@ -912,7 +912,15 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-72](J-72-export-refuses-segments-with-restores.md) | Fixed | `faultline export` refuses a run whose segments have different restores |
 | [J-74](J-74-look-before-a-kill-waits-for-the-disk.md) | Fixed | Init's look at the store before a kill could deadlock with the FUSE disk |
 | [J-78](J-78-upgrade-spent-on-a-failed-attempt.md) | Open | One unconfirmed fault over an upgrade makes the run invalid |
-| [J-84](J-84-deviation-outlasts-its-cause.md) | Open | A deviation can make a later, real crash or hang invalid |
+| [J-84](J-84-deviation-outlasts-its-cause.md) | Fixed | A deviation can make a later, real crash or hang invalid |
+| [K-500](K-500-sync-saves-a-later-rename.md) | Fixed | A sync saved a rename that came after it began |
+| [K-501](K-501-damage-outlasts-a-restore.md) | Fixed | A bit flip excused a node's aborts even after a restore |
+| [K-502](K-502-backup-of-a-damaged-node.md) | Fixed | A restore could copy one node's damage to every node |
+| [K-503](K-503-second-sigterm-loses-data.md) | Fixed | Data that a second SIGTERM lost was blamed on the store |
+| [K-504](K-504-cached-pages-without-a-power-loss.md) | Fixed | A store that trusted a failed sync's pages passed any plan without power losses |
+| [K-505](K-505-saved-disk-is-not-a-reboot.md) | Fixed | A saved disk was not what a reboot leaves |
+| [K-506](K-506-traced-store-stopped-by-its-host.md) | Fixed | A traced store that its host had stopped was blamed for hanging |
+| [K-507](K-507-unseen-restart-and-settling.md) | Fixed | A supervised restart that init missed did not begin a settling time again |
 | [J-91](J-91-server-ends-just-after-an-exec.md) | Fixed | Before Linux 6.15, a supervised server that ended just after an `exec` made the run invalid |
 | [J-98](J-98-kill-waits-for-every-thread.md) | Fixed | A kill at a crash point came later the more threads the server had |
 | [G-601](G-601-retention-by-size-excuses-a-hole.md) | Fixed | Retention by size excuses a hole in the middle of a log |

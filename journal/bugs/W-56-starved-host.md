@@ -2,8 +2,9 @@
 
 Status: open.
 
-A review of the design found it. Starvation is measured. Faultline still does not see a network failure of under 3 s, silent corruption, or brief I/O errors on a file system other than ext4, and no fix has been tried for those.
-Its samples also miss a host's disk that is full for under 100 ms, as `as_root_known_bug_w_56_a_hosts_disk_that_is_full_for_a_moment_is_noticed` shows. That matters only without root: see [the last section](#a-disk-that-is-full-for-a-moment).
+A review of the design found it. Starvation is measured, and as root so are a directory's full disk and failed syncs, however brief. [Some failures can't be seen](../exits-and-hosts.md#what-no-tester-can-decide).
+
+**Left open:** a network failure of under 3 s, as `known_bug_w_56_a_network_failure_between_two_heartbeats_is_noticed` shows. Faster heartbeats would only move the line. Comparing the frames that each end of a tunnel has sent and received would find every loss, and has not been tried.
 
 Each agent times a thread that sleeps for 100 ms (`sandbox/src/health/cpu.rs`). If 20 sleeps in a row end over 5 ms late on average, the host is short of CPU time. That withdraws missed limits and failed checks, and no crash or violation.
 A sleep counts for 25 ms at most, so one freeze is no shortage.
@@ -37,3 +38,8 @@ The test is `as_root_a_directory_whose_host_was_full_for_a_moment_reports_that`.
 
 Cost: while such a node exists, every system call on the machine passes a tracepoint. On a busy machine `getppid` took 114 ns before a run, 137 ns during it, and about 200 ns inside the node, with one or two samples of each.
 A store that writes to `/dev/full` has its failures withdrawn.
+
+## A sync that fails once
+
+Only ext4 counts its errors, so elsewhere a brief one went unseen. The same tracepoint now counts the syncs of a directory's node that fail with `EIO`. Reads are left out, since a terminal or `/proc` gives that error to a healthy store.
+The test is `as_root_a_directory_whose_host_failed_one_sync_reports_that`.

@@ -26,7 +26,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-58 | A store that outgrows ext4 is blamed if the refusal goes unseen: through a mapping or `io_submit` beside a polled ring, a direct write before Linux 6.4, or space that is freed within 100 ms before Linux 5.19 or off x86-64. |
+| J-58 | A store that outgrows ext4 through a mapping or `io_submit` is blamed if a polled ring frees the space again within 100 ms. |
 
 ## A crash, a hang or no verdict
 
@@ -50,7 +50,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | W-72 | With 24 runs, all reported that etcd did not answer for 39 s, although it went on committing. The cause is unknown. Thirty runs, and six hours, have never been tried. |
 | W-77 | The run ends without a pass if only the store's network is down past `ready.heal`, after 10 segments or 3 false starts, or if a node restarts in each of three passes of final reads. |
 | W-81 | A lost transaction at a level that ignores real time, a weak-reads replica that never converges, and a damaged value that only a failed call read give `invalid` with no witness. |
-| W-82 | A correct store gets no pass if its adapter crashes once, its watches lag by over 5%, or, before Linux 6.15, its supervised server exits. Without BPF, so does a host's kill of an adapter's child. |
+| W-82 | A correct store gets no pass if its watches lag by over 5%. [The other cases](../exits-and-hosts.md#what-no-tester-can-decide) can't be decided, or were disproved. |
 | W-83 | Memory is not bounded. A checker grew from 170 to 240 MB in two hours at a twentieth of the rate, and to 508 MB after a restart. `check` holds a whole key beyond `--memory`. The verifier can need more `$TMPDIR` than the record. |
 | W-84 | Losing both controllers with no command attached leaves the run `incomplete`. Losing both recorders of a stream leaves a gap until the end, though their disks are intact. A checker that is lost late delays the verdict by a whole reading. |
 | W-85 | Many runs that start at once on one machine are refused after 60 s. A path that drops only large packets is never found sick. |
@@ -82,7 +82,6 @@ Independent testers had no time for these.
 - `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
 - On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
 - With 3% of answers late, an at-least-once drain had not ended after 280 s.
-- By reading, a supervised restart that the sandbox can't see does not begin a settling time again.
 - One `hunt --confirm` had not ended after 200 s. By reading, one `invalid` run disables its early end. `shrink` ended with no fresh run in 4 short tries, and `--confirm` refuses such a plan.
 - By reading, a run's saved list of missed recoveries only grows.
 - Redis with `ttl` and short pauses gave a violation once, which was not traced. One Kafka broker with the default replication of its internal topics is never ready.
@@ -98,10 +97,9 @@ Independent testers had no time for these.
 - By reading, Kafka's frames over 8 MiB are unreadable, and Redis readers stay on a primary that a manual `FAILOVER` has demoted.
 - Killing a driver just after a backup gave "restore 1 was not checked" in 1 run of 7. Galera's example did not start from its saved disks, in one try.
 - After a restart of `fleet up` with fewer machines, `fleet delete` reported success, and the run could be fetched again once the others were back.
-- By reading, a backup can copy one node's latent damage to every node, a restore does not end a bit flip's excuse, saved disks include `/run` and `/dev/shm`, and a shrunk plan loses the roles of `power-loss.targets`.
+- By reading, a shrunk plan loses the roles of `power-loss.targets`.
 - A slow check command runs twice before the first fault: one of 8 s delayed a script that was due at 3 s to 16.6 s.
 - By reading, the extra registers are not created again after a fault, which matters if each node declares its own. `conform` may miss a `prepare` that resets a log.
-- On three busy cores, `as_root_no_disk_fault_counts_if_clients_are_served_from_outside_the_node` failed once, since no node met its `disk-full` of 300 ms.
 - In the audit's `night-sharded` and `night-queue`, on overloaded cores, the kill of a node's init was also reported as a network failure of its machine, and the runs were `invalid`. In `sharded-disks` the store never met its `disk-full`.
 - The packet audit's `undelivered` does not end within the audit's 200 s, since its drain outlasts a clock jump. With more time its capture ran out of space.
 - The selftest's control `refstore-membership` was `invalid` once on busy cores, with seed 401: a group had no leader after removals of members, kills and partitions. Three repetitions passed. With that seed `amnesiac-votes` was missed.
