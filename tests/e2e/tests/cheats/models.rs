@@ -127,8 +127,8 @@ fn as_root_a_watch_owes_an_unknown_update_without_compactions_too_and_reads_stay
 
 #[test]
 fn as_root_watches_outlast_frequent_refusals() {
-    let plan = plan("", "refuses-half", "watch", "model = 'watch'", "");
-    Setup::exactly(&plan.replace("nodes = 3", "nodes = 9")).finish().assert_pass();
+    let plan = plan("", "refuses-half", "watch", "model = 'watch'", "").replace("'30s'", "'10s'");
+    Setup::exactly(&plan.replace("nodes = 3", "nodes = 9\nready.heal = '5s'")).finish().assert_pass();
 }
 
 #[test]

@@ -57,13 +57,8 @@ fn retries_add_no_unknown_writes_to_a_key_during_an_outage() {
          [[faults.scripts]]\nname = 'outage'\nstart = '1s'\nsteps = [{{ at = '0s', until = '5s', fault.pause = 'all' }}]\n"
     );
     user_dir.write("plan.toml", &format!("{store}{rest}{ON_A_BUSY_MACHINE}"));
-    // Two workers may miss the rate on a busy disk, so the keys are judged and not the run.
-    user_dir.run(
-        "faultline run plan.toml --out run || true; faultline export run --to jsonl --out history.jsonl",
-        0,
-    );
-    let keys = &user_dir.text("run/result.json").parse::<serde_json::Value>().unwrap()["keys"];
-    assert!(keys["total"].as_u64() > Some(0) && keys["passed"] == keys["total"], "{keys}");
+    user_dir
+        .run("faultline run plan.toml --out run && faultline export run --to jsonl --out history.jsonl", 0);
     let mut unknown_writes = std::collections::BTreeMap::<String, Vec<i64>>::new();
     for op in user_dir.text("history.jsonl").lines().map(|line| line.parse::<serde_json::Value>().unwrap()) {
         if op["outcome"] == "unknown" && op["f"] != "get" {
