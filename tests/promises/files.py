@@ -83,12 +83,15 @@ def is_legal(ops: list[dict], step: Step, state: object) -> bool:
     )
 
 
-def has_unread_write(ops: list[dict]) -> bool:
-    """Such a file may be `invalid`: for some key, no read was answered after the first acknowledged write."""
-    reads = [op for op in ops if op["f"] in ("read", "dequeue") and op["type"] == "ok"]
-    writes = [op for op in ops if op["f"] in ("write", "cas", "enqueue") and op["type"] == "ok"]
-    first_starts = {op["key"]: op["start"] for op in sorted(writes, key=lambda op: -op["start"])}
-    return any(all(read["key"] != key or read["end"] < start for read in reads) for key, start in first_starts.items())
+def is_tested(ops: list[dict], first: object) -> bool:
+    """Whether a legal file passes, and is not `invalid`. A swap, an acquire and a release both read and write."""
+    answered = [op for op in ops if op["type"] == "ok"]
+    reads = [op for op in answered if op["f"] not in ("write", "enqueue")]
+    writes = [op for op in answered if op["f"] not in ("read", "dequeue")]
+    if writes:
+        return any(read["end"] > write["start"] for read in reads for write in writes)
+    has_attempt = any(op["f"] not in ("read", "dequeue") for op in ops)
+    return any(read["reply"] != first or not has_attempt for read in reads)
 
 
 def entries(ops: list[dict], keyed: str | None) -> Iterator[dict]:
@@ -128,11 +131,10 @@ def check(folder: str, score: Score, random: Random) -> None:
             with open(f"{folder}/foreign", "w") as file:
                 file.write(written)
             legal = all(is_legal([op for op in ops if op["key"] == key], step, first) for key in range(2))
-            expected = 1 if not legal else 0 if any(op["type"] == "ok" for op in ops) else 5
+            expected = 1 if not legal else 0 if is_tested(ops, first) else 5
             checked = tool(FAULTLINE, "check", f"{folder}/foreign", *flags)
             why = f"exit {checked.returncode}, not {expected}, with {flags}: {checked.stderr[-200:]}\n{written}"
-            is_untested = legal and checked.returncode == 5 and has_unread_write(ops)
-            score("D79", checked.returncode == expected or is_untested, why)
+            score("D79", checked.returncode == expected, why)
             illegal += not legal
         score("forged", 0.05 < illegal / FILES < 0.9, f"{step.__name__}: {illegal} of the files are illegal")
     old_folders(folder, score)

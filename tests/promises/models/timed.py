@@ -11,6 +11,8 @@ from .lines import line, misplace, ok, outcome, precedes
 TTL = {"name": "ttl", "ttl": "30ms", "max_lateness": "5ms"}
 SETTINGS = [
     {"name": "eventual"},
+    {"name": "eventual", "converges_within": "1ms"},
+    {"name": "eventual", "converges_within": "10ms", "max_loss": "1000ms"},
     {"name": "eventual", "max_staleness": "0ms"},
     {"name": "eventual", "max_staleness": "10ms"},
     {"name": "eventual", "max_staleness": "5ms", "max_loss": "5ms"},
@@ -44,10 +46,11 @@ def is_legal(ops: list[dict], settings: dict) -> bool:
     times = {name: int(text[:-2]) * MS for name, text in settings.items() if str(text).endswith("ms")}
     if "ttl" in settings:
         return expires(writes, reads, times["ttl"], times["max_lateness"], "faults_extend" in settings)
-    return converges(writes, reads, times.get("max_staleness", NEVER), times.get("max_loss"))
+    is_fresh = misses_nothing(writes, reads, times.get("max_staleness", NEVER), times.get("max_loss"))
+    return is_fresh and converges(writes, reads, times.get("converges_within", 10_000 * MS))
 
 
-def converges(writes: dict, reads: list[tuple], staleness: int, loss: int | None) -> bool:
+def misses_nothing(writes: dict, reads: list[tuple], staleness: int, loss: int | None) -> bool:
     for read, value in reads:
         bound = staleness * (read["f"] == "read")
         sightings = [hi(other) for other, seen in reads if seen == value]
@@ -55,11 +58,21 @@ def converges(writes: dict, reads: list[tuple], staleness: int, loss: int | None
         missed = [op for op in later if hi(op) + bound < lo(read)]
         if missed and (loss is None or max(map(lo, missed)) - min(map(hi, missed)) > loss):
             return False
-    settled = sorted(((hi(read), value) for read, value in reads if read["f"] != "read"), key=lambda each: each[0])
-    # An unknown write has `converges_within` to spread, which is longer than any of these histories.
-    settled = [(end, value) for end, value in settled if value is None or writes[value]["outcome"] == "ok"]
+    return True
+
+
+def converges(writes: dict, reads: list[tuple], within: int) -> bool:
+    def may_be_spreading(value: int | None, during: dict) -> bool:
+        first_read = min(hi(read) for read, seen in reads if seen == value)
+        return value is not None and writes[value]["outcome"] != "ok" and lo(during) <= first_read + within
+
+    settled = sorted((each for each in reads if each[0]["f"] != "read"), key=lambda each: hi(each[0]))
     return all(
-        x == y or any(a < lo(op) <= b for op in writes.values()) for (a, x), (b, y) in itertools.pairwise(settled)
+        x == y
+        or any(hi(first) < lo(op) <= hi(second) for op in writes.values())
+        or may_be_spreading(x, second)
+        or may_be_spreading(y, first)
+        for (first, x), (second, y) in itertools.combinations(settled, 2)
     )
 
 
