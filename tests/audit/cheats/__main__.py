@@ -15,12 +15,14 @@ import blame
 import deployments
 import disks
 import models
+import obligations
 import probing
 import schedules
 import teams
 from case import Bench, Case, Outcome
 
-CASES = [case for part in (schedules, teams, models, disks, deployments, blame, probing) for case in part.CASES]
+PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligations)
+CASES = [case for part in PARTS for case in part.CASES]
 
 
 def play(case: Case, bench: Bench) -> str:
