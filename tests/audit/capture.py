@@ -4,6 +4,8 @@ of the node or until SIGTERM. Every 20 ms it also notes what waits in the store'
 Usage: capture.py NODE_PID NODE_NAME MACHINE DIGEST
 """
 
+import gzip
+import io
 import os
 import select
 import signal
@@ -66,12 +68,14 @@ def note_backlogs(kernel, busy, file):
 
 def main(pid, name, machine, digest):
     with tempfile.TemporaryFile() as file:
-        dropped = listen(int(pid), file)
-        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        # A queue's drain repeats a few requests for minutes, which would fill a small disk.
+        with io.BufferedWriter(gzip.GzipFile(fileobj=file, mode="wb", compresslevel=1), 1 << 16) as packed:
+            dropped = listen(int(pid), packed)
+            signal.signal(signal.SIGTERM, signal.SIG_IGN)
         # The node's next life may want the processor.
         os.nice(10)
         file.seek(0)
-        wire.digest(name, machine, dropped, file.read()).save(Path(digest))
+        wire.digest(name, machine, dropped, gzip.decompress(file.read())).save(Path(digest))
 
 
 if __name__ == "__main__":

@@ -19,6 +19,9 @@ OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"',
 RESPITE_S = 2.5
 #: Waiting for a respite must not put a strike off until there is no load for it to disturb.
 AFTER_LOAD = re.compile(r"^(healing|final reads|checking|saving) ·", re.MULTILINE)
+#: The search for a queue's missing messages outlasts any forward clock jump, so its time is not held against the run.
+SEARCHING = re.compile(r"^final reads .* missing messages? \(gives up in .*\n\Z", re.MULTILINE)
+LONGEST_SEARCH_S = 600
 
 
 @dataclass
@@ -101,7 +104,11 @@ class Scenario:
             assert not AFTER_LOAD.search(logged()), f"the load ended before '{strike} {kind}'; see {log.name}"
             print(f"audit: {strike} {kind}", file=log, flush=True)
             getattr(saboteur, strike)(kind)
-        run.wait(deadline - time.monotonic())
+        search_deadline = deadline + LONGEST_SEARCH_S
+        while run.poll() is None:
+            assert time.monotonic() < min(deadline, search_deadline), f"the run hangs; see {log.name}"
+            time.sleep(1)
+            deadline += bool(SEARCHING.search(logged()))
 
 
 @contextlib.contextmanager
