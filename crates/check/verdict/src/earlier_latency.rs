@@ -7,6 +7,7 @@ use history::{Interval, Time};
 use results::StoreFailureKind;
 use results::event_log::{LatencyEvent, LoggedEvent, RunEvent};
 
+use crate::migration::Version;
 use crate::{Facts, RunResult};
 
 /// Every reason that version 5 gave about the latency has these words, and no later version changes its files.
@@ -17,7 +18,7 @@ const NO_RESULT: &str =
 /// `result` reads the result that is stored beside the `facts`.
 pub(crate) fn add_conclusion(facts: &mut Facts, result: impl FnOnce() -> Option<RunResult>) {
     let has_conclusion = facts.unrecorded.iter().any(|logged| matches!(logged.event, RunEvent::Latency(_)));
-    if facts.has_latency_probes || facts.plan.store.objectives.latency.is_none() || has_conclusion {
+    if facts.ran_as >= Version::V6 || facts.plan.store.objectives.latency.is_none() || has_conclusion {
         return;
     }
     let (missed, inconclusive) = result().map_or((None, Some(NO_RESULT.to_owned())), |result| {

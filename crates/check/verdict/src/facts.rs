@@ -58,9 +58,6 @@ pub struct Facts {
     /// Whether every node reported its exits after the final reads.
     pub exits_collected: bool,
     pub drained: bool,
-    /// False for a run of an earlier version, whose drivers sent no probes of the latency.
-    #[serde(default)]
-    pub has_latency_probes: bool,
     /// Failed nodes that the drain did not ask.
     #[serde(default)]
     pub drained_without: Vec<NodeId>,
@@ -228,7 +225,6 @@ impl Facts {
             healed: None,
             exits_collected: false,
             drained: false,
-            has_latency_probes: true,
             drained_without: Vec::new(),
             drained_at: BTreeMap::new(),
             problems: Vec::new(),
