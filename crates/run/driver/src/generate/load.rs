@@ -21,7 +21,7 @@ use crate::availability::shard_keys::ShardKeys;
 use crate::availability::waits::{Due, Kind, Outcome, Retry, Subject};
 use crate::engine::context::WorkerContext;
 use crate::engine::job::{Intent, Job, Retries, Source};
-use crate::engine::lanes::{Change, Lanes, Permit};
+use crate::engine::lanes::{Change, LaneId, Lanes, Permit};
 use crate::engine::pace::Pace;
 use crate::generate::generator::{Draw, Generator};
 use crate::generate::load_shape::{LoadShape, LoadShapes};
@@ -83,8 +83,8 @@ pub struct Load {
     workers: usize,
     /// Whether no node could take the last operations that were drawn.
     is_refused: bool,
-    /// Whether the operation that is due has been refused by its first choice, and is being drawn again.
-    is_redrawn: bool,
+    /// Whether the operation that is due has taken its latency probes. It may be drawn several times.
+    has_probes: bool,
     stop: CancellationToken,
 }
 
@@ -129,7 +129,7 @@ impl Load {
             scoreboard,
             workers,
             is_refused: false,
-            is_redrawn: false,
+            has_probes: false,
             stop,
         };
         load.read_clock();
@@ -367,12 +367,16 @@ impl Load {
     fn route(&mut self, lanes: &mut Lanes, key: Key, intent: Intent, now: Instant) -> Option<Permit> {
         lanes.take_refusal();
         let permit = lanes.any(key, intent, now);
-        let refusal = lanes.take_refusal();
-        if let Some(first_choice) = refusal.or(permit.map(|it| it.lane)).filter(|_| !self.is_redrawn) {
-            self.worker_context.latency_probes.chose(first_choice, refusal.is_none(), false, now);
+        if let Some(first_choice) = lanes.take_refusal() {
+            self.take_probes(first_choice, false, now);
         }
-        self.is_redrawn = permit.is_none();
         permit
+    }
+
+    fn take_probes(&mut self, lane: LaneId, is_granted: bool, now: Instant) {
+        if !std::mem::replace(&mut self.has_probes, true) {
+            self.worker_context.latency_probes.chose(lane, is_granted, false, now);
+        }
     }
 
     fn probe_recovery(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
@@ -460,6 +464,8 @@ impl Source for Load {
         let job =
             self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now)).or_else(|| {
                 let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
+                self.take_probes(job.permit.lane, true, now);
+                self.has_probes = false;
                 self.pace.spend();
                 Some(job)
             });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use driver::Stop;
 use history::NodeId;
 use plan::{Overrides, Plan};
-use results::event_log::{LatencyEvent, ProbeOutcome, RunEvent};
+use results::event_log::{LatencyEvent, ProbeOutcome, Probes, RunEvent};
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
@@ -39,6 +39,13 @@ async fn rig(objectives: &str, workload: &str, tester: &str) -> Rig {
     rig
 }
 
+async fn logged_probes(rig: &Rig) -> impl Iterator<Item = Probes> {
+    rig.events().await.into_iter().flat_map(|logged| match logged.event {
+        RunEvent::Latency(LatencyEvent::Probes(probes)) => probes,
+        _ => Vec::new(),
+    })
+}
+
 /// The percentage of 20 s of probes that miss a limit of 100 ms, if a request to a node that comes so many milliseconds into
 /// the load is held for `delay` of them.
 async fn slow_percentage(
@@ -51,12 +58,9 @@ async fn slow_percentage(
     sleep(Duration::from_secs(20)).await;
     rig.ask(Stop::default()).await;
     let (mut slow, mut all) = (0, 0);
-    for logged in rig.events().await {
-        let RunEvent::Latency(LatencyEvent::Probes(entries)) = logged.event else { continue };
-        for probes in entries {
-            all += if probes.outcome == ProbeOutcome::Unsent { 0 } else { probes.count };
-            slow += if let ProbeOutcome::Slow { .. } = probes.outcome { probes.count } else { 0 };
-        }
+    for probes in logged_probes(&rig).await {
+        all += if probes.outcome == ProbeOutcome::Unsent { 0 } else { probes.count };
+        slow += if let ProbeOutcome::Slow { .. } = probes.outcome { probes.count } else { 0 };
     }
     assert!(all > 1800, "{workload}: {all} probes");
     f64::from(slow) * 100.0 / f64::from(all)
@@ -78,6 +82,23 @@ fn stall(time: u32) -> u32 {
 #[test]
 fn a_store_that_is_just_in_time_has_no_slow_probe_even_if_it_holds_every_worker() {
     assert_slow_percentage(0.0..=0.0, |_, _| 90);
+}
+
+/// Audit queues take their part of the rate before any operation is drawn.
+#[test]
+fn nearly_every_operation_of_a_healthy_load_adds_to_the_sample() {
+    for model in ["register", "fifo-queue", "at-least-once-queue", "weak-reads", "counter"] {
+        in_own_runtime(async {
+            let rig =
+                rig("latency = '100ms'", &format!("model = '{model}', rate = 500, workers = 20"), "").await;
+            sleep(Duration::from_secs(4)).await;
+            rig.ask(Stop::default()).await;
+            let sent =
+                |probes: Probes| if let ProbeOutcome::Prompt { sent } = probes.outcome { sent } else { 0 };
+            let sent: u32 = logged_probes(&rig).await.map(sent).sum();
+            assert!((1900..=2010).contains(&sent), "{model}: {sent} of 2,000");
+        });
+    }
 }
 
 #[test]
