@@ -140,7 +140,8 @@ fn replays(count: usize, run: impl Fn() -> u64) {
         });
     }
     println!(
-        "{} of {count} replays were identical; traces: {traces:x?}",
-        traces.values().max().unwrap_or(&0)
+        "{} of {count} replays were identical; traces: {:x?}",
+        traces.values().max().unwrap_or(&0),
+        traces.keys()
     );
 }

@@ -153,6 +153,10 @@ impl Kernel {
 
     /// Does what the current thread needs done in its own address space. Returns whether it can run at once.
     fn prepare_to_run(&mut self) -> bool {
+        // The end of a process can write to the disk outside any call, and so fire a trigger.
+        if self.attend_to_disk(self.current.node) {
+            return false;
+        }
         if let Some(program) = self.space_mut().unloaded.take() {
             let outcome = self.load(*program);
             self.end_if_failed("execve", outcome);

@@ -164,8 +164,8 @@ impl Kernel {
             Sysno::getpeername => self.socket_name(ia, b, c, true),
             Sysno::setsockopt => self.setsockopt(ia, (ib, ic), d, e as u32),
             Sysno::getsockopt => self.getsockopt(ia, (ib, ic), d, e),
-            Sysno::sendto => self.sendto(ia, Buffers::one(b, c), id),
-            Sysno::recvfrom => self.recvfrom(ia, Buffers::one(b, c), id, if e == 0 { 0 } else { f }),
+            Sysno::sendto => self.sendto(ia, Buffers::one(b, c), id, (e, f as u32)),
+            Sysno::recvfrom => self.recvfrom(ia, Buffers::one(b, c), id, (e, f)).map(|(count, _)| count),
             Sysno::sendmsg => self.sendmsg(ia, b, ic),
             Sysno::recvmsg => self.recvmsg(ia, b, ic),
 

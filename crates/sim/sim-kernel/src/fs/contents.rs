@@ -179,7 +179,7 @@ impl Kernel {
         Ok(0)
     }
 
-    /// For the supervisor. The file is executable, and only it and the names that lead to it are made durable.
+    /// For the supervisor. The file is executable, and it and each directory that gets a new name are synced.
     pub(crate) fn put_file(&mut self, node: NodeIndex, path: &str, contents: &[u8]) -> Outcome<()> {
         let viewer = Viewer { node, process: None };
         for end in path.match_indices('/').map(|(end, _)| end).chain([path.len()]) {

@@ -186,12 +186,14 @@ impl Kernel {
         }
     }
 
-    /// Acts on all that the disk has asked for since this was last called.
-    pub(crate) fn attend_to_disk(&mut self, node: NodeIndex) {
+    /// Acts on all that the disk has asked for since this was last called, and returns whether there was anything.
+    pub(crate) fn attend_to_disk(&mut self, node: NodeIndex) -> bool {
+        let has_news = !self.nodes[node].volumes.disk.node.news.is_empty();
         while !self.nodes[node].volumes.disk.node.news.is_empty() {
             let news = std::mem::take(&mut self.nodes[node].volumes.disk.node.news);
             news.into_iter().for_each(|news| self.act_on(node, news));
         }
+        has_news
     }
 
     fn act_on(&mut self, node: NodeIndex, news: News) {

@@ -12,6 +12,7 @@ use crate::Kernel;
 use crate::abi::{Outcome, ensure};
 use crate::files::{FileId, Kind};
 
+pub const ANY: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 const EPHEMERAL_PORTS: Range<u16> = 32768..61000;
 
 #[derive(Default)]
@@ -35,7 +36,7 @@ impl Ports {
     }
 }
 
-fn is_listening(socket: &Socket) -> bool {
+pub fn is_listening(socket: &Socket) -> bool {
     matches!(socket.state, State::Listening { .. })
 }
 
@@ -86,7 +87,7 @@ impl Kernel {
             let overlaps = ip == *address.ip() || ip.is_unspecified() || address.ip().is_unspecified();
             let may_share =
                 both_have(other, SO_REUSEPORT) || both_have(other, SO_REUSEADDR) && !is_listening(other);
-            other_file != file && overlaps && !may_share
+            other_file != file && other.is_udp() == socket.is_udp() && overlaps && !may_share
         });
         ensure(!conflicts, EADDRINUSE)
     }
@@ -95,7 +96,10 @@ impl Kernel {
         let ip = *address.ip();
         ensure(ip.is_unspecified() || ip.is_loopback() || ip == self.node().spec.address, EADDRNOTAVAIL)?;
         ensure(
-            matches!(self.socket_in(file)?, Socket { bound: None, state: State::Unconnected, .. }),
+            matches!(
+                self.socket_in(file)?,
+                Socket { bound: None, state: State::Unconnected | State::Udp(_), .. }
+            ),
             EINVAL,
         )?;
         if address.port() == 0 {
@@ -107,19 +111,43 @@ impl Kernel {
         Ok(())
     }
 
-    /// Prefers a socket that names the address. Those that share a port take turns, by the connection's number.
-    pub(super) fn find_listener(
+    /// Fills in what a sender has left unspecified in its own address and its peer's, and finds the peer's node.
+    pub(super) fn route(
+        &self,
+        mut local: SocketAddrV4,
+        mut peer: SocketAddrV4,
+    ) -> ([SocketAddrV4; 2], Option<NodeIndex>) {
+        if peer.ip().is_unspecified() {
+            peer.set_ip(Ipv4Addr::LOCALHOST);
+        }
+        let is_loopback = peer.ip().is_loopback();
+        if local.ip().is_unspecified() {
+            local.set_ip(if is_loopback { Ipv4Addr::LOCALHOST } else { self.node().spec.address });
+        }
+        (
+            [local, peer],
+            if is_loopback {
+                Some(self.current.node)
+            } else {
+                self.network.addresses.get(peer.ip()).copied()
+            },
+        )
+    }
+
+    /// Prefers a socket that names the address. Among those that share a port, `turn` chooses.
+    pub(super) fn find_socket(
         &self,
         node: NodeIndex,
         address: SocketAddrV4,
-        connection: u64,
+        turn: u64,
+        is_wanted: impl Fn(&Socket) -> bool,
     ) -> Option<FileId> {
         [*address.ip(), Ipv4Addr::UNSPECIFIED].into_iter().find_map(|wanted| {
-            let listeners = self
+            let sockets = self
                 .sockets_on(node, address.port())
-                .filter(|(ip, _, socket)| *ip == wanted && is_listening(socket));
-            let listeners: Vec<FileId> = listeners.map(|(_, file, _)| file).collect();
-            Some(listeners[connection.checked_rem(listeners.len() as u64)? as usize])
+                .filter(|(ip, _, socket)| *ip == wanted && is_wanted(socket));
+            let files: Vec<FileId> = sockets.map(|(_, file, _)| file).collect();
+            Some(files[turn.checked_rem(files.len() as u64)? as usize])
         })
     }
 

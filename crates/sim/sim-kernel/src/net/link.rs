@@ -8,6 +8,7 @@ use rand::Rng;
 use sim_protocol::NodeIndex;
 
 use super::EndId;
+use super::udp::Datagram;
 use crate::Kernel;
 use crate::clock::{Nanos, nanos};
 use crate::timers::Timer;
@@ -18,9 +19,13 @@ const HEADER_BYTES: usize = 66;
 pub struct Packet {
     pub from: NodeIndex,
     pub to: NodeIndex,
-    /// The end that it is for.
-    pub end: EndId,
-    pub segment: Segment,
+    pub payload: Payload,
+}
+
+pub enum Payload {
+    /// With the end that it is for.
+    Tcp(EndId, Segment),
+    Udp(Datagram),
 }
 
 pub enum Segment {
@@ -64,7 +69,8 @@ struct Hold {
 
 impl Hold {
     fn takes(&mut self, scope: HoldScope, packet: &Packet) -> bool {
-        let connection = packet.end.connection();
+        let Payload::Tcp(end, _) = packet.payload else { return scope == HoldScope::Link };
+        let connection = end.connection();
         match scope {
             HoldScope::Link => true,
             HoldScope::OpenConnections => connection < self.first_new_connection,
@@ -80,7 +86,12 @@ impl Hold {
 
 impl Packet {
     fn length(&self) -> usize {
-        if let Segment::Data(data) = &self.segment { data.bytes.len() } else { 0 }
+        match &self.payload {
+            Payload::Tcp(_, Segment::Data(Data { bytes, .. })) | Payload::Udp(Datagram { bytes, .. }) => {
+                bytes.len()
+            }
+            Payload::Tcp(..) => 0,
+        }
     }
 }
 
@@ -94,6 +105,13 @@ impl Kernel {
         }
         links.rules = rules;
         ended.into_values().flat_map(|hold| hold.packets).for_each(|packet| self.transmit(packet));
+    }
+
+    pub(crate) fn receive_packet(&mut self, Packet { from, to, payload }: Packet) {
+        match payload {
+            Payload::Tcp(end, segment) => self.receive_segment(from, to, end, segment),
+            Payload::Udp(datagram) => self.deliver_datagram(from, to, datagram),
+        }
     }
 
     pub(super) fn transmit(&mut self, packet: Packet) {

@@ -1,4 +1,4 @@
-//! TCP over IPv4 between nodes, and pairs of Unix sockets.
+//! TCP and UDP over IPv4 between nodes, and pairs of Unix sockets.
 //!
 //! Rules act on single packets, as on the real engine. So a cut loses acknowledgements too, and a heal is noticed only at the
 //! next retransmission.
@@ -10,6 +10,7 @@ mod options;
 mod setup;
 mod streams;
 mod tcp;
+mod udp;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -49,4 +50,5 @@ enum State {
         is_reported: bool,
     },
     Paired(PipeEnds),
+    Udp(udp::Mailbox),
 }

@@ -156,7 +156,12 @@ impl Kernel {
             ((SOL_SOCKET, SO_ERROR), _, &State::Paired(ends)) => {
                 number(if self.take_reset(ends) { ECONNRESET } else { 0 })
             }
+            ((SOL_SOCKET, SO_ERROR), _, State::Udp(_)) => {
+                number(std::mem::take(&mut self.mailbox(file)?.error))
+            }
             ((SOL_SOCKET, SO_ERROR), ..) => number(0),
+            ((SOL_SOCKET, SO_TYPE), _, State::Udp(_)) => number(SOCK_DGRAM),
+            ((SOL_SOCKET, SO_PROTOCOL), _, State::Udp(_)) => number(IPPROTO_UDP),
             ((SOL_SOCKET, SO_TYPE), ..) => number(SOCK_STREAM),
             ((SOL_SOCKET, SO_DOMAIN), ..) => number(if *is_unix { AF_UNIX } else { AF_INET }),
             ((SOL_SOCKET, SO_PROTOCOL), ..) => number(if *is_unix { 0 } else { IPPROTO_TCP }),

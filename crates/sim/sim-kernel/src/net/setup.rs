@@ -1,11 +1,13 @@
 //! Making, connecting and closing sockets.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 
 use libc::*;
 use sim_protocol::NodeIndex;
 
+use super::addresses::ANY;
 use super::connection::{End, Owner, Phase};
+use super::udp::Mailbox;
 use super::{Socket, State};
 use crate::Kernel;
 use crate::abi::{Outcome, Stop, ensure, fail, unsupported};
@@ -14,7 +16,6 @@ use crate::files::{ALL_EVENTS, FileId, Kind, PipeEnds};
 const TYPE_FLAGS: i32 = SOCK_NONBLOCK | SOCK_CLOEXEC;
 const MAX_BACKLOG: u32 = 4096;
 const UNIX_BUFFER: usize = 208 << 10;
-const ANY: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
 
 impl Socket {
     fn new(state: State, is_unix: bool) -> Socket {
@@ -37,8 +38,11 @@ impl Kernel {
                 let socket = Socket::new(State::Unconnected, domain == AF_UNIX);
                 self.install_new(Kind::Socket(socket), kind & TYPE_FLAGS | O_RDWR)
             }
-            (AF_INET, SOCK_STREAM, _) => fail(EPROTONOSUPPORT),
-            (AF_INET, SOCK_DGRAM, _) => unsupported("UDP, which DNS needs too"),
+            (AF_INET, SOCK_DGRAM, 0 | IPPROTO_UDP) => {
+                let socket = Socket::new(State::Udp(Default::default()), false);
+                self.install_new(Kind::Socket(socket), kind & TYPE_FLAGS | O_RDWR)
+            }
+            (AF_INET, SOCK_STREAM | SOCK_DGRAM, _) => fail(EPROTONOSUPPORT),
             (AF_INET | AF_UNIX, kind, _) => unsupported(format!("sockets of type {kind}")),
             // As in a kernel with no IPv6, and in a sandbox that allows no netlink.
             _ => fail(EAFNOSUPPORT),
@@ -73,6 +77,7 @@ impl Kernel {
     pub(crate) fn listen(&mut self, fd: i32, backlog: i32) -> Outcome {
         let (file, wanted) = (self.file_of_call(fd)?, (backlog as u32).min(MAX_BACKLOG) as usize);
         match self.socket_mut(file)? {
+            Socket { state: State::Udp(_), .. } => return fail(EOPNOTSUPP),
             Socket { state: State::Listening { backlog, .. }, .. } => *backlog = wanted,
             &mut Socket { state: State::Unconnected, is_unix: false, bound, .. } => {
                 match bound {
@@ -89,7 +94,8 @@ impl Kernel {
 
     pub(crate) fn accept(&mut self, fd: i32, address: u64, length_address: u64, flags: i32) -> Outcome {
         let listener = self.file_of_call(fd)?;
-        ensure(flags & !TYPE_FLAGS == 0, EINVAL)?;
+        ensure(flags & !TYPE_FLAGS == 0, EINVAL)
+            .and(ensure(!self.socket_in(listener)?.is_udp(), EOPNOTSUPP))?;
         let State::Listening { accepted, .. } = &mut self.socket_mut(listener)?.state else {
             return fail(EINVAL);
         };
@@ -119,6 +125,7 @@ impl Kernel {
             Socket { state: State::Unconnected, .. } => {
                 (self.send_syn(file, self.read_address(address, length)?)?, true)
             }
+            Socket { state: State::Udp(_), .. } => return self.connect_udp(file, address, length),
             _ => return fail(EISCONN),
         };
         self.call_mut().progress = is_new.into();
@@ -140,17 +147,10 @@ impl Kernel {
         }
     }
 
-    fn send_syn(&mut self, file: FileId, mut peer: SocketAddrV4) -> Outcome<super::EndId> {
-        if peer.ip().is_unspecified() {
-            peer.set_ip(Ipv4Addr::LOCALHOST);
-        }
-        let (node, is_loopback) = (self.current.node, peer.ip().is_loopback());
-        let peer_node = if is_loopback { Some(node) } else { self.network.addresses.get(peer.ip()).copied() };
-        let (mut local, options) =
-            self.socket_in(file).map(|socket| (socket.bound.unwrap_or(ANY), socket.options.clone()))?;
-        if local.ip().is_unspecified() {
-            local.set_ip(if is_loopback { Ipv4Addr::LOCALHOST } else { self.node().spec.address });
-        }
+    fn send_syn(&mut self, file: FileId, peer: SocketAddrV4) -> Outcome<super::EndId> {
+        let (node, socket) = (self.current.node, self.socket_in(file)?);
+        let (([mut local, peer], peer_node), options) =
+            (self.route(socket.bound.unwrap_or(ANY), peer), socket.options.clone());
         if local.port() == 0 {
             local.set_port(self.node_mut().ports.ephemeral().ok_or(EADDRNOTAVAIL)?);
         }
@@ -170,6 +170,7 @@ impl Kernel {
         let socket = self.socket_in(self.file_of_call(fd)?)?;
         let name = match socket.state {
             State::Paired(_) => None,
+            State::Udp(Mailbox { route: Some(route), .. }) => Some(route[usize::from(of_peer)]),
             State::Connected { end, .. } => {
                 let end = &self.network.ends[&end];
                 ensure(!of_peer || end.phase == Phase::Established, ENOTCONN)?;
@@ -187,6 +188,7 @@ impl Kernel {
         ensure((SHUT_RD..=SHUT_RDWR).contains(&how), EINVAL)?;
         match *state {
             State::Unconnected => return fail(ENOTCONN),
+            State::Udp(_) => return self.shut_udp(file, reads, writes),
             State::Listening { .. } if reads => {
                 let listening = std::mem::replace(state, State::Unconnected);
                 self.leave_state(listening);
@@ -223,7 +225,7 @@ impl Kernel {
 
     fn leave_state(&mut self, state: State) {
         match state {
-            State::Unconnected => {}
+            State::Unconnected | State::Udp(_) => {}
             State::Listening { accepted, .. } => {
                 for id in accepted {
                     self.end_at(id).owner = Owner::Nobody;

@@ -17,6 +17,7 @@ impl Kernel {
     pub(crate) fn socket_readiness(&self, socket: &Socket) -> Events {
         match &socket.state {
             State::Unconnected => WRITABLE | HANGUP,
+            State::Udp(mailbox) => mailbox.readiness(),
             State::Listening { accepted, .. } => events_if(!accepted.is_empty(), READABLE),
             State::Connected { end, .. } => self.network.ends[end].readiness(),
             &State::Paired(ends) => {
@@ -33,39 +34,70 @@ impl Kernel {
     pub(crate) fn unread_in_socket(&self, socket: &Socket) -> Outcome<usize> {
         match socket.state {
             State::Unconnected => Ok(0),
+            State::Udp(ref mailbox) => Ok(mailbox.next_length()),
             State::Listening { .. } => fail(EINVAL),
             State::Connected { end, .. } => Ok(self.network.ends[&end].incoming.len()),
             State::Paired(ends) => Ok(self.unread_in_pipe(ends)),
         }
     }
 
-    pub(crate) fn sendto(&mut self, fd: i32, buffers: Buffers, flags: i32) -> Outcome {
-        only_flags(flags, MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE | MSG_EOR)?;
-        self.send(&Transfer { file: self.file_of_call(fd)?, buffers, offset: None, flags })
+    /// `to` is the address and the length of a socket address, which a stream ignores.
+    pub(crate) fn sendto(&mut self, fd: i32, buffers: Buffers, flags: i32, to: (u64, u32)) -> Outcome {
+        only_flags(flags, MSG_DONTWAIT | MSG_NOSIGNAL | MSG_MORE | MSG_EOR | MSG_CONFIRM)?;
+        let transfer = Transfer { file: self.file_of_call(fd)?, buffers, offset: None, flags };
+        match self.socket_in(transfer.file)?.is_udp() && to.0 != 0 {
+            true => self.send_datagram(&transfer, Some(self.read_address(to.0, to.1)?)),
+            false => self.send(&transfer),
+        }
     }
 
-    /// A stream has no sender's address, so the length of that is set to 0.
-    pub(crate) fn recvfrom(&mut self, fd: i32, buffers: Buffers, flags: i32, length_address: u64) -> Outcome {
-        only_flags(flags, MSG_DONTWAIT | MSG_NOSIGNAL | MSG_PEEK | MSG_WAITALL | MSG_CMSG_CLOEXEC)?;
-        let count = self.receive(&Transfer { file: self.file_of_call(fd)?, buffers, offset: None, flags })?;
-        if length_address != 0 {
-            self.write_u32(length_address, 0)?;
+    /// `from` is where the sender's address and its length go. Also returns whether a datagram was cut short.
+    pub(crate) fn recvfrom(
+        &mut self,
+        fd: i32,
+        buffers: Buffers,
+        flags: i32,
+        from: (u64, u64),
+    ) -> Outcome<(u64, bool)> {
+        let (room, transfer) =
+            (buffers.length(), Transfer { file: self.file_of_call(fd)?, buffers, offset: None, flags });
+        let is_udp = self.socket_in(transfer.file)?.is_udp();
+        only_flags(
+            flags,
+            MSG_DONTWAIT
+                | MSG_NOSIGNAL
+                | MSG_PEEK
+                | MSG_WAITALL
+                | MSG_CMSG_CLOEXEC
+                | if is_udp { MSG_TRUNC } else { 0 },
+        )?;
+        let (length, sender) = if is_udp {
+            self.receive_datagram(&transfer)?
+        } else {
+            (self.receive(&transfer)? as usize, None)
+        };
+        match sender {
+            _ if from.0 == 0 => {}
+            Some(_) => self.write_address(sender, from.0, from.1)?,
+            None => self.write_u32(from.1, 0)?,
         }
-        Ok(count)
+        Ok((if flags & MSG_TRUNC != 0 { length } else { length.min(room) } as u64, length > room))
     }
 
     pub(crate) fn sendmsg(&mut self, fd: i32, header: u64, flags: i32) -> Outcome {
-        let [_, _, vectors, count, _, control_length] = self.read_words(header)?;
+        let [name, name_length, vectors, count, _, control_length] = self.read_words(header)?;
         if control_length != 0 {
             return unsupported("control messages");
         }
-        self.sendto(fd, self.read_iovecs(vectors, count)?, flags)
+        self.sendto(fd, self.read_iovecs(vectors, count)?, flags, (name, name_length as u32))
     }
 
     pub(crate) fn recvmsg(&mut self, fd: i32, header: u64, flags: i32) -> Outcome {
-        let [_, _, vectors, count] = self.read_words(header)?;
-        let count = self.recvfrom(fd, self.read_iovecs(vectors, count)?, flags, header + NAME_LENGTH)?;
-        self.write_words(header + CONTROL_LENGTH, [0]).and(self.write_u32(header + FLAGS, 0)).map(|()| count)
+        let [name, _, vectors, count] = self.read_words(header)?;
+        let (count, is_cut) =
+            self.recvfrom(fd, self.read_iovecs(vectors, count)?, flags, (name, header + NAME_LENGTH))?;
+        self.write_words(header + CONTROL_LENGTH, [0])?;
+        self.write_u32(header + FLAGS, if is_cut { MSG_TRUNC as u32 } else { 0 }).map(|()| count)
     }
 
     pub(crate) fn send(&mut self, transfer: &Transfer) -> Outcome {
@@ -75,6 +107,7 @@ impl Kernel {
                 self.unless_partly_done(outcome)
             }
             Socket { state: State::Paired(ends), .. } => self.write_pipe(transfer, ends),
+            Socket { state: State::Udp(_), .. } => self.send_datagram(transfer, None),
             // No Unix socket has a name, so there is none to send to.
             Socket { is_unix: true, .. } => fail(ENOENT),
             _ => self.broken_pipe(transfer.flags & MSG_NOSIGNAL == 0),
@@ -114,6 +147,9 @@ impl Kernel {
                 unsupported("MSG_WAITALL on a Unix socket")
             }
             State::Paired(ends) => self.read_pipe(transfer, ends),
+            State::Udp(_) => self
+                .receive_datagram(transfer)
+                .map(|(length, _)| length.min(transfer.buffers.length()) as u64),
             _ => fail(ENOTCONN),
         }
     }

@@ -7,8 +7,9 @@ use libc::{ECONNRESET, EHOSTUNREACH, ETIMEDOUT};
 use rand::Rng;
 use sim_protocol::NodeIndex;
 
+use super::addresses::is_listening;
 use super::connection::{End, EndId, Owner, Phase};
-use super::link::{Data, Packet, Segment};
+use super::link::{Data, Packet, Payload, Segment};
 use super::{Socket, State};
 use crate::Kernel;
 use crate::clock::{Nanos, SECOND};
@@ -32,7 +33,7 @@ impl Kernel {
 
     fn send_segment(&mut self, id: EndId, segment: Segment) {
         if let &mut End { node: from, peer_node: Some(to), .. } = self.end_at(id) {
-            self.transmit(Packet { from, to, end: id.peer(), segment });
+            self.transmit(Packet { from, to, payload: Payload::Tcp(id.peer(), segment) });
         }
     }
 
@@ -151,12 +152,12 @@ impl Kernel {
         self.end_at(id).idle_timer = Some(self.timers.set(self.now + next, Timer::Idle(id)));
     }
 
-    pub(crate) fn receive_packet(&mut self, Packet { from, to, end: id, segment }: Packet) {
-        let reset = Packet { from: to, to: from, end: id.peer(), segment: Segment::Reset };
+    pub(super) fn receive_segment(&mut self, from: NodeIndex, to: NodeIndex, id: EndId, segment: Segment) {
+        let reset = Packet { from: to, to: from, payload: Payload::Tcp(id.peer(), Segment::Reset) };
         let Some(end) = self.network.ends.get_mut(&id).filter(|end| end.phase != Phase::Closed) else {
             return match segment {
                 Segment::Syn { from: peer, to: local, window } if !self.network.ends.contains_key(&id) => {
-                    self.answer_syn(reset, [local, peer], window)
+                    self.answer_syn(id, reset, [local, peer], window)
                 }
                 Segment::Reset => {}
                 // An end that has finished would still be in TIME-WAIT, and would ignore an acknowledgement.
@@ -188,9 +189,9 @@ impl Kernel {
     }
 
     /// `reset` is the answer if nothing listens. A full backlog gives none.
-    fn answer_syn(&mut self, reset: Packet, addresses: [SocketAddrV4; 2], window: u64) {
-        let (id, nodes) = (reset.end.peer(), (reset.from, Some(reset.to)));
-        let Some(listener) = self.find_listener(nodes.0, addresses[0], id.connection()) else {
+    fn answer_syn(&mut self, id: EndId, reset: Packet, addresses: [SocketAddrV4; 2], window: u64) {
+        let nodes = (reset.from, Some(reset.to));
+        let Some(listener) = self.find_socket(nodes.0, addresses[0], id.connection(), is_listening) else {
             return self.transmit(reset);
         };
         if let Kind::Socket(Socket { state: State::Listening { accepted, backlog }, options, .. }) =

@@ -135,7 +135,7 @@ impl Kernel {
             PR_GET_DUMPABLE => return Ok(1),
             PR_GET_TIMERSLACK => return Ok(50 * MICROSECOND),
             PR_SET_DUMPABLE | PR_SET_TIMERSLACK | PR_SET_NO_NEW_PRIVS | PR_SET_THP_DISABLE
-            | PR_CAPBSET_READ => {}
+            | PR_CAPBSET_READ | PR_GET_SECUREBITS => {}
             // No seccomp, no Yama, and none of the operations that came after this kernel's version.
             PR_GET_SECCOMP | PR_SET_SECCOMP | PR_CAP_AMBIENT.. => return fail(EINVAL),
             _ => return unsupported(format!("the operation {operation}")),

@@ -23,7 +23,7 @@ fn a_call_or_a_flag_that_is_not_emulated_ends_the_simulation_and_is_named() {
     let programs = Programs::build(&["scenes"]);
     for (arguments, call, what) in [
         ("29 0 4096 0 0", "shmget", "that call"),
-        ("41 2 2 0 0", "socket", "UDP, which DNS needs too"),
+        ("41 2 3 0 0", "socket", "sockets of type 3"),
         ("293 0 16384 0 0", "pipe2", "the flags 0x4000"),
         ("202 0 5 0 0", "futex", "the futex operation 5"),
     ] {

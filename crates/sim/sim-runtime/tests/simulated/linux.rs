@@ -41,6 +41,11 @@ fn tcp() {
 }
 
 #[test]
+fn udp() {
+    behaves_as_on_linux("udp", "", &[]);
+}
+
+#[test]
 fn signals() {
     behaves_as_on_linux("signals", "", &[]);
 }

@@ -147,7 +147,7 @@ static void endings(void) {
 
     reconnect("Closing with unread data");
     write(client, "unread", 6), write(server, "early", 5);
-    await(server, POLLIN), close(server), server = -1;
+    await(server, POLLIN), await(client, POLLIN), close(server), server = -1;
     SHOW(await(client, 0)), SHOW(readiness(client));
     SHOW(read(client, bytes, 9)), SHOW(read(client, bytes, 9)), SHOW(read(client, bytes, 9));
     SHOW(write(client, "x", 1));

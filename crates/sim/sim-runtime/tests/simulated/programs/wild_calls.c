@@ -24,7 +24,7 @@ enum { ARENA_BYTES = 1 << 16 };
 static char *const arena = (char *)0x100000000000;
 
 static long any_number(void) {
-    return below(3) ? below(16) : PICK(-1, AT_FDCWD, 100, 4096, INT32_MAX, INT32_MIN, 1L << 32, 1L << 45, INT64_MAX, INT64_MIN, -4096);
+    return below(3) ? below(18) : PICK(-1, AT_FDCWD, 100, 4096, INT32_MAX, INT32_MIN, 1L << 32, 1L << 45, INT64_MAX, INT64_MIN, -4096);
 }
 
 static long any_argument(void) {
@@ -49,6 +49,7 @@ int main(int count, char **arguments) {
     listen(listener, 1), getsockname(listener, (struct sockaddr *)&address, &(socklen_t){sizeof address});
     connect(socket(AF_INET, SOCK_STREAM, 0), (struct sockaddr *)&address, sizeof address);
     epoll_create1(0), eventfd(0, 0), syscall(SYS_timerfd_create, 1, 0), open("/dev/zero", O_RDWR), open("/bin/sh", O_RDONLY);
+    connect(socket(AF_INET, SOCK_DGRAM, 0), (struct sockaddr *)&address, sizeof address);
     for (int step = 0; step < 3000; step++) {
         if (mmap(arena, ARENA_BYTES, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != arena) return 1;
         for (int word = 0; word < 12; word++) ((long *)arena)[word] = any_argument();
