@@ -21,9 +21,9 @@ use crate::engine::session::{Convergence, Member, To};
 const AT_RISK_FOR: Duration = Duration::from_secs(5);
 /// After so many reads in a row have failed, the commit is made regardless. The store may be refusing only those.
 const MAX_FAILED_READS: u32 = 2;
-/// Offsets must not lag once the store serves again. This is only a margin.
+/// A final read of offsets must not lag at all. This is a margin for a store whose adapter can't ask for such a read.
 pub(super) const CONVERGENCE: Convergence =
-    Convergence { within: Duration::from_millis(500), min_age: Duration::ZERO };
+    Convergence { within: Duration::from_secs(5), min_age: Duration::ZERO };
 
 pub(super) type Offsets = BTreeMap<Partition, Offset>;
 
