@@ -69,3 +69,8 @@ Two waits were longer. The last heal could take 5 s, and now gets 2.5 s. A long 
 - A loss in the audit queue that each driver keeps to the end shows only then.
 - The limit of 32.5 s is nearly all of the time. A plan that sets a lower `tester.final_reads_timeout` gets its witness that much sooner.
 - A run that goes on after the loss makes the last drain too, and searches again.
+
+## An export keeps the early drains
+
+A review suspected that an export should drop `drained_at` when a message may be hidden, as it drops `drained`. It should not. That doubt is about the last drain, which may have lacked a node or not outlasted a clock jump. An early drain
+needs every node, and outlasts the jumps before it, so the verdict spares its queues from that doubt too (`verdict/src/rules/attribution.rs`).

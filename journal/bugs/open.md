@@ -77,7 +77,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 Independent testers had no time for these.
 
-- By reading, an export keeps `drained_at` when a message may be hidden.
 - By reading, `conform` does not check that a named leader leads, and Go calls some malformed HTTP `unknown`.
 - `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
 - On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
