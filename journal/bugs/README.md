@@ -727,7 +727,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-206](G-206-abort-of-the-plans-probe-is-a-crash.md) | Fixed | The abort of an operator's command was blamed on the store |
 | [G-207](G-207-adapters-backoff-is-a-slow-recovery.md) | Fixed | An adapter's own backoff was taken for a slow recovery |
 | [G-208](G-208-pending-repairs-wipe-every-node.md) | Fixed | Repairs that were pending on every node wiped them all |
-| [G-210](G-210-refused-ack-hides-a-duplicate.md) | Open | A FIFO queue's second delivery passes if its `ack` is refused |
+| [G-210](G-210-refused-ack-hides-a-duplicate.md) | Fixed | A FIFO queue's second delivery passes if its `ack` is refused |
 | [G-211](G-211-prepare-outlasts-the-start.md) | Fixed | A client that creates each key slowly is never ready |
 | [G-212](G-212-saved-plan-takes-its-runs-own-folder.md) | Fixed | A saved plan took its run's own `disks` folder for its saved disks |
 | [G-213](G-213-saved-flip-excuses-the-next-run.md) | Fixed | A saved disk's bit flip excuses any exit of that node in the later run |

@@ -97,3 +97,34 @@ fn a_value_counts_as_sent_to_its_own_key_by_any_driver_whatever_the_outcome() {
     fs::remove_dir_all(folder.path().join("recorder-1")).unwrap();
     assert_eq!((never_sent(&[(7, 0)]), never_sent(&[(7, 1)])), (Some(values(&[])), None));
 }
+
+/// One driver takes a message between 300 and 400 ms. Another receives it too, and can't acknowledge it.
+#[test]
+fn a_failed_acknowledgement_hides_no_delivery_of_a_message_that_had_been_taken() {
+    let text = r#"store = { nodes = 1, port = 1, command = ["store"], adapter = { kind = "refstore" } }
+        workload.model = "fifo-queue""#;
+    let plan = Plan::parse(text, Path::new("plan.toml"), &Overrides::default()).unwrap();
+    for (began_ms, violated) in [(200, 0), (350, 0), (500, 1)] {
+        let folder = tempfile::tempdir().unwrap();
+        let taker = save_stream(folder.path(), 0, |encoder| {
+            encoder.start(0, &start(0, Call::Enqueue(7.into())));
+            encoder.finish(0, &finish(100, 101, Reply::Done), &[]);
+            encoder.start(0, &start(0, Call::Dequeue));
+            encoder.finish(0, &finish(300, 400, Reply::Saw(Some(7.into()))), &[]);
+        });
+        let other = save_stream(folder.path(), 1, |encoder| {
+            encoder.start(1, &start(0, Call::Dequeue));
+            encoder.finish(1, &Finish { answer: Answer::Unknown, ..finish(began_ms, 600, Reply::Done) }, &[]);
+        });
+        let manifest =
+            Manifest { streams: vec![taker, other], recorded: 3, machines: 1, ..Manifest::default() };
+        manifest.save(folder.path()).unwrap();
+        let delivery =
+            record::Unacknowledged { dequeue: history::OpId { worker: 1, seq: 0 }, queue: 0, value: 7 };
+        let record = Record::open(folder.path()).unwrap().with_redeliveries(&[(delivery, Time(600 * MS))]);
+        let tally =
+            check_record(&record, &CheckConfig::of(&plan), &Questions::default(), None).unwrap().tally;
+        assert_eq!((tally.keys().violated, tally.keys().passed), (violated, 1 - violated), "{began_ms}");
+        assert!(tally.violations().iter().all(|it| it.kind == history::Anomaly::Duplicate));
+    }
+}

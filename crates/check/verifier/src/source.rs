@@ -33,7 +33,7 @@ pub fn read_record(
     settings: CheckSettings,
     mut sink: impl FnMut(Timed, Moment) -> anyhow::Result<()>,
 ) -> anyhow::Result<Source> {
-    let record = Record::in_run_folder(dir)?;
+    let record = results::event_log::with_redeliveries(Record::in_run_folder(dir)?, settings.model);
     let reading = std::thread::scope(|scope| {
         let (sender, batches) = sync_channel(BATCHES_AHEAD);
         let decoder = scope.spawn(|| {

@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use crate::copies::{Copies, Location};
+use crate::redeliveries::{Redeliveries, Unacknowledged};
 use crate::{
     Assembler, Closure, FileName, Frame, FrameNo, Gap, Manifest, Search, Stream, Summary, SuspectClocks,
     Timed,
@@ -24,6 +25,7 @@ const BATCH_OPS: usize = 2048;
 pub struct Record {
     manifest: Result<Manifest, String>,
     files: BTreeMap<Stream, Vec<(FileName, Location)>>,
+    redeliveries: Redeliveries,
 }
 
 /// The result of reading a whole record. The record is complete only if there are no `gaps`.
@@ -39,6 +41,7 @@ pub struct Reading {
 pub struct Cursor<'a> {
     copies: Copies<'a>,
     closure: Option<&'a Closure>,
+    redeliveries: &'a Redeliveries,
     progress: Progress,
 }
 
@@ -50,7 +53,11 @@ enum Progress {
 /// The record of a folder that has none.
 impl Default for Record {
     fn default() -> Record {
-        Record { manifest: Err("there is no record".into()), files: BTreeMap::new() }
+        Record {
+            manifest: Err("there is no record".into()),
+            files: BTreeMap::new(),
+            redeliveries: Redeliveries::default(),
+        }
     }
 }
 
@@ -78,7 +85,11 @@ impl Record {
         for copies in files.values_mut() {
             copies.sort_by_key(|(name, _)| name.first);
         }
-        Ok(Record { manifest: Manifest::load(folder).map_err(|error| error.to_string()), files })
+        Ok(Record {
+            manifest: Manifest::load(folder).map_err(|error| error.to_string()),
+            files,
+            ..Record::default()
+        })
     }
 
     /// Opens the record in a run's folder, as [that of the run](Self::of_run) which the folder's facts name.
@@ -100,7 +111,7 @@ impl Record {
         match self.manifest().and_then(|manifest| manifest.run.as_ref()).filter(|other| *other != run) {
             Some(other) => {
                 let why = format!("the manifest is that of run {other}, and not of run {run}");
-                Record { manifest: Err(why), files: BTreeMap::new() }
+                Record { manifest: Err(why), ..Record::default() }
             }
             None => self,
         }
@@ -127,7 +138,7 @@ impl Record {
                 let why = format!(
                     "the manifest is another run's: it has {own} operations, and result.json has {issued}"
                 );
-                Record { manifest: Err(why), files: BTreeMap::new() }
+                Record { manifest: Err(why), ..Record::default() }
             }
             _ => self,
         }
@@ -149,6 +160,17 @@ impl Record {
             Some(manifest) => manifest.streams.iter().map(|sealed| sealed.stream).collect(),
             None => self.files.keys().copied().filter(|stream| !stream.id.holds_events()).collect(),
         }
+    }
+
+    /// Reads as `ok` those of the `deliveries` whose messages had been taken before. Each comes with a time by which it was
+    /// received.
+    pub fn with_redeliveries(self, deliveries: &[(Unacknowledged, history::Time)]) -> Record {
+        Record { redeliveries: Redeliveries::among(deliveries, &self), ..self }
+    }
+
+    /// Whether [any such delivery](Self::with_redeliveries) was found. The live checkers have taken it for unknown.
+    pub fn has_redeliveries(&self) -> bool {
+        !self.redeliveries.is_empty()
     }
 
     /// Takes the record as `manifest` describes it, whatever the folder says.
@@ -237,6 +259,7 @@ impl Record {
         Cursor {
             copies: Copies::new(self.files_of(stream)),
             closure: sealed.map(|sealed| &sealed.closure),
+            redeliveries: &self.redeliveries,
             progress: Progress::Reading(Box::new(Assembler::new(stream.id, FrameNo(0)))),
         }
     }
@@ -259,6 +282,12 @@ impl Record {
     /// One operation, as [`each`](Self::each) gives it, for the price of a few chunks. If it is not found,
     /// and may lie behind a gap, that is the error.
     pub fn fetch(&self, id: OpId) -> Result<Option<Timed>, Gap> {
+        let mut found = self.search(id)?;
+        found.iter_mut().for_each(|timed| self.redeliveries.apply(&mut timed.op));
+        Ok(found)
+    }
+
+    fn search(&self, id: OpId) -> Result<Option<Timed>, Gap> {
         let manifest = self.manifest.as_ref().map_err(Gap::anywhere)?;
         let Some(sealed) = manifest.streams.iter().find(|sealed| sealed.workers.contains(&id.worker)) else {
             return Ok(None);
@@ -306,6 +335,18 @@ impl Cursor<'_> {
     }
 
     fn read_batch(
+        &mut self,
+        ops: &mut Vec<Timed>,
+        afterwards: impl FnOnce(&mut Assembler),
+    ) -> Option<Summary> {
+        let (before, summary) = (ops.len(), self.assemble_batch(ops, afterwards));
+        if !self.redeliveries.is_empty() {
+            ops[before..].iter_mut().for_each(|timed| self.redeliveries.apply(&mut timed.op));
+        }
+        summary
+    }
+
+    fn assemble_batch(
         &mut self,
         ops: &mut Vec<Timed>,
         afterwards: impl FnOnce(&mut Assembler),

@@ -159,6 +159,7 @@ impl Source {
 impl Segment {
     fn open(folder: &Path, prefix: String) -> io::Result<Segment> {
         let (mut settings, record) = (settings_of(folder)?, Record::in_run_folder(folder)?);
+        let record = results::event_log::with_redeliveries(record, settings.model);
         // Whoever reads an export also trusts its drain.
         settings.drained &= !RunDir::at(folder).may_hide_a_message();
         let mut widest = 0;

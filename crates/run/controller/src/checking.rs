@@ -107,14 +107,20 @@ impl Run {
         let mut is_gathered = false;
         let (analysis, checkers) = match answer.filter(|(analysis, _)| is_final(analysis, &facts)) {
             Some((mut analysis, checkers)) => {
-                let values = verdict::unrecorded_values(&facts);
+                let (values, mut has_redeliveries) = (verdict::unrecorded_values(&facts), false);
                 if let Some(manifest) = manifest.as_ref().filter(|_| !values.is_empty()) {
                     self.gather_record(manifest).await?;
                     is_gathered = true;
                     let record = blocking(|| Record::open(&self.run_dir.record()))?;
                     analysis.never_sent = blocking(|| analysis::never_sent(&record, values));
+                    let model = self.run_spec.plan.workload.model;
+                    has_redeliveries =
+                        blocking(|| results::event_log::with_redeliveries(record, model)).has_redeliveries();
                 }
-                (analysis, Some(checkers))
+                match has_redeliveries {
+                    true => (self.check_alone(manifest.as_ref(), &facts).await?, None),
+                    false => (analysis, Some(checkers)),
+                }
             }
             None => (self.check_alone(manifest.as_ref(), &facts).await?, None),
         };

@@ -75,12 +75,6 @@ pub struct Undelivered {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RetiredQueues(pub BTreeMap<u64, u64>);
 
-/// For FIFO queues, from another driver. The reply is by when this one had taken the message for good, if it remembers that.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct WhenTaken {
-    pub value: i64,
-}
-
 /// Ends the load, waits for the operations in flight and for late replies, and closes every connection to the store.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Stop {
@@ -194,7 +188,6 @@ rpc::requests! {
     Publish => ();
     Undelivered => Option<u64>;
     RetiredQueues => BTreeMap<u64, u64>;
-    WhenTaken => Option<Time>;
     Stop => Progress, within Duration::from_secs(120);
     RetryUnserved => bool, within LONG_CALL_TIMEOUT;
     RetryWrites => bool, within LONG_CALL_TIMEOUT;

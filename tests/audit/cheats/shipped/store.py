@@ -230,6 +230,16 @@ async def answer(request: Json) -> Json:
             return reply | {"reply": {"values": []}} if "stale" in MODES else reply
     if aborted := aborted_read(request):
         return aborted
+    if "repeats-a-message-once" in MODES and request["f"] == "ack":
+        return {"outcome": "failed", "error": "no such receipt"}
+    if "repeats-a-message-once" in MODES and request["f"] == "dequeue" and not withheld:
+        delivered = last_deliveries.get(request["key"])
+        if delivered and time.monotonic() > BEGAN + 3:
+            withheld.add(request["key"])
+            return delivered | {"receipt": "stale"}
+        if (reply := execute(request)).get("value"):
+            last_deliveries.setdefault(request["key"], reply)
+        return reply
     reply = execute(request)
     if "refills-an-abandoned-queue" in MODES and request["f"] == "dequeue":
         return refill_an_abandoned_queue(request["key"], reply)

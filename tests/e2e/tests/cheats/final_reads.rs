@@ -88,3 +88,12 @@ fn as_root_a_hole_in_one_replica_does_not_pass_for_retention() {
     let model = "model = { name = 'log', topics = 2, retention = '0s' }";
     run("n3-has-a-hole", "log", model, "kinds = []").assert_because(Invalid, &["skipped messages"]);
 }
+
+/// The dequeue is recorded as unknown, so the live checkers find the queue legal.
+#[test]
+fn as_root_a_second_delivery_is_a_violation_although_its_acknowledgement_is_refused() {
+    let outcome = run("repeats-a-message-once", "fifo-queue", "model = 'fifo-queue'\nkeys = 4", "kinds = []");
+    outcome.assert_verdict(Violation);
+    assert!(outcome.verify());
+    assert_eq!(e2e::check(&outcome.export("jsonl").unwrap()).verdict(), Violation);
+}

@@ -3,8 +3,13 @@
 //! An adapter that crashes, a reply that can't be parsed and a reply that comes too late all leave only unknown outcomes,
 //! which are legal whatever the store said. Each `detail` is a sentence that names its subject.
 
-use history::NodeId;
+use std::convert::Infallible;
+
+use history::{Model, NodeId};
+use record::{Record, Unacknowledged};
 use serde::{Deserialize, Serialize};
+
+use super::{LoggedEvent, RunEvent};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -20,6 +25,8 @@ pub enum ReplyEvent {
     Unanswered { detail: String, node: Option<NodeId> },
     /// Intact values that calls on `group` received, and that their outcomes lack. A transaction's value has its key.
     Received { when: Arrival, group: u64, values: Vec<(i64, Option<i64>)> },
+    /// A FIFO queue delivered a message by the end of the event's interval, and its acknowledgement failed.
+    Unacknowledged(Unacknowledged),
     /// A key of the saved disks, by the store's number, was found with one of its several allowed values, or with a later
     /// one if that `is_replaced`. The record has every allowed value as no value.
     OldKeyHeld { key: u64, digest: Option<String>, is_replaced: bool },
@@ -44,7 +51,29 @@ impl ReplyEvent {
             | ReplyEvent::Unreadable { detail }
             | ReplyEvent::BrokenModel { detail }
             | ReplyEvent::Unanswered { detail, .. } => Some(detail),
-            ReplyEvent::Received { .. } | ReplyEvent::OldKeyHeld { .. } => None,
+            ReplyEvent::Received { .. } | ReplyEvent::Unacknowledged(_) | ReplyEvent::OldKeyHeld { .. } => {
+                None
+            }
         }
     }
+}
+
+/// The record of a `model`, [with the duplicates](Record::with_redeliveries) that its failed acknowledgements would hide.
+/// Whoever judges or exports a run's operations must read them from this.
+pub fn with_redeliveries(record: Record, model: Model) -> Record {
+    if model != Model::FifoQueue {
+        return record;
+    }
+    let mut deliveries = Vec::new();
+    // A gap or an unreadable event rules out a pass elsewhere.
+    let Ok(_gaps) = record.each_event(|json| {
+        if let Ok(LoggedEvent {
+            during, event: RunEvent::Reply(ReplyEvent::Unacknowledged(delivery)), ..
+        }) = serde_json::from_slice(json)
+        {
+            deliveries.push((delivery, during.until));
+        }
+        Ok::<_, Infallible>(())
+    });
+    record.with_redeliveries(&deliveries)
 }

@@ -31,7 +31,6 @@ use crate::engine::reply_log::ReplyLog;
 use crate::engine::wait_time::WaitTime;
 use crate::health::exhaustion;
 use crate::health::saturation::Saturation;
-use crate::queues::consumed::ConsumedMessages;
 use crate::queues::shared_queues::SharedQueues;
 use crate::queues::unacknowledged::Unacknowledged;
 use crate::reads::saved_keys::OldKeys;
@@ -56,7 +55,6 @@ pub struct WorkerContext {
     pub timeout: Duration,
     /// For a queue that may deliver each message only once: for how long a delivery can be acknowledged.
     pub reservation: Option<Duration>,
-    pub taken: ConsumedMessages,
     pub commit_interval: Duration,
     pub records_ahead: bool,
     pub activity: Activity,

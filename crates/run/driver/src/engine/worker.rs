@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use adapters::{Client, Failure, Key, LateReply, Request, Response};
 use clock::Local;
-use history::{Found, Interval, OpId, Reply, Time, Value};
+use history::{Found, Interval, OpId, Reply, Value};
 use record::{Answer, UnrecordedValue};
 use recorder::Writer;
 use results::Payloads;
@@ -100,7 +100,8 @@ impl Assignment {
             abandonment,
         };
         let written = if context.keep_payloads { worker.value.clone() } else { Vec::new() };
-        let mut request = JobRequest { context, worker: &worker, job: &job, awaits_acknowledgement: false };
+        let mut request =
+            JobRequest { context, worker: &worker, job: &job, id, awaits_acknowledgement: false };
         let decoder = JobDecoder { key: job.key, intent: job.intent, written };
         let Ended { answer, error_text, client, .. } =
             call.carry_out(context, writer, &mut request, decoder).await;
@@ -119,6 +120,7 @@ struct JobRequest<'a> {
     context: &'a WorkerContext,
     worker: &'a Worker,
     job: &'a Job,
+    id: OpId,
     /// Whether the response was a delivery that may be acknowledged only once it is recorded.
     awaits_acknowledgement: bool,
 }
@@ -127,13 +129,13 @@ impl call::Request for JobRequest<'_> {
     const IS_WOKEN_BY_OWNER: bool = true;
 
     async fn send(&mut self, client: &mut dyn Client, deadline: &Deadline) -> Outcome {
-        let JobRequest { context, worker, job, .. } = *self;
+        let JobRequest { context, worker, job, id, .. } = *self;
         let reservation = context.reservation.filter(|_| job.intent == Intent::Dequeue);
-        let reservation = reservation.map(|time| (time, Instant::now(), context.follower.now().earliest));
+        let expires = reservation.map(|time| Instant::now() + time);
         let mut response =
             before(deadline, client.perform(worker.request(job))).await.unwrap_or_else(timed_out)?;
-        if let (Some((time, asked, earliest)), Response::Delivered(message)) = (reservation, &response) {
-            Box::pin(context.take_delivery(client, job.key, message, asked..asked + time, earliest)).await?;
+        if let (Some(expires), Response::Delivered(message)) = (expires, &response) {
+            Box::pin(context.take_delivery(client, id, job.key, message, expires)).await?;
             response = Response::Value(Some(message.clone()));
         }
         self.awaits_acknowledgement = matches!(response, Response::Delivered(_));
@@ -215,24 +217,18 @@ impl Worker {
 }
 
 impl WorkerContext {
-    /// Unless the acknowledgement succeeds before the delivery `expires`, the queue may still have the message. By the
-    /// run's clock, it was asked for at the `earliest` then.
+    /// Unless the acknowledgement succeeds before the delivery `expires`, the queue may still have the message.
     async fn take_delivery(
         &self,
         client: &mut dyn Client,
+        dequeue: OpId,
         key: Key,
         message: &[u8],
-        Range { start: asked, end: expires }: Range<Instant>,
-        earliest: Time,
+        expires: Instant,
     ) -> Result<(), Failure> {
         let value = self.payloads.read(message);
         let why = match timeout(self.timeout, client.acknowledge()).await {
-            Ok(Ok(())) if Instant::now() < expires => {
-                if let Value::Int(value) = value {
-                    self.taken.note(value, self.follower.now().latest);
-                }
-                return Ok(());
-            }
+            Ok(Ok(())) if Instant::now() < expires => return Ok(()),
             Ok(Ok(())) => "it took longer than workload.redelivery".into(),
             Ok(Err(error)) if matches!(error.downcast_ref(), Some(Failure::Unreadable(_))) => {
                 return Err(Failure::unreadable(error.context("acknowledging")));
@@ -242,10 +238,8 @@ impl WorkerContext {
         };
         // A damaged message is a violation, whether or not it was taken.
         let Value::Int(value) = value else { return Ok(()) };
-        // So is one that had been taken for good before it was asked for.
-        if self.taken.was_before(value, asked, earliest).await {
-            return Ok(());
-        }
+        // So is one that had been taken for good, which only the whole record can show.
+        self.log_now(ReplyEvent::Unacknowledged(record::Unacknowledged { dequeue, queue: key.0, value }));
         self.replies
             .note_values(Arrival::BeforeFailure, [UnrecordedValue { group: key.0, value, key: None }]);
         Err(Failure::unknown(format!("acknowledging: {why}")))

@@ -2,7 +2,6 @@
 
 pub mod audit;
 pub mod backlog;
-pub mod consumed;
 pub mod drain;
 pub mod shared_queues;
 pub mod unacknowledged;

@@ -109,7 +109,6 @@ async fn serve_as_given(
         .on(Driver::publish)
         .on(Driver::undelivered)
         .on(Driver::retire_queues)
-        .on(Driver::when_taken)
         .on(Driver::stop)
         .on(Driver::send_owed)
         .on(Driver::retry_unserved)
@@ -124,9 +123,7 @@ async fn serve_as_given(
         .on(Driver::has_unanswered)
         .on(Driver::reconnect)
         .on(Driver::close);
-    let WorkerContext { replies, follower, outstanding, latency_probes, log, taken, .. } =
-        &*driver.worker_context;
-    let is_fifo = driver.settings.plan.workload.model == history::Model::FifoQueue;
+    let WorkerContext { replies, follower, outstanding, latency_probes, log, .. } = &*driver.worker_context;
     let check_readiness = async {
         if let Some(launcher) = launcher.filter(|_| driver.settings.slot() < CHECKING_DRIVERS) {
             let (plan, worker_context) = (&driver.settings.plan, &*driver.worker_context);
@@ -147,7 +144,6 @@ async fn serve_as_given(
             never = driver.wait_log.run(&driver.worker_context) => never,
             never = driver.keep_renewing_clients() => never,
             never = check_readiness => never,
-            never = taken.follow_drivers(&context), if is_fifo => never,
             never = driver.restores.follow(&driver.settings.plan, &context) => never,
             Some(error) = errors.recv() => Err(error),
         };
@@ -241,7 +237,6 @@ impl Driver {
             replies,
             late_replies: Default::default(),
             reservation: (!plan.workload.model.properties().redelivers).then_some(plan.workload.redelivery),
-            taken: Default::default(),
             overdue_calls: OverdueCalls::new(plan, settings.workers()?.count()),
             follower: Follower::of_run(
                 &context.store,

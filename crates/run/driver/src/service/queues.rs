@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use anyhow::Context;
-use history::{NodeId, Time};
+use history::NodeId;
 use tokio_util::sync::CancellationToken;
 
 use crate::queues::unsent_bytes;
-use crate::requests::WhenTaken;
 use crate::{Drain, Drained, HangUp, RetiredQueues, Search, Searched};
 
 use super::Driver;
@@ -71,12 +70,5 @@ impl Driver {
     ) -> anyhow::Result<BTreeMap<u64, u64>> {
         let queues = self.worker_context.shared_queues.as_ref().context("the plan has no spare queues")?;
         Ok(queues.lock().merge(retired))
-    }
-
-    pub(super) async fn when_taken(
-        self: Arc<Self>,
-        WhenTaken { value }: WhenTaken,
-    ) -> anyhow::Result<Option<Time>> {
-        Ok(self.worker_context.taken.when(value).map(|(_, latest)| latest))
     }
 }

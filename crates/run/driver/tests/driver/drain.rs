@@ -6,6 +6,7 @@ use checker::{CheckResult, Limits};
 use driver::{Drain, Drained, Poll, Stop, Suspend};
 use history::{KeyHistory, Model, NodeId};
 use results::event_log::ServiceEvent;
+use results::event_log::{ReplyEvent, RunEvent};
 use tokio::time::{Instant, sleep};
 
 use crate::rig::{Rig, by_key};
@@ -251,18 +252,30 @@ async fn a_refused_acknowledgement_does_not_hide_a_second_delivery() {
     rig.store.state().steps_of_a_duplicate = 2;
     rig.load_until(|_| rig.store.state().acknowledgements > 5).await;
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
-    let record = rig.record().await;
-    let delivered = Vec::from_iter(record.iter().flat_map(|timed| checker::seen(&timed.op)));
-    assert_eq!(delivered[0], delivered[1]);
+    assert!(logs_a_repeated_delivery(&rig).await);
 }
 
-/// One driver empties the queue, and another then gets its last message again. Returns whether that delivery is recorded.
+/// Whether the one dequeue that is unknown is logged with a message that an earlier dequeue had taken.
+async fn logs_a_repeated_delivery(rig: &Rig) -> bool {
+    let record = rig.record_of_every_driver().await;
+    let [unknown] = Vec::from_iter(record.iter().filter(|timed| !timed.op.is_ok()))[..] else { return false };
+    rig.events().await.into_iter().any(|logged| {
+        let RunEvent::Reply(ReplyEvent::Unacknowledged(it)) = logged.event else { return false };
+        let took_it = |op: &history::Op| checker::seen(op) == [it.value.into()] && op.precedes(&unknown.op);
+        (it.dequeue, it.queue) == (unknown.op.id, unknown.key)
+            && record.iter().any(|timed| took_it(&timed.op))
+    })
+}
+
+/// One driver empties the queue, and another then gets its last message again. Returns whether that delivery is logged.
 async fn records_another_drivers_message(is_lost: bool) -> bool {
     let mut rig =
         Rig::start("model = 'fifo-queue'\nkeys = 1\nworkers = 1\naudit_queues = 0\nredelivery = '1h'").await;
     rig.store.state().has_receipts = true;
     rig.load_until(|_| rig.store.state().acknowledgements > 5).await;
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
+    // The rig seals no stream, so a lost driver's operations are read only once a clock exchange has followed them.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     if is_lost {
         rig.replace_driver().await
     } else {
@@ -272,7 +285,7 @@ async fn records_another_drivers_message(is_lost: bool) -> bool {
     tokio::time::sleep(Duration::from_secs(2)).await;
     rig.store.duplicate_a_message();
     assert_eq!(rig.ask(Drain::default()).await, Drained::Yes);
-    rig.record_of_every_driver().await.iter().all(|timed| timed.op.is_ok())
+    logs_a_repeated_delivery(&rig).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -281,7 +294,7 @@ async fn a_refused_acknowledgement_does_not_hide_a_message_that_another_driver_t
 }
 
 #[tokio::test(start_paused = true)]
-async fn known_bug_g_210_a_refused_acknowledgement_does_not_hide_a_message_that_a_lost_driver_took() {
+async fn a_refused_acknowledgement_does_not_hide_a_message_that_a_lost_driver_took() {
     assert!(records_another_drivers_message(true).await);
 }
 
