@@ -13,6 +13,7 @@ use verifier::{Rejection, Replay};
 use crate::claims::{self, Claims, KeyCounts, ShownViolation};
 use crate::clocks::{self, Widening};
 use crate::keys::{Item, Keys};
+use crate::load::LoadCheck;
 use crate::orders::Orders;
 use crate::source::{self, Source};
 
@@ -25,9 +26,8 @@ pub struct Audit {
     /// The rules by which the keys were verified.
     pub model: Option<Model>,
     pub operations: u64,
-    /// Each kind of operation that succeeded.
     #[serde(skip)]
-    succeeded: Vec<&'static str>,
+    has_a_success: bool,
     pub passed: u64,
     pub violated: u64,
     pub rejected: u64,
@@ -64,7 +64,9 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
         let model = Some(CheckSettings::load(dir)?.model).filter(|model| !model.properties().redelivers);
         widening = model.map(|model| Widening::of(dir, model)).transpose()?.flatten();
     }
-    let source = audit.read(dir, claims, widening.as_ref(), &mut items)?;
+    let is_passed_run = claims.verdict == "pass" && dir.join(Record::FOLDER).is_dir();
+    let mut load = if is_passed_run { LoadCheck::of(dir)? } else { None };
+    let source = audit.read(dir, claims, widening.as_ref(), &mut items, &mut load)?;
     source.gaps.iter().for_each(|gap| audit.object(format!("the history has a gap: {gap}")));
     let mut witnesses = Vec::new();
     for violation in claims.violations.iter().chain(&claims.further_violations) {
@@ -95,11 +97,10 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
         })?;
     }
     audit.compare(claims, &source, dir.join(Record::FOLDER).is_dir());
-    let is_passed_run = claims.verdict == "pass" && dir.join(Record::FOLDER).is_dir();
     if is_passed_run && !keys.restores.borrow().suffice_for(source.header.model) {
         audit.object("result.json says pass, but no restore had all of its backup's keys read".into());
     }
-    if is_passed_run && let Some(obstacle) = crate::load::obstacle(dir, &audit.succeeded)? {
+    if let Some(obstacle) = load.map_or(Ok(None), |load| load.obstacle())? {
         audit.object(format!("result.json says pass, but {obstacle}"));
     }
     audit.model = Some(source.header.model);
@@ -133,9 +134,7 @@ impl Audit {
 
     fn count(&mut self, op: &Op) {
         self.operations += 1;
-        if op.is_ok() && !self.succeeded.contains(&op.call.kind()) {
-            self.succeeded.push(op.call.kind());
-        }
+        self.has_a_success |= op.is_ok();
     }
 
     /// Reads the history and the evidence. A run's orders are replayed at once, and the rest goes to `items`.
@@ -145,6 +144,7 @@ impl Audit {
         claims: &Claims,
         widening: Option<&Widening>,
         items: &mut Groups<Item>,
+        load: &mut Option<LoadCheck>,
     ) -> anyhow::Result<Source> {
         let paths = evidence::files(dir)?;
         if !dir.join(Record::FOLDER).is_dir() {
@@ -160,6 +160,7 @@ impl Audit {
         let mut orders =
             Replay::new(settings.model).map(|start| Orders::new(start, dir, &paths, shown)).transpose()?;
         let source = source::read_record(dir, settings, |timed, watermark| {
+            load.iter_mut().for_each(|load| load.note(&timed));
             let (key, op) =
                 (timed.key, if let Some(widening) = widening { widening.apply(timed) } else { timed.op });
             self.count(&op);
@@ -193,7 +194,7 @@ impl Audit {
         if let Some(how) = claims.contradiction() {
             self.object(format!("result.json contradicts itself: {how}"));
         }
-        let tested = !self.succeeded.is_empty()
+        let tested = self.has_a_success
             && source.caveats.untested.is_none()
             && (source.drained || !source.header.model.properties().redelivers);
         let fits = match claims.verdict.as_str() {

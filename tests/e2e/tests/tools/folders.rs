@@ -310,8 +310,13 @@ fn the_verifier_confirms_no_pass_without_the_plans_operations() {
 }
 
 #[test]
-fn known_bug_w_14_the_verifier_confirms_no_pass_beyond_the_plans_skew_limit() {
+fn the_verifier_confirms_no_pass_beyond_the_plans_skew_limit() {
     assert!(!is_confirmed_although_invalid(|facts| facts["plan"]["tester"]["skew_limit"] = "1ns".into()));
+}
+
+#[test]
+fn the_verifier_confirms_no_pass_below_the_plans_share_of_successes() {
+    assert!(!is_confirmed_although_invalid(|facts| facts["plan"]["store"]["min_success"] = 1.5.into()));
 }
 
 #[test]
