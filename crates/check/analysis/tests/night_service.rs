@@ -19,7 +19,7 @@ static ALLOCATOR: PeakAlloc = PeakAlloc;
 
 const PLAN: &str = r#"
 store = { nodes = 15, port = 1, command = ["store"], adapter = { kind = "refstore" }, serves = "all" }
-workload = { duration = "6h" }
+workload = { duration = "6h", mix = { read = 1, write = 1 } }
 "#;
 const MS: i64 = 1_000_000;
 const NIGHT_MS: i64 = 6 * 3_600_000;

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use history::Interval;
+use history::{Class, Interval};
 use plan::Plan;
 use results::event_log::{HealthEvent, RunEvent, Subject};
 use results::journal::Nodes;
+use results::obligations::Classifier;
 
 use super::MIN_PROBES;
 use super::controls::{ControlLog, ProbedWait};
@@ -47,6 +48,8 @@ pub(super) enum Doubt {
     Erratic,
     NotSingledOut,
     OnlyWithoutLoad,
+    /// It is a delivery, for which the store may rightly have had nothing yet.
+    EmptyAnswers,
 }
 
 /// The limit, and what is known of the tester at each time.
@@ -110,6 +113,9 @@ impl<'a> Limit<'a> {
             // After an error from its disk, a store may rightly refuse to serve until it is restarted.
             End::Restart { follows_later_fault: false } => Answer::CutShort,
             End::Restart { follows_later_fault: true } => Answer::Inconclusive(Doubt::LateRestart),
+            _ if matches!(silence.what.class(), Some(Class::Feature(it)) if it.may_be_answered_in_vain()) => {
+                Answer::Inconclusive(Doubt::EmptyAnswers)
+            }
             _ if !has_served => Answer::Inconclusive(Doubt::NeverServed),
             _ => self.proof(silence, window, overdue).map_or_else(Answer::Inconclusive, Answer::Missed),
         }
@@ -184,6 +190,11 @@ impl<'a> Limit<'a> {
             What::Key(subject) => {
                 controls.singles_out_key(subject.kind == Subject::WRITE, silence.probes, wait)
             }
+            What::Service(class @ Obligation::Class(_)) => controls.singles_out_key(
+                Classifier::of(&self.plan.workload).writes(*class),
+                silence.probes,
+                wait,
+            ),
             What::Service(Obligation::Node(_)) | What::Readiness { .. } => true,
             What::Service(service) => {
                 controls.singles_out_kind(*service == Obligation::Writes, silence.probes, wait)
@@ -219,7 +230,10 @@ impl<'a> Limit<'a> {
     /// Whether other keys, at any time in the `window`, failed much as this one did and then met their limits. The store may
     /// then serve at random, or in bursts that all of this key's probes missed.
     fn is_erratic(&self, silence: &Silence, window: &Window) -> bool {
-        let (What::Key(_), Some(ready)) = (&silence.what, window.ready) else { return false };
+        let (What::Key(_) | What::Service(Obligation::Class(_)), Some(ready)) = (&silence.what, window.ready)
+        else {
+            return false;
+        };
         if silence.what.is_writes_at_a_node() {
             return false;
         }

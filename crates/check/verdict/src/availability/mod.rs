@@ -31,6 +31,7 @@ use history::{Interval, Time};
 use results::StoreFailure;
 use results::event_log::{LoggedEvent, RunEvent, ServiceEvent, Subject};
 use results::journal::{Ending, Nodes};
+use results::obligations::ShardWrites;
 
 use self::floor::Requirement;
 use self::keys::KeyWaits;
@@ -123,6 +124,7 @@ fn judge_windows(
         services: Services::new(facts, &windows, answers),
         limit: Limit::new(facts, sending, keys.served()),
         has_served: false,
+        has_findings: false,
         accounted_for: Vec::new(),
         missed_in: Vec::new(),
         not_awaited: Vec::new(),
@@ -143,6 +145,8 @@ struct Judge<'a> {
     limit: Limit<'a>,
     /// Whether the whole store has served in some window so far.
     has_served: bool,
+    /// Whether any window has a limit that was not met. The nemesis may not have waited for the shards then.
+    has_findings: bool,
     /// When each window began that the whole store served in, or that has a finding.
     accounted_for: Vec<Time>,
     /// When each window began that has a miss.
@@ -178,10 +182,19 @@ impl Judge<'_> {
             first.into_iter().chain(rest.into_iter().map(|it| (self.answer(&it, window, overdue), it))),
         );
 
+        // A class says nothing of its own while writes or reads as a whole are overdue.
+        let is_down = |(answer, silence): &(Answer, Silence)| {
+            matches!(silence.what, What::Service(Obligation::Writes | Obligation::Reads))
+                && !matches!(answer, Answer::Met | Answer::CutShort)
+        };
+        if judged.iter().any(is_down) {
+            judged.retain(|(_, silence)| silence.what.class().is_none());
+        }
         if judged.iter().any(|(answer, _)| matches!(answer, Answer::Missed(_))) {
             self.missed_in.push(window.during.from);
         }
         let has_finding = self.report_gravest(&judged);
+        self.has_findings |= has_finding;
         if has_finding || has_served && window.owes == Owes::Everything {
             self.accounted_for.push(window.during.from);
         }
@@ -283,11 +296,18 @@ impl Judge<'_> {
         };
         let owes_the_last = self.facts.harm.as_ref().is_none_or(had_time);
         let untils = begun.map(|batch| batch.began()).chain(owes_the_last.then_some(Time(i64::MAX)));
+        let shards = ShardWrites::of(&self.facts.log);
         let lacks_window = |(from, until): (Option<Time>, Time)| {
             let from = from?;
             let next = self.accounted_for.get(self.accounted_for.partition_point(|at| at.0 < from.0));
-            next.is_none_or(|at| at.0 > until.0)
-                .then(|| self.facts.lacks(wording::unconfirmed(self.facts, Time(until.0 - 1))))
+            let why = match next.filter(|at| at.0 <= until.0) {
+                None => wording::unconfirmed,
+                Some(&from) if !self.has_findings && shards.are_missing(Interval { from, until }) => {
+                    wording::unwritten_shards
+                }
+                Some(_) => return None,
+            };
+            Some(self.facts.lacks(why(self.facts, Time(until.0 - 1))))
         };
         [Some(load.start)].into_iter().chain(owed_from).zip(untils).filter_map(lacks_window).collect()
     }

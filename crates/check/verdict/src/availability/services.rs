@@ -1,4 +1,4 @@
-//! The silences of readiness, and of the load's writes, reads and nodes.
+//! The silences of readiness, and of the plan's [obligations](results::obligations).
 
 use std::collections::BTreeMap;
 
@@ -6,11 +6,13 @@ use history::{Interval, NodeId, Time};
 use plan::Serves;
 use results::event_log::{RunEvent, ServiceEvent};
 use results::journal::Nodes;
+use results::obligations::after_each_heal;
 
 use super::MIN_PROBES;
 use super::silence::{Silence, What};
 use super::spans::{Spans, earlier, later};
 use super::windows::{End, ReadinessWait, Window, Windows};
+use crate::migration::Version;
 use crate::{Facts, Obligation, Wait};
 
 /// A request that was sent less than the limit divided by this before a success may only have been in flight.
@@ -20,6 +22,8 @@ pub(super) struct Services<'a> {
     facts: &'a Facts,
     windows: &'a Windows,
     answers: &'a [BTreeMap<Obligation, Wait>],
+    /// Those that follow from the plan alone.
+    obligations: Vec<Obligation>,
     /// Each set of nodes that should serve, with the time from which it held.
     members: Vec<(Time, Nodes)>,
 }
@@ -40,16 +44,16 @@ impl<'a> Services<'a> {
             _ => None,
         }));
         members.sort_by_key(|(from, _)| from.0);
-        Services { facts, windows, answers, members }
+        let mut obligations = after_each_heal(&facts.plan.workload);
+        // The drivers of earlier versions did not ask for what was owed.
+        obligations.retain(|it| facts.ran_as >= Version::V6 || !matches!(it, Obligation::Class(_)));
+        Services { facts, windows, answers, obligations, members }
     }
 
     /// The silences of the wait with this `index`.
     pub fn silences(&self, index: usize) -> Vec<Silence> {
         let (plan, wait) = (&self.facts.plan, self.windows.waits[index]);
-        let mut silences = vec![self.silence(index, Obligation::Writes, wait)];
-        if plan.workload.observes() {
-            silences.push(self.silence(index, Obligation::Reads, wait));
-        }
+        let mut silences = Vec::from_iter(self.obligations.iter().map(|&it| self.silence(index, it, wait)));
         if plan.serves() == Serves::All {
             let due = earlier(wait.until, wait.from + plan.store.ready.heal);
             for (node, joined) in self.members_at(due, wait.from) {
@@ -94,7 +98,8 @@ impl<'a> Services<'a> {
 
     /// The nodes that answered nothing in a wait, if writes and reads succeeded in it.
     fn silent_nodes(&self, index: usize) -> Option<Nodes> {
-        let unserved = self.silences(index).into_iter().filter(|silence| !silence.is_served);
+        let unserved =
+            self.silences(index).into_iter().filter(|it| !it.is_served && it.what.class().is_none());
         unserved.map(|silence| silence.what.node()).collect()
     }
 

@@ -3,9 +3,10 @@
 
 use std::fmt;
 
-use history::{Interval, NodeId, Time};
+use history::{Class, Interval, NodeId, Time};
 use results::event_log::Subject;
 use results::journal::{Nodes, names};
+use results::obligations::Classifier;
 
 use super::spans::Spans;
 use crate::Obligation;
@@ -51,6 +52,10 @@ impl What {
         matches!(self, What::Key(Subject { key: None, node: Some(_), is_final: false, .. }))
     }
 
+    pub fn class(&self) -> Option<Class> {
+        if let What::Service(Obligation::Class(class)) = self { Some(*class) } else { None }
+    }
+
     /// Whether the two differ at most in their nodes.
     pub fn is_like(&self, other: &What) -> bool {
         match (self, other) {
@@ -71,13 +76,12 @@ impl What {
     }
 
     /// As in "no read of k7 succeeded on n1 n2".
-    pub fn on<'a>(&'a self, nodes: &'a Nodes) -> impl fmt::Display + 'a {
+    pub fn on<'a>(&'a self, nodes: &'a Nodes, plan: &'a plan::Plan) -> impl fmt::Display + 'a {
         fmt::from_fn(move |f| {
             match self {
                 What::Readiness { .. } => f.write_str("not ready"),
-                What::Service(Obligation::Writes) => f.write_str("no write succeeded"),
-                What::Service(Obligation::Reads) => f.write_str("no read succeeded"),
-                What::Service(_) => f.write_str("no operation succeeded"),
+                What::Service(Obligation::Node(_)) => f.write_str("no operation succeeded"),
+                What::Service(obligation) => f.write_str(&Classifier::of(&plan.workload).lack(*obligation)),
                 What::Key(Subject { kind, key: None, .. }) => write!(f, "no {kind} succeeded"),
                 What::Key(Subject { kind, key: Some(key), .. }) => {
                     write!(f, "no {kind} of {} succeeded", record::key_name(*key))

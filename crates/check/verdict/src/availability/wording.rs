@@ -1,6 +1,6 @@
 //! What a result says of a limit that was not met.
 
-use history::{Interval, Time};
+use history::{Class, Interval, Time};
 use results::event_log::Subject;
 use results::journal::{Nodes, names};
 use results::{StoreFailure, StoreFailureKind};
@@ -26,8 +26,10 @@ pub(super) fn failure(facts: &Facts, what: &What, nodes: &Nodes, during: Interva
     };
     let crashing = timeline.crashing(during);
     let subject = if crashing.is_empty() { "the store".to_owned() } else { names(&crashing).join(" ") };
-    let evidence =
-        format!("{subject} did not recover: {} within {limit:?} (store.ready.heal){detail}", what.on(nodes));
+    let evidence = format!(
+        "{subject} did not recover: {} within {limit:?} (store.ready.heal){detail}",
+        what.on(nodes, &facts.plan)
+    );
     let suspects = [crashing, suspects].into_iter().find(|nodes| !nodes.is_empty());
     let suspects = suspects.unwrap_or_else(|| facts.plan.store.node_ids().collect());
     StoreFailure::new(StoreFailureKind::NoRecovery, suspects, during, evidence)
@@ -42,7 +44,7 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
     };
     let lack = match what {
         What::Readiness { .. } => "the store was not ready".to_owned(),
-        _ => what.on(nodes).to_string(),
+        _ => what.on(nodes, &facts.plan).to_string(),
     };
     let late = format!("{lack} within {limit:?} (store.ready.heal) {context}");
     match doubt {
@@ -63,6 +65,9 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
                 What::Service(_) if !nodes.is_empty() => {
                     r#". If only the leader serves clients, set store.serves = "leader""#
                 }
+                _ if matches!(what.class(), Some(Class::Size(_))) => {
+                    ". If the store limits the size of a value, lower workload.value_size"
+                }
                 _ => "",
             };
             format!(
@@ -76,6 +81,10 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
         Doubt::Unwatched => format!(
             "{late}, but the tester did not watch it fail for one whole limit: the nemesis had stopped waiting, a \
              process of the tester stalled or was replaced, or a machine was out"
+        ),
+        Doubt::EmptyAnswers => format!(
+            "{late}. An answer with nothing in it is legal, so the store is not blamed. If it may deliver that late, raise \
+             store.ready.heal"
         ),
         Doubt::Erratic => format!(
             "{late}, but that could be chance, since other requests too succeeded only after many tries. If the store \
@@ -97,13 +106,19 @@ pub(super) fn doubt(facts: &Facts, what: &What, nodes: &Nodes, since: Time, doub
 }
 
 pub(super) fn given_up(facts: &Facts, write: &Subject) -> String {
-    let (lack, limit) = (What::Key(write.clone()).on(&Nodes::new()).to_string(), facts.plan.store.ready.heal);
+    let (lack, limit) =
+        (What::Key(write.clone()).on(&Nodes::new(), &facts.plan).to_string(), facts.plan.store.ready.heal);
     format!("{lack} after the load, although it was retried for {limit:?} (store.ready.heal)")
 }
 
 /// For a recovery that was owed `by` then.
 pub(super) fn unconfirmed(facts: &Facts, by: Time) -> String {
     format!("the whole store was not seen to serve the load {}", context(facts, by))
+}
+
+/// For shards that owed a write `by` then.
+pub(super) fn unwritten_shards(facts: &Facts, by: Time) -> String {
+    format!("not every shard was seen to take a write {}", context(facts, by))
 }
 
 /// As in "after kill of n2".

@@ -1,6 +1,7 @@
-//! A script's operations. Every 20 ms of the load, each node is sent a read and a write, each of a key of its own.
+//! A script's operations. Every 20 ms of the load, each node is sent a read and a write, each of a key of its own. It is also
+//! sent a delete, if the plan's mix has those.
 //!
-//! `FROM..UNTIL FATE [read|write] [on NODE…]` changes those that begin then, and a later line overrides an earlier one.
+//! `FROM..UNTIL FATE [read|write|delete]… [on NODE…]` changes those that begin then, and a later line overrides an earlier one.
 //!
 //! | Fate | The operation |
 //! | --- | --- |
@@ -82,9 +83,10 @@ impl Rule {
     }
 }
 
-pub fn operations(load: Interval, nodes: &[NodeId], rules: &[Rule]) -> Vec<Timed> {
+pub fn operations(load: Interval, nodes: &[NodeId], has_deletes: bool, rules: &[Rule]) -> Vec<Timed> {
     let starts = (0..).map(|turn| load.from + GAP * turn).take_while(|start| start.0 < load.until.0);
-    let requests = [(Call::Read, Reply::Saw(None)), (Call::Write(1.into()), Reply::Done)];
+    let mut requests = vec![(Call::Read, Reply::Saw(None)), (Call::Write(1.into()), Reply::Done)];
+    requests.extend(has_deletes.then_some((Call::Delete, Reply::Done)));
     let mut ops = Vec::new();
     for (start, &node) in starts.flat_map(|start| nodes.iter().map(move |node| (start, node))) {
         for (call, reply) in requests.clone() {

@@ -139,7 +139,9 @@ impl Run {
     pub fn result(&self) -> verdict::RunResult {
         let Load { start, end } = self.facts.load.expect("a load");
         let nodes = Vec::from_iter(self.facts.plan.store.node_ids());
-        let ops = load::operations(Interval { from: start, until: end.unwrap() }, &nodes, &self.rules);
+        let has_deletes = self.facts.plan.workload.mix().delete > 0;
+        let ops =
+            load::operations(Interval { from: start, until: end.unwrap() }, &nodes, has_deletes, &self.rules);
         self.assert_the_live_view_agrees(&ops);
         conclude(&self.facts, Some(&manifest(&ops)), &self.analyse(&ops))
     }
