@@ -14,12 +14,12 @@ mod unique_ids;
 use std::fmt;
 use std::ops::Deref;
 
-use history::{Anomaly, Counts, KeyHistory, Listed, Model, Moment, Op, Outcome};
+use history::{Anomaly, Counts, InvalidReason, KeyHistory, Listed, Model, Moment, Op, Outcome};
 
 pub use self::blind_writes::ttl::first_expiry;
 use crate::budget::{Budget, Exhausted};
 use crate::diagnosis::{Diagnosis, Named};
-use crate::group::GroupRules;
+use crate::group::{Coverage, GroupRules};
 use crate::rules::{Decision, Effort, Rules, WitnessOp};
 use crate::{CheckResult, Limits, check_by};
 
@@ -35,6 +35,11 @@ pub(crate) trait Promise: Listed {
 
     /// Weaker settings that a violation must break, if there are any, and why a history between the two is undecided.
     fn weakened(&self) -> Option<(Model, &'static str)> {
+        None
+    }
+
+    /// Why a run whose keys are all legal may still have broken the promise.
+    fn doubt(&self, _counts: &Counts) -> Option<String> {
         None
     }
 
@@ -129,6 +134,10 @@ impl<P: Promise> GroupRules for P {
 
     fn count(&self, ops: &[Op], counts: &mut Counts) {
         self.measure(&typed(ops, |_| true), counts);
+    }
+
+    fn invalid_reasons(&self, coverage: &Coverage) -> Vec<InvalidReason> {
+        Vec::from_iter(self.doubt(coverage.counts).filter(|_| coverage.is_run).map(InvalidReason::suspicion))
     }
 
     fn allowed_staleness(&self, counts: &Counts) -> Option<String> {

@@ -183,6 +183,24 @@ impl Locks {
         Ok(())
     }
 
+    /// Reads the resource at each node, and then writes it with the token that it holds. A store may forget that an idle
+    /// lock's lease has ended. If the lease has not, that write changes nothing. Returns whether every read was answered.
+    async fn read_and_fence(&self, session: &mut LockSession, lock: Key) -> Result<bool> {
+        let (nodes, mut last_writer) = (session.nodes_to_read(lock), None);
+        for node in nodes.iter().copied().map(Some).chain(nodes.is_empty().then_some(None)) {
+            let answer = match node {
+                Some(_) => session.read_at(node, lock, Call::Read).await?,
+                None => session.call_final(To::Any, lock, Call::Read).await?,
+            };
+            let Some(Reply::Resource(token)) = answer.ok() else { return Ok(false) };
+            last_writer = last_writer.max(token);
+        }
+        if let Some(token) = last_writer {
+            session.call(To::Any, lock, Call::Write { token }).await?;
+        }
+        Ok(true)
+    }
+
     /// Writes nothing under the lock, since that would hide a write that was lost.
     async fn is_granted_if_free(&self, session: &mut LockSession, lock: Key) -> Result<bool> {
         if !matches!(self.holders.lock().get(&lock), Some(Holder::Nobody(_))) {
@@ -302,12 +320,10 @@ impl SessionWorkload for Locks {
 
     /// Once the faults are healed, every node must answer. Before that, any may be down.
     async fn final_read(&self, session: &mut LockSession, lock: Key) -> Result<bool> {
-        for node in session.nodes_to_read(lock) {
-            if session.read_at(Some(node), lock, Call::Read).await?.ok().is_none() {
+        if session.is_healed() {
+            if !self.read_and_fence(session, lock).await? {
                 return Ok(false);
             }
-        }
-        if session.is_healed() {
             self.await_takeover(session, lock).await?;
             if !self.is_granted_if_free(session, lock).await? {
                 return Ok(false);

@@ -14,6 +14,11 @@ use crate::promises::{Promise, Stop, Typed, flaw, lost_or_stale};
 use crate::rules::Effort;
 use crate::staleness;
 
+/// Keys whose settled read lacked an acknowledged write, as `max_loss` allows.
+const KEYS_WITH_A_LOSS: &str = "keys_with_an_allowed_loss";
+/// Keys whose acknowledged writes span more than `max_loss`. Only such a key can show a loss that is too long.
+const LONG_KEYS: &str = "keys_written_for_longer_than_max_loss";
+
 impl Promise for Settings {
     fn judge(&self, ops: &[Typed<Self>], _: Effort, _: Budget) -> Result<Vec<u32>, Stop> {
         let register = register(ops)?;
@@ -75,12 +80,32 @@ impl Promise for Settings {
         let Ok(register) = register(ops) else { return };
         restores::count(self, &register, counts);
         counts.add_excused_writes(overtaking_unknown_writes(&register));
-        let mut binding = BindingWrites::new(self, &register);
+        let (mut binding, mut has_a_loss) = (BindingWrites::new(self, &register), false);
         for read in binding.reads() {
             if let Some(missed) = first_missed(&register, binding.for_read(read), read) {
                 staleness::count_read(missed.end, read.at.earliest(), counts);
+                has_a_loss |= read.is_settled;
             }
         }
+        if let Some(max_loss) = self.max_loss {
+            let acknowledged = || register.writes.iter().filter(|write| write.at.is_ok());
+            let first_end = acknowledged().map(|write| after(write.end, max_loss)).min();
+            let last_start = acknowledged().map(|write| write.at.earliest()).max();
+            counts.add(LONG_KEYS, (first_end < last_start).into());
+            counts.add(KEYS_WITH_A_LOSS, has_a_loss.into());
+        }
+    }
+
+    /// A loss is measured between one key's own writes, so any loss of a short-lived key is legal.
+    fn doubt(&self, counts: &Counts) -> Option<String> {
+        let keys = counts.get(KEYS_WITH_A_LOSS);
+        (keys > 0 && counts.get(LONG_KEYS) == 0).then(|| {
+            format!(
+                "the store lost the last writes of {}, and no key was written for longer than `max_loss`, so the loss may \
+                 have been longer than that; give `writes_per_key` 2 or more, and run for several times `max_loss`",
+                history::count(keys, "key")
+            )
+        })
     }
 
     fn allowed_staleness(&self, counts: &Counts) -> Option<String> {

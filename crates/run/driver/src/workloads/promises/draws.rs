@@ -185,6 +185,10 @@ impl Draw for eventual::Settings {
         self.max_loss.is_some() && pace.as_ref().is_some_and(is_over)
     }
 
+    fn observation_time(&self) -> Duration {
+        self.max_staleness.unwrap_or_default().mul_f64(COLD_LIFETIMES.start)
+    }
+
     fn is_ahead_of_its_time(pace: &Self::Known, share_of_calls: f64) -> bool {
         let share_of_lifetime = (share_of_calls - COLD_CALLS.start) / (COLD_CALLS.end - COLD_CALLS.start);
         pace.as_ref().is_some_and(|pace| {
@@ -235,6 +239,10 @@ impl Draw for ttl::Settings {
         *next_write =
             Some(now + if is_refreshed { self.ttl.mul_f64(rng.random()) } else { 2 * self.max_ttl() });
         self.retry(session)
+    }
+
+    fn observation_time(&self) -> Duration {
+        self.max_ttl().mul_f64(COLD_LIFETIMES.start)
     }
 
     fn learn(next_write: &mut Option<Instant>, reply: &ttl::Reply) {

@@ -61,6 +61,11 @@ pub(super) trait Draw: Listed<Reply: Hash> {
         false
     }
 
+    /// For how long after its last write a cold key is still read, so that a value which is wrong only later shows.
+    fn observation_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn learn(_known: &mut Self::Known, _reply: &Self::Reply) {}
 
     /// A write for a key whose last one did not succeed.
@@ -109,6 +114,9 @@ struct SetAside<K> {
 struct KeyState<K> {
     known: K,
     calls: u32,
+    /// Of a cold key: how many writes it has had, and from its last one on, when it retires.
+    writes: u32,
+    observed_until: Option<Instant>,
     pending_writes: u32,
     /// When each of the pending writes that has ended will precede a new call.
     ended_writes: VecDeque<Instant>,
@@ -141,7 +149,13 @@ impl<M: Draw> Promises<M> {
     fn draw(&self, session: &mut Session<M>) -> (Member<KeyState<M::Known>>, M::Call) {
         if session.aim().is_none() && !session.rng().random_bool(M::HOT_SHARE) {
             let key = self.cold.enter(session);
-            let call = self.model.draw(session, &mut key.state().known, false);
+            let is_observed = key.state().observed_until.is_some();
+            let call = if is_observed {
+                self.model.read()
+            } else {
+                self.model.draw(session, &mut key.state().known, false)
+            };
+            self.count_cold_write(&mut key.state(), &call);
             let share_of_calls = f64::from(key.state().calls) / f64::from(MAX_CALLS_PER_KEY);
             if !(M::observes(&call) && M::is_ahead_of_its_time(&key.state().known, share_of_calls)) {
                 return (key, call);
@@ -150,6 +164,14 @@ impl<M: Draw> Promises<M> {
         let key = self.hot.enter(session);
         let call = session.draw_suited(|session| self.model.draw(session, &mut key.state().known, true));
         (key, call)
+    }
+
+    fn count_cold_write(&self, state: &mut KeyState<M::Known>, call: &M::Call) {
+        state.writes += u32::from(!M::observes(call));
+        let time = self.model.observation_time();
+        if state.writes >= self.model.writes_per_key() && !time.is_zero() {
+            state.observed_until.get_or_insert_with(|| Instant::now() + time);
+        }
     }
 
     /// Reads the keys that a restore is about to replace, at each node that serves them.
@@ -260,8 +282,13 @@ impl<M: Draw> SessionWorkload for Promises<M> {
             }
             let is_full = state.pending_writes >= M::MAX_PENDING_WRITES
                 || state.calls >= MAX_CALLS_PER_KEY
-                || is_write && self.model.has_had_its_time(&state.known);
-            key.count_writes(if is_full { u64::MAX } else { is_write.into() });
+                || is_write && self.model.has_had_its_time(&state.known)
+                || state.observed_until.is_some_and(|until| until <= Instant::now());
+            key.count_writes(if is_full {
+                u64::MAX
+            } else {
+                (is_write && state.observed_until.is_none()).into()
+            });
         }
         let answer = session.call(To::Any, key.key(), call).await?;
         let mut state = key.state();
