@@ -31,6 +31,8 @@ class Machine:
             self.written_at[request["key"]] = self.now
         name = request["f"].removeprefix(self.PREFIX).replace("-", "_")
         try:
+            if "refuses-large-values" in self.modes and len(request.get("value") or "") >= 4096:
+                raise Refusal("failed")
             reply = getattr(self, name)(self.groups[request["key"]], request.get("args") or request)
         except Refusal as refusal:
             return {"outcome": str(refusal), "error": "refused"}
@@ -157,12 +159,16 @@ class AtLeastOnceQueues(Machine):
 
     def __init__(self, modes: set[str]) -> None:
         super().__init__(modes, dict)
+        self.first_dequeue = 0.0
 
     def enqueue(self, queue: dict[str, float], args: Json) -> Json:
         queue[args["value"]] = 0
         return {}
 
     def dequeue(self, queue: dict[str, float], _: Json) -> Json:
+        self.first_dequeue = self.first_dequeue or self.now
+        if "delivers-late" in self.modes and self.now < self.first_dequeue + 7:
+            return {"value": None}
         if not (value := next((value for value, until in queue.items() if until <= self.now), None)):
             return {"value": None}
         queue[value] = self.now + 0.5
@@ -207,6 +213,9 @@ class Logs(Machine):
 
     def send(self, topic: Topic, args: Json) -> Json:
         transaction, messages, offsets = args["transaction"] or {}, args["messages"], []
+        is_stuck = "refuses-several-partitions" in self.modes and self.restarted_at
+        if is_stuck and len({partition for partition, _ in messages}) > 1:
+            raise Refusal("failed")
         if transaction.get("abort"):
             if "commits-offsets-of-aborts" in self.modes and transaction["commit"]:
                 self.commit(topic, transaction["commit"])
@@ -326,6 +335,8 @@ class Watches(Machine):
         self.unannounced: set[int] = set()
 
     def update(self, events: list[Json], args: Json) -> Json:
+        if "refuses-deletes" in self.modes and args["deletes"]:
+            raise Refusal("failed")
         changes = [(key, args["value"]) for key in args["puts"]] + [(key, None) for key in args["deletes"]]
         is_torn, revision = len(changes) > 1 and self.sometimes("tears-unknown"), self.tick()
         self.updated_at[revision] = self.now
@@ -535,6 +546,7 @@ class Locks(Machine):
 
     def __init__(self, modes: set[str]) -> None:
         super().__init__(modes, Lock)
+        self.idle_at_restart: set[str] = set()
 
     def holds(self, lock: Lock, args: Json) -> bool:
         return lock.holder == args["token"] and (self.now < lock.expires_at or "expires-lazily" in self.modes)
@@ -568,6 +580,8 @@ class Locks(Machine):
         holds = self.holds(lock, args)
         if "keeps-released-tokens" in self.modes and not lock.expires_at:
             holds = lock.holder == args["token"]
+        if "unfences-idle-locks" in self.modes and self.request["key"] in self.idle_at_restart:
+            holds = holds or lock.resource == args["token"]
         if "fences-by-last-write" in self.modes:
             holds = args["token"] >= (lock.resource or 0)
         if holds or "applies-fenced-writes" in self.modes:
@@ -579,6 +593,8 @@ class Locks(Machine):
 
     def restart(self, now: float) -> None:
         super().restart(now)
+        last = max(self.written_at.values(), default=0)
+        self.idle_at_restart = {key for key, at in self.written_at.items() if at < last - 1.5}
         if "resets-revision" in self.modes:
             self.revision = 1
         for lock in self.groups.values():

@@ -13,6 +13,7 @@ mod final_reads;
 mod hidden;
 mod killed_adapters;
 mod models;
+mod obligations;
 mod pacing;
 mod plans;
 mod queues;

@@ -8,6 +8,7 @@ mod host;
 mod hung_node;
 mod late;
 mod old_keys;
+mod owed;
 mod pause;
 mod probes;
 mod rig;

@@ -1,5 +1,6 @@
 //! The store's limit for a recovery, and the restart that it is owed after a disk fault.
 
+use results::obligations::Obligation;
 use std::time::Duration;
 
 use history::{NodeId, Time};
@@ -900,10 +901,14 @@ async fn a_key_that_is_still_failing_when_the_load_ends_does_not_pass() {
 
 /// The drivers know of two shards, and report writes only of the first.
 #[tokio::test(start_paused = true)]
-async fn known_bug_w_17_a_shard_that_takes_no_write_after_a_fault_rules_out_a_pass() {
+async fn a_shard_that_takes_no_write_after_a_fault_rules_out_a_pass() {
     let mut run = Run::new(&script("", &step(0, 50, "kill = 'all'"))).await;
     (run.report.shards, run.report.shard_writes) = (2, vec![(0, super::END)]);
-    assert!(run.run_once().await.unserved.is_some());
+    run.report.owed = vec![(Obligation::Shard(0), Some(super::END)), (Obligation::Shard(1), None)];
+    let nemesis = run.start_nemesis().await;
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(nemesis.nemesis.note_report(run.report.clone()), [Obligation::Shard(1)]);
+    assert!(run.run_to_end(nemesis).await.unserved.is_some());
 }
 
 /// In each case the first yes comes 4 s after the heal, and the objective is 2 s.
