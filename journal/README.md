@@ -48,6 +48,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Proving a lost message during the load](early-drains.md) | Hold the faults, suspend the load, and make the ordinary drain |
 | [Writes that nobody reads](unread-writes.md) | A write waits for a read of the value that it replaces |
 | [Showing that every operation, node and shard was tested](coverage.md) | Success rates over the run, and liveness in each recovery window |
+| [A class of request that never works](obligations.md) | A plan yields a list of what must succeed after each heal, and drivers ask for what is missing |
 
 ## Choosing faults
 

@@ -843,8 +843,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-9](W-9-unread-damage-excuses-a-crash.md) | Fixed | A damaged disk excuses an abort that it did not cause |
 | [W-12](W-12-planned-faults-owed-only-in-part.md) | Fixed | A run passed with only a part of the faults that its plan named |
 | [W-13](W-13-faults-under-a-wide-skew-count.md) | Fixed | Faults counted although the skew was above its limit during each |
-| [W-14](W-14-verifier-ignores-coverage.md) | Open | The verifier confirms a forged pass of a run that was invalid for its coverage |
-| [W-17](W-17-unwritten-shard.md) | Open | A shard that gets no write after a fault is not tested |
+| [W-14](W-14-verifier-ignores-coverage.md) | Fixed | The verifier confirms a forged pass of a run that was invalid for its coverage |
+| [W-17](W-17-unwritten-shard.md) | Fixed | A shard that gets no write after a fault is not tested |
 | [W-18](W-18-bank-file-with-a-lost-transfer.md) | Fixed | A Jepsen bank file with a lost transfer passed |
 | [W-23](W-23-slow-refusals-meet-the-percentile.md) | Fixed | A store that refused its slow requests met its limit on latency |
 | [W-24](W-24-disks-lose-too-little.md) | Fixed | The disks lost less than real ones |
@@ -927,7 +927,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-605](G-605-expiry-after-the-load-counts.md) | Fixed | A `ttl` run passes although no value expired during its load |
 | [G-607](G-607-torn-unknown-transaction-passes.md) | Fixed | A transaction that a crash left half applied passes at `read-committed` |
 | [G-617](G-617-check-gives-other-figures.md) | Fixed | `faultline check RUN` gives other figures than the run did |
-| [G-618](G-618-large-values-are-never-stored.md) | Open | A run passes although the store refused every large value |
+| [G-618](G-618-large-values-are-never-stored.md) | Fixed | A run passes although the store refused every large value |
 | [G-631](G-631-polled-unknown-send-spoils-a-file.md) | Fixed | A Kafka file is `invalid` if a key's only sends were unknown and were polled |
 | [G-632](G-632-assign-forgets-positions.md) | Fixed | A Kafka file passes although a consumer skips or rewinds after an `:assign` |
 | [G-633](G-633-table-lacks-final-marks.md) | Fixed | A correct counter is blamed in Jepsen's table, which does not mark final reads |
@@ -945,11 +945,14 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-603](G-603-no-final-read-uses-a-range.md) | Fixed | A store whose range reads lacked acknowledged writes passed |
 | [G-606](G-606-stuck-coordinator-passes.md) | Fixed | A store that never again committed several keys passed |
 | [G-609](G-609-lagging-replica-outlasts-the-final-reads.md) | Fixed | A replica that lagged by 2 s made a long run `invalid` |
-| [G-612](G-612-watch-needs-no-delete.md) | Open | A `watch` run passes although a kind of update or watch never worked |
-| [G-614](G-614-queue-delivers-only-in-the-drain.md) | Open | A queue that delivers nothing during the load passes |
+| [G-612](G-612-watch-needs-no-delete.md) | Fixed | A `watch` run passes although a kind of update or watch never worked |
+| [G-614](G-614-queue-delivers-only-in-the-drain.md) | Fixed | A queue that delivers nothing during the load passes |
 | [G-615](G-615-reads-use-up-a-cold-key.md) | Fixed | At a high rate, the loss of every write met `max_loss` |
-| [G-619](G-619-log-never-commits-several-partitions.md) | Open | A `log` that never again commits several partitions passes |
-| [G-620](G-620-one-write-allows-any-loss.md) | Open | With `writes_per_key = 1`, any loss meets `max_loss` |
+| [G-619](G-619-log-never-commits-several-partitions.md) | Fixed | A `log` that never again commits several partitions passes |
+| [G-620](G-620-one-write-allows-any-loss.md) | Fixed | With `writes_per_key = 1`, any loss meets `max_loss` |
+| [K-200](K-200-node-is-never-asked.md) | Fixed | A correct sharded store was `invalid`, since a node that no request went to had not served |
+| [K-201](K-201-idle-watchers-fail-min-success.md) | Fixed | Polls on connections that a kill had closed counted against `min_success` |
+| [K-202](K-202-retired-locks-are-never-fenced.md) | Fixed | Fencing was never tested on a lock that had retired |
 | [G-641](G-641-jepsen-index-falls.md) | Fixed | A Jepsen file that is out of order gets a verdict by position |
 | [G-644](G-644-rw-registers-that-begin-at-0.md) | Fixed | A legal `rw-register` file whose registers begin as 0 is a violation |
 | [G-756](G-756-slow-adapter-excuses-the-store.md) | Fixed | An adapter's slow start turns a missed recovery into `invalid` |

@@ -1,6 +1,6 @@
 # W-14 The verifier confirms a forged pass of a run that was invalid for its coverage
 
-Status: open.
+Status: fixed.
 
 A review of the design found it.
 
@@ -10,5 +10,8 @@ The test is `the_verifier_confirms_no_pass_without_the_plans_faults`, which fail
 The load's length and its kinds of operation are fixed. For a run of one segment, the verifier refuses a pass if the load was shorter than planned, or if a kind of operation that the plan's `mix` or its group model requires never succeeded (`verifier/src/load.rs`).
 The test is `the_verifier_confirms_no_pass_without_the_plans_operations`.
 
-No fix has been tried for the rest. The verifier does not check the rate, the share of successes, the skew limit, or the targets, shapes and groups of faults, which `faultline check` does. Most of those depend on which time counts, and so would need a second copy of the rules on incidents.
-It reads the record with the checker's decoder, so one bug there could fool both. `known_bug_w_14_the_verifier_confirms_no_pass_beyond_the_plans_skew_limit` is expected to fail.
+The verifier now also checks the run's [obligations](../obligations.md), its share of successes, its rate and its skew limit (`verifier/src/load.rs`). Three of those depend on which time counts. In place of a second copy of the rules on incidents, it takes each operation in doubtful time in the way that favours the run, so it can confirm a near miss and never refuses an earned pass.
+
+It still trusts the record's decoder, the checker's counts of whole groups, and the journal on the targets, shapes and groups of faults.
+
+Tests: `the_verifier_confirms_no_pass_beyond_the_plans_skew_limit`, `the_verifier_confirms_no_pass_below_the_plans_share_of_successes`, and `verifier/src/load/tests.rs`.

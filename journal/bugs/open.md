@@ -91,7 +91,7 @@ Independent testers had no time for these.
 - Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
 - Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
 - On overloaded cores, `staleness_far_shorter_than_the_skew_is_caught` once missed its planted bug.
-- Fencing is never tested on retired locks. A correct `watch` store that returns one revision a poll was `invalid` once.
+- A correct `watch` store that returns one revision a poll was `invalid` once.
 - Values in Jepsen's `:info` or `:fail` polls, and in `:info` drains, are ignored even if nobody wrote them. By reading, an empty `operations.json` is no gap.
 - By reading, Kafka's frames over 8 MiB are unreadable, and Redis readers stay on a primary that a manual `FAILOVER` has demoted.
 - Killing a driver just after a backup gave "restore 1 was not checked" in 1 run of 7. Galera's example did not start from its saved disks, in one try.
