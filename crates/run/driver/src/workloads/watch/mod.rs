@@ -127,6 +127,22 @@ impl Watches {
         Ok(())
     }
 
+    /// Where turns are rare, a new watch may end before its worker's next one, so it is polled at once.
+    async fn open_or_poll(
+        &self,
+        session: &mut WatchSession,
+        watcher: &mut Watcher,
+        are_turns_rare: bool,
+    ) -> Result<()> {
+        let was_open = watcher.cursor.is_open();
+        self.read(session, watcher).await?;
+        if are_turns_rare && !was_open && watcher.cursor.is_open() {
+            session.make_urgent();
+            self.read(session, watcher).await?;
+        }
+        Ok(())
+    }
+
     /// Reads until the watch has delivered the `revision`, or has had [`OWED_POLLS`].
     async fn read_past(
         &self,
@@ -203,11 +219,13 @@ impl SessionWorkload for Watches {
 
     async fn step(&self, session: &mut WatchSession, watcher: &mut Option<Watcher>) -> Result<()> {
         // With many workers the wait for a turn is long, and the watch may end meanwhile.
+        let asked = Instant::now();
         session.take_turn().await?;
+        let are_turns_rare = asked.elapsed() > LIFETIME.0;
         watcher.take_if(|watcher| watcher.is_finished());
         let watcher = watcher.get_or_insert_with(|| self.draw_watcher(session));
         if Instant::now() >= watcher.stalls_until && !session.rng().random_bool(UPDATES) {
-            return self.read(session, watcher).await;
+            return self.open_or_poll(session, watcher, are_turns_rare).await;
         }
         let group = self.groups.enter(session);
         let update = group.state().draw_update(session.fresh_value(), session.rng());
@@ -217,7 +235,7 @@ impl SessionWorkload for Watches {
             let cursor = Cursor::new(group.key(), ALL_KEYS, overdue);
             *watcher = Watcher::new(group, cursor, session.rng());
             session.make_urgent();
-            self.read(session, watcher).await?;
+            self.open_or_poll(session, watcher, are_turns_rare).await?;
         }
         Ok(())
     }
