@@ -80,14 +80,21 @@ impl Specification {
         entries.into_iter().map(|(_, entry)| entry).collect()
     }
 
-    /// Whether a read was answered after the first acknowledged write began, if there is one.
+    /// Whether a read was answered after the first acknowledged write began, if there is one, and whether any write that
+    /// was attempted is known to have taken effect.
     fn has_a_test(&self, ops: &[Operation]) -> bool {
+        let writes = |op: &Operation| !(self.reads.contains(&op.f) || op.f == "put" && op.value.is_empty());
+        let attempts_a_write = ops.iter().any(writes);
         let ops = Vec::from_iter(ops.iter().filter(|op| op.f != "append" || !op.value.is_empty()));
         let answered =
             |is_read| ops.iter().filter(move |op| op.kind == "ok" && self.reads.contains(&op.f) == is_read);
+        let has_effective_write = answered(false).any(|op| writes(op))
+            || answered(true).any(|read| !read.value.is_empty())
+            || !attempts_a_write;
         // Each operation of a mutex both reads and writes.
         answered(!self.reads.is_empty()).map(|read| read.end).max()
             > answered(false).map(|write| write.start).min()
+            && has_effective_write
     }
 
     /// Returns how many histories were left undecided.

@@ -74,9 +74,21 @@ fn file(shape: Shape, writes: &[Write], reads: &[Read]) -> String {
     entries.into_iter().map(|(_, entry)| entry).collect()
 }
 
+/// The verifier's own rule must hold in each pass, and fail in each violation.
 fn verdict(file: &str, shape: Shape, linearizable: bool) -> Verdict {
     let options = Options { model: Some(shape), linearizable, ..Options::default() };
-    check_file(Cursor::new(file), &options, Default::default(), None, &()).unwrap().0.run_verdict.verdict()
+    let (checked, _) = check_file(Cursor::new(file), &options, Default::default(), None, &()).unwrap();
+    let (verdict, mut ops) = (checked.run_verdict.verdict(), Vec::new());
+    if !linearizable && matches!(verdict, Verdict::Pass | Verdict::Violation) {
+        let keep = |entry: history::Entry| {
+            ops.push((entry.op.clone(), entry.place.is_final));
+            Ok(())
+        };
+        history::read_as(Cursor::new(file), &Options { linearizable: true, ..options }, keep).unwrap();
+        let illegal = verifier::illegal_stale_read(checked.model.group().unwrap(), &ops);
+        assert_eq!(illegal.is_some(), verdict == Verdict::Violation, "{illegal:?}\n{file}");
+    }
+    verdict
 }
 
 /// Whether the transfers can have moved as much between a bank's first read and any one time as its last read shows.
@@ -104,7 +116,12 @@ fn has_snapshot_last(writes: &[Write], reads: &[Read]) -> bool {
 fn is_hardly_read(shape: Shape, writes: &[Write], reads: &[Read]) -> bool {
     let mut acknowledged = writes.iter().filter(|write| write.kind == "ok");
     let unread = acknowledged.clone().filter(|write| reads.iter().all(|read| read.start < write.start));
+    let shows_a_write = |read: &Read| match shape {
+        Shape::Bank => balances(read) != balances(&reads[0]),
+        _ => read.seen.iter().sum::<i64>() != 0,
+    };
     2 * unread.count() > acknowledged.clone().count()
+        || !writes.is_empty() && acknowledged.clone().next().is_none() && !reads.iter().any(shows_a_write)
         || shape == Shape::Bank
             && acknowledged.clone().next().is_some()
             && acknowledged.all(|write| reads.iter().all(|read| write.end < read.start))

@@ -103,6 +103,14 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
     if let Some(obstacle) = load.map_or(Ok(None), |load| load.obstacle())? {
         audit.object(format!("result.json says pass, but {obstacle}"));
     }
+    if claims.verdict == "pass"
+        && !is_run
+        && let Some((key, read)) = source::illegal_stale_read(dir, source.header.model)?
+    {
+        audit.object(format!(
+            "result.json says pass, but the read {read} of key {key:?} breaks its workload's rule"
+        ));
+    }
     audit.model = Some(source.header.model);
     let used = CheckSettings { model: source.header.model, drained: source.drained };
     claims::disagreement(dir, claims, used)?.into_iter().for_each(|how| audit.object(how));

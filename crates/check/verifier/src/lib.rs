@@ -21,6 +21,7 @@ mod promises;
 mod queue;
 mod revisions;
 mod search;
+mod stale_reads;
 mod state;
 mod transaction;
 mod typed;
@@ -35,6 +36,7 @@ pub use minimal::{minimize, needless_operation};
 pub use order::{Certified, Replay, confirm_order};
 pub use revisions::{confirm_revisions, forget_revisions};
 pub use search::MEMORY;
+pub use stale_reads::{Marked, illegal_stale_read};
 pub use witness::{Confirmed, as_write, confirm_witness};
 
 /// Why some evidence proves nothing.

@@ -7,7 +7,7 @@ use std::sync::mpsc::sync_channel;
 
 use anyhow::{Context, bail};
 use history::evidence::CheckSettings;
-use history::{Caveats, Format, Header, Moment, Op, Options, Summary, Time};
+use history::{Caveats, Format, GroupModel, Header, Model, Moment, Op, OpId, Options, Summary, Time};
 use record::{Record, Timed};
 
 /// How many batches of operations the thread that decodes a record may be ahead.
@@ -69,6 +69,28 @@ fn early_drains(dir: &Path) -> anyhow::Result<BTreeMap<String, Time>> {
     let Ok(json) = history::read_in(dir, "facts.json") else { return Ok(BTreeMap::new()) };
     let Facts { drained_at } = serde_json::from_slice(&json).with_context(|| path.display().to_string())?;
     Ok(drained_at.into_iter().map(|(key, at)| (record::key_name(key), at)).collect())
+}
+
+/// A read of a Jepsen set, counter or bank that breaks its rule, with its key. It reads the file again, with every read.
+pub fn illegal_stale_read(dir: &Path, model: Model) -> anyhow::Result<Option<(String, OpId)>> {
+    let Some(model @ (GroupModel::Set(_) | GroupModel::Counter(_) | GroupModel::Bank(_))) = model.group()
+    else {
+        return Ok(None);
+    };
+    let Some(name) = Format::ALL.map(Format::file_name).into_iter().find(|name| dir.join(name).is_file())
+    else {
+        return Ok(None);
+    };
+    let options = Options::load(dir)?;
+    if options.linearizable || name == Format::JsonLines.file_name() {
+        return Ok(None);
+    }
+    let mut keys: BTreeMap<String, Vec<verifier::Marked>> = BTreeMap::new();
+    history::read_as(history::open_in(dir, name)?, &Options { linearizable: true, ..options }, |entry| {
+        keys.entry(entry.key.to_owned()).or_default().push((entry.op.clone(), entry.place.is_final));
+        Ok(())
+    })?;
+    Ok(keys.into_iter().find_map(|(key, ops)| Some((key, verifier::illegal_stale_read(model, &ops)?))))
 }
 
 /// Passes every operation of a checked file to `sink`, with its key.

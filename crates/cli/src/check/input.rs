@@ -1,7 +1,7 @@
 //! Finds the history at a path: a file, a pipe, or the folder of a run by Jepsen or by etcd's robustness tests.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Seek, Write};
+use std::io::{self, BufRead, BufReader, Read, Seek, Write};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
@@ -48,7 +48,7 @@ pub fn open(path: &Path) -> anyhow::Result<(PathBuf, File, Checksum)> {
         return Ok((path.join(name), history::open_in(path, name).map_err(usage)?, Checksum::default()));
     } else if let clients @ [_, ..] = &etcd_clients(path, Format::Etcd.file_name())[..] {
         let watches = etcd_clients(path, "watch.json");
-        joined(clients.iter().chain(&watches).map(|file| history::open_in(path, file))).map_err(unreadable)?
+        joined(clients.iter().chain(&watches).map(|file| etcd_part(path, file))).map_err(unreadable)?
     } else {
         let why = "the path is neither a file nor a pipe, nor a folder with a history.edn, a history.txt or a \
                    client-N/operations.json";
@@ -84,7 +84,15 @@ fn etcd_clients(report: &Path, name: &str) -> Vec<PathBuf> {
     files
 }
 
-fn joined(parts: impl IntoIterator<Item = io::Result<File>>) -> io::Result<(File, Checksum)> {
+/// One file of a report, or the entry that stands for a client's lost operations.
+fn etcd_part(report: &Path, name: &Path) -> io::Result<impl Read + use<>> {
+    let file = history::open_in(report, name)?;
+    let is_lost = file.metadata()?.len() == 0 && name.ends_with(Format::Etcd.file_name());
+    let entry = serde_json::json!({ history::EMPTY_FILE_FIELD: name.to_string_lossy() });
+    Ok(file.chain(io::Cursor::new(if is_lost { format!("{entry}\n") } else { String::new() })))
+}
+
+fn joined(parts: impl IntoIterator<Item = io::Result<impl Read>>) -> io::Result<(File, Checksum)> {
     let (mut whole, mut hasher) = (tempfile::tempfile()?, blake3::Hasher::new());
     for part in parts {
         let mut part = BufReader::with_capacity(1 << 16, part?);

@@ -17,6 +17,10 @@ pub enum Format {
     Etcd,
 }
 
+/// The files of one of etcd's reports are read as one. An entry with this field stands for a file that was empty, and has its
+/// name. etcd writes no file for a client without operations, so an empty one has lost them.
+pub const EMPTY_FILE_FIELD: &str = "faultline/empty-file";
+
 /// What all the operations of a history share.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -70,6 +74,8 @@ pub struct Place {
     pub completion_line: Option<u64>,
     /// The `:index` of a Jepsen invocation.
     pub index: Option<i64>,
+    /// Whether a Jepsen entry says that the store had been given time to converge.
+    pub is_final: bool,
 }
 
 pub(crate) type Sink<'a> = &'a mut dyn FnMut(Entry) -> io::Result<()>;

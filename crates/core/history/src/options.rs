@@ -34,7 +34,7 @@ pub enum Shape {
     #[serde(alias = "cas-register")]
     Register,
     Append,
-    #[serde(alias = "list-append", alias = "rw-register")]
+    #[serde(alias = "list-append", alias = "rw-register", alias = "long-fork")]
     Transaction,
     FifoQueue,
     UnorderedQueue,
@@ -45,7 +45,7 @@ pub enum Shape {
     Kv,
     #[serde(alias = "kafka")]
     Log,
-    #[serde(alias = "set-full", alias = "g-set")]
+    #[serde(alias = "set-full", alias = "g-set", alias = "broadcast")]
     Set,
     #[serde(alias = "g-counter", alias = "pn-counter")]
     Counter,

@@ -10,6 +10,7 @@ use serde_json::Value as Json;
 
 use crate::file::{Sink, rewind};
 use crate::initial::written_first;
+use crate::pasted::name_cause;
 use crate::{
     Entry, Error, Format, GroupModel, Groups, Model, Op, Options, Place, Summary, Time, foreign, jsonl,
 };
@@ -28,13 +29,13 @@ pub fn read_as(
     mut sink: impl FnMut(Entry) -> io::Result<()>,
 ) -> Result<Summary, Error> {
     let summary = match begin(&mut input)? {
-        Format::JsonLines => read_ours(input, options, &mut sink),
-        format => foreign::read(input, format, options, &mut sink),
+        Format::JsonLines => read_ours(&mut input, options, &mut sink),
+        format => foreign::read(&mut input, format, options, &mut sink),
     };
     // A sink can fail only with an I/O error, so the one that writes first values wraps its own.
     let unwrapped =
         |error| if let Error::Io(error) = error { error.downcast().unwrap_or_else(Error::Io) } else { error };
-    apply(options, summary.map_err(unwrapped)?)
+    apply(options, summary.map_err(|error| name_cause(unwrapped(error), &mut input))?)
 }
 
 /// Adds all that [`read_as`] would hand on to `groups`, with less of the work left to one thread.
@@ -44,7 +45,8 @@ pub fn read_into(
     groups: &mut Groups<Op>,
 ) -> Result<Summary, Error> {
     if begin(&mut input)? == Format::JsonLines && options.initial_value().is_none() {
-        return apply(options, jsonl::read(input, &mut |packed, _| groups.add_packed(packed))?);
+        let summary = jsonl::read(&mut input, &mut |packed, _| groups.add_packed(packed));
+        return apply(options, summary.map_err(|error| name_cause(error, &mut input))?);
     }
     read_as(input, options, |entry| groups.add(entry.key, entry.op))
 }

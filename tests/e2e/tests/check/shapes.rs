@@ -682,5 +682,9 @@ mod etcd {
         }
         assert_eq!(finding(&result_at(report.path(), &[])), "pass");
         assert!(finding(&result_at(&path(1), &[])).contains("give the whole report"));
+        for client in [0, 1] {
+            fs::write(path(client), "").unwrap();
+            assert_eq!(finding(&result_at(report.path(), &[])), "incomplete");
+        }
     }
 }

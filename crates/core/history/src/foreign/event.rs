@@ -54,13 +54,20 @@ impl<'a> Event<'a> {
     /// `None` for the nemesis.
     pub fn of(fields: &'a Edn) -> Result<Option<Event<'a>>, String> {
         let process = fields.field("process");
-        if matches!(process.name(), Some("nemesis" | ":nemesis")) {
+        if process.word() == Some("nemesis") {
             return Ok(None);
+        }
+        if *process == Edn::Nil && fields.get("faultline").is_some() {
+            return Err(
+                "this is Faultline's own format, in one JSON array; put each object on a line of its own, \
+                        with no brackets around them and no commas between them"
+                    .into(),
+            );
         }
         let process = process
             .int()
             .ok_or("this is not an operation; make it a map whose `:process` is an integer or :nemesis")?;
-        let kind = match fields.field("type").name().map(bare) {
+        let kind = match fields.field("type").word() {
             Some("invoke") => Kind::Invoke,
             Some("ok") => Kind::Ok,
             Some("fail") => Kind::Fail,
@@ -76,16 +83,18 @@ impl<'a> Event<'a> {
 
     /// The function. Some of Elle's files leave it out.
     pub fn f(&self) -> Option<&'a str> {
-        self.fields.field("f").name().map(bare)
+        self.fields.field("f").word()
     }
 
     pub fn value(&self) -> &'a Edn {
         self.fields.field("value")
     }
 
-    /// The steps of a transaction.
+    /// The steps of a transaction. Some workloads, such as `long-fork`, name a transaction after what it does.
     pub fn steps(&self) -> Option<&'a [Edn]> {
-        self.value().items().filter(|_| matches!(self.f(), None | Some("txn")))
+        let is_step = |step| matches!(step_of(step), Some(("r" | "w" | "append", [_, ..])));
+        let are_steps = |steps: &'a [Edn]| !steps.is_empty() && steps.iter().all(is_step);
+        self.value().items().filter(|&steps| matches!(self.f(), None | Some("txn")) || are_steps(steps))
     }
 
     /// A `:fail` or an `:info` gives no result, so its fields can only describe its error.
@@ -97,7 +106,7 @@ impl<'a> Event<'a> {
                 || is_known(name))
         };
         let given = self.fields.fields().filter(|(_, value)| **value != Edn::Nil);
-        match given.map(|(name, _)| name.name().unwrap_or_default()).find(is_unknown) {
+        match given.map(|(name, _)| name.word().unwrap_or_default()).find(is_unknown) {
             Some(name) if matches!(self.kind, Kind::Invoke | Kind::Ok) => {
                 let name = name.escape_debug();
                 Err(format!(
@@ -113,10 +122,5 @@ impl<'a> Event<'a> {
 /// The function of a transaction's step, and what follows it.
 pub(super) fn step_of(step: &Edn) -> Option<(&str, &[Edn])> {
     let (f, rest) = step.items()?.split_first()?;
-    Some((bare(f.name()?), rest))
-}
-
-/// Some writers of JSON keep a keyword's colon.
-fn bare(name: &str) -> &str {
-    name.strip_prefix(':').unwrap_or(name)
+    Some((f.word()?, rest))
 }

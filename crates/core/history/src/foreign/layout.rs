@@ -64,7 +64,7 @@ impl Layout {
                 "this entry has a `:key`, unlike the others; give every invocation one, or none".into()
             );
         }
-        let f = event.f().or(event.steps().map(|_| "txn")).ok_or("`:f` is missing; add it, as a keyword")?;
+        let f = event.steps().map(|_| "txn").or(event.f()).ok_or("`:f` is missing; add it, as a keyword")?;
         let whole = event.value();
         let (f, key, value) = match (self.keys, f, whole.items()) {
             (Keys::InSteps, ..) => (f, &Edn::Nil, Cow::Borrowed(whole)),

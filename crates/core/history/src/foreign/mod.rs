@@ -46,7 +46,7 @@ pub(crate) fn read(
 ) -> Result<Summary, Error> {
     if format == Format::Etcd {
         require_no_initial(options, "etcd")?;
-        return etcd::read(Source::new(input, format), Output::new(format, sink));
+        return etcd::read(Source::new(input, format), Output::new(format, None, sink));
     }
     let Survey { shape, layout, export } = Survey::of(Source::new(&mut input, format), options)?;
     rewind(&mut input)?;
@@ -58,8 +58,9 @@ pub(crate) fn read(
         Shape::Transaction => None,
         _ => options.initial_value().cloned(),
     };
-    let mut sink = written_first(initial, BEFORE_THE_FILE, sink);
-    let pairing = Pairing::new(Source::new(input, format), layout, options, Output::new(format, &mut sink));
+    let mut sink = written_first(initial.clone(), BEFORE_THE_FILE, sink);
+    let pairing =
+        Pairing::new(Source::new(input, format), layout, options, Output::new(format, initial, &mut sink));
     let is_assumed = export.is_none();
     let mut summary = match shape {
         Shape::Register => pairing.run(Registers::new(options, is_assumed)),

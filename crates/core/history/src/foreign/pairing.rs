@@ -55,7 +55,7 @@ impl<'a, R: Read> Pairing<'a, R> {
         for Invocation { operation, .. } in open.into_values() {
             let line = operation.origin.place.line;
             decoder
-                .decode(operation, Completion::Unknown, &mut self.output)
+                .decode(operation, Completion::Unknown(None), &mut self.output)
                 .map_err(|why| Error::at(line, why))?;
         }
         let model = decoder.finish(&mut self.output);
@@ -96,13 +96,13 @@ impl<'a, R: Read> Pairing<'a, R> {
                 }
             }
         };
-        invocation.operation.is_final |= event.is_final();
         let origin = &mut invocation.operation.origin;
+        origin.place.is_final |= event.is_final();
         (origin.end, origin.place.completion_line) = (now, Some(line));
         let completion = match event.kind {
             Kind::Ok => Completion::Ok(self.reply(decoder, &invocation, event)?),
-            Kind::Fail => Completion::Failed(event),
-            Kind::Invoke | Kind::Info => Completion::Unknown,
+            Kind::Fail => Completion::Failed(self.layout.parts(event).ok()),
+            Kind::Invoke | Kind::Info => Completion::Unknown(self.layout.parts(event).ok()),
         };
         decoder.decode(invocation.operation, completion, &mut self.output)
     }
@@ -129,7 +129,7 @@ impl<'a, R: Read> Pairing<'a, R> {
         invocation: Invocation<D::Call>,
     ) -> Result<(), String> {
         self.gaps.abandoned.add(invocation.operation.origin.place.line);
-        decoder.decode(invocation.operation, Completion::Unknown, &mut self.output)
+        decoder.decode(invocation.operation, Completion::Unknown(None), &mut self.output)
     }
 
     fn invocation<D: Decoder>(
@@ -141,12 +141,10 @@ impl<'a, R: Read> Pairing<'a, R> {
     ) -> Result<Invocation<D::Call>, String> {
         let parts = self.layout.parts(event)?;
         let (key, call) = (self.key_names.of(parts.key)?, decoder.call(&parts)?);
-        let place = Place { line, completion_line: None, index: event.fields.field("index").int() };
+        let (index, is_final) = (event.fields.field("index").int(), event.is_final());
+        let place = Place { line, completion_line: None, index, is_final };
         let origin = Origin { process: event.process, place, start: now, end: now };
-        Ok(Invocation {
-            f: event.f().map(str::to_owned),
-            operation: Operation { origin, key, call, is_final: event.is_final() },
-        })
+        Ok(Invocation { f: event.f().map(str::to_owned), operation: Operation { origin, key, call } })
     }
 
     /// The parts of an `:ok`, which must be of what was invoked. It may leave out the value that was written.

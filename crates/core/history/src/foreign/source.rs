@@ -9,6 +9,12 @@ use crate::{Error, Format};
 /// How far into a file its format must show.
 const SNIFFED_BYTES: u64 = 1 << 20;
 
+/// What Jepsen logs as a run begins, and as it ends.
+const RUN_BOUNDARIES: [&str; 3] = ["Running test:", "Relative time begins now", "Run complete, writing"];
+
+const NOT_AN_OPERATION: &str =
+    "this is not an operation; give each line a process, a type, a function and a value";
+
 pub(super) enum Source<R: Read> {
     Forms(Entries<R>),
     Table(Table<R>),
@@ -47,7 +53,13 @@ pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>
     let marks = bytes.filter(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
     let marks = marks.take(3).collect::<io::Result<Vec<u8>>>()?;
     rewind(input)?;
+    let mut head = Vec::new();
+    input.take(SNIFFED_BYTES).read_to_end(&mut head)?;
+    let head = String::from_utf8_lossy(&head);
+    rewind(input)?;
     Ok(match marks[..] {
+        // Anything may be printed before a log's first operation.
+        _ if head.lines().any(is_logged_operation) => Some(Format::JepsenText),
         [b'{', b'"', ..] | [b'[', b'{', b'"'] => {
             let entry = match Entries::json(input.take(SNIFFED_BYTES)).next() {
                 Ok(Some((_, entry))) => entry,
@@ -57,7 +69,7 @@ pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>
             let has = |name| entry.get(name).is_some();
             match marks[0] {
                 b'{' if has("faultline") || has("worker") => None,
-                _ if has("Input") => Some(Format::Etcd),
+                _ if has("Input") || has(crate::EMPTY_FILE_FIELD) => Some(Format::Etcd),
                 b'{' if !has("type") && !has("process") => None,
                 _ => Some(Format::JepsenJson),
             }
@@ -65,11 +77,7 @@ pub(crate) fn sniff(input: &mut (impl Read + Seek)) -> io::Result<Option<Format>
         [b'[' | b'(' | b';' | b'#', ..] | [b'{', b':', ..] => Some(Format::Jepsen),
         [b'{', ..] => None,
         // Any row shows the format, so that a title above the rows gets the message of a table.
-        _ => {
-            let mut text = Vec::new();
-            input.take(SNIFFED_BYTES).read_to_end(&mut text)?;
-            String::from_utf8_lossy(&text).lines().find_map(from_process).map(|_| Format::JepsenText)
-        }
+        _ => head.lines().find_map(from_process).map(|_| Format::JepsenText),
     })
 }
 
@@ -80,14 +88,28 @@ pub(super) struct Table<R> {
     line: u64,
     /// Whether the last entry ended with an error, whose text may have more lines.
     is_in_error: bool,
-    /// Whether the first line had a level.
-    is_log: Option<bool>,
+    /// Whether a line had a level, up to the first operation's.
+    is_log: bool,
+    has_operations: bool,
+    /// The first line before any operation that only a log may have.
+    first_stray: Option<u64>,
+    /// The first line after an operation that shows the end of its run.
+    end_of_run: Option<u64>,
     cut_off: Option<u64>,
 }
 
 impl<R: Read> Table<R> {
     fn new(input: R) -> Table<R> {
-        Table { input: BufReader::new(input), line: 0, is_in_error: false, is_log: None, cut_off: None }
+        Table {
+            input: BufReader::new(input),
+            line: 0,
+            is_in_error: false,
+            is_log: false,
+            has_operations: false,
+            first_stray: None,
+            end_of_run: None,
+            cut_off: None,
+        }
     }
 
     fn next(&mut self) -> Result<Option<(u64, Edn)>, Error> {
@@ -99,7 +121,12 @@ impl<R: Read> Table<R> {
                 .map_err(|_| Error::at(self.line, "this is not text; save the file as UTF-8"))?;
             let row = from_process(text);
             let is_message = has_level(&text[..text.len() - row.map_or(0, str::len)]);
-            let is_log = *self.is_log.get_or_insert(is_message);
+            self.is_log |= is_message && !self.has_operations;
+            let is_log = self.is_log;
+            if self.has_operations && row.is_none() && RUN_BOUNDARIES.iter().any(|words| text.contains(words))
+            {
+                self.end_of_run.get_or_insert(self.line);
+            }
             let row =
                 row.filter(|row| !is_log || is_of_a_client(row) && (is_message || row.len() == text.len()));
             // A cut within a number or a keyword leaves another one, so only what follows a value shows that it is whole.
@@ -107,20 +134,42 @@ impl<R: Read> Table<R> {
             if let Some(entry) = row.map(|row| self.entry(row)).transpose()?.flatten()
                 && (is_closed || self.is_in_error || *entry.field("value") == Edn::Nil)
             {
+                self.require_no_stray()?;
+                self.require_one_run()?;
+                self.has_operations = true;
                 return Ok(Some((self.line, entry)));
             }
             let is_passed_over = text.trim().is_empty()
                 || row.is_none() && (self.is_in_error || is_log && text.ends_with('\n'));
             if !text.ends_with('\n') {
+                self.require_no_stray()?;
                 self.cut_off = (!is_passed_over).then_some(self.line);
                 return Ok(None);
             }
             if !is_passed_over {
-                let advice =
-                    "this is not an operation; give each line a process, a type, a function and a value";
-                return Err(Error::at(self.line, advice));
+                if row.is_some() || self.has_operations {
+                    self.require_no_stray()?;
+                    return Err(Error::at(self.line, NOT_AN_OPERATION));
+                }
+                self.first_stray.get_or_insert(self.line);
             }
         }
+    }
+
+    fn require_no_stray(&self) -> Result<(), Error> {
+        self.first_stray
+            .filter(|_| !self.is_log)
+            .map_or(Ok(()), |line| Err(Error::at(line, NOT_AN_OPERATION)))
+    }
+
+    /// Each run has a fresh store, so a later one would seem to have lost the writes of an earlier one.
+    fn require_one_run(&self) -> Result<(), Error> {
+        let Some(end) = self.end_of_run else { return Ok(()) };
+        let advice = format!(
+            "this log has several runs, and the first had ended by line {end}; check each run's own folder or \
+             jepsen.log, or split this file at each \"Running test:\""
+        );
+        Err(Error::at(self.line, advice))
     }
 
     /// `None` if a column is missing.
@@ -157,7 +206,16 @@ fn from_process(line: &str) -> Option<&str> {
 }
 
 fn has_level(prefix: &str) -> bool {
-    prefix.split_whitespace().any(|word| matches!(word, "TRACE" | "DEBUG" | "INFO" | "WARN" | "ERROR"))
+    let mut words = prefix.split_whitespace().map(|word| word.trim_matches(['[', ']']));
+    words.any(|word| matches!(word, "TRACE" | "DEBUG" | "INFO" | "WARN" | "ERROR"))
+}
+
+/// A level after a quotation mark may be part of a string, in a file of another format.
+fn is_logged_operation(line: &str) -> bool {
+    from_process(line).filter(|row| is_of_a_client(row)).is_some_and(|row| {
+        let prefix = &line[..line.len() - row.len()];
+        has_level(prefix) && !prefix.contains('"') && !prefix.trim_start().starts_with(';')
+    })
 }
 
 /// A log need not write the nemesis's values as EDN.

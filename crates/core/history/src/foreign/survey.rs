@@ -89,6 +89,10 @@ impl Signs {
         if let Some(steps) = event.steps() {
             return self.learn_steps(steps, event);
         }
+        // Such an entry may lack the steps that make its function a transaction.
+        if matches!(event.kind, Kind::Fail | Kind::Info) {
+            return None;
+        }
         let Ok(parts) = layout.parts(event).or_else(|_| Layout::default().parts(event)) else {
             return None;
         };
@@ -99,6 +103,7 @@ impl Signs {
             ("send" | "poll" | "assign" | "subscribe", _) => return Some(Shape::Log),
             // Jepsen drains a queue in order to count what was lost, and then ignores order.
             ("drain", _) => return Some(Shape::AtLeastOnceQueue),
+            ("broadcast", _) => return Some(Shape::Set),
             ("generate", _) => return Some(Shape::UniqueIds),
             ("transfer", _) | ("read", Edn::Map(_)) => return Some(Shape::Bank),
             ("read" | "final-read", Edn::Set(_)) => return Some(Shape::Set),

@@ -31,9 +31,9 @@ pub(super) enum Edn {
 }
 
 impl Edn {
-    /// What a map holds under a [name](Self::name).
+    /// What a map holds under a [word](Self::word).
     pub fn get(&self, name: &str) -> Option<&Edn> {
-        self.fields().find(|(key, _)| key.name() == Some(name)).map(|(_, value)| value)
+        self.fields().find(|(key, _)| key.word() == Some(name)).map(|(_, value)| value)
     }
 
     /// As [`get`](Self::get), with nil for a missing field.
@@ -54,6 +54,11 @@ impl Edn {
             Edn::Text(text) => Some(text),
             _ => None,
         }
+    }
+
+    /// A [name](Self::name) that the format defines, such as a field's. Some writers of JSON keep a keyword's colon.
+    pub fn word(&self) -> Option<&str> {
+        self.name().map(|name| name.strip_prefix(':').unwrap_or(name))
     }
 
     pub fn int(&self) -> Option<i64> {
@@ -150,9 +155,9 @@ impl<R: Read> Entries<R> {
             b'#' => return self.dispatch(depth),
             b'\\' => {
                 let character = self.take()?;
-                self.word(character).map(|_| Edn::Other)?
+                self.token(character).map(|_| Edn::Other)?
             }
-            first => match self.word(first)? {
+            first => match self.token(first)? {
                 word if self.is_json && word == "null" => Edn::Nil,
                 word => atom(word),
             },
@@ -165,8 +170,8 @@ impl<R: Read> Entries<R> {
             b'_' => self.form(depth + 1).map(|_| None),
             b'{' => self.items(b'}', depth).map(|items| Some(Edn::Set(items))),
             b'"' => self.string().map(|_| Some(Edn::Other)),
-            first @ (b'#' | b'\'') => self.word(first).map(|_| Some(Edn::Other)),
-            first => self.word(first).and_then(|_| self.form(depth + 1)),
+            first @ (b'#' | b'\'') => self.token(first).map(|_| Some(Edn::Other)),
+            first => self.token(first).and_then(|_| self.form(depth + 1)),
         }
     }
 
@@ -219,7 +224,7 @@ impl<R: Read> Entries<R> {
         byte.is_ascii_whitespace() || byte == b',' || self.is_json && byte == b':'
     }
 
-    fn word(&mut self, first: u8) -> Result<String, Stop> {
+    fn token(&mut self, first: u8) -> Result<String, Stop> {
         let mut bytes = vec![first];
         while self.peek()?.is_some_and(|byte| !self.is_blank(byte) && !b"()[]{}\";".contains(&byte)) {
             bytes.push(self.take()?);

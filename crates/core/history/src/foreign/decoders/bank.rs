@@ -32,7 +32,11 @@ struct Accounts {
 
 impl<'a> Banks<'a> {
     pub fn new(options: &'a Options) -> Banks<'a> {
-        Banks { options, accounts: Accounts::default(), ops: StaleReads::new(options) }
+        Banks {
+            options,
+            accounts: Accounts::default(),
+            ops: StaleReads::new(options, |read, first| funds(read) != funds(first)),
+        }
     }
 }
 
@@ -135,6 +139,12 @@ impl Decoder for Banks<'_> {
         }
         Settings { overdrafts, ..Settings::default() }.into()
     }
+}
+
+/// The accounts that have money in a read, in order.
+fn funds(read: &Reply) -> BTreeSet<(Account, i64)> {
+    let Reply::Balances(balances) = read else { return BTreeSet::new() };
+    balances.iter().copied().filter(|&(_, balance)| balance != 0).collect()
 }
 
 /// The first read, which any opening balances explain, and one that breaks the rule.

@@ -12,7 +12,7 @@ pub(in crate::foreign) struct Counters(StaleReads<Settings>);
 
 impl Counters {
     pub fn new(options: &Options) -> Counters {
-        Counters(StaleReads::new(options))
+        Counters(StaleReads::new(options, |read, _| *read != Reply::Count(0)))
     }
 }
 

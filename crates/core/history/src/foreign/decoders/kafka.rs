@@ -1,12 +1,15 @@
 //! The Kafka workload of Jepsen and Maelstrom, whose steps are `[:send key value]` and `[:poll]`.
 //!
 //! Each key is a topic with one partition. A poll does not say where it began. A consumer that was assigned its keys goes
-//! on from its last message. Any other poll is taken to begin just after the nearest earlier message that anybody polled,
-//! so an acknowledged message is missing, as it is to Jepsen, if a later one was polled and it never was.
+//! on from its last message, or from offset 0 after a seek. Any other poll is taken to begin just after the nearest earlier
+//! message that anybody consumed, so an acknowledged message is missing, as it is to Jepsen, if a later one was polled and
+//! it never was.
+//!
+//! A `:fail` or an `:info` may have the results of its steps. The store did give those, so they are checked too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Completion, Decoder, Operation, misfit, written};
 use crate::foreign::BEFORE_THE_FILE;
@@ -21,8 +24,19 @@ use crate::{Model, Outcome, Place, Value};
 #[derive(Default)]
 pub(in crate::foreign) struct Kafka {
     topics: BTreeMap<String, Topic>,
-    /// For each process that was assigned its keys, the next offset of each that it has polled since it got that key.
-    positions: FxHashMap<i64, FxHashMap<String, Offset>>,
+    /// For each process that was assigned its keys, what is known of its position in them.
+    consumers: FxHashMap<i64, Positions>,
+    /// The sends of each operation with an unknown outcome. Only the whole file can show that one committed.
+    unacknowledged: Vec<(Origin, Vec<Sent>)>,
+}
+
+type Positions = FxHashMap<String, Position>;
+
+/// The least and the greatest offset at which a consumer's next poll can begin.
+#[derive(Clone, Copy)]
+struct Position {
+    least: Offset,
+    greatest: Offset,
 }
 
 #[derive(Default)]
@@ -31,10 +45,29 @@ struct Topic {
     polls: Vec<Polled>,
 }
 
+struct Sent {
+    key: String,
+    value: Value,
+    offset: Option<Offset>,
+}
+
 struct Polled {
     origin: Origin,
-    from: Option<Offset>,
-    messages: Vec<(Offset, Value)>,
+    from: Position,
+    /// Never empty.
+    messages: Messages,
+    /// Whether its operation failed, so that its messages are still to be consumed.
+    is_aborted: bool,
+}
+
+type Messages = Vec<(Offset, Value)>;
+
+impl Position {
+    const UNKNOWN: Position = Position { least: 0, greatest: Offset::MAX };
+
+    fn at(offset: Offset) -> Position {
+        Position { least: offset, greatest: offset }
+    }
 }
 
 #[derive(PartialEq)]
@@ -42,7 +75,9 @@ pub(in crate::foreign) enum KafkaCall {
     Steps(Vec<Step>),
     Assign(SeeksToBeginning),
     /// Leaves the consumer's position to the store.
-    Reposition,
+    Subscribe,
+    /// Replaces the consumer, whatever its outcome.
+    Crash,
     /// Neither sends nor moves the consumer.
     Inspect,
 }
@@ -65,7 +100,7 @@ pub(in crate::foreign) enum Step {
 impl Decoder for Kafka {
     type Call = KafkaCall;
 
-    const FIELDS: &[&str] = &["seek-to-beginning?", "poll-ms", "rebalance-log"];
+    const FIELDS: &[&str] = &["seek-to-beginning?", "poll-ms", "rebalance-log", "unseen"];
 
     fn call(&self, Parts { f, value, event, .. }: &Parts) -> Result<KafkaCall, String> {
         Ok(match *f {
@@ -76,7 +111,8 @@ impl Decoder for Kafka {
             "assign" => {
                 KafkaCall::Assign(SeeksToBeginning(*event.fields.field("seek-to-beginning?") == Edn::True))
             }
-            "subscribe" | "crash" => KafkaCall::Reposition,
+            "subscribe" => KafkaCall::Subscribe,
+            "crash" => KafkaCall::Crash,
             "debug-topic-partitions" => KafkaCall::Inspect,
             _ => return Err(misfit(f, "Kafka", ":send, :poll, :txn, :assign, :subscribe and :crash")),
         })
@@ -89,52 +125,28 @@ impl Decoder for Kafka {
         output: &mut Output,
     ) -> Result<(), String> {
         match (call, &completion) {
-            (KafkaCall::Inspect, _) => {}
+            (KafkaCall::Steps(steps), _) => self.steps(origin, steps, &completion, output)?,
+            (KafkaCall::Inspect, _)
+            | (KafkaCall::Assign(_) | KafkaCall::Subscribe, Completion::Failed(_)) => {}
             (KafkaCall::Assign(SeeksToBeginning(seeks)), Completion::Ok(parts)) => {
-                let may_seek = seeks || !output.has_all_fields();
-                let keys = parts.value.items().filter(|_| !may_seek).unwrap_or_default();
-                let kept: BTreeSet<String> = keys.iter().filter_map(|key| topic(key).ok()).collect();
-                self.positions.entry(origin.process).or_default().retain(|key, _| kept.contains(key));
+                let keys = parts.value.items().unwrap_or_default().iter().filter_map(|key| topic(key).ok());
+                let positions = self.consumers.entry(origin.process).or_default();
+                let position = |key: &String| match positions.get(key) {
+                    _ if seeks => Position::at(0),
+                    // Jepsen's table does not show whether the consumer was rewound.
+                    Some(&kept) if output.has_all_fields() => kept,
+                    _ => Position::UNKNOWN,
+                };
+                *positions = keys.map(|key| (position(&key), key)).map(|(at, key)| (key, at)).collect();
             }
-            (KafkaCall::Assign(_) | KafkaCall::Reposition, _) => _ = self.positions.remove(&origin.process),
-            (KafkaCall::Steps(steps), Completion::Ok(parts)) => {
-                if steps.len() > 1 {
-                    output.leave_unchecked(
-                        "the isolation of Kafka's transactions from each other is not checked",
-                    );
-                }
-                let results = parts.value.items().ok_or(NOT_A_STEP)?.iter().filter_map(step_of);
-                for (step, (_, result)) in steps.into_iter().zip(results) {
-                    match step {
-                        Step::Send(key, value) => self.sent(origin, key, value, result, output)?,
-                        Step::Poll => self.polled(origin, result)?,
-                    }
-                }
-            }
-            (KafkaCall::Steps(steps), _) => {
-                let is_failed = matches!(completion, Completion::Failed(_));
-                if !is_failed && steps.len() > 1 {
-                    output.leave_unchecked(
-                        "whether an unacknowledged transaction took effect whole is not checked",
-                    );
-                }
-                for step in steps {
-                    match step {
-                        Step::Send(key, value) => {
-                            let outcome = if is_failed { Outcome::Failed } else { Outcome::Unknown };
-                            output.add(origin, &key, send(value), outcome);
-                        }
-                        // The consumer may have moved on, or been rewound.
-                        Step::Poll => _ = self.positions.entry(origin.process).and_modify(|it| it.clear()),
-                    }
-                }
-            }
+            _ => _ = self.consumers.remove(&origin.process),
         }
         Ok(())
     }
 
-    fn finish(self, output: &mut Output) -> Model {
+    fn finish(mut self, output: &mut Output) -> Model {
         output.note("Each key is checked as a topic with one partition, which worker -1 opens.");
+        self.add_unacknowledged(output);
         for (key, Topic { is_tested, polls }) in self.topics {
             if is_tested || !polls.is_empty() {
                 let (start, end) = (BEFORE_THE_FILE, BEFORE_THE_FILE);
@@ -142,13 +154,17 @@ impl Decoder for Kafka {
                 let opened = origin.ok(Reply::Opened { replicas: vec![Vec::new()] });
                 output.add(origin, &key, Call::Open { partitions: 1 }, opened);
             }
-            let seen: BTreeSet<Offset> =
-                polls.iter().flat_map(|poll| &poll.messages).map(|it| it.0).collect();
-            for Polled { origin, from, messages } in polls {
-                let from = from.or_else(|| Some(seen.range(..messages[0].0).next_back()? + 1)).unwrap_or(0);
+            let offsets = |with_aborted: bool| -> BTreeSet<Offset> {
+                let polls = polls.iter().filter(|poll| with_aborted || !poll.is_aborted);
+                polls.flat_map(|poll| &poll.messages).map(|it| it.0).collect()
+            };
+            let (returned, consumed) = (offsets(true), offsets(false));
+            for Polled { origin, from, messages, is_aborted } in polls {
+                let (first, last) = (messages[0].0, messages[messages.len() - 1].0);
+                let earlier = if is_aborted { &returned } else { &consumed }.range(..first).next_back();
+                let from = earlier.map_or(0, |offset| offset + 1).min(from.greatest).max(from.least);
                 // What a final poll lacks is called lost, which a message is not if another poll returned it.
-                let last = messages[messages.len() - 1].0;
-                let is_final = seen.range(from..).nth(messages.len()).is_none_or(|&next| next > last);
+                let is_final = returned.range(from..).nth(messages.len()).is_none_or(|&next| next > last);
                 let poll = Poll { partition: 0, from, replica: None, is_final };
                 output.add(origin, &key, Call::Poll(poll), origin.ok(Reply::Polled { messages }));
             }
@@ -158,50 +174,135 @@ impl Decoder for Kafka {
 }
 
 impl Kafka {
-    fn sent(
+    fn steps(
         &mut self,
         origin: Origin,
-        key: String,
-        value: Value,
-        result: &[Edn],
+        steps: Vec<Step>,
+        completion: &Completion,
         output: &mut Output,
     ) -> Result<(), String> {
-        let outcome = match result.last().and_then(Edn::items) {
-            Some([given, _]) if *given != Edn::Nil => {
-                origin.ok(Reply::Sent { offsets: vec![offset(given)?] })
+        let (is_ok, is_failed) =
+            (matches!(completion, Completion::Ok(_)), matches!(completion, Completion::Failed(_)));
+        if steps.len() > 1 && !is_failed {
+            output.leave_unchecked(match is_ok {
+                true => "the isolation of Kafka's transactions from each other is not checked",
+                false => "whether an unacknowledged transaction took effect whole is not checked",
+            });
+        }
+        let told = completion.value().items();
+        let told = if is_ok { told.ok_or(NOT_A_STEP)? } else { told.unwrap_or_default() };
+        let (mut sends, mut batches, mut has_untold_poll) = (Vec::new(), Vec::new(), false);
+        for (index, asked) in steps.into_iter().enumerate() {
+            let told = told.get(index).filter(|told| step(told).as_ref() == Ok(&asked));
+            let result = told.and_then(step_of).map_or(&[][..], |(_, result)| result);
+            // An operation that did not succeed may have an error in place of a result.
+            match asked {
+                Step::Send(key, value) => {
+                    let offset =
+                        sent_offset(result).or_else(|why| if is_ok { Err(why) } else { Ok(None) })?;
+                    sends.push(Sent { key, value, offset });
+                }
+                Step::Poll => match polled(result).or_else(|why| if is_ok { Err(why) } else { Ok(None) })? {
+                    Some(polled) => batches.extend(polled),
+                    None => has_untold_poll = true,
+                },
             }
-            _ => {
-                output
-                    .leave_unchecked("the loss of an acknowledged message that has no offset is not checked");
-                Outcome::Unknown
+        }
+        match completion {
+            Completion::Ok(_) => sends.into_iter().for_each(|sent| self.add_committed(origin, sent, output)),
+            Completion::Failed(_) => {
+                sends.into_iter().for_each(|it| output.add(origin, &it.key, send(it.value), Outcome::Failed));
             }
-        };
-        let is_acknowledged = outcome != Outcome::Unknown;
-        output.add(origin, &key, send(value), outcome);
-        self.topics.entry(key).or_default().is_tested |= is_acknowledged;
-        Ok(())
-    }
-
-    fn polled(&mut self, origin: Origin, result: &[Edn]) -> Result<(), String> {
-        let batches = match result {
-            [] | [Edn::Nil] => return Ok(()),
-            [batches @ Edn::Map(_)] => batches,
-            _ => return Err(NOT_A_BATCH.into()),
-        };
-        for (key, batch) in batches.fields() {
-            let message = |pair: &Edn| match pair.items() {
-                Some([at, value]) => Ok((offset(at)?, written(value)?)),
-                _ => Err(NOT_A_BATCH.to_owned()),
-            };
-            let messages = batch.items().ok_or(NOT_A_BATCH)?.iter().map(message);
-            let (key, messages) = (topic(key)?, messages.collect::<Result<Vec<_>, _>>()?);
-            let Some((last, _)) = messages.last() else { continue };
-            let from =
-                self.positions.get_mut(&origin.process).and_then(|it| it.insert(key.clone(), last + 1));
-            self.topics.entry(key).or_default().polls.push(Polled { origin, from, messages });
+            Completion::Unknown(_) => self.unacknowledged.push((origin, sends)),
+        }
+        self.add_polls(origin, batches, completion);
+        if has_untold_poll && !is_ok && !is_failed {
+            let positions =
+                self.consumers.get_mut(&origin.process).into_iter().flat_map(Positions::values_mut);
+            positions.for_each(|position| position.greatest = Offset::MAX);
         }
         Ok(())
     }
+
+    /// Moves the consumer through one operation's batches. It must be rewound if that failed, and may be if it timed out.
+    fn add_polls(&mut self, origin: Origin, batches: Vec<(String, Messages)>, completion: &Completion) {
+        let is_aborted = matches!(completion, Completion::Failed(_));
+        let mut consumer = self.consumers.get_mut(&origin.process);
+        let mut within_operation = Positions::default();
+        for (key, messages) in batches {
+            let (Some(&(first, _)), Some(&(last, _))) = (messages.first(), messages.last()) else { continue };
+            let mut from = Position::UNKNOWN;
+            if let Some(positions) = &mut consumer {
+                let position = positions.entry(key.clone()).or_insert(Position::UNKNOWN);
+                from = within_operation.insert(key.clone(), Position::at(last + 1)).unwrap_or(*position);
+                match completion {
+                    Completion::Ok(_) => *position = Position::at(last + 1),
+                    Completion::Failed(_) => position.greatest = position.greatest.min(first),
+                    Completion::Unknown(_) => position.greatest = last + 1,
+                }
+            }
+            self.topics.entry(key).or_default().polls.push(Polled { origin, from, messages, is_aborted });
+        }
+    }
+
+    fn add_committed(&mut self, origin: Origin, Sent { key, value, offset }: Sent, output: &mut Output) {
+        if offset.is_none() {
+            output.leave_unchecked("the loss of an acknowledged message that has no offset is not checked");
+        }
+        let outcome =
+            offset.map_or(Outcome::Unknown, |offset| origin.ok(Reply::Sent { offsets: vec![offset] }));
+        output.add(origin, &key, send(value), outcome);
+        self.topics.entry(key).or_default().is_tested |= offset.is_some();
+    }
+
+    /// An operation committed if any of its messages was polled. The offsets that it was given then hold.
+    fn add_unacknowledged(&mut self, output: &mut Output) {
+        let sends = self.unacknowledged.iter().flat_map(|(_, sends)| sends);
+        let mut unpolled: FxHashSet<(&str, &Value)> = sends.map(|it| (it.key.as_str(), &it.value)).collect();
+        for (key, topic) in &self.topics {
+            for (_, value) in topic.polls.iter().flat_map(|poll| &poll.messages) {
+                unpolled.remove(&(key.as_str(), value));
+            }
+        }
+        let is_polled = |sent: &Sent| !unpolled.contains(&(sent.key.as_str(), &sent.value));
+        let committed =
+            Vec::from_iter(self.unacknowledged.iter().map(|(_, sends)| sends.iter().any(is_polled)));
+        for ((origin, sends), has_committed) in
+            std::mem::take(&mut self.unacknowledged).into_iter().zip(committed)
+        {
+            for sent in sends {
+                match has_committed && sent.offset.is_some() {
+                    true => self.add_committed(origin, sent, output),
+                    false => output.add(origin, &sent.key, send(sent.value), Outcome::Unknown),
+                }
+            }
+        }
+    }
+}
+
+fn sent_offset(result: &[Edn]) -> Result<Option<Offset>, String> {
+    match result.last().and_then(Edn::items) {
+        Some([given, _]) if *given != Edn::Nil => offset(given).map(Some),
+        _ => Ok(None),
+    }
+}
+
+/// Each key's messages, or `None` if the step has no result.
+fn polled(result: &[Edn]) -> Result<Option<Vec<(String, Messages)>>, String> {
+    let batches = match result {
+        [] | [Edn::Nil] => return Ok(None),
+        [batches @ Edn::Map(_)] => batches,
+        _ => return Err(NOT_A_BATCH.into()),
+    };
+    let message = |pair: &Edn| match pair.items() {
+        Some([at, value]) => Ok((offset(at)?, written(value)?)),
+        _ => Err(NOT_A_BATCH.to_owned()),
+    };
+    let batch = |(key, batch): (&Edn, &Edn)| {
+        let messages = batch.items().ok_or(NOT_A_BATCH)?.iter().map(message);
+        Ok((topic(key)?, messages.collect::<Result<_, String>>()?))
+    };
+    batches.fields().map(batch).collect::<Result<_, _>>().map(Some)
 }
 
 const NOT_A_STEP: &str = "`:value` is not a vector of steps; write each as [:send key value] or [:poll]";

@@ -20,7 +20,7 @@ impl Decoder for Lists {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call, .. }: Operation<Call>,
+        Operation { origin, key, call }: Operation<Call>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {

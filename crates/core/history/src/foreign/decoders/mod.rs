@@ -32,7 +32,6 @@ pub(super) use self::strings::Strings;
 pub(super) use self::transaction::Transactions;
 pub(super) use self::unique_ids::UniqueIds;
 pub(super) use self::unordered_queue::UnorderedQueues;
-use super::event::Event;
 use super::layout::Parts;
 use super::output::{Origin, Output};
 use super::syntax::Edn;
@@ -65,17 +64,26 @@ pub(super) struct Operation<C> {
     pub origin: Origin,
     pub key: String,
     pub call: C,
-    /// Whether the file says that the store had been given time to converge.
-    pub is_final: bool,
 }
 
 pub(super) enum Completion<'a> {
     Ok(Parts<'a>),
-    Failed(Event<'a>),
-    Unknown,
+    /// A `:fail` or an `:info` has its parts if it is laid out as an invocation is.
+    Failed(Option<Parts<'a>>),
+    Unknown(Option<Parts<'a>>),
 }
 
 impl Completion<'_> {
+    /// An operation that did not succeed may have the results of its first steps here, or an error.
+    fn value(&self) -> &Edn {
+        match self {
+            Completion::Ok(parts) | Completion::Failed(Some(parts)) | Completion::Unknown(Some(parts)) => {
+                &parts.value
+            }
+            _ => &Edn::Nil,
+        }
+    }
+
     /// `reply` reads the value of an `:ok`.
     fn outcome(
         &self,
@@ -85,13 +93,16 @@ impl Completion<'_> {
         Ok(match self {
             Completion::Ok(parts) => origin.ok(reply(&parts.value)?),
             Completion::Failed(_) => Outcome::Failed,
-            Completion::Unknown => Outcome::Unknown,
+            Completion::Unknown(_) => Outcome::Unknown,
         })
     }
 }
 
 fn misfit(f: &str, model: &str, functions: &str) -> String {
-    format!("`:{}` does not fit this history of {model}; use {functions}", f.escape_debug())
+    let f = f.escape_debug();
+    format!(
+        "`:{f}` does not fit this history of {model}; use {functions}, or name another model with --model"
+    )
 }
 
 fn written(value: &Edn) -> Result<Value, String> {

@@ -34,7 +34,7 @@ impl Decoder for Mutex {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call, .. }: Operation<Call>,
+        Operation { origin, key, call }: Operation<Call>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {

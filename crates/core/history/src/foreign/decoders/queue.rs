@@ -48,6 +48,12 @@ impl QueueCall {
             _ => vec![(Call::Dequeue, completion.outcome(origin, |value| seen(value).map(Reply::Saw))?)],
         })
     }
+
+    /// The messages that a drain had received before it failed or timed out. They may be delivered again.
+    pub(super) fn received_in_part(&self, completion: &Completion) -> Vec<Value> {
+        let is_cut_short = *self == QueueCall::Drain && !matches!(completion, Completion::Ok(_));
+        if is_cut_short { list(completion.value()).unwrap_or_default() } else { Vec::new() }
+    }
 }
 
 impl<'a> Queues<'a> {
@@ -75,7 +81,7 @@ impl Decoder for Queues<'_> {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call, .. }: Operation<QueueCall>,
+        Operation { origin, key, call }: Operation<QueueCall>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {
@@ -85,7 +91,9 @@ impl Decoder for Queues<'_> {
                 drains.drained(&key, origin.start);
             }
         }
-        for (call, outcome) in call.expand(origin, &completion)? {
+        let received = call.received_in_part(&completion).into_iter();
+        let received = received.map(|message| (Call::Dequeue, origin.ok(Reply::Saw(Some(message)))));
+        for (call, outcome) in received.chain(call.expand(origin, &completion)?) {
             match (&mut self.drains, &call, &outcome) {
                 (Some(drains), Call::Enqueue(message), Outcome::Ok { end, .. }) => {
                     drains.enqueued(&key, message, *end);

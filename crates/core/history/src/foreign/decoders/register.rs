@@ -46,7 +46,7 @@ impl Decoder for Registers<'_> {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call, .. }: Operation<Call>,
+        Operation { origin, key, call }: Operation<Call>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {
@@ -64,7 +64,7 @@ impl Decoder for Registers<'_> {
                 (origin.ok(reply), Revisions { key: version.or(exported.key), ..exported })
             }
             // To Jepsen a refused `cas` merely failed. Our own exports add what it observed.
-            (Completion::Failed(event), Call::Cas { .. })
+            (Completion::Failed(Some(Parts { event, .. })), Call::Cas { .. })
                 if event.fields.get("faultline/found").is_some() =>
             {
                 let found = match event.fields.field("faultline/found") {
@@ -74,7 +74,7 @@ impl Decoder for Registers<'_> {
                 (origin.ok(Reply::Refused(found)), exported_revisions(event.fields)?)
             }
             (Completion::Failed(_), _) => (Outcome::Failed, Revisions::NONE),
-            (Completion::Unknown, _) => (Outcome::Unknown, Revisions::NONE),
+            (Completion::Unknown(_), _) => (Outcome::Unknown, Revisions::NONE),
         };
         if let (Call::Cas { expect: Some(value), .. }, _)
         | (_, Outcome::Ok { reply: Reply::Saw(Some(value)), .. }) = (&call, &outcome)

@@ -1,4 +1,4 @@
-//! Jepsen's `set` and `set-full`, and Maelstrom's `g-set`.
+//! Jepsen's `set` and `set-full`, and Maelstrom's `g-set` and `broadcast`.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -14,7 +14,7 @@ pub(in crate::foreign) struct Sets(StaleReads<Settings>);
 
 impl Sets {
     pub fn new(options: &Options) -> Sets {
-        Sets(StaleReads::new(options))
+        Sets(StaleReads::new(options, |read, _| *read != Reply::Values(Vec::new())))
     }
 }
 
@@ -23,7 +23,7 @@ impl Decoder for Sets {
 
     fn call(&self, Parts { f, value, .. }: &Parts) -> Result<Call, String> {
         match *f {
-            "add" => Ok(Call::Add { value: written(value)? }),
+            "add" | "broadcast" => Ok(Call::Add { value: written(value)? }),
             "read" | "final-read" => Ok(Call::Read),
             _ => Err(misfit(f, "a set", ":add and :read")),
         }

@@ -2,8 +2,8 @@
 //!
 //! Faultline's models of these are linearizable, which the workloads don't promise. So each read is first held to the
 //! workload's own rule, and the checker gets a key's writes with one or two of its reads, chosen so that they are
-//! linearizable exactly if every read keeps that rule. A violation thus has a witness that the verifier confirms, and a
-//! pass rests on the choice. The whole file is held in memory for that.
+//! linearizable exactly if every read keeps that rule. A violation thus has a witness that the verifier confirms, and
+//! `faultline-verify` confirms a pass by applying the rule again. The whole file is held in memory for the choice.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +14,9 @@ use crate::{Call, Operations, Options, Outcome, Reply};
 
 /// Passes each operation on at once if the user asks for linearizability.
 pub(super) struct StaleReads<M: Operations> {
+    /// Whether a read shows the effect of some write, given the first answered read of its key.
+    shows_write: fn(&M::Reply, &M::Reply) -> bool,
+    first_reads: BTreeMap<String, M::Reply>,
     are_allowed: bool,
     keys: BTreeMap<String, Vec<Held<M>>>,
     /// For each key that has been passed on, whether an answered read was.
@@ -51,8 +54,10 @@ where
     M::Call: Into<Call>,
     M::Reply: Into<Reply>,
 {
-    pub fn new(options: &Options) -> Self {
+    pub fn new(options: &Options, shows_write: fn(&M::Reply, &M::Reply) -> bool) -> Self {
         StaleReads {
+            shows_write,
+            first_reads: BTreeMap::new(),
             are_allowed: !options.linearizable,
             keys: BTreeMap::new(),
             was_read: BTreeMap::new(),
@@ -63,17 +68,23 @@ where
     /// `reply` reads the value of an `:ok`.
     pub fn add(
         &mut self,
-        Operation { origin, key, call, is_final }: Operation<M::Call>,
+        Operation { origin, key, call }: Operation<M::Call>,
         completion: Completion,
         reply: impl FnOnce(&Edn) -> Result<M::Reply, String>,
         output: &mut Output,
     ) -> Result<(), String> {
         let has_failed = matches!(completion, Completion::Failed(_));
-        let mut op = Held::<M> { origin, call, reply: None, has_failed, is_final };
+        let mut op = Held::<M> { origin, call, reply: None, has_failed, is_final: origin.place.is_final };
         if let Completion::Ok(parts) = completion {
-            op.reply = Some(reply(&parts.value)?);
+            let reply = op.reply.insert(reply(&parts.value)?);
             let writes = self.writes.entry(key.clone()).or_default();
             if M::observes(&op.call) {
+                if (self.shows_write)(
+                    reply,
+                    self.first_reads.entry(key.clone()).or_insert_with(|| reply.clone()),
+                ) {
+                    output.observe_write();
+                }
                 writes.unread.retain(|&start| origin.start.0 < start);
                 writes.last_read_start = writes.last_read_start.max(Some(origin.start.0));
             } else {
@@ -121,7 +132,11 @@ where
             }
         }
         let unread = self.was_read.into_iter().find(|(_, was_read)| !was_read);
-        let mostly_unread = self.writes.into_iter().find(|(_, writes)| 2 * writes.unread.len() > writes.all);
+        // A test's time limit cuts its last keys short, which matters only if they have much of the file.
+        let all: usize = self.writes.values().map(|writes| writes.all).sum();
+        self.writes.retain(|_, writes| 2 * writes.unread.len() > writes.all);
+        let is_much = 4 * self.writes.values().map(|writes| writes.unread.len()).sum::<usize>() > all;
+        let mostly_unread = self.writes.pop_first().filter(|_| is_much);
         let why = match (unread, mostly_unread) {
             (Some((key, _)), _) => format!("no read that decides key {key} was answered"),
             (_, Some((key, Writes { all, unread, .. }))) => {

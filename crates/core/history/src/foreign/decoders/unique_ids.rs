@@ -18,7 +18,7 @@ impl Decoder for UniqueIds {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call, .. }: Operation<Call>,
+        Operation { origin, key, call }: Operation<Call>,
         completion: Completion,
         output: &mut Output,
     ) -> Result<(), String> {

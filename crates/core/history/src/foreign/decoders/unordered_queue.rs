@@ -25,6 +25,8 @@ struct Queue {
     others: Vec<Step>,
     /// When the first drain that was not acknowledged began. It may have taken every message.
     lost_drain: Option<i64>,
+    /// What such drains had received. Each counts as a delivery only of a message that has no other.
+    received_in_part: Vec<(Origin, Value)>,
 }
 
 /// The time for which a message was certainly in the queue.
@@ -43,7 +45,7 @@ impl Decoder for UnorderedQueues {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call, .. }: Operation<QueueCall>,
+        Operation { origin, key, call }: Operation<QueueCall>,
         completion: Completion,
         _: &mut Output,
     ) -> Result<(), String> {
@@ -51,6 +53,7 @@ impl Decoder for UnorderedQueues {
         if call == QueueCall::Drain && !matches!(completion, Completion::Ok(_)) {
             queue.lost_drain = queue.lost_drain.into_iter().chain([origin.start.0]).min();
         }
+        queue.received_in_part.extend(call.received_in_part(&completion).into_iter().map(|it| (origin, it)));
         for (call, outcome) in call.expand(origin, &completion)? {
             let steps = match (&call, &outcome) {
                 (Call::Enqueue(message), _) | (_, Outcome::Ok { reply: Reply::Saw(Some(message)), .. }) => {
@@ -65,7 +68,13 @@ impl Decoder for UnorderedQueues {
 
     fn finish(self, output: &mut Output) -> Model {
         output.note("An unordered queue is checked as one FIFO queue for each message, named QUEUE/MESSAGE.");
-        for (name, queue) in self.0 {
+        for (name, mut queue) in self.0 {
+            for (origin, message) in std::mem::take(&mut queue.received_in_part) {
+                let steps = queue.messages.entry(message.clone()).or_default();
+                if steps.iter().all(|(_, call, _)| *call != Call::Dequeue) {
+                    steps.push((origin, Call::Dequeue, origin.ok(Reply::Saw(Some(message)))));
+                }
+            }
             let (wrongly_empty, present) = queue.wrongly_empty().unzip();
             let present = present.unwrap_or_default();
             for (index, (origin, call, outcome)) in queue.others.into_iter().enumerate() {

@@ -5,6 +5,8 @@
 //! which rules out a pass.
 
 mod order;
+mod past;
+mod presence;
 mod request;
 mod watch;
 
@@ -13,6 +15,7 @@ use std::io::Read;
 use std::ops::Bound;
 
 use self::order::Order;
+use self::past::Access;
 use self::request::{Answer, Condition, Found, Request, Step};
 use self::watch::Watch;
 use super::gaps::Gaps;
@@ -24,8 +27,13 @@ use crate::{Call, Error, Model, Outcome, Place, Reply, Revisions, Summary, Time,
 const TIMES_PER_POSITION: i64 = 1 << 16;
 
 pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<Summary, Error> {
-    let (mut requests, mut watches) = (Vec::new(), Vec::new());
+    let (mut requests, mut watches, mut accesses, mut gaps) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     while let Some((line, entry)) = source.next()? {
+        if let Some(file) = entry.field(crate::EMPTY_FILE_FIELD).name() {
+            gaps.push(format!("{} is empty, so that client's operations are missing", file.escape_debug()));
+            continue;
+        }
         if Watch::is_one(&entry) {
             watches.push(Watch::parse(line, &entry).map_err(|why| Error::at(line, why))?);
             continue;
@@ -34,9 +42,11 @@ pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<
         if request.steps.len() as i64 >= TIMES_PER_POSITION {
             return Err(Error::at(line, "this transaction has over 65,535 operations; split it"));
         }
+        accesses.extend(Access::parse(&entry, &request).map_err(|why| Error::at(line, why))?);
         requests.push(request);
     }
-    requests.extend(watch::as_reads(&watches, &requests));
+    let implied = [past::flaws(&accesses, &requests), watch::as_reads(&watches, &requests)];
+    requests.extend(implied.into_iter().flatten());
     let Order { spans, contradiction } = Order::of(&requests);
     if let Some((one, other)) = contradiction {
         let (one, other) = (requests[one].line, requests[other].line);
@@ -55,6 +65,7 @@ pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<
     for (index, (request, span)) in requests.iter().zip(spans).enumerate() {
         // By its time, a read of the past overlaps all that came before it, and many such make the search too slow.
         if matches!(request.answer, Answer::Past { .. })
+            && !matches!(request.steps[..], [Step::Impossible { .. }])
             && contradiction.is_some_and(|(_, later)| later != index)
         {
             continue;
@@ -62,7 +73,8 @@ pub(super) fn read(mut source: Source<impl Read>, mut output: Output) -> Result<
         decoder.request(request, span);
         decoder.output.require_no_failure()?;
     }
-    Ok(decoder.output.finish(Model::Register, Gaps::default().describe(source.cut_off()))?)
+    gaps.extend(Gaps::default().describe(source.cut_off()));
+    Ok(decoder.output.finish(Model::Register, gaps)?)
 }
 
 /// What the whole file shows of the store.

@@ -16,11 +16,7 @@ pub(super) struct Order {
 impl Order {
     pub fn of(requests: &[Request]) -> Order {
         let mut answered: Vec<(u64, bool, i64, usize)> = Vec::new();
-        // A revocation does not say whether it changed the revision, so it counts as unanswered.
-        let has_a_place = |request: &Request| {
-            !request.is_revocation() && request.steps.len() + request.conditions.len() > 0
-        };
-        for (index, request) in requests.iter().enumerate().filter(|(_, request)| has_a_place(request)) {
+        for (index, request) in requests.iter().enumerate().filter(|(_, request)| request.has_a_place()) {
             if let Answer::Ok { revision, .. } | Answer::Past { revision, .. } = request.answer {
                 answered.push((revision, !request.changes_a_key(), request.call, index));
             }

@@ -70,7 +70,28 @@ pub(super) struct Found {
     pub revision: u64,
 }
 
+/// The client of a request that the report only implies.
+const NO_CLIENT: i64 = -1;
+
 impl Request {
+    /// Stands for something that the report shows of a past `revision`.
+    pub fn implied(line: u64, returned: i64, revision: u64, step: Step) -> Request {
+        Request {
+            line,
+            client: NO_CLIENT,
+            call: returned,
+            answer: Answer::Past { returned, revision },
+            conditions: Vec::new(),
+            steps: vec![step],
+            writes_on_failure: false,
+        }
+    }
+
+    /// Stands for a reply that no state of the store gives. At revision 0, it can contradict no other request.
+    pub fn impossible(line: u64, returned: i64, key: String, what: String) -> Request {
+        Request::implied(line, returned, 0, Step::Impossible { key, what })
+    }
+
     pub fn parse(line: u64, entry: &Edn) -> Result<Request, String> {
         let (input, output) = (entry.field("Input"), entry.field("Output"));
         let is_set = |name| {
@@ -131,10 +152,25 @@ impl Request {
         matches!(self.steps[..], [Step::Revoke { .. }])
     }
 
+    /// Whether its revision gives its place in the order. A revocation does not say whether it changed the revision,
+    /// and a request that uses no key may be answered by a member that lags.
+    pub fn has_a_place(&self) -> bool {
+        !self.is_revocation() && self.steps.len() + self.conditions.len() > 0
+    }
+
+    pub fn held_conditions(&self) -> &[Condition] {
+        if matches!(self.answer, Answer::Ok { conditions_held: true, .. }) { &self.conditions } else { &[] }
+    }
+
+    pub fn changed_keys(&self) -> impl Iterator<Item = &str> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Put { key, .. } | Step::Delete { key, was_absent: false } => Some(key.as_str()),
+            _ => None,
+        })
+    }
+
     pub fn changes_a_key(&self) -> bool {
-        self.steps
-            .iter()
-            .any(|step| matches!(step, Step::Put { .. } | Step::Delete { was_absent: false, .. }))
+        self.changed_keys().next().is_some()
     }
 }
 

@@ -5,12 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Store;
+use super::presence::{Presence, Transition};
 use super::request::{Answer, Found, Request, Step, list, number, revision, text, value};
 use crate::Value;
 use crate::foreign::syntax::Edn;
-
-/// A watch's file does not name its client.
-const CLIENT: i64 = -1;
 
 pub(super) struct Watch {
     line: u64,
@@ -43,18 +42,33 @@ type Changes<'a> = BTreeSet<(u64, &'a str)>;
 
 /// One read for each distinct thing that the watches show, at the earliest time that any showed it.
 pub(super) fn as_reads(watches: &[Watch], requests: &[Request]) -> Vec<Request> {
-    let (mut changes, mut sightings) = (changes(requests), BTreeMap::new());
+    if watches.is_empty() {
+        return Vec::new();
+    }
     // An acknowledged write's steps are all that changed at its revision.
-    let written = BTreeSet::from_iter(requests.iter().filter_map(|request| match request.answer {
-        Answer::Ok { revision, .. } if request.changes_a_key() => Some(revision),
-        _ => None,
-    }));
+    let mut written: BTreeMap<u64, Vec<&str>> = BTreeMap::new();
+    let (store, mut presence, mut changes) = (Store::of(requests), Presence::default(), Changes::new());
+    for request in requests {
+        presence.add_request(request, &store);
+        changes.extend(seen_changes(request));
+        if let Answer::Ok { revision, .. } = request.answer {
+            request.changed_keys().for_each(|key| written.entry(revision).or_default().push(key));
+        }
+    }
+    changes.extend(written.iter().flat_map(|(&revision, keys)| keys.iter().map(move |&key| (revision, key))));
+    let mut sightings = BTreeMap::new();
     for watch in watches {
         for Response { time, events, .. } in &watch.responses {
             for Event { key, revision, after, before } in events {
-                changes.extend((!written.contains(revision)).then_some((*revision, key.as_str())));
+                let previous = before.iter().flatten().map(|&(_, revision)| revision);
+                let unacknowledged = previous.chain([*revision]).filter(|at| !written.contains_key(at));
+                changes.extend(unacknowledged.map(|at| (at, key.as_str())));
+                if after.is_none() {
+                    presence.add(key, revision.saturating_sub(1), true);
+                }
                 let before = before.as_ref().map(|held| (revision.saturating_sub(1), held));
                 for (revision, held) in before.into_iter().chain([(*revision, after)]) {
+                    presence.add(key, revision, held.is_some());
                     let first = sightings.entry((revision, key, held)).or_insert((*time, watch.line));
                     *first = (*time, watch.line).min(*first);
                 }
@@ -65,48 +79,22 @@ pub(super) fn as_reads(watches: &[Watch], requests: &[Request]) -> Vec<Request> 
         let found =
             held.clone().map(|(value, revision)| Found { key: key.clone(), value: Some(value), revision });
         let found = Vec::from_iter(found);
-        past(
-            line,
-            time,
-            at,
-            Step::Range { start: key.clone(), end: String::new(), found, is_cut_short: false },
-        )
+        let step = Step::Range { start: key.clone(), end: String::new(), found, is_cut_short: false };
+        Request::implied(line, time, at, step)
     });
-    reads.chain(watches.iter().filter_map(|watch| watch.first_flaw(&changes))).collect()
+    let transitions = presence.unacknowledged(&written);
+    let flaw = |watch: &Watch| watch.first_flaw(&changes).or_else(|| watch.first_omission(&transitions));
+    reads.chain(watches.iter().filter_map(flaw)).collect()
 }
 
-fn changes(requests: &[Request]) -> Changes<'_> {
-    let mut changes = Changes::new();
-    for request in requests {
-        for step in &request.steps {
-            match (step, request.answer) {
-                (
-                    Step::Put { key, .. } | Step::Delete { key, was_absent: false },
-                    Answer::Ok { revision, .. },
-                ) => {
-                    changes.insert((revision, key));
-                }
-                (Step::Range { found, .. }, _) => {
-                    changes.extend(found.iter().map(|it| (it.revision, it.key.as_str())))
-                }
-                _ => {}
-            }
-        }
-    }
-    changes
-}
-
-fn past(line: u64, returned: i64, revision: u64, step: Step) -> Request {
-    let (answer, steps) = (Answer::Past { returned, revision }, vec![step]);
-    Request {
-        line,
-        client: CLIENT,
-        call: returned,
-        answer,
-        conditions: Vec::new(),
-        steps,
-        writes_on_failure: false,
-    }
+/// The changes whose revisions a request read, or named in a condition that held.
+fn seen_changes(request: &Request) -> impl Iterator<Item = (u64, &str)> {
+    let found = request.steps.iter().flat_map(|step| match step {
+        Step::Range { found, .. } => &found[..],
+        _ => &[],
+    });
+    let expected = request.held_conditions().iter().filter_map(|it| Some((it.revision?, it.key.as_str())));
+    found.map(|it| (it.revision, it.key.as_str())).chain(expected.filter(|&(revision, _)| revision > 0))
 }
 
 impl Watch {
@@ -134,19 +122,43 @@ impl Watch {
         if self.is_prefix { key.starts_with(&self.key) } else { key == self.key }
     }
 
+    /// The first revision whose events the watch certainly owes. `None` if it delivered nothing.
+    fn first_owed(&self) -> Option<u64> {
+        let first = self.responses.first()?;
+        Some(self.from.unwrap_or(first.events.first().map_or(first.progress + 1, |event| event.revision)))
+    }
+
+    /// The watch owes an event for a transition if it covered every revision that the transition can have had.
+    fn first_omission(&self, transitions: &[Transition]) -> Option<Request> {
+        let (from, reached) = (self.first_owed()?, self.responses.last()?.progress);
+        let events = self.responses.iter().flat_map(|response| &response.events);
+        let delivered =
+            BTreeSet::from_iter(events.map(|it| (it.key.as_str(), it.after.is_some(), it.revision)));
+        let &Transition { key, first, last, is_creation } = transitions.iter().find(|it| {
+            let possible = (it.key, it.is_creation, it.first)..=(it.key, it.is_creation, it.last);
+            from <= it.first
+                && it.last <= reached
+                && self.covers(it.key)
+                && delivered.range(possible).next().is_none()
+        })?;
+        let Response { time, progress, .. } = self.responses.iter().find(|it| it.progress >= last)?;
+        let change = if is_creation { "creation" } else { "deletion" };
+        let what = format!(
+            "a watch reach revision {progress} without the key's {change}, at a revision from {first} to {last}"
+        );
+        Some(Request::impossible(self.line, *time, key.to_owned(), what))
+    }
+
     /// Each response must hold just the changes since the one before.
     fn first_flaw(&self, changes: &Changes) -> Option<Request> {
-        let first = self.responses.first()?;
-        let from =
-            self.from.unwrap_or(first.events.first().map_or(first.progress + 1, |event| event.revision));
-        let mut reached = 0;
+        let (from, mut reached) = (self.first_owed()?, 0);
         self.responses.iter().find_map(|response| {
             let due =
                 changes.range((from.max(reached + 1), "")..).take_while(|&&(at, _)| at <= response.progress);
             let due = due.copied().filter(|(_, key)| self.covers(key)).collect();
             let (key, what) =
                 self.flaw_in(response, due, std::mem::replace(&mut reached, response.progress))?;
-            Some(past(self.line, response.time, response.progress, Step::Impossible { key, what }))
+            Some(Request::impossible(self.line, response.time, key, what))
         })
     }
 

@@ -50,7 +50,7 @@ impl Decoder for Strings {
 
     fn decode(
         &mut self,
-        Operation { origin, key, call, .. }: Operation<StringCall>,
+        Operation { origin, key, call }: Operation<StringCall>,
         completion: Completion,
         _: &mut Output,
     ) -> Result<(), String> {
