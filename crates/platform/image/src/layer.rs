@@ -81,9 +81,12 @@ impl Layers {
                 }
                 Some(original) => original.clone(),
             },
-            EntryType::Regular | EntryType::Continuous => {
+            EntryType::Regular | EntryType::Continuous if !is_pax_sparse(entry)? => {
                 let (mode, modified) = (entry.header().mode()?, entry.header().mtime()?);
                 self.save(&mut *entry, mode, modified)?
+            }
+            EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
+                bail!("sparse entries are not supported; make the layer without tar's --sparse")
             }
             // A node has its own `/dev`, and no store could open a device elsewhere.
             EntryType::XGlobalHeader | EntryType::Fifo | EntryType::Char | EntryType::Block => return Ok(()),
@@ -107,6 +110,12 @@ impl Layers {
         }
         Ok(Entry::File(self.files))
     }
+}
+
+/// Such an entry looks like a regular file, but holds only the parts that are not holes, and perhaps under another name.
+fn is_pax_sparse(entry: &mut tar::Entry<impl Read>) -> io::Result<bool> {
+    let mut records = entry.pax_extensions()?.into_iter().flatten().flatten();
+    Ok(records.any(|record| record.key_bytes().starts_with(b"GNU.sparse.")))
 }
 
 fn time(seconds: u64) -> SystemTime {

@@ -8,6 +8,7 @@ mod digest;
 mod format;
 mod layer;
 mod pull;
+mod retry;
 mod source;
 mod tree;
 mod unpack;

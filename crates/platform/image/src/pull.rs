@@ -6,11 +6,12 @@ use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use plan::{ImagePin, Store};
 use tracing::warn;
 
-use crate::format::{Descriptor, Index, IndexEntry, Manifest, Platform};
+use crate::format::{Descriptor, Index, Manifest, Platform};
+use crate::retry::{Transient, with_retries};
 use crate::source::{self, Source};
 use crate::unpack::MAX_BYTES;
 use crate::{Digest, Image};
@@ -76,7 +77,7 @@ impl Cache {
     }
 
     fn fetch(&self, source: &mut dyn Source) -> Result<(Digest, Image)> {
-        let document = platform_manifest(source)?;
+        let document = with_retries(|| platform_manifest(source))?;
         let digest = Digest::of(&document[..])?;
         if let Some(image) = self.get(digest) {
             return Ok((digest, image));
@@ -87,7 +88,8 @@ impl Cache {
         let partial = tempfile::Builder::new().prefix(".partial").tempdir_in(&self.0)?;
         fs::write(partial.path().join(digest.hex()), &document)?;
         for blob in manifest.blobs() {
-            download(source, blob, partial.path()).with_context(|| format!("blob {}", blob.digest))?;
+            with_retries(|| download(source, blob, partial.path()))
+                .with_context(|| format!("blob {}", blob.digest))?;
         }
         Image::open(partial.path(), digest)?.check()?;
         // File by file, since another run may be pulling or reading the same image.
@@ -103,22 +105,59 @@ impl Cache {
 fn platform_manifest(source: &mut dyn Source) -> Result<Vec<u8>> {
     let mut document = source.top()?;
     for _ in 0..MAX_INDEX_DEPTH {
-        let Index { manifests } = serde_json::from_slice(&document).context("its manifest is malformed")?;
-        if manifests.is_empty() {
+        let index: Index = serde_json::from_slice(&document).context("its manifest is malformed")?;
+        if index.manifests.is_empty() {
             break;
         }
-        let fits =
-            |entry: &IndexEntry| entry.platform.as_ref().is_none_or(|it| it.name() == Platform::SUPPORTED);
-        let entry = manifests.into_iter().find(fits);
-        let digest = entry.with_context(|| format!("it has no build for {}", Platform::SUPPORTED))?.digest;
+        let digest =
+            index.best_build().with_context(|| format!("it has no build for {}", Platform::SUPPORTED))?;
         document = source.manifest(digest)?;
     }
     Ok(document)
 }
 
 fn download(source: &mut dyn Source, blob: &Descriptor, folder: &Path) -> Result<()> {
-    let file = File::create(folder.join(blob.digest.hex()))?;
+    let path = folder.join(blob.digest.hex());
+    let file = File::create(&path)?;
     let found = Digest::copy(source.blob(blob.digest)?.take(blob.size), file)?;
-    ensure!(found == blob.digest, "its contents have the digest {found}");
-    Ok(())
+    if found == blob.digest {
+        return Ok(());
+    }
+    // A response with no length breaks off without an error.
+    let is_short = fs::metadata(&path)?.len() < blob.size;
+    let error = anyhow!("its contents have the digest {found}");
+    Err(if is_short && source.is_remote() { Transient::new(error).into() } else { error })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::source::Registry;
+
+    #[test]
+    fn a_download_outlasts_a_busy_registry_and_broken_connections() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut registry = Registry::open(&format!("{}/db", listener.local_addr().unwrap()), None).unwrap();
+        std::thread::spawn(move || {
+            let responses = [
+                "HTTP/1.0 200 \r\nContent-Length: 5\r\n\r\nwh",
+                "HTTP/1.0 200 \r\n\r\nwho",
+                "",
+                "HTTP/1.0 429 \r\nRetry-After: 0\r\n\r\n",
+                "HTTP/1.0 503 \r\nRetry-After: 0\r\n\r\n",
+                "HTTP/1.0 200 \r\n\r\nwhole",
+            ];
+            for (response, mut stream) in responses.into_iter().zip(listener.incoming().flatten()) {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                stream.write_all(response.as_bytes()).unwrap();
+            }
+        });
+        let blob = Descriptor { digest: Digest::of(&b"whole"[..]).unwrap(), size: 5 };
+        let folder = tempfile::tempdir().unwrap();
+        with_retries(|| download(&mut registry, &blob, folder.path())).unwrap();
+        assert_eq!(fs::read(folder.path().join(blob.digest.hex())).unwrap(), b"whole");
+    }
 }

@@ -6,6 +6,7 @@ use std::io::Read;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use super::reference::named;
 use super::{Files, Source};
 use crate::Digest;
 use crate::format::{Descriptor, Manifest, read_document};
@@ -28,9 +29,9 @@ impl DockerArchive {
     pub fn open(files: Files, tag: Option<String>) -> Result<DockerArchive> {
         let mut images: Vec<Saved> = serde_json::from_slice(&read_document(files.read("manifest.json")?)?)
             .context("its manifest.json is malformed")?;
-        images.retain(|image| {
-            tag.as_ref().is_none_or(|tag| image.repo_tags.iter().flatten().any(|own| own == tag))
-        });
+        if let Some(tag) = tag {
+            images = named(images, &tag, |image| image.repo_tags.iter().flatten().collect());
+        }
         ensure!(
             images.len() == 1,
             "{} of its images match; name one, as in docker-archive:PATH:NAME:TAG",

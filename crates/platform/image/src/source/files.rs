@@ -1,6 +1,6 @@
 //! The files of a directory or of a tar archive, by name. An archive is read in place and never extracted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom, Take};
 use std::ops::Range;
@@ -9,8 +9,9 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 
 use super::Source;
+use super::reference::named;
 use crate::Digest;
-use crate::format::{Index, IndexEntry, read_document};
+use crate::format::{Index, read_document};
 
 pub struct Files {
     path: PathBuf,
@@ -72,6 +73,8 @@ fn normalize(path: &Path) -> PathBuf {
 }
 
 const TAG: &str = "org.opencontainers.image.ref.name";
+/// Docker and containerd put only the part after the colon in [`TAG`].
+const FULL_NAME: &str = "io.containerd.image.name";
 
 /// An OCI image layout, as a directory or a tar archive.
 pub struct Layout {
@@ -84,14 +87,17 @@ impl Source for Layout {
         let document = read_document(self.files.read("index.json")?)?;
         let Index { manifests } = serde_json::from_slice(&document).context("its index.json is malformed")?;
         let Some(tag) = &self.tag else {
-            let tags = manifests.iter().filter_map(|entry| entry.annotations.get(TAG)).count();
+            let tags =
+                BTreeSet::from_iter(manifests.iter().filter_map(|entry| entry.annotations.get(TAG))).len();
             ensure!(tags <= 1, "it has {tags} tags; name one, as in oci:PATH:TAG");
             return Ok(document);
         };
-        let is_tagged = |entry: &&IndexEntry| entry.annotations.get(TAG) == Some(tag);
-        self.manifest(
-            manifests.iter().find(is_tagged).with_context(|| format!("it has no tag {tag}"))?.digest,
-        )
+        // A tag may have an entry for each platform.
+        let manifests = named(manifests, tag, |entry| {
+            [TAG, FULL_NAME].into_iter().filter_map(|key| entry.annotations.get(key)).collect()
+        });
+        ensure!(!manifests.is_empty(), "it has no tag {tag}");
+        Ok(serde_json::to_vec(&Index { manifests })?)
     }
 
     fn blob(&mut self, digest: Digest) -> Result<Box<dyn Read>> {

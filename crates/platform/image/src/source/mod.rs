@@ -2,6 +2,8 @@
 
 mod archive;
 mod files;
+mod login;
+mod reference;
 mod registry;
 
 use std::io::Read;
@@ -12,7 +14,7 @@ use plan::Store;
 
 use self::archive::DockerArchive;
 use self::files::{Files, Layout};
-use self::registry::Registry;
+pub use self::registry::Registry;
 use crate::Digest;
 use crate::format::read_document;
 
@@ -22,6 +24,11 @@ pub trait Source {
 
     /// The caller checks the digest.
     fn blob(&mut self, digest: Digest) -> Result<Box<dyn Read>>;
+
+    /// Whether a blob that is short may come whole the next time.
+    fn is_remote(&self) -> bool {
+        false
+    }
 
     fn manifest(&mut self, digest: Digest) -> Result<Vec<u8>> {
         read_verified(self.blob(digest)?, digest)

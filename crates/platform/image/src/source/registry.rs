@@ -1,21 +1,21 @@
 //! The pull half of the OCI distribution protocol, with the credentials that `docker login` saves.
 
-use std::io::Read;
-use std::path::PathBuf;
-use std::{env, fs};
+use std::io::{self, Read};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use reqwest::blocking::{Client, RequestBuilder, Response};
-use reqwest::header::{ACCEPT, AUTHORIZATION, WWW_AUTHENTICATE};
+use reqwest::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use reqwest::{StatusCode, Url};
 use serde_json::Value;
 
+use super::login::Login;
+use super::reference::Reference;
 use super::{Source, read_verified};
 use crate::Digest;
 use crate::format::read_document;
+use crate::retry::Transient;
 
-const DOCKER_HUB: &str = "registry-1.docker.io";
-const DOCKER_HUB_LOGIN: &str = "https://index.docker.io/v1/";
 const MANIFEST_TYPES: &str = "application/vnd.oci.image.index.v1+json, application/vnd.oci.image.manifest.v1+json, \
     application/vnd.docker.distribution.manifest.list.v2+json, application/vnd.docker.distribution.manifest.v2+json";
 
@@ -23,41 +23,6 @@ pub struct Registry {
     client: Client,
     reference: Reference,
     authorization: Option<String>,
-}
-
-/// `[http://][HOST/]NAME[:TAG][@DIGEST]`
-struct Reference {
-    scheme: &'static str,
-    host: String,
-    repository: String,
-    tag: String,
-    digest: Option<Digest>,
-}
-
-impl Reference {
-    fn parse(text: &str) -> Result<Reference> {
-        let (prefix, text) = text.split_once("://").unwrap_or(("", text));
-        let (text, digest) = text.split_once('@').map_or((text, None), |(text, digest)| (text, Some(digest)));
-        let (host, path) = match text.split_once('/') {
-            Some(("docker.io", path)) => (DOCKER_HUB, path),
-            Some((host, path)) if host.contains(['.', ':']) || host == "localhost" => (host, path),
-            _ => (DOCKER_HUB, text),
-        };
-        let (name, tag) = path.split_once(':').unwrap_or((path, "latest"));
-        let library = if host == DOCKER_HUB && !name.contains('/') { "library/" } else { "" };
-        let is_loopback = matches!(host.split(':').next(), Some("localhost" | "127.0.0.1"));
-        Ok(Reference {
-            scheme: if prefix == "http" || is_loopback && prefix != "https" { "http" } else { "https" },
-            host: host.to_owned(),
-            repository: format!("{library}{name}"),
-            tag: tag.to_owned(),
-            digest: digest.map(str::parse).transpose()?,
-        })
-    }
-
-    fn url(&self, path: &str) -> String {
-        format!("{}://{}/v2/{}/{path}", self.scheme, self.host, self.repository)
-    }
 }
 
 impl Registry {
@@ -69,7 +34,7 @@ impl Registry {
         Ok(Registry { client: Client::builder().build()?, reference, authorization: None })
     }
 
-    fn get(&mut self, path: &str) -> Result<Response> {
+    fn get(&mut self, path: &str) -> Result<Body> {
         let url = self.reference.url(path);
         let request = self.client.get(&url).header(ACCEPT, MANIFEST_TYPES);
         let mut response = send(request.try_clone().expect("it has no body"), self.authorization.as_deref())?;
@@ -85,27 +50,42 @@ impl Registry {
             "{url} answered {status}; check the name, or `docker login`"
         );
         ensure!(status.is_success(), "{url} answered {status}");
-        Ok(response)
+        Ok(Body(response))
     }
 
     /// The `Authorization` header that meets `challenge`.
     fn log_in(&self, challenge: &str) -> Result<Option<String>> {
-        let basic = saved_login(&self.reference.host).map(|login| format!("Basic {login}"));
+        let login = Login::saved_for(&self.reference.host).unwrap_or_default();
         if !challenge.to_ascii_lowercase().starts_with("bearer ") {
-            return Ok(basic);
+            return Ok(login.basic());
         }
         let parameter = |name: &str| challenge.split_once(&format!("{name}=\""))?.1.split('"').next();
         let scope = format!("repository:{}:pull", self.reference.repository);
         let query =
             [("scope", scope.as_str())].into_iter().chain(parameter("service").map(|it| ("service", it)));
-        let url =
-            Url::parse_with_params(parameter("realm").context("the registry named no token server")?, query)?;
+        let mut url = Url::parse(parameter("realm").context("the registry named no token server")?)?;
         ensure!(
             ["https", self.reference.scheme].contains(&url.scheme()),
             "the token server {url} has no TLS"
         );
-        let response = send(self.client.get(url), basic.as_deref())?.error_for_status()?;
-        let reply: Value = serde_json::from_slice(&read_document(response)?)?;
+        let response = if login.identity_token.is_empty() {
+            url.query_pairs_mut().extend_pairs(query);
+            send(self.client.get(url), login.basic().as_deref())?
+        } else {
+            let grant = [
+                ("grant_type", "refresh_token"),
+                ("refresh_token", &login.identity_token),
+                ("client_id", "faultline"),
+            ];
+            let form =
+                form_urlencoded::Serializer::new(String::new()).extend_pairs(query.chain(grant)).finish();
+            send(
+                self.client.post(url).header(CONTENT_TYPE, "application/x-www-form-urlencoded").body(form),
+                None,
+            )?
+        };
+        let response = response.error_for_status().context("the token server refused; try `docker login`")?;
+        let reply: Value = serde_json::from_slice(&read_document(Body(response))?)?;
         let token = reply["token"].as_str().or(reply["access_token"].as_str());
         Ok(Some(format!("Bearer {}", token.context("the token server gave no token")?)))
     }
@@ -123,25 +103,43 @@ impl Source for Registry {
         Ok(Box::new(self.get(&format!("blobs/{digest}"))?))
     }
 
+    fn is_remote(&self) -> bool {
+        true
+    }
+
     fn manifest(&mut self, digest: Digest) -> Result<Vec<u8>> {
         read_verified(self.get(&format!("manifests/{digest}"))?, digest)
     }
 }
 
-fn send(request: RequestBuilder, authorization: Option<&str>) -> reqwest::Result<Response> {
-    match authorization {
+/// A host that can't be reached is usually misspelled, so that failure is not [`Transient`].
+fn send(request: RequestBuilder, authorization: Option<&str>) -> Result<Response> {
+    let sent = match authorization {
         Some(value) => request.header(AUTHORIZATION, value).send(),
         None => request.send(),
+    };
+    let response = sent.map_err(|error| match error.is_request() && !error.is_connect() {
+        true => anyhow::Error::from(Transient::new(error)),
+        false => error.into(),
+    })?;
+    let status = response.status();
+    if matches!(status.as_u16(), 408 | 429 | 500 | 502 | 503 | 504) {
+        let seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        // A redirection's query may hold a signature.
+        let place = format!("{}{}", response.url().origin().ascii_serialization(), response.url().path());
+        let why = format!("{place} answered {status}");
+        return Err(Transient { why, retry_after: seconds.map(Duration::from_secs) }.into());
     }
+    Ok(response)
 }
 
-/// `user:password` in Base64.
-fn saved_login(host: &str) -> Option<String> {
-    let folder =
-        env::var_os("DOCKER_CONFIG").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".docker")))?;
-    let config: Value = serde_json::from_slice(&fs::read(folder.join("config.json")).ok()?).ok()?;
-    let key = if host == DOCKER_HUB { DOCKER_HUB_LOGIN } else { host };
-    config["auths"][key]["auth"].as_str().map(str::to_owned)
+/// A response whose failures are [`Transient`], unlike those of the file that it is copied to.
+struct Body(Response);
+
+impl Read for Body {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).map_err(|error| io::Error::other(Transient::new(error)))
+    }
 }
 
 #[cfg(test)]
@@ -150,21 +148,6 @@ mod tests {
     use std::net::TcpListener;
 
     use super::*;
-
-    #[test]
-    fn references_mean_what_they_do_to_docker() {
-        for (text, url) in [
-            ("redis", "https://registry-1.docker.io/v2/library/redis/latest"),
-            ("docker.io/bitnami/etcd:3.5", "https://registry-1.docker.io/v2/bitnami/etcd/3.5"),
-            ("docker://quay.io/coreos/etcd:v3", "https://quay.io/v2/coreos/etcd/v3"),
-            ("localhost:5000/db", "http://localhost:5000/v2/db/latest"),
-            ("localhost.example.com/db", "https://localhost.example.com/v2/db/latest"),
-            ("http://builds:5000/a/b/c:7", "http://builds:5000/v2/a/b/c/7"),
-        ] {
-            let reference = Reference::parse(text).unwrap();
-            assert_eq!(reference.url(&reference.tag), url);
-        }
-    }
 
     #[test]
     fn a_token_is_fetched_when_asked_for_and_a_manifest_must_have_its_digest() {

@@ -53,6 +53,18 @@ fn names(folder: &Path) -> Vec<String> {
 }
 
 #[test]
+fn a_sparse_file_is_refused_in_each_of_tars_formats() {
+    for (record, is_refused) in
+        [("22 GNU.sparse.major=1\n", true), ("24 GNU.sparse.size=4096\n", true), ("11 atime=1\n", false)]
+    {
+        let items = [(EntryType::XHeader, "pax", record), (Regular, "table", "data")];
+        let refusal =
+            unpack(&tempfile::tempdir().unwrap(), json!({}), &[&items]).err().map(|it| format!("{it:#}"));
+        assert_eq!(refusal.map(|why| why.contains("sparse entries")), is_refused.then_some(true), "{record}");
+    }
+}
+
+#[test]
 fn layers_add_replace_and_white_out() {
     let lower = [
         (Directory, "./", ""),
