@@ -14,7 +14,7 @@ use history::NodeId;
 use plan::{ADD_MEMBER, ActionKind, NodeGroup, REMOVE_MEMBER, Topology};
 use results::event_log::Hazard;
 use results::journal::Nodes;
-use sandbox::{Action, Condition, STOP_TIMEOUT, State, Status};
+use sandbox::{Action, Condition, Resets, STOP_TIMEOUT, State, Status};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::evidence_at;
@@ -32,6 +32,8 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBES: u32 = 5;
 /// How much longer than [`STOP_TIMEOUT`] a stop may take behind wrappers. A store could start new ones without end.
 const MAX_STOP_DELAY: Duration = Duration::from_secs(35);
+/// How long a stopping node keeps its clients. PostgreSQL waits for its sessions to end, and the load's never would.
+const CLIENT_GRACE: Duration = Duration::from_secs(3);
 /// A new member that has run for this long has started. The watchdog restarts one that can't several times meanwhile.
 const STEADY: Duration = Duration::from_secs(1);
 const MAX_PROBATION: Duration = Duration::from_secs(10);
@@ -227,9 +229,14 @@ impl Executor {
         self.desire(topology, self.desired.change()).await?;
         self.act_on(node, Action::Terminate).await?;
         let (nodes, began) = (Nodes::from([node]), Instant::now());
-        let mut limit = STOP_TIMEOUT;
+        let (mut limit, mut has_clients) = (STOP_TIMEOUT, true);
         Stalls::during(async |stalls| {
             while !evidence_at(&nodes, self.cluster.probe(&nodes, Condition::Dead).await).confirmed {
+                if stalls.running_time(began) > CLIENT_GRACE && std::mem::take(&mut has_clients) {
+                    let once = Resets { of_nodes: false, of_clients: true, every: Duration::MAX };
+                    // Only a server that waits for its clients needs this, and it is killed at the limit otherwise.
+                    drop(self.cluster.act(&nodes, &Action::ResetConnections(once)).await);
+                }
                 if stalls.running_time(began) > limit {
                     limit = stop_timeout(&self.plan, &self.cluster.status(node).await?);
                 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use history::NodeId;
 use plan::{ExpectedExit, Overrides, Plan, Strategy};
 use results::journal::Ending;
-use sandbox::{Action, ExitStatus, State};
+use sandbox::{Action, ExitStatus, Resets, State};
 use tokio::time::{advance, sleep};
 
 use super::{NO_RECOVERY, Run, failures, script, step};
@@ -346,6 +346,19 @@ async fn a_successor_restarts_a_node_that_exits_while_it_waits_for_the_store() {
     let journal = run.run_to_end(second).await;
     assert_eq!(failures(&journal), [""; 0]);
     run.assert_valid(&journal);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_lingers_at_sigterm_loses_its_clients_once() {
+    let run = with_action("restart", "n1", "20ms").await;
+    run.model.facts().lingers = true;
+    let _nemesis = run.start_nemesis().await;
+    run.model.until(|facts| !facts.terminating.is_empty()).await;
+    let reset = Action::ResetConnections(Resets { of_nodes: false, of_clients: true, every: Duration::MAX });
+    for (seconds, resets) in [(2, 0), (2, 1), (4, 1)] {
+        sleep(Duration::from_secs(seconds)).await;
+        assert_eq!(run.model.facts().victims_of(&reset).len(), resets);
+    }
 }
 
 #[tokio::test(start_paused = true)]
