@@ -1,11 +1,13 @@
-# G-772 The libraries' reserved readers can take a store's last connections
+# G-772 The libraries' reserved readers could take a store's last connections
 
-Status: open.
+Status: fixed.
 
-An independent test of the fix of G-643 found it. A correct Redis with `maxclients 6` and 4 workers got a `store-failure`, since the nemesis's check of readiness was refused. The library from before that fix passes.
+A correct Redis with `maxclients 6` and 4 workers got a `store-failure`, since the nemesis's check of readiness was refused. The fix of [G-643](G-643-libraries-lose-their-readers.md) keeps two idle clients of each node for reads, so a driver's program could hold two more connections than it has workers.
 
-That fix keeps two idle clients of each node for reads, so a driver's program can hold two more connections than it has workers. It takes a limit within twice the number of drivers of `workers`. The Go library was not tried.
+A program is now told its driver's share of `workers`, as `$FAULTLINE_WORKERS`. At that many clients of one node, the libraries use or close an idle one before they open another.
 
-The fix of G-643 was kept, since that bug was a wrong pass under an ordinary partition. No fix has been tried. One would be to reserve readers only among the clients that a node's writes have already opened.
+Inferring the limit from the most requests ever in flight needs no variable, and was rejected: at a low rate that is 1, so the first write to hang in a partition would take the only reader, which is G-643 again.
 
-`tests/known-bugs/run G-772` is expected to fail.
+The cost: a reader survives a partition only while fewer writes hang at its node than the driver has workers.
+
+Tests: each library has a seeded test of the limit, with random requests and outcomes. `a_program_is_told_its_drivers_share_of_the_workers` has the variable.

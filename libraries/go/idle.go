@@ -26,20 +26,64 @@ type pooled struct {
 // idleClients are those of one node. The methods that return a slice of pooled return the clients that are to be closed.
 //
 // A node that is cut off may let no new client in, and serve stale reads to those that it has. So the latest readers get
-// no write, which would lose them to a timeout, and they outlive a refusal.
+// no write, which would lose them to a timeout, and they outlive a refusal. But a store may allow no more connections than
+// the plan has workers, so no client is added beyond the limit while another is idle.
+//
+// A client that was asked who leads serves no operation afterwards. It may have answered "nobody" at a timeout, and still
+// owe the store's reply.
 type idleClients struct {
-	shared, readers, refused []pooled
-	failures                 int
-	isTurnOfRefused          bool
+	shared, readers, refused, leaderFinders []pooled
+	// inUse counts the requests in flight. A limit of 0 is none.
+	inUse, limit    int
+	failures        int
+	isTurnOfRefused bool
+}
+
+// purpose is what a client is taken for.
+type purpose int
+
+const (
+	forWrite purpose = iota
+	forRead
+	forLeader
+)
+
+// isFull says whether a new client for the latest request would exceed the limit.
+func (c *idleClients) isFull() bool {
+	return c.limit > 0 && c.inUse+len(c.shared)+len(c.readers)+len(c.refused)+len(c.leaderFinders) > c.limit
+}
+
+// makeRoom is called before a client is added.
+func (c *idleClients) makeRoom() []pooled {
+	switch {
+	case c.isFull() && len(c.leaderFinders) > 0:
+		return []pooled{pop(&c.leaderFinders)}
+	case c.isFull() && len(c.refused) > 0:
+		return []pooled{pop(&c.refused)}
+	}
+	return nil
+}
+
+func pop(clients *[]pooled) (last pooled) {
+	last, *clients = (*clients)[len(*clients)-1], (*clients)[:len(*clients)-1]
+	return last
+}
+
+func (c *idleClients) putLeaderFinder(back pooled) (excess []pooled) {
+	excess, c.leaderFinders = c.leaderFinders, []pooled{back}
+	return excess
 }
 
 // take gives the refused readers turns with new clients, since they may be dead.
-func (c *idleClients) take(isRead bool) (taken pooled, ok bool) {
+func (c *idleClients) take(use purpose) (taken pooled, ok bool) {
+	isRead := use == forRead
 	switch {
-	case len(c.shared) > 0:
-		taken, c.shared = c.shared[len(c.shared)-1], c.shared[:len(c.shared)-1]
-	case isRead && len(c.readers) > 0:
-		taken, c.readers = c.readers[len(c.readers)-1], c.readers[:len(c.readers)-1]
+	case use == forLeader && len(c.leaderFinders) > 0:
+		taken = pop(&c.leaderFinders)
+	case len(c.shared) > 0 && (use != forLeader || c.isFull()):
+		taken = pop(&c.shared)
+	case len(c.readers) > 0 && (isRead || c.isFull()):
+		taken = pop(&c.readers)
 	case isRead && len(c.refused) > 0:
 		if c.isTurnOfRefused = !c.isTurnOfRefused; c.isTurnOfRefused {
 			taken, c.refused = c.refused[0], c.refused[1:]
@@ -95,7 +139,7 @@ func (c *idleClients) noteReuse(outcome error) (untried []pooled) {
 }
 
 func (c *idleClients) all() (clients []Client) {
-	for _, group := range [][]pooled{c.shared, c.readers, c.refused} {
+	for _, group := range [][]pooled{c.shared, c.readers, c.refused, c.leaderFinders} {
 		for _, each := range group {
 			clients = append(clients, each.client)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand"
 	"os"
 	"testing"
 	"time"
@@ -75,7 +76,7 @@ func TestANodeThatRefusesEveryReadHoldsTwoClientsAndNeitherForEver(t *testing.T)
 	for i := 0; i < 5; i++ {
 		closed += len(idle.putRefused(pooled{client: &fake{}}, start))
 	}
-	taken, _ := idle.take(true)
+	taken, _ := idle.take(forRead)
 	expect(t, `[3,1,1]`, closed, len(idle.putRefused(taken, start.Add(maxRefusing))), len(idle.all()))
 }
 
@@ -94,8 +95,46 @@ func TestWritesShareAllButTwoOfTheReadersClients(t *testing.T) {
 	for i := 0; i < 10; i++ {
 		idle.put(pooled{client: &fake{}}, true)
 	}
-	for _, ok := idle.take(false); ok; _, ok = idle.take(false) {
+	for _, ok := idle.take(forWrite); ok; _, ok = idle.take(forWrite) {
 		shared++
 	}
 	expect(t, `[8]`, shared)
+}
+
+func (c *nodeClient) Leaders(context.Context, []string) ([]string, error) {
+	c.isOld = true
+	return []string{""}, nil
+}
+
+func TestAClientThatWasAskedWhoLeadsServesNoOperation(t *testing.T) {
+	for _, limit := range []int{1, 100} {
+		n := nodeWithAReader()
+		n.old, n.idle[""].limit = Unknown(io.EOF), limit
+		n.outcomes("read", 2)
+		n.ask(request{F: "leader", Nodes: []string{""}})
+		expect(t, `["ok","ok","ok"]`, n.outcomes("read", 3)...)
+	}
+}
+
+func TestNoClientIsAddedBeyondTheDriversWorkersWhileAnotherIsIdle(t *testing.T) {
+	chance := rand.New(rand.NewSource(1))
+	for limit := 1; limit < 6; limit++ {
+		p := newPool(Adapter{Connect: func(context.Context, string) (Client, error) { return &dead{}, nil }})
+		idle := p.idleAt("")
+		idle.limit = limit
+		ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
+		var ends []func()
+		for step := 0; step < 2000; step++ {
+			if len(ends) < limit && chance.Intn(2) == 0 {
+				done, outcome := p.countRequest(""), []error{nil, nil, busy}[chance.Intn(3)]
+				taken, _ := p.take(ctx, "", purpose(chance.Intn(3)))
+				ends = append(ends, func() { p.release(taken, outcome); done() })
+			} else if len(ends) > 0 {
+				ends[0]()
+				ends = ends[1:]
+			}
+			expect(t, `[true]`, len(ends)+len(idle.all()) <= limit)
+		}
+		cancel()
+	}
 }

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +30,8 @@ type pool struct {
 	nextReceipt int64
 	// redelivery is how long a delivery may go unacknowledged before its client is closed, so that the store redelivers.
 	redelivery time.Duration
+	// lacksLeaders is set once a client has turned out to be no [LeaderFinder].
+	lacksLeaders atomic.Bool
 }
 
 type delivery struct {
@@ -60,7 +64,8 @@ func (p *pool) idleAt(node string) *idleClients {
 		node = ""
 	}
 	if p.idle[node] == nil {
-		p.idle[node] = &idleClients{}
+		workers, _ := strconv.Atoi(os.Getenv("FAULTLINE_WORKERS"))
+		p.idle[node] = &idleClients{limit: workers}
 	}
 	return p.idle[node]
 }
@@ -68,17 +73,33 @@ func (p *pool) idleAt(node string) *idleClients {
 // loan is a client that is serving a request.
 type loan struct {
 	pooled
-	node            string
-	isRead, wasIdle bool
+	node    string
+	use     purpose
+	wasIdle bool
 	// A request that ends after halfway may have waited for a timeout.
 	halfway time.Time
 }
 
-func (p *pool) take(ctx context.Context, node string, isRead bool) (l loan, err error) {
-	deadline, _ := ctx.Deadline()
-	l = loan{node: node, isRead: isRead, halfway: deadline.Add(-time.Until(deadline) / 2)}
+// countRequest counts a request, and so its client, until the function that it returns is called.
+func (p *pool) countRequest(node string) (done func()) {
 	p.lock.Lock()
-	l.pooled, l.wasIdle = p.idleAt(node).take(isRead)
+	defer p.lock.Unlock()
+	idle := p.idleAt(node)
+	idle.inUse++
+	return func() {
+		p.lock.Lock()
+		defer p.lock.Unlock()
+		idle.inUse--
+	}
+}
+
+func (p *pool) take(ctx context.Context, node string, use purpose) (l loan, err error) {
+	deadline, _ := ctx.Deadline()
+	l = loan{node: node, use: use, halfway: deadline.Add(-time.Until(deadline) / 2)}
+	p.lock.Lock()
+	if l.pooled, l.wasIdle = p.idleAt(node).take(use); !l.wasIdle {
+		discard(p.idleAt(node).makeRoom()...)
+	}
 	p.lock.Unlock()
 	if !l.wasIdle {
 		l.client, err = p.connect(ctx, node)
@@ -101,9 +122,11 @@ func (p *pool) release(l loan, outcome error) {
 	p.lock.Lock()
 	defer p.lock.Unlock()
 	switch now := time.Now(); {
-	case outcome == nil:
-		discard(p.idleAt(l.node).put(l.pooled, l.isRead)...)
-	case l.isRead && now.Before(l.halfway) && isRefusal(outcome):
+	case outcome == nil && l.use != forLeader:
+		discard(p.idleAt(l.node).put(l.pooled, l.use == forRead)...)
+	case outcome == nil && now.Before(l.halfway):
+		discard(p.idleAt(l.node).putLeaderFinder(l.pooled)...)
+	case l.use == forRead && now.Before(l.halfway) && isRefusal(outcome):
 		discard(p.idleAt(l.node).putRefused(l.pooled, now)...)
 	default:
 		discard(l.pooled)

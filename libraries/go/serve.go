@@ -164,7 +164,12 @@ func (p *pool) perform(ctx context.Context, r request) (fields, error) {
 		p.closeAll()
 		return nil, nil
 	}
-	loan, err := p.take(ctx, r.Node, r.F == "read" || r.F == "read-list")
+	use := forWrite
+	if r.F == "read" || r.F == "read-list" {
+		use = forRead
+	}
+	defer p.countRequest(r.Node)()
+	loan, err := p.take(ctx, r.Node, use)
 	if err != nil {
 		return nil, err
 	}
@@ -311,14 +316,20 @@ func (p *pool) leaders(ctx context.Context, r request) []*string {
 }
 
 func (p *pool) leadersKnownTo(ctx context.Context, node string, nodes []string) (names []string) {
-	loan, err := p.take(ctx, node, false)
+	if p.lacksLeaders.Load() {
+		return nil
+	}
+	defer p.countRequest(node)()
+	loan, err := p.take(ctx, node, forLeader)
 	if err != nil {
 		return nil
 	}
 	if finder, ok := loan.client.(LeaderFinder); ok {
 		names, err = finder.Leaders(ctx, nodes)
-		p.report(loan, err)
 		names = append([]string{}, names...)
+	} else {
+		p.lacksLeaders.Store(true)
+		loan.use = forWrite
 	}
 	p.release(loan, err)
 	if err != nil {

@@ -28,7 +28,7 @@ import threading
 import time
 import uuid
 import zlib
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -250,23 +250,61 @@ class Pool:
     """One node's idle clients. The methods that return a list return the clients that are to be closed.
 
     A node that is cut off may let no new client in, and serve stale reads to those that it has. So the latest readers get
-    no write, which would lose them to a timeout, and they outlive a refusal.
+    no write, which would lose them to a timeout, and they outlive a refusal. But a store may allow no more connections than
+    the plan has workers, so no client is added beyond `limit` while another is idle.
+
+    A client that was asked who leads serves no operation afterwards. It may have answered "nobody" at a timeout, and still
+    owe the store's reply.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, limit: int = sys.maxsize) -> None:
         self.lock = threading.Lock()
+        self.limit = limit
+        self.in_use = 0
+        self.leader_finders: list[Pooled] = []
         self.shared: list[Pooled] = []
         self.readers: list[Pooled] = []
         self.refused: list[Pooled] = []
         self.failures = 0
         self.is_turn_of_refused = False
 
+    @contextlib.contextmanager
+    def request(self) -> Iterator[None]:
+        """Counts a request, and so its client, while it is in flight."""
+        with self.lock:
+            self.in_use += 1
+        try:
+            yield
+        finally:
+            with self.lock:
+                self.in_use -= 1
+
+    def is_full(self) -> bool:
+        """Whether a new client for the latest request would exceed the limit."""
+        return self.in_use + sum(map(len, (self.shared, self.readers, self.refused, self.leader_finders))) > self.limit
+
+    def make_room(self) -> list[Pooled]:
+        """For a new client."""
+        with self.lock:
+            spare = self.leader_finders or self.refused
+            return [spare.pop()] if spare and self.is_full() else []
+
+    def take_leader_finder(self) -> Pooled | None:
+        with self.lock:
+            idle = self.leader_finders or ((self.shared or self.readers) if self.is_full() else [])
+            return idle.pop() if idle else None
+
+    def put_leader_finder(self, pooled: Pooled) -> list[Pooled]:
+        with self.lock:
+            excess, self.leader_finders = self.leader_finders, [pooled]
+            return excess
+
     def take(self, is_read: bool) -> Pooled | None:
         """A refused reader may be dead, so such readers take turns with new clients."""
         with self.lock:
             if self.shared:
                 return self.shared.pop()
-            if is_read and self.readers:
+            if self.readers and (is_read or self.is_full()):
                 return self.readers.pop()
             if is_read and self.refused:
                 self.is_turn_of_refused = not self.is_turn_of_refused
@@ -312,8 +350,8 @@ class Pool:
 
     def take_all(self) -> list[Pooled]:
         with self.lock:
-            taken = self.shared + self.readers + self.refused
-            self.shared, self.readers, self.refused = [], [], []
+            taken = self.shared + self.readers + self.refused + self.leader_finders
+            self.shared, self.readers, self.refused, self.leader_finders = [], [], [], []
             return taken
 
 
@@ -321,7 +359,8 @@ class Adapter:
     def __init__(self, client_class):
         self.client_class = client_class
         self.runtime = Tasks() if inspect.iscoroutinefunction(getattr(client_class, "ready", None)) else Threads()
-        self.idle = collections.defaultdict(Pool)
+        workers = int(os.environ.get("FAULTLINE_WORKERS", sys.maxsize))
+        self.idle = collections.defaultdict(lambda: Pool(workers))
         self.unacknowledged = {}
         # A client whose delivery has had no `ack` for so many seconds is closed, so that the store redelivers.
         self.redelivery: float = int(os.environ.get("FAULTLINE_REDELIVERY_MS", "30000")) / 1000
@@ -498,10 +537,34 @@ class Adapter:
         await self.runtime.wait(set(closing) - {None}, timeout=timeout)
 
     async def call(self, method, node, timeout, **fields):
+        pool = self.pool(node)
+        with pool.request():
+            if method == "leader":
+                return await self.find_leader(pool, node, timeout, **fields)
+            return await self.operate(pool, method, node, timeout, **fields)
+
+    async def add_client(self, pool: Pool, node: str, timeout: float) -> Pooled:
+        self.discard_all(pool.make_room())
+        return Pooled(await self.connect(node, timeout))
+
+    async def find_leader(self, pool: Pool, node: str, timeout: float, nodes: list[str]) -> Any:
+        """A slow answer may be a timeout's, so its client is closed, and gives no stale answer to the next question."""
+        began = time.monotonic()
+        pooled = pool.take_leader_finder() or await self.add_client(pool, node, timeout)
+        try:
+            answer = detach(await self.answer_of("leader", pooled.client.leader(nodes=nodes)))
+        except BaseException:
+            self.discard(pooled.client)
+            raise
+        is_prompt = time.monotonic() - began < timeout / 2
+        self.discard_all(pool.put_leader_finder(pooled) if is_prompt else [pooled])
+        return answer
+
+    async def operate(self, pool: Pool, method: str, node: str, timeout: float, **fields: Any) -> Any:
         """A client is used again only if it owes no reply, so a late reply is never taken for another's."""
-        pool, began, is_read = self.pool(node), time.monotonic(), method in READS
+        began, is_read = time.monotonic(), method in READS
         idle = pool.take(is_read)
-        pooled = idle or Pooled(await self.connect(node, timeout))
+        pooled = idle or await self.add_client(pool, node, timeout)
         client = pooled.client
         try:
             answer = await self.answer_of(method, getattr(client, method)(**fields))

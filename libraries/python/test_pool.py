@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import random
 import unittest
 from unittest import mock
 
@@ -80,3 +81,34 @@ class Test(unittest.TestCase):
         for client in range(10):
             pool.put(Pooled(client), is_read=True)
         self.assertEqual(len(list(iter(lambda: pool.take(is_read=False), None))), 8)
+
+    def test_a_client_that_was_asked_who_leads_serves_no_operation(self):
+        def leader(client, nodes):
+            client.name = "owes a reply"
+            return {"leader": None}
+
+        self.adapter.client_class.leader = leader
+        for limit in 1, 100:
+            self.adapter.pool("a:1").limit = limit
+            self.adapter.answer({"id": 1, "f": "leader", "nodes": ["a:1"], "timeout_ms": 600_000})
+            self.assertEqual(self.answers("read", 3), ["new"] * 3)
+
+    def test_no_client_is_added_beyond_the_drivers_workers_while_another_is_idle(self):
+        chance = random.Random(1)
+        for limit in range(1, 6):
+            pool, in_flight, clients = Pool(limit), [], set()
+            for step in range(2000):
+                if len(in_flight) < limit and chance.random() < 0.5:
+                    kind, request = chance.choice(["read", "refused", "write", "leader"]), pool.request()
+                    request.__enter__()
+                    pooled = pool.take_leader_finder() if kind == "leader" else pool.take(kind != "write")
+                    if not pooled:
+                        clients.difference_update(pool.make_room())
+                        clients.add(pooled := Pooled(step))
+                    in_flight.append((kind, request, pooled))
+                elif in_flight:
+                    kind, request, pooled = in_flight.pop(chance.randrange(len(in_flight)))
+                    special = {"leader": pool.put_leader_finder, "refused": pool.put_refused}.get(kind)
+                    clients.difference_update(special(pooled) if special else pool.put(pooled, kind == "read"))
+                    request.__exit__(None, None, None)
+                self.assertLessEqual(len(clients), limit)

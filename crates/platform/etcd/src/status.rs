@@ -13,6 +13,9 @@ pub struct Status {}
 pub struct Member {
     #[prost(message, required, tag = "1")]
     pub header: Header,
+    /// The size of the member's database, free pages included.
+    #[prost(int64, tag = "3")]
+    pub database_bytes: i64,
     /// The leader's member id, or 0 if the member knows of no leader.
     #[prost(uint64, tag = "4")]
     pub leader: u64,

@@ -79,6 +79,7 @@ pub fn open(
         plan::Adapter::Program { command, mut env, .. } => {
             // Most copies of a program get no `prepare`, which also has it.
             env.insert("FAULTLINE_REDELIVERY_MS".into(), target.redelivery.as_millis().to_string());
+            env.insert("FAULTLINE_WORKERS".into(), target.connections_per_node.to_string());
             let launcher = launcher.context("an adapter that is a program needs a launcher")?;
             Arc::new(Program::new(target, move || launcher.launch_with(&command, &env)))
         }

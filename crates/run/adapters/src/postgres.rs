@@ -1,19 +1,23 @@
 //! PostgreSQL, with a row for each key of a group and a connection for each client.
 //!
 //! A transaction has no effect until its `COMMIT` is sent, so any error before that is certain. After it, only a
-//! serialization failure or a deadlock is.
+//! serialization failure or a deadlock is. A commit whose wait for a synchronous standby is cancelled succeeds with only a
+//! warning, and a failover may then lose it. So a commit with a warning is unknown.
 
+use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use futures::TryStreamExt;
 use futures::future::{ready, try_join_all};
-use futures::{TryFutureExt, TryStreamExt};
 use history::transaction::{Reply, Step, StepResult};
 use history::{GroupCall, GroupReply, NodeId, Value};
+use parking_lot::Mutex;
 use plan::PostgresIsolation;
-use tokio_postgres::error::SqlState;
+use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Config, Error, NoTls, Row};
+use tokio_postgres::{AsyncMessage, Config, Error, NoTls, Row};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::request::key_number;
@@ -47,19 +51,30 @@ impl Postgres {
         let address = self.target.address(node);
         let mut config = Config::new();
         config.hostaddr(address.ip()).port(address.port()).user(&self.user).dbname(&self.database);
-        let (client, connection) = config.connect(NoTls).await?;
+        let (client, mut connection) = config.connect(NoTls).await?;
         let begin = match self.isolation {
             PostgresIsolation::ReadCommitted => "BEGIN ISOLATION LEVEL READ COMMITTED",
             PostgresIsolation::RepeatableRead => "BEGIN ISOLATION LEVEL REPEATABLE READ",
             PostgresIsolation::Serializable => "BEGIN ISOLATION LEVEL SERIALIZABLE",
         };
-        // A statement learns only that the connection was closed.
-        let connection = connection.inspect_err(|error| {
-            if is_parse_error(error) {
-                broken_frames::report(error);
+        let warning = Arc::<Mutex<Option<String>>>::default();
+        let last_warning = warning.clone();
+        let socket_task = tokio::spawn(async move {
+            while let Some(message) = poll_fn(|context| connection.poll_message(context)).await {
+                match message {
+                    Ok(AsyncMessage::Notice(notice))
+                        if notice.parsed_severity() == Some(Severity::Warning) =>
+                    {
+                        *last_warning.lock() = Some(notice.message().to_owned());
+                    }
+                    Ok(_) => {}
+                    // A statement learns only that the connection was closed.
+                    Err(error) if is_parse_error(&error) => return broken_frames::report(error),
+                    Err(_) => return,
+                }
             }
         });
-        Ok(Connection { client, begin, _socket_task: AbortOnDropHandle::new(tokio::spawn(connection)) })
+        Ok(Connection { client, begin, warning, _socket_task: AbortOnDropHandle::new(socket_task) })
     }
 
     async fn is_primary(&self, node: NodeId) -> anyhow::Result<bool> {
@@ -96,8 +111,10 @@ impl Adapter for Postgres {
 struct Connection {
     client: tokio_postgres::Client,
     begin: &'static str,
+    /// The server's last warning. It is set before the statement that caused it returns.
+    warning: Arc<Mutex<Option<String>>>,
     /// Closes the socket when it is dropped, even with a statement in flight.
-    _socket_task: AbortOnDropHandle<Result<(), Error>>,
+    _socket_task: AbortOnDropHandle<()>,
 }
 
 #[async_trait]
@@ -112,8 +129,9 @@ impl Client for Connection {
                 return Err(failure);
             }
         };
+        self.warning.lock().take();
         match self.client.batch_execute("COMMIT").await {
-            Ok(()) => Ok(reply.into()),
+            Ok(()) => self.warning.lock().take().map_or(Ok(reply.into()), |it| Err(Failure::Unknown(it))),
             Err(error) if is_parse_error(&error) => Err(Failure::unreadable(error)),
             Err(error) if error.code().is_some_and(|code| ROLLBACKS.contains(code)) => {
                 Err(before_commit(error))

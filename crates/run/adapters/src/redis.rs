@@ -53,7 +53,7 @@ impl RedisSentinel {
             .query_async(&mut sentinel)
             .await
             .with_context(|| format!("the Sentinel on {node} names no primary for {:?}", self.primary))?;
-        Ok(SocketAddr::new(host.parse()?, port))
+        Ok(SocketAddr::new(self.target.resolve(&host)?, port))
     }
 
     /// A Sentinel that has not met the others and the replicas can't take part in a failover.
@@ -82,7 +82,9 @@ impl Adapter for RedisSentinel {
             if address == primary {
                 ensure!(is("role", "master"), "{node} is not yet the primary");
             } else {
-                let follows = is("master_host", &primary.ip().to_string()) && is("master_link_status", "up");
+                let followed =
+                    info.get::<String>("master_host").and_then(|host| self.target.resolve(&host).ok());
+                let follows = followed == Some(primary.ip()) && is("master_link_status", "up");
                 ensure!(follows, "{node} does not follow the primary yet");
             }
         }
@@ -93,11 +95,7 @@ impl Adapter for RedisSentinel {
         let connection = Transport::dedicated(self.primary_according_to(node).await?).await?;
         let (model, node) = (self.target.model, self.target.address(node));
         let mut primary = Primary { connection, deposed: false, model, node, to_node: None };
-        // A Sentinel can lag, and reading from a replica is not what Redis promises.
-        let role = primary.send(&cmd("ROLE")).await?;
-        let is_primary =
-            role.as_sequence().and_then(<[_]>::first) == Some(&Value::BulkString(b"master".into()));
-        ensure!(is_primary, "the Sentinel named a replica");
+        primary.require_primary().await?;
         Ok(Box::new(primary))
     }
 
@@ -119,6 +117,15 @@ struct Primary {
 }
 
 impl Primary {
+    /// Reading from a replica is not what Redis promises. A Sentinel can lag, and `FAILOVER` demotes a primary without
+    /// closing its connections, which only a write would notice. So this comes before each request that may only read.
+    async fn require_primary(&mut self) -> Result<(), Failure> {
+        let role = self.send(&cmd("ROLE")).await?;
+        self.deposed |=
+            role.as_sequence().and_then(<[_]>::first) != Some(&Value::BulkString(b"master".into()));
+        if self.deposed { Err(Failure::certain("the Sentinel named a replica")) } else { Ok(()) }
+    }
+
     async fn read_own_copy(&mut self, key: Key) -> Result<history::eventual::Reply, Failure> {
         let mut connection = match self.to_node.take_if(Transport::is_open) {
             Some(connection) => connection,
@@ -139,6 +146,9 @@ impl Primary {
 #[async_trait]
 impl Client for Primary {
     async fn perform(&mut self, request: Request<'_>) -> Result<Response, Failure> {
+        if matches!(request, Request::Read { .. } | Request::ReadList { .. } | Request::Cas { .. }) {
+            self.require_primary().await?;
+        }
         response(request, self.send(&command(request)).await?)
     }
 
@@ -150,6 +160,9 @@ impl Client for Primary {
             }
             GroupCall::Eventual(call) => return eventual::perform(self, group, call).await,
             _ => {}
+        }
+        if call.observes() {
+            self.require_primary().await?;
         }
         let ((name, words), mut command) = (redis_commands::command(self.model, group, call)?, Cmd::new());
         match name {

@@ -1,6 +1,6 @@
 //! The store as an adapter is told of it, and as it reports it.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::{Arc, PoisonError, RwLock};
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ pub struct Target {
     pub timeout: Duration,
     /// How long an operator action may take.
     pub action_timeout: Duration,
+    /// The most connections that a driver should hold to one node, unless more requests are in flight.
+    pub connections_per_node: u32,
     /// How soon a delivery that nobody acknowledged must be offered again.
     pub redelivery: Duration,
     /// How many times as fast the store's clocks run.
@@ -64,6 +66,7 @@ impl Target {
             revisions: plan.checks_revisions(),
             timeout: workload.timeout,
             action_timeout: store.ready.heal.max(workload.timeout),
+            connections_per_node: (workload.workers / plan.role_counts().drivers.max(1)).max(1),
             redelivery: workload.redelivery,
             speed: store.speed.into(),
         }
@@ -84,6 +87,14 @@ impl Target {
 
     pub fn address(&self, node: NodeId) -> SocketAddr {
         self.nodes[usize::from(node.0)]
+    }
+
+    /// The address of a host that the store names. Each node can resolve the others' names, and the tester can't.
+    pub(crate) fn resolve(&self, host: &str) -> anyhow::Result<IpAddr> {
+        let node =
+            NodeId::named(&host.to_ascii_lowercase()).and_then(|node| self.nodes.get(usize::from(node.0)));
+        let address = node.map(SocketAddr::ip).or_else(|| host.parse().ok());
+        address.ok_or_else(|| anyhow!("{host:?} is neither an IP address nor a node's name"))
     }
 
     /// The members.

@@ -23,6 +23,7 @@ fn target(server: &TcpListener, model: Model) -> Target {
         keys: 1,
         timeout: Duration::from_secs(30),
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery: Duration::from_secs(60),
         speed: 1,
     }
@@ -198,6 +199,38 @@ async fn postgres() {
         };
         let model = transaction::Settings::default().into();
         assert_eq!(loses_reply("postgres", model, serve).await, is_damaged, "{reply:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_postgres_commit_with_a_warning_is_unknown() {
+    let message = |tag, body: &[u8]| [&[tag][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat();
+    for (severity, is_ok) in [("NOTICE", true), ("WARNING", false)] {
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let choice = serde_json::from_str(r#"{"kind": "postgres"}"#).unwrap();
+        let adapter = open(&choice, target(&server, transaction::Settings::default().into()), None).unwrap();
+        let notice =
+            message(b'N', format!("S{severity}\0V{severity}\0C01000\0Mnot replicated\0\0").as_bytes());
+        let ready = message(b'Z', b"I");
+        let done = [message(b'C', b"COMMIT\0"), ready.clone()].concat();
+        let replies = [[message(b'R', &[0; 4]), ready].concat(), done.clone(), [notice, done].concat()];
+        let serve = async {
+            let mut socket = server.accept().await.unwrap().0;
+            // Only the first message has no tag.
+            for (tag_length, reply) in [0, 1, 1].into_iter().zip(replies) {
+                socket.read_exact(&mut vec![0; tag_length]).await.unwrap();
+                let length = socket.read_u32().await.unwrap() as usize;
+                socket.read_exact(&mut vec![0; length - 4]).await.unwrap();
+                socket.write_all(&reply).await.unwrap();
+            }
+            socket
+        };
+        let call = GroupCall::Transaction(transaction::Call::Txn { steps: Vec::new() });
+        let commit = async { adapter.connect(NodeId(0)).await.unwrap().perform_call(Key(0), &call).await };
+        assert_eq!(
+            tokio::join!(commit, serve).0.err(),
+            (!is_ok).then(|| Failure::Unknown("not replicated".into()))
+        );
     }
 }
 

@@ -71,6 +71,7 @@ async fn bucket(read_error: Value) -> anyhow::Result<std::sync::Arc<dyn adapters
         keys: 1,
         timeout: Duration::from_secs(1),
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery: Duration::ZERO,
         speed: 1,
     };
@@ -120,6 +121,7 @@ async fn send_unacknowledged(retention: Option<Duration>) -> (Value, usize) {
         keys: 1,
         timeout,
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery: Duration::ZERO,
         speed: 1,
     };
@@ -181,6 +183,7 @@ async fn client_of_a_scripted_log() -> (Box<dyn Client>, Requests, broadcast::Se
         keys: 1,
         timeout: Duration::from_millis(300),
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery: Duration::ZERO,
         speed: 1,
     };

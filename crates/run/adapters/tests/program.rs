@@ -25,6 +25,7 @@ fn program_for(model: Model, script: &'static str) -> Program {
         keys: 1,
         timeout: Duration::from_secs(5),
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery: Duration::from_secs(1),
         speed: 1,
     };

@@ -24,6 +24,7 @@ fn adapter(broker: &TcpListener, redelivery: Duration) -> anyhow::Result<Arc<dyn
         keys: 1,
         timeout,
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery,
         speed: 1,
     };

@@ -24,6 +24,7 @@ async fn received(
         keys: 1,
         timeout: Duration::from_secs(30),
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery: Duration::from_secs(60),
         speed: 1,
     };

@@ -9,14 +9,20 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
-/// Closes the connection once it has answered a read.
+/// Names the primary by its host name. Closes the connection once it has answered a read of k0, and becomes a replica at one of k1.
 async fn serve(mut client: TcpStream, port: u16, read: &str) -> std::io::Result<()> {
     let (reader, mut writer) = client.split();
     let (mut lines, port) = (BufReader::new(reader).lines(), port.to_string());
+    let mut is_demoted = false;
     while let Some(line) = lines.next_line().await? {
         let reply = match line.as_str() {
             "CLIENT" => "+OK\r\n".to_owned(),
-            "SENTINEL" => format!("*2\r\n$9\r\n127.0.0.1\r\n${}\r\n{port}\r\n", port.len()),
+            "SENTINEL" => format!("*2\r\n$2\r\nn1\r\n${}\r\n{port}\r\n", port.len()),
+            "ROLE" if is_demoted => "*1\r\n$5\r\nslave\r\n".to_owned(),
+            "k1" => {
+                is_demoted = true;
+                "$-1\r\n".to_owned()
+            }
             "ROLE" => "*1\r\n$6\r\nmaster\r\n".to_owned(),
             "k0" => return writer.write_all(read.as_bytes()).await,
             _ => continue,
@@ -47,6 +53,7 @@ async fn connect(address: SocketAddr, primary: SocketAddr) -> Box<dyn Client> {
         keys: 1,
         timeout: Duration::from_secs(1),
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery: Duration::ZERO,
         speed: 1,
     };
@@ -98,5 +105,16 @@ async fn a_settled_read_shows_the_replicas_own_copy() {
         (GroupCall::Ttl(ttl::Call(read)), ttl::Reply(absent).into()),
     ] {
         assert_eq!(connect(replica, primary).await.perform_call(Key(0), &call).await, Ok(reply));
+    }
+}
+
+#[tokio::test]
+async fn a_primary_that_was_demoted_is_not_read() {
+    let address = start_server("$-1\r\n").await;
+    for key in [Key(0), Key(1)] {
+        let mut client = connect(address, address).await;
+        assert_eq!(client.perform(Request::Read { key: Key(1) }).await, Ok(Response::Value(None)));
+        let answer = client.perform(Request::Read { key }).await;
+        assert!(matches!(answer, Err(Failure::Certain(_))) && !client.is_open(), "{answer:?}");
     }
 }

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use adapters::{Members, Target, open};
-use history::{Model, NodeId};
+use adapters::{Key, Members, Target, open};
+use history::{GroupCall, Model, NodeId, eventual};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -45,6 +45,7 @@ async fn a_node_that_is_in_no_group_must_see_the_members_writes() {
             keys: 1,
             timeout: Duration::from_secs(1),
             action_timeout: Duration::from_secs(60),
+            connections_per_node: 8,
             redelivery: Duration::ZERO,
             speed: 1,
         };
@@ -52,4 +53,25 @@ async fn a_node_that_is_in_no_group_must_see_the_members_writes() {
             open(&plan::Adapter::Refstore { multiplex: false }, target, None).unwrap().prepare().await;
         assert_eq!(prepared.is_ok(), is_ready, "{read:?}: {prepared:?}");
     }
+}
+
+/// The node answers with no tag, which only a connection of the client's own can take.
+#[tokio::test]
+async fn a_weak_read_is_never_tagged() {
+    let target = Target {
+        revisions: false,
+        nodes: vec![start_node("$-1\r\n").await],
+        members: Members::new([NodeId(0)]),
+        model: eventual::Settings::default().into(),
+        keys: 1,
+        timeout: Duration::from_secs(1),
+        action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
+        redelivery: Duration::ZERO,
+        speed: 1,
+    };
+    let adapter = open(&plan::Adapter::Refstore { multiplex: true }, target, None).unwrap();
+    let mut client = adapter.connect(NodeId(0)).await.unwrap();
+    let reply = client.perform_call(Key(0), &GroupCall::Eventual(eventual::Call::Read)).await;
+    assert_eq!(reply, Ok(eventual::Reply::Value(None).into()));
 }

@@ -33,6 +33,7 @@ async fn is_ready(modes: &[&'static str]) -> bool {
         revisions: true,
         timeout: second,
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery: second,
         speed: 1,
     };

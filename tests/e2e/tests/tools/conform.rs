@@ -73,6 +73,88 @@ fn an_error_that_is_ignored() {
     assert_breaks(read, &miss, &["no answer is made up"]);
 }
 
+/// The library keeps `leader` to a client of its own, so here it is made to share one, as a program without it might.
+#[test]
+fn a_late_reply_to_leader_that_the_next_request_takes() {
+    const CLIENT: &str = r#"
+
+class Client(Client):
+    def __init__(self, host, port, timeout):
+        self.socket = socket.create_connection((host, port), timeout)
+        self.stream = self.socket.makefile("rwb")
+
+    def leader(self, nodes):
+        try:
+            return super().leader(nodes)
+        except TimeoutError:
+            self.stream = self.socket.makefile("rwb")
+            return {"leader": None}
+"#;
+    let user_dir = starter();
+    user_dir.write("client.py", &(user_dir.text("client.py") + CLIENT));
+    user_dir.run("faultline conform plan.toml", 0);
+    user_dir.edit("adapter.py", r#"if method == "leader":"#, "if False:");
+    let result = user_dir.json("faultline conform plan.toml", 1).to_string();
+    assert!(result.contains("reply to `leader` came late"), "{result}");
+}
+
+#[test]
+fn a_program_is_told_its_drivers_share_of_the_workers() {
+    let user_dir = starter();
+    user_dir
+        .run("sed -i '/^workers/d; s/^.workload.$/[tester]\\ndrivers = 3\\n&\\nworkers = 20/' plan.toml", 0);
+    user_dir.edit(
+        "client.py",
+        "import socket",
+        "import os, socket\nassert os.environ['FAULTLINE_WORKERS'] == '6'",
+    );
+    user_dir.run("faultline conform plan.toml", 0);
+}
+
+#[test]
+fn a_leader_that_does_not_lead() {
+    const CLIENT: &str = r#"
+
+class Client(Client):
+    standby = None
+
+    def __init__(self, host, port, timeout):
+        super().__init__(host, port, timeout)
+        self.node = f"{host}:{port}"
+
+    def leader(self, nodes):
+        Client.standby = nodes[1]
+        return {"leader": nodes[1]}
+
+    def write(self, key, value):
+        if self.node == Client.standby:
+            raise Failed("this node is a standby")
+        return super().write(key, value)
+"#;
+    let user_dir = starter();
+    user_dir.write("client.py", &(user_dir.text("client.py") + CLIENT));
+    let result = user_dir.json("faultline conform plan.toml", 1).to_string();
+    assert!(result.contains("names n2, which refuses the writes that n1 takes"), "{result}");
+}
+
+#[test]
+fn a_program_whose_first_request_times_out_is_checked_whole() {
+    const CLIENT: &str = r#"
+
+class Client(Client):
+    is_cold = True
+
+    def write(self, key, value):
+        if Client.is_cold:
+            Client.is_cold = False
+            raise TimeoutError("timed out")
+        return super().write(key, value)
+"#;
+    let user_dir = starter();
+    user_dir.write("client.py", &(user_dir.text("client.py") + CLIENT));
+    assert_eq!(user_dir.json("faultline conform plan.toml", 0)["conforms"], true);
+}
+
 #[test]
 fn a_hang_or_an_exit_at_a_lost_reply() {
     assert_breaks(

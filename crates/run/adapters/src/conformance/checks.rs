@@ -11,13 +11,14 @@ use plan::{Plan, Workload};
 use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::conformance::damage;
 use crate::conformance::example::within;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
 use crate::conformance::setup::await_ready;
 use crate::conformance::values::{AWKWARD, Values};
+use crate::conformance::warm_up::once_warm;
 use crate::conformance::watched_key::{ANSWER_TIMEOUT, BLANK, KEY, POLL, WatchedKey};
+use crate::conformance::{damage, leaders};
 use crate::{Adapter, Client, Failure, Key, Request, Response, hang_detection_time};
 
 /// How long a write is watched for, after the adapter has answered, in case it is yet to be sent again.
@@ -90,12 +91,20 @@ impl<'a> Checker<'a> {
         Checker { workload, answer_wait, ready_limit, direct, watched_key, relay, relayed, missing_answers }
     }
 
-    pub async fn checks(mut self) -> Vec<Check> {
+    pub async fn checks(mut self, names_leaders: bool) -> Vec<Check> {
         let mut checks = vec![
             check_of("a key that was never written is absent", Ok(self.absence())),
             check_of("a value comes back as it was written", self.round_trips().await),
             check_of("ok waits for the store's reply", self.early_ok().await),
         ];
+        if names_leaders {
+            // A shifted reply shows as an early answer, so the adapter must give none otherwise.
+            if checks.last().is_some_and(|early_ok| early_ok.outcome == Outcome::Kept) {
+                checks.push(check_of(leaders::LATE_REPLY_RULE, self.shift_after_leader().await));
+            }
+            checks.extend(leaders::refusal(self.direct.as_ref(), &mut self.watched_key).await);
+            self.await_effect(Duration::ZERO).await.ok();
+        }
         checks.push(check_of(PREPARE_RULE, self.reset_by_prepare().await));
         // This needs a key that has never been written.
         let first_swaps = self.swaps_of_an_absent_key().await;
@@ -260,12 +269,19 @@ impl<'a> Checker<'a> {
                                  relay that loses their replies. Check its retries and timeouts by hand";
         // A program may still hold the connection whose reply an earlier check lost.
         self.relayed.close_consumers().await;
-        let client = timeout(ANSWER_TIMEOUT, self.relayed.connect(self.watched_key.node())).await?;
-        let (mut client, value) = (client.context(BYPASS)?, self.value("01"));
-        timeout(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(&value))).await?.context(BYPASS)?;
+        let mut client = self.client_that_wrote(&self.value("01")).await.context(BYPASS)?;
         self.await_effect(self.workload.timeout).await?;
         ensure!(!self.bypasses_relay(client.as_mut()).await?, DISCOVERS);
         Ok(client)
+    }
+
+    async fn client_that_wrote(&self, value: &[u8]) -> Result<Box<dyn Client>> {
+        once_warm(self.workload.timeout, async || {
+            let mut client = timeout(ANSWER_TIMEOUT, self.relayed.connect(self.watched_key.node())).await??;
+            timeout(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(value))).await??;
+            Ok(client)
+        })
+        .await
     }
 
     /// Whether a write takes effect while the relay passes nothing on. That the relay was used proves nothing, since
@@ -289,8 +305,9 @@ impl<'a> Checker<'a> {
         Ok(bypasses)
     }
 
-    async fn early_ok(&mut self) -> Result<Option<String>> {
-        let (mut client, value) = (self.relayed_client().await?, self.value("02"));
+    /// The answer to a write, if that came while the store's replies were held back.
+    async fn early_answer(&mut self, client: &mut dyn Client) -> Result<Option<Result<Response, Failure>>> {
+        let value = self.value("02");
         let mut answer = pin!(client.perform(self.watched_key.putting(&value)));
         // The receiver is never read, so everything that the store says stays in the relay.
         let replies = self.relay.intercept();
@@ -300,6 +317,20 @@ impl<'a> Checker<'a> {
             timeout(ANSWER_TIMEOUT, answer).await.ok();
         }
         self.await_effect(self.workload.timeout).await?;
+        Ok(early)
+    }
+
+    async fn shift_after_leader(&mut self) -> Result<Option<String>> {
+        let mut client = self.relayed_client().await?;
+        leaders::delay_replies(self.relayed.as_ref(), &self.relay, self.workload.timeout).await;
+        let early = self.early_answer(client.as_mut()).await?;
+        Ok(matches!(early, Some(Ok(_) | Err(Failure::Unreadable(_))))
+            .then(|| leaders::late_reply("The next write was answered before the store had replied to it.")))
+    }
+
+    async fn early_ok(&mut self) -> Result<Option<String>> {
+        let mut client = self.relayed_client().await?;
+        let early = self.early_answer(client.as_mut()).await?;
         Ok(matches!(early, Some(Ok(_))).then(|| {
             "A write was ok before the store had said so. Have the client library wait for the reply, or \
              the store will be blamed for losing writes that it never took."
@@ -328,9 +359,7 @@ impl<'a> Checker<'a> {
             for loss in [Loss::Silence, Loss::HangUp] {
                 // A program's idle connections have just been closed.
                 self.relayed.close_consumers().await;
-                let mut client =
-                    timeout(ANSWER_TIMEOUT, self.relayed.connect(self.watched_key.node())).await??;
-                timeout(ANSWER_TIMEOUT, client.perform(self.watched_key.putting(BLANK))).await??;
+                let mut client = self.client_that_wrote(BLANK).await?;
                 let answer = timeout(self.answer_wait, client.perform(request));
                 if let Some(Ok(Ok(_))) = self.relay.swallow(loss, 3 * self.workload.timeout, answer).await {
                     return Ok(Some(made_up(name)));

@@ -18,11 +18,11 @@ use history::{
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::conformance::checks::{Check, check_of, made_up};
-use crate::conformance::damage;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::{Loss, Relay};
 use crate::conformance::values::{AWKWARD, DIGITS, Values};
 use crate::conformance::watched_key::ANSWER_TIMEOUT;
+use crate::conformance::{damage, leaders};
 use crate::{Adapter, Client, Failure, Key, visit_reply_values};
 
 /// A call may take several exchanges with the store. The first so many replies are each lost in turn.
@@ -66,13 +66,16 @@ pub(super) struct Play {
 }
 
 impl Example {
-    pub async fn checks(mut self) -> Result<Vec<Check>> {
+    pub async fn checks(mut self, names_leaders: bool) -> Result<Vec<Check>> {
         let undisturbed = self.play_once_served().await?;
         let legality = self.play_each_variant().await;
         let is_legal = matches!(legality, Ok(None));
         let mut checks = vec![check_of("the model's example has a legal history", legality)];
         if is_legal {
             checks.extend(self.check_lifetimes(undisturbed.ops.len()).await);
+        }
+        if is_legal && names_leaders {
+            checks.push(check_of(leaders::LATE_REPLY_RULE, self.shift_after_leader().await));
         }
         for (loss, rule) in [
             (Loss::Silence, "a timeout is unknown, and nothing is sent again"),
@@ -85,12 +88,13 @@ impl Example {
     }
 
     /// A new store may be ready and still refuse its first request of some kind, as Kafka does while it loads a coordinator.
+    /// A program's first request may time out, as while a JVM loads classes.
     async fn play_once_served(&mut self) -> Result<Play> {
         let deadline = Instant::now() + ANSWER_TIMEOUT;
         loop {
             match self.play(None).await {
                 Err(error)
-                    if matches!(error.downcast_ref(), Some(Failure::Certain(_)))
+                    if matches!(error.downcast_ref(), Some(Failure::Certain(_) | Failure::Unknown(_)))
                         && Instant::now() < deadline =>
                 {
                     sleep(RETRY_WAIT).await
@@ -98,6 +102,18 @@ impl Example {
                 play => return play,
             }
         }
+    }
+
+    async fn shift_after_leader(&mut self) -> Result<Option<String>> {
+        leaders::delay_replies(self.adapter.as_ref(), &self.relay, self.timeout).await;
+        let evidence = match self.play_once_served().await {
+            Ok(play) => self.objection(&play.ops)?,
+            Err(error) if matches!(error.downcast_ref(), Some(Failure::Unreadable(_))) => {
+                Some(format!("{error:#}."))
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(evidence.as_deref().map(leaders::late_reply))
     }
 
     /// A plan with both kinds of write gives each group only one, and its example has appends.

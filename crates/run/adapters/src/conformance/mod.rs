@@ -10,12 +10,14 @@ mod blind_write;
 mod checks;
 mod damage;
 mod example;
+mod leaders;
 mod lifetimes;
 mod local_store;
 mod missing_answers;
 mod relay;
 mod setup;
 mod values;
+mod warm_up;
 mod watched_key;
 
 pub use checks::{Check, Outcome};

@@ -6,21 +6,20 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use history::NodeId;
 use plan::Plan;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::conformance::checks::{Check, Checker, check_of};
+use crate::conformance::checks::{Check, Checker};
 use crate::conformance::example::Example;
+use crate::conformance::leaders;
 use crate::conformance::missing_answers::MissingAnswers;
 use crate::conformance::relay::Relay;
 use crate::conformance::values::Values;
-use crate::conformance::watched_key::{ANSWER_TIMEOUT, WatchedKey};
+use crate::conformance::watched_key::WatchedKey;
 use crate::{Adapter, Target, Unsupported, hang_detection_time, is_own_failure};
 
 const READY_POLL: Duration = Duration::from_millis(100);
 /// However long the pauses between tries have become, one begins this long before the limit.
 const LAST_TRY: Duration = Duration::from_secs(3);
-/// A store that has just become ready may not name its leader at once.
-const LEADER_QUERIES: usize = 10;
 
 /// Checks the plan's adapter against its store, which must be new, ready and at `target`. `through_relay` makes a second copy of
 /// the `direct` one, whose requests for a node are relayed. Fails if they can't get as far as one write.
@@ -30,7 +29,7 @@ pub async fn check(
     direct: Arc<dyn Adapter>,
     through_relay: impl FnOnce(NodeId) -> Result<(Arc<dyn Adapter>, Relay)>,
 ) -> Result<Vec<Check>> {
-    let naming = leader_naming(direct.as_ref(), &target).await;
+    let naming = leaders::naming(direct.as_ref(), &target).await;
     if let Some(model) = target.model.group() {
         let leaders = direct.leaders().await.unwrap_or_default();
         let node = leaders.into_iter().chain(target.node_ids()).next().context("the store has no nodes")?;
@@ -53,34 +52,12 @@ pub async fn check(
             groups_used,
             ready_limit: plan.store.ready.start,
         };
-        return Ok(example.checks().await?.into_iter().chain(naming).collect());
+        return Ok(example.checks(naming.is_some()).await?.into_iter().chain(naming).collect());
     }
     let watched_key = WatchedKey::find(direct.clone(), &target).await?;
     let (relayed, relay) = through_relay(watched_key.node())?;
-    let checks = Checker::new(plan, direct, watched_key, relay, relayed).checks().await;
+    let checks = Checker::new(plan, direct, watched_key, relay, relayed).checks(naming.is_some()).await;
     Ok(checks.into_iter().chain(naming).collect())
-}
-
-/// `None` if the adapter names no leader, which it need not.
-async fn leader_naming(adapter: &(dyn Adapter + 'static), target: &Target) -> Option<Check> {
-    const RULE: &str = "a leader is one of the nodes";
-    for _ in 0..LEADER_QUERIES {
-        let names_a_node =
-            timeout(ANSWER_TIMEOUT, adapter.leaders()).await.ok()?.is_ok_and(|nodes| !nodes.is_empty());
-        if let Some(name) = timeout(ANSWER_TIMEOUT, adapter.misnamed_leader()).await.ok()? {
-            let mistake = format!(
-                "`leader` answered {name:?}. Answer with one of `nodes` as it was given, such as \"{}\", or no fault \
-                 can be aimed at the leader.",
-                target.address(NodeId(0))
-            );
-            return Some(check_of(RULE, Ok(Some(mistake))));
-        }
-        if names_a_node {
-            return Some(check_of(RULE, Ok(None)));
-        }
-        sleep(READY_POLL).await;
-    }
-    None
 }
 
 pub async fn await_ready(adapter: &dyn Adapter, limit: Duration) -> Result<()> {

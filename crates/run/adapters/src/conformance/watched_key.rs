@@ -8,6 +8,7 @@ use bytes::Bytes;
 use history::{Model, NodeId};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::conformance::warm_up::once_warm;
 use crate::{Adapter, Client, Failure, Key, Request, Response, Target};
 
 /// The one key that exists under every plan.
@@ -38,7 +39,7 @@ impl WatchedKey {
             timeout(ANSWER_TIMEOUT, adapter.leaders()).await.ok().and_then(Result::ok).unwrap_or_default();
         let mut refusal = anyhow!("the store has no nodes");
         for node in leaders.into_iter().chain(target.node_ids()) {
-            match WatchedKey::at(adapter.as_ref(), node, target.model).await {
+            match WatchedKey::at(adapter.as_ref(), node, target).await {
                 Ok(watched_key) => return Ok(watched_key),
                 Err(error) => refusal = error.context(node.to_string()),
             }
@@ -46,11 +47,24 @@ impl WatchedKey {
         Err(refusal.context("no node served a read and a write"))
     }
 
-    async fn at(adapter: &dyn Adapter, node: NodeId, model: Model) -> Result<WatchedKey> {
-        let client = timeout(ANSWER_TIMEOUT, adapter.connect(node)).await.context("connecting")??;
-        let mut watched_key = WatchedKey { client, node, model, known: Vec::new(), at_first: Vec::new() };
-        watched_key.at_first = watched_key.take().await?;
-        watched_key.ask(watched_key.putting(BLANK)).await?;
+    async fn at(adapter: &dyn Adapter, node: NodeId, target: &Target) -> Result<WatchedKey> {
+        let (model, connect) =
+            (target.model, async || timeout(ANSWER_TIMEOUT, adapter.connect(node)).await?);
+        let mut watched_key = once_warm(target.timeout, async || {
+            let client = connect().await.context("connecting")?;
+            let mut watched_key = WatchedKey { client, node, model, known: Vec::new(), at_first: Vec::new() };
+            watched_key.at_first = watched_key.take().await?;
+            Ok(watched_key)
+        })
+        .await?;
+        once_warm(target.timeout, async || {
+            let written = watched_key.ask(watched_key.clearing()).await;
+            if written.is_err() {
+                watched_key.client = connect().await.context("connecting")?;
+            }
+            written
+        })
+        .await?;
         // A consumer gets nothing until it has joined its group.
         let deadline = Instant::now() + ANSWER_TIMEOUT;
         while watched_key.take().await?.is_empty() && model.properties().needs_drain {
@@ -74,6 +88,11 @@ impl WatchedKey {
     /// The model's request that writes `value`.
     pub fn putting<'a>(&self, value: &'a [u8]) -> Request<'a> {
         self.putting_in(KEY, value)
+    }
+
+    /// A write of [`BLANK`].
+    pub fn clearing(&self) -> Request<'static> {
+        self.putting(BLANK)
     }
 
     pub fn putting_in<'a>(&self, key: Key, value: &'a [u8]) -> Request<'a> {

@@ -6,6 +6,7 @@ use etcd::kv::Range;
 use etcd::status::Status;
 use history::NodeId;
 use plan::{ADD_MEMBER, REMOVE_MEMBER};
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -13,6 +14,15 @@ use super::watch::COMPACTED;
 use super::{Etcd, range};
 
 const DEFRAGMENTATIONS: &str = "etcd_disk_backend_defrag_duration_seconds_count";
+
+/// What shows that a member was defragmented. Its count always does, and its size only if it had free pages.
+#[derive(Serialize, Deserialize)]
+struct Defragmentation {
+    /// The count beforehand. `None` if the client port speaks only gRPC, as with `--listen-client-http-urls`.
+    count: Option<u64>,
+    bytes_before: i64,
+    bytes_after: i64,
+}
 
 impl Etcd {
     /// Returns what [`Self::probe`] needs to know.
@@ -25,9 +35,12 @@ impl Etcd {
                 Ok(revision.to_string())
             }
             "defragment" => {
-                let before = self.defragmentations(node).await?;
-                self.dial(node).await?.call(Defragment {}).await?;
-                Ok(before.to_string())
+                let (member, count) = (self.dial(node).await?, self.defragmentations(node).await.ok());
+                let bytes_before = member.call(Status {}).await?.database_bytes;
+                member.call(Defragment {}).await?;
+                // Under load the database soon grows back, so the probe can't read its size.
+                let bytes_after = member.call(Status {}).await?.database_bytes;
+                Ok(serde_json::to_string(&Defragmentation { count, bytes_before, bytes_after })?)
             }
             // To `node`, or away from it if it leads.
             "transfer-leader" => {
@@ -66,9 +79,15 @@ impl Etcd {
                 ensure!(is_gone, "{node} does not say that revision {revision} is compacted");
                 Ok(format!("revision {revision} can no longer be read"))
             }
-            // The file's size would not do: under load it grows back before it can be read.
             "defragment" => {
-                let (before, now) = (output.parse()?, self.defragmentations(node).await?);
+                let Defragmentation { count, bytes_before, bytes_after } = serde_json::from_str(output)?;
+                let Some(before) = count else {
+                    let seen =
+                        format!("the member's database went from {bytes_before} to {bytes_after} bytes");
+                    ensure!(bytes_after < bytes_before, seen);
+                    return Ok(seen);
+                };
+                let now = self.defragmentations(node).await?;
                 ensure!(now > before, "the member's count of defragmentations is {now}, and was {before}");
                 Ok(format!("the member's count of defragmentations went from {before} to {now}"))
             }

@@ -14,6 +14,9 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 use super::api::Api;
 use crate::broken_frames;
 
+/// A fetch returns its first batch whole, and by default a broker takes a request of up to 100 MiB.
+const MAX_RESPONSE_BYTES: usize = 128 << 20;
+
 /// Whether these bytes hold a whole response of that version.
 type IsResponse = fn(&Connection, Bytes, i16) -> bool;
 
@@ -29,7 +32,10 @@ impl Connection {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         Ok(Connection {
-            frames: Framed::new(stream, LengthDelimitedCodec::new()),
+            frames: Framed::new(
+                stream,
+                LengthDelimitedCodec::builder().max_frame_length(MAX_RESPONSE_BYTES).new_codec(),
+            ),
             correlation_id: 0,
             awaited: None,
         })
@@ -122,6 +128,21 @@ mod tests {
             drop(connection);
             assert_eq!(reports.try_iter().count(), usize::from(sent == response.len()), "{sent}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_response_may_be_as_large_as_a_batch() {
+        let broker = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (request, mut response) = (MetadataRequest::default(), BytesMut::new());
+        let (header, version) = (ResponseHeader::default().with_correlation_id(1), request.version());
+        header.encode(&mut response, MetadataResponse::header_version(version)).unwrap();
+        let large = MetadataResponse::default().with_cluster_id(Some("x".repeat(9 << 20).into()));
+        large.encode(&mut response, version).unwrap();
+        let mut connection = Connection::open(broker.local_addr().unwrap()).await.unwrap();
+        let mut socket = broker.accept().await.unwrap().0;
+        let frame = [&(response.len() as u32).to_be_bytes(), &response[..]].concat();
+        let _sent = tokio::spawn(async move { socket.write_all(&frame).await.map(|()| socket) });
+        assert!(connection.call(&request).await.unwrap() == large);
     }
 
     #[tokio::test]

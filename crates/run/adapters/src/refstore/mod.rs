@@ -45,12 +45,11 @@ pub struct Refstore {
 
 impl Refstore {
     pub fn new(target: Target, multiplex: bool) -> Refstore {
-        // The store keeps a consumer, a watch or a session with its connection.
-        let has_state = matches!(
-            target.model.group(),
-            Some(GroupModel::Log(_) | GroupModel::Watch(_) | GroupModel::WeakReads(_))
-        );
-        Refstore { target, surveyed: Mutex::default(), links: (multiplex && !has_state).then(Links::default) }
+        // The store keeps a consumer or a watch with its connection, and can't tag a weak read.
+        let has_state = matches!(target.model.group(), Some(GroupModel::Log(_) | GroupModel::Watch(_)));
+        let store = Refstore { target, surveyed: Mutex::default(), links: None };
+        let can_share = !has_state && store.prefix().is_none_or(|prefix| prefix == REVISED);
+        Refstore { links: (multiplex && can_share).then(Links::default), ..store }
     }
 
     fn prefix(&self) -> Option<&'static [u8]> {

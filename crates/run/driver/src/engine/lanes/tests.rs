@@ -19,6 +19,7 @@ fn lanes(workload: &Workload) -> Lanes {
         keys,
         timeout,
         action_timeout: Duration::from_secs(60),
+        connections_per_node: 8,
         redelivery,
         speed: 1,
     };
