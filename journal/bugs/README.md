@@ -965,5 +965,22 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-90](W-90-open-bugs-were-not-listed.md) | Fixed | The README did not list the open bugs |
 | [W-91](W-91-audit-results-were-stale.md) | Fixed | The audit's recorded results were of an earlier build |
 | [J-97, J-114, W-89](J-97-minimality-was-not-always-checked.md) | Fixed | Some witnesses were never checked for minimality |
-| [G-772](G-772-reserved-readers-hold-every-connection.md) | Open | The libraries' reserved readers can take a store's last connections |
-| J-28, J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |
+| [K-400](K-400-log-of-several-runs.md) | Fixed | A Jepsen log of several runs was read as one |
+| [K-401](K-401-etcd-watch-drops-a-timed-out-write.md) | Fixed | An etcd watch could drop the event of a write that timed out |
+| [K-402](K-402-file-with-no-write.md) | Fixed | A file in which no write succeeded passed |
+| [K-403](K-403-kafka-entries-that-did-not-succeed.md) | Fixed | What a Kafka `:fail`, `:info` or seek implies was dropped |
+| [K-404](K-404-etcd-compactions-unchecked.md) | Fixed | etcd's compactions were not checked |
+| [K-405](K-405-ordinary-files-refused.md) | Fixed | Ordinary Jepsen and Maelstrom files got no verdict |
+| [K-406](K-406-multiplex-breaks-eventual.md) | Fixed | With `multiplex = true`, every request of `eventual` failed |
+| [K-407](K-407-restart-of-a-server-that-waits-for-its-clients.md) | Fixed | PostgreSQL's `restart` action was `invalid` |
+| [J-28](J-28-stale-reads-trusted-the-reader.md) | Fixed | A pass of a Jepsen set, counter or bank rested on the file's reader |
+| [N-101](N-101-sentinel-host-names.md) | Fixed | `redis-sentinel` assumed IP addresses |
+| [N-102](N-102-docker-logins-ignored.md) | Fixed | Some logins in `config.json` were ignored, and a pull was never retried |
+| [N-103](N-103-pax-sparse-file.md) | Fixed | A sparse file in a PAX layer was mangled |
+| [N-104](N-104-wrong-image-of-an-archive.md) | Fixed | The wrong image of an index was taken, or none of an archive |
+| [N-105](N-105-defragment-needs-http-on-the-client-port.md) | Fixed | `defragment` needed HTTP on etcd's client port |
+| [N-106](N-106-unreplicated-commit-is-ok.md) | Fixed | `postgres` recorded `ok` for a commit that was not replicated |
+| [N-202](N-202-late-reply-to-leader.md) | Fixed | A late reply to `leader` shifted every later reply by one |
+| [N-203](N-203-conform-blames-a-slow-start.md) | Fixed | `conform` left rules unchecked for a program that starts slowly |
+| [G-772](G-772-reserved-readers-hold-every-connection.md) | Fixed | The libraries' reserved readers could take a store's last connections |
+| J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

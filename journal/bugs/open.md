@@ -4,12 +4,6 @@ Status: open.
 
 These come from reading the code and the documents, or were seen once. Each is still to be reproduced and fixed, or shown to be impossible.
 
-## A wrong pass
-
-| Id | What may happen |
-| --- | --- |
-| J-28 | Not reproduced in 90,000 random files. A pass of a Jepsen set, counter or bank file rests on the decoder, since the verifier sees only the reads that it chose. A bug there would pass unchecked. |
-
 ## Security
 
 | Id | What may happen |
@@ -77,7 +71,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 Independent testers had no time for these.
 
-- By reading, `conform` does not check that a named leader leads, and Go calls some malformed HTTP `unknown`.
+- By reading, Go calls some malformed HTTP `unknown`.
 - `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
 - On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
 - With 3% of answers late, an at-least-once drain had not ended after 280 s.
@@ -85,15 +79,12 @@ Independent testers had no time for these.
 - By reading, a run's saved list of missed recoveries only grows.
 - Redis with `ttl` and short pauses gave a violation once, which was not traced. One Kafka broker with the default replication of its internal topics is never ready.
 - By reading, offsets that lag more than polls could give a false `lost-commit`, and a watch's failed read before its marker is not repeated.
-- One short key can make a correct Jepsen file of many sets `invalid`, if most of its adds follow its last read.
 - A step for `current-leader` may fall on a deposed leader although the store has terms that could show that ([J-25](J-25-deposed-current-leader.md)). A restore of etcd from a snapshot might be noticed by its term or index ([J-18](J-18-fact-lost-with-its-agent-and-etcd.md)).
 - A node that exits during a `disk-error` step does not get its pending `repair`.
 - Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
 - Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
 - On overloaded cores, `staleness_far_shorter_than_the_skew_is_caught` once missed its planted bug.
 - A correct `watch` store that returns one revision a poll was `invalid` once.
-- Values in Jepsen's `:info` or `:fail` polls, and in `:info` drains, are ignored even if nobody wrote them. By reading, an empty `operations.json` is no gap.
-- By reading, Kafka's frames over 8 MiB are unreadable, and Redis readers stay on a primary that a manual `FAILOVER` has demoted.
 - Killing a driver just after a backup gave "restore 1 was not checked" in 1 run of 7. Galera's example did not start from its saved disks, in one try.
 - After a restart of `fleet up` with fewer machines, `fleet delete` reported success, and the run could be fetched again once the others were back.
 - By reading, a shrunk plan loses the roles of `power-loss.targets`.
@@ -102,4 +93,3 @@ Independent testers had no time for these.
 - In the audit's `night-sharded` and `night-queue`, on overloaded cores, the kill of a node's init was also reported as a network failure of its machine, and the runs were `invalid`. In `sharded-disks` the store never met its `disk-full`.
 - The packet audit's `undelivered` does not end within the audit's 200 s, since its drain outlasts a clock jump. With more time its capture ran out of space.
 - The selftest's control `refstore-membership` was `invalid` once on busy cores, with seed 401: a group had no leader after removals of members, kills and partitions. Three repetitions passed. With that seed `amnesiac-votes` was missed.
-- PostgreSQL's `restart` action is `invalid`, probably because the load's sessions keep it from stopping.
