@@ -35,6 +35,9 @@ The percentage of slow probes in the driver's tests, on a paused clock, with a l
 
 The first was a wrong guess. A refusal comes at once and a send only after a commit, so with few workers the sends took most of the probes. The second row gives the bounds that `tests/driver/probes.rs` asserts, for seven workloads.
 
+A second wrong guess was that a probe which the tester could not send says nothing of the store. In a real run on a busy disk, the store held every request for 425 ms while the drivers sent almost nothing, probably because the recorders waited for the same disk. That dropped 135 probes from the sample.
+Such probes now count against a pass if at least two calls are overdue.
+
 Sessions that stay at one node are held up together, and their turns go to others. So each gets its share of the probes while its lane is stalled. That weighs a node by the sessions that are there, which is more than its share if sessions linger at a slow one.
 
 ## Recovery

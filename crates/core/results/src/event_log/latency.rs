@@ -33,7 +33,7 @@ pub enum ProbeOutcome<T = Time> {
     Prompt { sent: u32 },
     /// The store answered after the limit, which `is_borderline` if a node's clock in a gentle slew would call it in time.
     Slow { last_served: Option<T>, is_borderline: bool },
-    /// The request timed out, or its connection broke.
+    /// The request timed out or its connection broke, or the driver could send none while the store held others.
     Unanswered { last_served: Option<T> },
     /// The driver had no request for the probe, and the store was not the cause.
     Unsent,

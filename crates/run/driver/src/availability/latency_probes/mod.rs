@@ -229,18 +229,33 @@ impl Stream {
     }
 
     /// No request has left for so many probes. If the store holds the workers or refuses them every lane, the probes wait
-    /// behind the calls that it holds.
+    /// behind the calls that it holds. If it only holds some calls while the tester can't send, as when both wait for one
+    /// disk, nobody knows whether it would have answered.
     fn give_up(&mut self, probes: usize, now: Instant) {
         let held = self.stalled_calls(now, |_| true);
         let is_stores_doing = self.is_refused || held.len() * 2 >= self.workers;
         let held = if is_stores_doing { held } else { Vec::new() };
         let mut lanes = held.iter().cycle().skip(self.count % held.len().max(1));
+        let doubt = self.holder_of_overdue_calls(now);
         for due in self.unassigned.drain(..probes) {
-            match lanes.next() {
-                Some(lane) => self.lanes.entry(*lane).or_default().waiting.push(due),
-                None => self.entries.add_unsent(due),
+            match (lanes.next(), doubt) {
+                (Some(lane), _) => self.lanes.entry(*lane).or_default().waiting.push(due),
+                (None, Some((lane, last_served))) => {
+                    self.entries.add(lane, due, 1, ProbeOutcome::Unanswered { last_served })
+                }
+                (None, None) => self.entries.add_unsent(due),
             }
         }
+    }
+
+    /// If several calls are unanswered beyond the limit, the lane among theirs that served longest ago, and when that was.
+    fn holder_of_overdue_calls(&self, now: Instant) -> Option<(LaneId, Option<Instant>)> {
+        let overdue = self.lanes.iter().flat_map(|(id, lane)| {
+            let calls = lane.in_flight.iter().filter(move |(began, _)| now - *began > self.limit);
+            calls.map(move |_| (*id, lane.last_served))
+        });
+        let is_several = overdue.clone().count() >= MIN_HELD_REQUESTS.min(self.workers);
+        overdue.min_by_key(|&(_, last_served)| last_served).filter(|_| is_several)
     }
 
     /// The lane of each call that a stalled lane holds, if it is `wanted` by whether it is pinned.
@@ -257,5 +272,38 @@ impl Lane {
         self.in_flight.len() >= MIN_HELD_REQUESTS.min(workers)
             && now - self.in_flight[0].0 > limit
             && self.last_prompt.is_none_or(|at| now - at > limit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use history::NodeId;
+    use results::event_log::{LatencyEvent, MemoryLog, RunEvent};
+
+    use super::*;
+
+    /// How many probes of one second are in doubt, if a driver can send nothing while so many nodes each hold one call.
+    async fn in_doubt(nodes: u16) -> u32 {
+        let (probes, began) =
+            (LatencyProbes::new(Some(Duration::from_millis(100)), 1000.0, 20), Instant::now());
+        for node in 0..nodes {
+            probes.begins(LaneId { node: NodeId(node), observes: true, shard: 0 }, false);
+        }
+        while began.elapsed() < Duration::from_secs(1) {
+            probes.tick(Instant::now());
+            sleep(Duration::from_millis(5)).await;
+        }
+        let all = MemoryLog::default();
+        let log = all.open("driver-0");
+        probes.log(&log, || Time(0));
+        log.flush().await.unwrap();
+        let RunEvent::Latency(LatencyEvent::Probes(entries)) = all.events().remove(0).event else { panic!() };
+        entries.iter().filter(|it| it.outcome != ProbeOutcome::Unsent).map(|it| it.count).sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn probes_that_go_unsent_while_the_store_holds_several_calls_count_against_a_pass() {
+        assert_eq!(in_doubt(1).await, 0);
+        assert!((880..=900).contains(&in_doubt(2).await));
     }
 }
