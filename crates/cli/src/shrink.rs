@@ -20,7 +20,7 @@ use plan::Plan;
 use record::Record;
 use schemars::JsonSchema;
 use serde::Serialize;
-use shrink::{Best, Origin, Search, Trial};
+use shrink::{Best, Origin, Search, Trial, is_reproduced};
 use tokio::time::Instant;
 use verdict::{Failure, RunDir, RunResult, Verdict};
 
@@ -77,7 +77,7 @@ pub struct Request<'a> {
 pub struct Shrunk {
     /// The failures that counted as the same.
     pub signatures: Vec<String>,
-    /// Where the plan was written. `null` if the failure was not reproduced.
+    /// Where the plan was written. `null` if no plan failed again, after the run that first showed it to fail.
     pub plan: Option<PathBuf>,
     /// How many steps that plan has, or else the original run had.
     steps: usize,
@@ -86,12 +86,12 @@ pub struct Shrunk {
     kinds: Vec<String>,
     /// How many of `tries` runs of that plan failed in the same way.
     reproduced: usize,
-    /// How many runs of that plan were counted or, if there is no plan, how many runs failed to reproduce the failure.
+    /// How many runs of that plan were counted or, if there is no plan, how many runs were made.
     tries: usize,
     /// Whether those were fresh runs. If none had finished, they are the runs that found the plan, which overstate how
     /// often it fails.
     fresh: bool,
-    /// The folder of one run of the plan that failed.
+    /// The folder of the last failed run of the smallest plan that failed at all.
     run: Option<PathBuf>,
     /// New failures that the original run did not have, each with the first run that showed it.
     other_failures: Vec<OtherFailure>,
@@ -149,23 +149,7 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
         if has_other_known_failure(&result, &signatures) { OnFailure::Continue } else { OnFailure::ReadBack };
     let record = Record::in_run_folder(request.run).ok();
     let search = Search::new(plan, Origin::of(&facts, &result, &signatures, record.as_ref()), request.time);
-    let (plan, kinds, reproduced, tries, run, runs, seconds, interrupted) = Default::default();
-    let steps = original_steps;
-    let shrunk = Shrunk {
-        signatures,
-        plan,
-        steps,
-        original_steps,
-        kinds,
-        reproduced,
-        tries,
-        fresh: false,
-        run,
-        other_failures: Vec::new(),
-        runs,
-        seconds,
-        interrupted,
-    };
+    let shrunk = Shrunk { signatures, original_steps, ..Shrunk::default() }.without_plan();
     let seen =
         result.failures.iter().map(|failure| &failure.signature).chain(&shrunk.signatures).cloned().collect();
     let (began, line) = (Instant::now(), StatusLine::new());
@@ -338,8 +322,11 @@ impl Shrinker<'_> {
     }
 
     fn save(&mut self) -> Result<()> {
-        let Some(Best { plan, steps, reproduced, tries, fresh }) = self.search.best() else {
-            self.shrunk.tries = self.shrunk.runs;
+        let best = self.search.best().filter(|best| is_reproduced(best.reproduced, best.fresh));
+        let Some(Best { plan, steps, reproduced, tries, fresh }) = best else {
+            // A plan that failed twice in the search may since have passed its fresh runs.
+            self.shrunk.plan.iter().try_for_each(std::fs::remove_file)?;
+            self.shrunk = self.shrunk.clone().without_plan();
             return Ok(());
         };
         if steps < self.shrunk.steps || self.shrunk.plan.is_none() {
@@ -396,6 +383,11 @@ impl Shrinker<'_> {
 }
 
 impl Shrunk {
+    fn without_plan(self) -> Shrunk {
+        let (plan, kinds, reproduced, fresh) = Default::default();
+        Shrunk { plan, kinds, reproduced, fresh, steps: self.original_steps, tries: self.runs, ..self }
+    }
+
     /// As in "2 steps, which failed in 19 of 20 fresh runs".
     pub fn describe(&self) -> String {
         let (steps, tries) = (count(self.steps as u64, "step"), self.tries as u64);
@@ -410,7 +402,7 @@ impl Shrunk {
                     count(tries, "run")
                 )
             }
-            None => format!("not reproduced in {}; give it more time, or more jobs", count(tries, "run")),
+            None => format!("no plan kept failing in {}; give it more time, or more jobs", count(tries, "run")),
         }
     }
 

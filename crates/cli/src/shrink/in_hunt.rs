@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hunt::{Reduction, Shrinking};
 use plan::Plan;
-use shrink::{Origin, Search};
+use shrink::{Origin, Search, is_reproduced};
 use verdict::RunDir;
 
 use super::plan_file::Heading;
@@ -23,15 +23,15 @@ pub fn begin(number: u64, original: &RunDir, wanted: &[String], time: Duration) 
     Ok(Shrinking { run: number, signatures, original_steps: result.faults.len(), goes_on, search })
 }
 
-/// Writes the reduction's `plan`, if it has one, in the `folder` of the run that was shrunk.
+/// Writes the reduction's `plan`, if it has one that failed again, in the `folder` of the run that was shrunk.
 pub fn save(reduction: Reduction, plan: Option<&Plan>, folder: &Path) -> Result<Shrunk> {
     let Reduction { signatures, original_steps, steps, reproduced, tries, fresh, trials: runs, took } =
         reduction;
-    let (steps, seconds, file) =
-        (steps.unwrap_or(original_steps), took.as_secs_f64(), folder.join(DEFAULT_FILE));
-    let shrunk =
-        Shrunk { signatures, steps, original_steps, tries: runs, runs, seconds, ..Shrunk::default() };
-    let Some(plan) = plan else { return Ok(shrunk) };
+    let (seconds, file) = (took.as_secs_f64(), folder.join(DEFAULT_FILE));
+    let shrunk = Shrunk { signatures, original_steps, runs, seconds, ..Shrunk::default() }.without_plan();
+    let Some((plan, steps)) = plan.zip(steps).filter(|_| is_reproduced(reproduced, fresh)) else {
+        return Ok(shrunk);
+    };
     Heading { signatures: shrunk.signatures.clone(), reproduced, tries, fresh }.write(plan, &file)?;
-    Ok(Shrunk { plan: Some(file), kinds: super::kinds_of(plan), reproduced, tries, fresh, ..shrunk })
+    Ok(Shrunk { plan: Some(file), steps, kinds: super::kinds_of(plan), reproduced, tries, fresh, ..shrunk })
 }

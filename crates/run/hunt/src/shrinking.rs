@@ -1,12 +1,12 @@
 //! Shrinks a hunt's findings side by side, on the machines that found them. The crate `shrink` chooses the trials.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use plan::Plan;
 use serde::{Deserialize, Serialize};
-use shrink::{Best, Search, Trial};
+use shrink::{Best, Search, Trial, is_reproduced};
 
 use crate::{Hunt, Order, RunName, Summary, Tally};
 
@@ -52,6 +52,8 @@ pub(crate) struct Shrinkings {
     repeats: Vec<Proposed>,
     /// The plans of the reductions that have changed since they were last taken.
     new_plans: BTreeMap<u64, Plan>,
+    /// The runs whose reduction is this coordinator's, and no longer an earlier one's.
+    overtaken: BTreeSet<u64>,
     now: Duration,
 }
 
@@ -173,10 +175,13 @@ impl Hunt {
         reduction.trials += 1;
         reduction.took = shrinkings.now.saturating_sub(self.ledger.searched_for?);
         // An earlier coordinator may have come further, or measured a plan of as many steps.
-        let so_far = reduction.steps.map(|steps| (Reverse(steps), reduction.fresh, reduction.tries));
-        let best =
-            search.best().filter(|best| Some((Reverse(best.steps), best.fresh, best.tries)) >= so_far)?;
-        let Best { plan, steps, reproduced, tries, fresh } = best;
+        let rank = |steps, reproduced, tries, fresh| (is_reproduced(reproduced, fresh), Reverse(steps), fresh, tries);
+        let so_far = reduction.steps.map(|steps| rank(steps, reduction.reproduced, reduction.tries, reduction.fresh));
+        let Best { plan, steps, reproduced, tries, fresh } = search.best()?;
+        if Some(rank(steps, reproduced, tries, fresh)) < so_far && !shrinkings.overtaken.contains(&run) {
+            return None;
+        }
+        shrinkings.overtaken.insert(run);
         *reduction = Reduction { steps: Some(steps), reproduced, tries, fresh, ..reduction.clone() };
         shrinkings.new_plans.insert(run, plan.clone());
         Some(())

@@ -17,4 +17,4 @@ mod suspects;
 
 pub use origin::{Origin, scripts_before};
 pub use schedule::Schedule;
-pub use search::{Best, Search, Trial};
+pub use search::{Best, Search, Trial, is_reproduced};

@@ -4,9 +4,10 @@
 //!
 //! 1. A second run of a smaller schedule that has failed once. One lucky run must not replace a reliable schedule.
 //! 2. While nothing has failed, the next of the origin's schedules. Each time round, the load is twice as long.
-//! 3. The best schedule less some steps, or else with its delays halved. Runs under way count as passes for this
+//! 3. A second run of the best schedule, if it has failed only once, since that may have been luck too.
+//! 4. The best schedule less some steps, or else with its delays halved. Runs under way count as passes for this
 //!    choice, so the jobs try different things.
-//! 4. A fresh run of the best plan. Those are counted apart, since the search favours whatever happened to fail.
+//! 5. A fresh run of the best plan. Those are counted apart, since the search favours whatever happened to fail.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -39,7 +40,10 @@ pub struct Search {
     /// How many runs the origin's schedules have had.
     replays: usize,
     candidates: Vec<Candidate>,
+    /// The smallest candidate that has failed often enough to be reduced further.
     best: Option<usize>,
+    /// The candidates that have been the best, in that order.
+    improvements: Vec<usize>,
     /// The runs, in the order in which they were proposed.
     runs: Vec<Run>,
 }
@@ -67,7 +71,7 @@ enum Outcome {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trial(usize);
 
-/// The smallest plan that has reproduced the failure.
+/// A plan that has failed, and how often.
 pub struct Best<'a> {
     pub plan: &'a Plan,
     pub steps: usize,
@@ -79,9 +83,16 @@ pub struct Best<'a> {
     pub fresh: bool,
 }
 
+/// Whether a plan with the figures of a [`Best`] has failed again. The search picks a plan because it failed once, which
+/// any of dozens of candidates may do by chance, so that failure does not count.
+pub fn is_reproduced(reproduced: usize, fresh: bool) -> bool {
+    reproduced > usize::from(!fresh)
+}
+
 impl Search {
     pub fn new(original: Plan, origin: Origin, time: Duration) -> Search {
-        Search { original, origin, time, replays: 0, candidates: Vec::new(), best: None, runs: Vec::new() }
+        let (replays, candidates, best, improvements, runs) = Default::default();
+        Search { original, origin, time, replays, candidates, best, improvements, runs }
     }
 
     /// The next run for one of `jobs`, if any is of use and can finish in the time that is `left`. Its plan needs a seed.
@@ -106,6 +117,7 @@ impl Search {
         let candidate = run.candidate;
         if self.is_smaller(candidate) && self.failures(candidate).count() >= self.failures_needed() {
             self.best = Some(candidate);
+            self.improvements.push(candidate);
         }
     }
 
@@ -123,8 +135,13 @@ impl Search {
         self.best == Some(self.runs[number].candidate)
     }
 
+    /// The smallest plan that [has failed again](is_reproduced), or else the smallest that has failed at all.
     pub fn best(&self) -> Option<Best<'_>> {
-        let best = self.best?;
+        let smallest_first = || self.improvements.iter().rev().map(|&candidate| self.measured(candidate));
+        smallest_first().find(|it| is_reproduced(it.reproduced, it.fresh)).or_else(|| smallest_first().next())
+    }
+
+    fn measured(&self, best: usize) -> Best<'_> {
         // Runs that fail finish first, so counting those behind an unfinished one would overstate the failure
         // rate.
         let mut counted: Vec<&Run> = self.fresh_runs(best).take_while(|run| run.is_finished()).collect();
@@ -134,7 +151,7 @@ impl Search {
         }
         let (Candidate { schedule, plan }, tries) = (&self.candidates[best], counted.len());
         let reproduced = counted.iter().filter(|run| run.has_failed()).count();
-        Some(Best { plan, steps: schedule.steps(), reproduced, tries, fresh })
+        Best { plan, steps: schedule.steps(), reproduced, tries, fresh }
     }
 
     fn to_confirm(&self) -> Option<usize> {
@@ -151,9 +168,10 @@ impl Search {
         let mut replays_left = self.origin.schedules.len();
         loop {
             let (schedule, load) = match self.best {
-                Some(best) => {
-                    (self.first_guess_again(best).or_else(|| self.reduce(best))?, self.load_after(best))
-                }
+                Some(best) => match self.first_guess_again(best) {
+                    None if self.awaits_second_failure(best) => return Some(best),
+                    guess => (guess.or_else(|| self.reduce(best))?, self.load_after(best)),
+                },
                 None => {
                     replays_left = replays_left.checked_sub(1)?;
                     self.next_replay()
@@ -167,6 +185,12 @@ impl Search {
             }
             self.runs.push(Run { candidate, is_fresh: false, outcome: Outcome::Passed });
         }
+    }
+
+    fn awaits_second_failure(&self, best: usize) -> bool {
+        self.failures(best).count() == 1
+            && self.runs_of(best).count() < CONFIRMATION_RUNS
+            && self.runs_of(best).all(|run| run.outcome != Outcome::UnderWay)
     }
 
     /// A store may need a while to reach the state that the bug needs, but no longer than it took the first time.

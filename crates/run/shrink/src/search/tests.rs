@@ -204,3 +204,39 @@ fn a_first_guess_of_one_step_is_tried_again_after_a_longer_schedule_has_failed()
     let [again, other] = [(); 2].map(|()| steps(&search.propose(left, 2).unwrap().1).count());
     assert!(again == 1 && other > 1);
 }
+
+/// Makes the search's runs one at a time, of which the nth fails if `fails(n)`.
+fn script(search: &mut Search, runs: usize, fails: impl Fn(usize) -> bool) {
+    for number in 0..runs {
+        let Some((trial, _)) = search.propose(search.time, 1) else { return };
+        search.observe(trial, fails(number).then_some(Duration::from_secs(1)));
+    }
+}
+
+#[test]
+fn a_plan_that_failed_only_in_the_run_that_found_it_is_never_reproduced() {
+    for runs in [1, 2, 3, 10, 1000] {
+        let mut search = search(Duration::from_secs(600));
+        script(&mut search, runs, |number| number == 0);
+        let best = search.best().unwrap();
+        assert!(!is_reproduced(best.reproduced, best.fresh), "after {runs} runs");
+    }
+}
+
+#[test]
+fn the_first_plan_to_fail_is_run_again_before_it_is_reduced() {
+    let mut search = search(Duration::from_secs(600));
+    script(&mut search, 2, |_| true);
+    let best = search.best().unwrap();
+    assert_eq!((best.steps, best.reproduced, best.tries, best.fresh), (9, 2, 2, false));
+    assert!(is_reproduced(best.reproduced, best.fresh));
+}
+
+#[test]
+fn a_smaller_plan_that_passes_its_fresh_runs_gives_way_to_the_last_that_failed_again() {
+    let mut search = search(Duration::from_secs(600));
+    script(&mut search, 1000, |number| number < 4);
+    assert_eq!(search.improvements.len(), 2);
+    let best = search.best().unwrap();
+    assert_eq!((best.steps, best.reproduced, best.fresh), (9, 2, false));
+}
