@@ -402,7 +402,9 @@ impl Shrunk {
                     count(tries, "run")
                 )
             }
-            None => format!("no plan kept failing in {}; give it more time, or more jobs", count(tries, "run")),
+            None => {
+                format!("no plan kept failing in {}; give it more time, or more jobs", count(tries, "run"))
+            }
         }
     }
 

@@ -53,6 +53,7 @@ pub fn render(overview: &Overview, result: &HuntResult, folder: &Path) -> String
     let mut lines = vec![format!("{color}{}{color:#}", overview.verdict.to_string().to_uppercase())];
     lines.extend(overview.figures.iter().map(|(label, text)| row(label, text)));
     lines.extend(result.problems.iter().map(|problem| row("invalid", problem)));
+    lines.extend(describe_missing(result).map(|why| row("incomplete", &why)));
     lines.extend(summary::left_out_row(&result.kinds_left_out));
     lines.push(row("folder", &folder.display().to_string()));
     for FailureEntry { signature, status, details, .. } in &overview.failures {
@@ -78,8 +79,24 @@ fn reasons(result: &HuntResult, tally: &Tally) -> Vec<(Verdict, String)> {
         }
     }
     reasons.extend(result.problems.iter().map(|problem| (Verdict::Invalid, problem.clone())));
+    reasons.extend(describe_missing(result).map(|why| (Verdict::Incomplete, why)));
     reasons.sort_by_key(|(verdict, _)| *verdict);
     reasons
+}
+
+/// Why the hunt is incomplete, if it is for lack of a machine's runs.
+fn describe_missing(
+    HuntResult { missing_machines, id, verdict_of_new_failures, .. }: &HuntResult,
+) -> Option<String> {
+    let (first, id) = missing_machines
+        .first()
+        .zip(id.as_ref())
+        .filter(|_| *verdict_of_new_failures == Verdict::Incomplete)?;
+    Some(format!(
+        "{}, such as {first}, left with runs that may have failed; try `faultline fleet attach {id}` if they were only cut \
+         off, and otherwise hunt again",
+        count(missing_machines.len() as u64, "machine")
+    ))
 }
 
 fn figures(result: &HuntResult, tally: &Tally) -> Vec<(&'static str, String)> {

@@ -46,7 +46,8 @@ pub struct Ended {
 #[derive(Clone, Serialize, JsonSchema)]
 #[schemars(rename = "Hunt")]
 pub struct HuntResult {
-    /// The worst of the runs' verdicts. At best `invalid` if there are `problems`.
+    /// The worst of the runs' verdicts. At best `invalid` if there are `problems`, and `incomplete` in place of a pass if
+    /// there are `missing_machines`.
     pub verdict: Verdict,
     /// The verdict without the known failures, which decides the exit code under `--allow-known`.
     pub verdict_of_new_failures: Verdict,
@@ -67,6 +68,8 @@ pub struct HuntResult {
     pub starved: u64,
     /// Runs whose machine was given to a nightly run or to another hunt.
     pub preempted: u64,
+    /// The machines that were lost or preempted with a run, and could not be asked afterwards whether it had failed.
+    pub missing_machines: Vec<String>,
     /// The episodes of faults that the runs completed, and how many a pass needed.
     pub episodes: u64,
     pub min_episodes: u64,
@@ -215,6 +218,7 @@ impl Ended {
             lost: tally.lost,
             starved: tally.starved,
             preempted: tally.preempted,
+            missing_machines: tally.unheard.iter().cloned().collect(),
             episodes: tally.coverage.episodes,
             min_episodes: self.settings.min_episodes,
             findings,

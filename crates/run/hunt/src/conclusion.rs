@@ -1,7 +1,8 @@
 //! A hunt's verdict, from its tally.
 //!
 //! The verdict is the gravest of the runs'. Lost and starved runs have none, so a hunt that lost most of its runs could
-//! pass on the few that were left. A pass therefore needs evidence of its own that enough was tested.
+//! pass on the few that were left. A pass therefore needs evidence of its own that enough was tested. It also needs an
+//! answer from each machine that was lost with a run, since that run may have failed.
 
 use std::collections::BTreeMap;
 
@@ -65,7 +66,10 @@ impl Tally {
             let cut_short = (!problems.is_empty()).then_some(Verdict::Invalid);
             let failures = self.findings.iter().map(|finding| &finding.failure);
             let of_findings = failures.filter(|it| has_known || it.known.is_none()).map(|it| it.verdict);
-            verdicts.keys().copied().chain(cut_short).chain(of_findings).min().unwrap_or(Verdict::Invalid)
+            match verdicts.keys().copied().chain(cut_short).chain(of_findings).min() {
+                Some(Verdict::Pass) if !self.unheard.is_empty() => Verdict::Incomplete,
+                gravest => gravest.unwrap_or(Verdict::Invalid),
+            }
         };
         let (verdict, verdict_of_new_failures) =
             (gravest(&self.verdicts, true), gravest(&self.verdicts_of_new_failures, false));
@@ -127,7 +131,8 @@ impl Tally {
     }
 
     fn gone(&self, settings: &Settings) -> Vec<Gone> {
-        let has_looked = self.passed() > 0 && self.coverage.episodes >= settings.min_episodes;
+        let has_looked =
+            self.passed() > 0 && self.unheard.is_empty() && self.coverage.episodes >= settings.min_episodes;
         let Some(build) = settings.against.as_ref().filter(|_| has_looked) else { return Vec::new() };
         let is_gone = |signature: &String| self.findings.iter().all(|it| it.failure.signature != *signature);
         // Runs differ in length, so an episode is the unit of exposure. A plan with no faults has only its runs.

@@ -98,7 +98,7 @@ impl Hunt {
     pub fn receive(&mut self, machine: &str, runs: Vec<(u64, RunState)>) -> Vec<(u64, Directive)> {
         for number in self.runs_on(machine) {
             if runs.iter().all(|(listed, _)| *listed != number) {
-                self.give_up(number, &Loss::Lost(format!("machine {machine} no longer had the run")));
+                self.give_up_unheard(number, &Loss::Lost(format!("machine {machine} no longer had the run")));
             }
         }
         let direct = |(number, state)| Some((number, self.take_in(machine, number, state)?));
@@ -107,7 +107,7 @@ impl Hunt {
 
     /// Gives up the machine's runs, which are made again if there is time.
     pub fn lose(&mut self, machine: &str, loss: &Loss) {
-        self.runs_on(machine).into_iter().for_each(|number| self.give_up(number, loss));
+        self.runs_on(machine).into_iter().for_each(|number| self.give_up_unheard(number, loss));
     }
 
     /// Cancels every run. An interrupt while the findings are being shrunk leaves the verdict as it is.
@@ -142,7 +142,7 @@ impl Hunt {
     pub fn abandon(&mut self, now: Duration, loss: &Loss) {
         Vec::from_iter(self.ledger.under_way.keys().copied())
             .into_iter()
-            .for_each(|run| self.give_up(run, loss));
+            .for_each(|run| self.give_up_unheard(run, loss));
         (self.ledger.is_closed, self.settings.shrink) = (true, None);
         self.ledger.repeats.clear();
         if let Loss::Lost(why) = loss {
@@ -329,6 +329,14 @@ impl Hunt {
     fn remove(&mut self, number: u64) -> Option<UnderWay> {
         self.abandon_trial(number);
         self.ledger.under_way.remove(&number)
+    }
+
+    /// Gives up a run that may have failed since its last report. A trial of a shrunk schedule earns the hunt nothing.
+    fn give_up_unheard(&mut self, number: u64, loss: &Loss) {
+        let Ledger { under_way, tally, .. } = &mut self.ledger;
+        let of_search = under_way.get(&number).filter(|run| run.attempt.is_some());
+        tally.unheard.extend(of_search.map(|run| run.machine.clone()));
+        self.give_up(number, loss);
     }
 
     fn give_up(&mut self, number: u64, loss: &Loss) {

@@ -26,6 +26,11 @@ impl Hunt {
         true
     }
 
+    /// Notes that every run that `machine` kept has been [added](Self::add_late_run).
+    pub fn note_heard(&mut self, machine: &str) {
+        self.ledger.tally.unheard.remove(machine);
+    }
+
     /// Notes whether a kept run is in the archive.
     pub fn note_archived(&mut self, number: u64, is_archived: bool) {
         let unarchived = &mut self.ledger.tally.unarchived;

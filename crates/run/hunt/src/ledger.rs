@@ -118,6 +118,9 @@ pub struct Tally {
     pub lost: u64,
     pub starved: u64,
     pub preempted: u64,
+    /// The machines that had runs when they were lost or preempted, and have not yet said whether any of those failed.
+    #[serde(default)]
+    pub unheard: BTreeSet<String>,
     /// The most runs, and the most machines with a run, at any one time.
     pub most_runs: usize,
     pub most_machines: usize,

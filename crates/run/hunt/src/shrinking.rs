@@ -175,8 +175,11 @@ impl Hunt {
         reduction.trials += 1;
         reduction.took = shrinkings.now.saturating_sub(self.ledger.searched_for?);
         // An earlier coordinator may have come further, or measured a plan of as many steps.
-        let rank = |steps, reproduced, tries, fresh| (is_reproduced(reproduced, fresh), Reverse(steps), fresh, tries);
-        let so_far = reduction.steps.map(|steps| rank(steps, reduction.reproduced, reduction.tries, reduction.fresh));
+        let rank = |steps, reproduced, tries, fresh| {
+            (is_reproduced(reproduced, fresh), Reverse(steps), fresh, tries)
+        };
+        let so_far =
+            reduction.steps.map(|steps| rank(steps, reduction.reproduced, reduction.tries, reduction.fresh));
         let Best { plan, steps, reproduced, tries, fresh } = search.best()?;
         if Some(rank(steps, reproduced, tries, fresh)) < so_far && !shrinkings.overtaken.contains(&run) {
             return None;

@@ -136,6 +136,8 @@ impl World {
             self.serve(&names);
             self.now_s += 1;
         }
+        // As the concluding command does. A machine that is not in `machines` stays away.
+        self.machines.keys().for_each(|name| self.hunt.note_heard(name));
         let tally = self.hunt.ledger().tally.clone();
         let left_out = self.counted.iter().filter(|(run, fate)| {
             self.replays.contains(run) && !fate.rules_out_a_pass() && **fate != Fate::Crashes
@@ -552,7 +554,7 @@ fn a_seed_is_given_up_after_three_losses_of_its_run_but_not_of_its_order() {
 }
 
 #[test]
-fn a_failure_stands_although_its_run_turns_up_only_after_the_hunt_has_passed() {
+fn a_hunt_is_incomplete_until_a_lost_machine_has_handed_in_its_runs() {
     for (fate, verdict) in
         [(Fate::Passes, Verdict::Pass), (Fate::Fails, Verdict::Violation), (Fate::Garbles, Verdict::Invalid)]
     {
@@ -560,8 +562,9 @@ fn a_failure_stands_although_its_run_turns_up_only_after_the_hunt_has_passed() {
         let order = world.hunt.assign(Duration::ZERO, "cut-off", 1, &world.plans).remove(0);
         world.hunt.lose("cut-off", &Loss::Lost("it was silent".into()));
         let (World { mut hunt, settings, .. }, before, conclusion) = world.run(|_, _| Fate::Passes);
-        assert_eq!(conclusion.verdict, Verdict::Pass);
+        assert_eq!([conclusion.verdict, conclusion.verdict_of_new_failures], [Verdict::Incomplete; 2]);
 
+        hunt.note_heard("cut-off");
         let run = Run { order, fate, ends_s: 20, is_cancelled: false, saved_s: None };
         assert_eq!(hunt.add_late_run(run.order.name(), run.summary(fate)), fate != Fate::Passes);
         let after = &hunt.ledger().tally;

@@ -72,14 +72,36 @@ async fn as_root_a_hunt_outlives_its_user_its_coordinators_machine_and_a_member_
         assert!(!fs::read_to_string(hunter.path("environ")).unwrap().contains("the-key"));
         assert!(!hunter.path(&format!("root{}", fleet.credentials("agent").display())).exists());
     }
-    fleet.agent(&loan_of(&red).await.machines[0]).signal(Signal::SIGKILL);
+    let lost = loan_of(&red).await.machines.remove(0);
+    fleet.agent(&lost).signal(Signal::SIGKILL);
     fleet.etcd_member(1).signal(Signal::SIGKILL);
 
     let result = result(spawn(&fleet, "team-red", &format!("fleet attach {hunt}")));
     assert_eq!((&result["verdicts"], &result["problems"]), (&json!({"pass": 8}), &json!([])), "{result:#}");
-    assert_eq!((&result["verdict"], &result["machines"]), (&json!("pass"), &json!(3)), "{result:#}");
+    assert_eq!((&result["verdict"], &result["machines"]), (&json!("incomplete"), &json!(3)), "{result:#}");
+    assert_eq!(result["missing_machines"], json!([lost]), "{result:#}");
     assert!(result["lost"].as_u64() >= Some(1), "{result:#}");
     nothing_is_left_of(&hunt).await;
+}
+
+#[tokio::test]
+async fn as_root_a_hunt_passes_once_a_lost_hunters_machine_has_answered_and_then_does_not_need_that_machine()
+{
+    let fleet = fleet(3, 1);
+    let plan = fs::read_to_string(fleet.folder.path("plan.toml")).unwrap();
+    fs::write(fleet.folder.path("plan.toml"), format!("# Failed with it in 14 of 20 runs.\n{plan}")).unwrap();
+    let user = spawn(&fleet, "team-red", "hunt plan.toml --confirm=0.999");
+    let red = fleet.access("team-red");
+    let Loan { hunt, .. } = loan_of(&red).await;
+    await_runs_under_way(&red, &hunt, 3).await;
+    let last = loan_of(&red).await.machines.pop().unwrap();
+    Process::with_arguments(&["hunter", hunt.as_str(), last.as_str()])[0].signal(Signal::SIGKILL);
+
+    let first = result(user);
+    assert!(first["verdict"] == "pass" && first["lost"].as_u64() >= Some(1), "{first:#}");
+    fleet.agent(&last).signal(Signal::SIGKILL);
+    let again = result(spawn(&fleet, "team-red", &format!("fleet attach {hunt}")));
+    assert_eq!(again["verdict"], "pass", "{again:#}");
 }
 
 #[tokio::test]

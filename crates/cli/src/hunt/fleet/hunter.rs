@@ -70,7 +70,10 @@ pub fn run() -> Result<ExitCode> {
         let access = Access::new(own.into(), credentials.clone())?.only_to_fleet(own.ip()).await?;
         let Entry { value: spec, revision: submitted, .. } =
             access.run(hunt)?.get(&SPEC).await?.context("the hunt has no spec")?;
-        access.run(hunt)?.put(&MACHINES.key(&machine.name), machine).await?;
+        access
+            .run(hunt)?
+            .put(&MACHINES.key(format!("{}-{}", machine.name, machine.incarnation)), machine)
+            .await?;
         let agent = Agent::new(&access, hunt, machine);
         let hunter = &Hunter { assignment, access, spec, submitted, clock, agent, vacancy: Notify::new() };
         tokio::select! {

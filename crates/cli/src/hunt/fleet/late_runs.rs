@@ -19,7 +19,7 @@ use verdict::attribution::JudgedExit;
 use verdict::{Facts, RunDir, RunResult};
 
 use super::follow::Follower;
-use super::{MACHINES, id_of_run};
+use super::{HEARD, MACHINES, id_of_run};
 use crate::run::Retrieved;
 
 const ASKED_AT_ONCE: usize = 64;
@@ -29,7 +29,7 @@ const BUCKET_READERS_TRIED: usize = 2;
 impl Follower<'_> {
     /// `folder` is where the runs are examined.
     pub(super) async fn add_late_runs(&self, ledger: Ledger, folder: &Path) -> Result<Ledger> {
-        let RunsOnFleet { mut numbers, former_members } =
+        let RunsOnFleet { mut numbers, former_members, unheard } =
             runs_on_fleet(self.access, self.id, &ledger.runs_given_up()).await?;
         numbers.retain(|number| ledger.tally.kept.iter().all(|kept| kept.name.number != *number));
         let mut hunt = Hunt::new(self.spec.settings.clone(), ledger);
@@ -41,7 +41,24 @@ impl Follower<'_> {
                 ));
             }
         }
+        self.note_heard(&mut hunt, &unheard).await?;
         Ok(hunt.ledger().clone())
+    }
+
+    /// Clears the machines that have answered now, or did when the hunt was last concluded.
+    async fn note_heard(&self, hunt: &mut Hunt, unheard: &BTreeSet<String>) -> Result<()> {
+        let (store, tally) = (self.access.run(self.id)?, &hunt.ledger().tally);
+        if tally.unheard.is_empty() {
+            return Ok(());
+        }
+        let mut heard = store.value(&HEARD).await?.unwrap_or_default();
+        heard.extend(tally.unheard.difference(unheard).cloned());
+        // Otherwise a machine may have the only copy of something that rules out a pass.
+        if tally.unarchived.is_empty() && tally.problems.is_empty() {
+            store.put(&HEARD, &heard).await?;
+        }
+        heard.iter().for_each(|machine| hunt.note_heard(machine));
+        Ok(())
     }
 
     /// A run that adds nothing is deleted, as it would have been had its machine reported it.
@@ -124,20 +141,22 @@ pub(super) struct RunsOnFleet {
     pub numbers: BTreeSet<u64>,
     /// The machines that answered although they are not in the fleet.
     former_members: Vec<Machine>,
+    /// The machines that had a hunter under an agent that did not answer. A later agent may have an older disk, or an
+    /// empty one, so its answer does not show that no run failed.
+    unheard: BTreeSet<String>,
 }
 
-/// A machine that still has any of the runs that were `given_up` hands them in first. One that does not answer counts as lost.
+/// A machine that still has any of the runs that were `given_up` hands them in first.
 pub(super) async fn runs_on_fleet(
     access: &Access,
     hunt: &RunId,
     given_up: &BTreeSet<u64>,
 ) -> Result<RunsOnFleet> {
-    let (members, mut former_members) = (access.machines().await?, Vec::new());
-    if !given_up.is_empty() {
-        // TCP backs off during a cut, so a machine may be back for as long as it was away before it rejoins the fleet.
-        former_members = access.run(hunt)?.values(&MACHINES).await?;
-        former_members.retain(|machine| members.iter().all(|member| member.name != machine.name));
-    }
+    let members = access.machines().await?;
+    let borrowed = if given_up.is_empty() { Vec::new() } else { access.run(hunt)?.values(&MACHINES).await? };
+    // TCP backs off during a cut, so a machine may be back for as long as it was away before it rejoins the fleet.
+    let mut former_members = borrowed.clone();
+    former_members.retain(|machine| members.iter().all(|member| member.name != machine.name));
     let ask = async |machine| {
         let agent = Agent::new(access, hunt, machine);
         if !given_up.is_empty() {
@@ -160,6 +179,9 @@ pub(super) async fn runs_on_fleet(
             Err(error) => warn!("can't list the hunt's archived runs: {error:#}"),
         }
     }
-    former_members.retain(|machine| agents.iter().any(|agent| agent.machine() == machine));
-    Ok(RunsOnFleet { numbers, former_members })
+    let has_answered = |machine: &Machine| agents.iter().any(|agent| agent.machine() == machine);
+    former_members.retain(has_answered);
+    let unheard =
+        borrowed.iter().filter(|machine| !has_answered(machine)).map(|it| it.name.to_string()).collect();
+    Ok(RunsOnFleet { numbers, former_members, unheard })
 }

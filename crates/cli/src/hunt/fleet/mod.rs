@@ -45,8 +45,11 @@ const TRANSITIONS: Key<results::transitions::AllRuns> = Key::new("transitions");
 const SHRUNK_PLANS: Dir<Plan> = Dir::new("shrunk");
 /// Under the coordinator's lease. `None` while a user's command ends a hunt that has no machine.
 const COORDINATOR: Key<Option<rpc::Address>> = Key::new("coordinator");
-/// By name, each machine that has had a hunter. The hunter writes it.
+/// Each incarnation of a machine that has had a hunter. The hunter writes it.
 const MACHINES: Dir<coordination::Machine> = Dir::new("machines");
+/// The machines that have handed in all the runs that they were lost or preempted with. A concluding command writes it, so
+/// that a later one does not need those machines.
+const HEARD: Key<std::collections::BTreeSet<String>> = Key::new("heard");
 /// In a team's part: its hunts, by id.
 const HUNTS: Dir<Listing> = Dir::new("hunts");
 
