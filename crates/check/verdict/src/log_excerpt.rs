@@ -240,6 +240,16 @@ pub(crate) fn fatal_message(lines: &[String]) -> Option<String> {
     Some(texts.collect::<Vec<_>>().join("; "))
 }
 
+/// For each node among the quoted `lines`, the first fatal message that is not a warning's.
+pub(crate) fn first_fatal_messages(lines: &[String]) -> impl Iterator<Item = String> {
+    lines.chunk_by(|a, b| a.split(": ").next() == b.split(": ").next()).filter_map(|of_node| {
+        let said = of_node.iter().filter_map(|line| Some(line.split_once(": ")?.1));
+        let said: Vec<&str> = said.filter(|line| !line.starts_with(INIT_PREFIX)).collect();
+        let mut unhandled = (0..said.len()).filter(|&index| !is_handled(&said, index));
+        unhandled.find_map(|index| Message::at(&said, index, &FATAL_WORDS)).map(|message| message.text)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use history::Interval;

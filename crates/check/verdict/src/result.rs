@@ -201,6 +201,13 @@ impl RunResult {
         Header::of_run(self.run.model, self.clock.hosts.len() as u32)
     }
 
+    /// The operations of one of the run's witnesses.
+    pub fn operations_of(&self, violation: &crate::Violation) -> Vec<history::Op> {
+        let header = self.header();
+        let parse = |object| Some(history::jsonl::parse_object(&header, object).ok()?.1);
+        violation.witness.iter().filter_map(parse).collect()
+    }
+
     /// The attempts at faults that did not count, and were followed by another.
     pub fn earlier_attempts(&self) -> impl Iterator<Item = &Attempt> {
         self.faults.iter().flat_map(|fault| &fault.earlier_attempts)

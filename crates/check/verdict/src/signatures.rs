@@ -102,6 +102,12 @@ impl RunResult {
     pub fn signature_of(&self, failure: &StoreFailure) -> String {
         of_failure(failure)
     }
+
+    /// For a store that did not recover, each quoted node's first fatal message, without its numbers.
+    pub fn first_fatal_lines(&self, failure: &StoreFailure) -> Vec<String> {
+        let log = if failure.kind == StoreFailureKind::NoRecovery { &failure.log[..] } else { &[] };
+        log_excerpt::first_fatal_messages(log).map(|message| constant_words(&message)).collect()
+    }
 }
 
 fn of_failure(failure: &StoreFailure) -> String {
@@ -222,6 +228,18 @@ mod tests {
         let whole = of_failure(&crash);
         crash.log.insert(0, format!("n1: {}", log_excerpt::LINES_MISSING));
         assert_eq!(of_failure(&crash), whole + UNREAD);
+    }
+
+    #[test]
+    fn each_stuck_node_is_known_by_its_first_fatal_line() {
+        let log = [
+            "n1: elected",
+            "n2: 10:01 WARN caught an exception",
+            "n2: panic: no entry 7",
+            "n2: fatal: exiting",
+        ];
+        let log = log.map(String::from);
+        assert_eq!(Vec::from_iter(log_excerpt::first_fatal_messages(&log)), ["panic: no entry 7"]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use coordination::{Dir, Key};
-use hunt::{Build, Pace};
+use hunt::{Build, Pace, Sightings};
 use serde::Deserialize;
 use verdict::RunDir;
 
@@ -34,6 +34,7 @@ struct Saved {
 struct SavedFinding {
     signature: String,
     runs: u64,
+    sightings: Option<Sightings>,
 }
 
 pub fn name(text: &str) -> Result<String, String> {
@@ -73,12 +74,15 @@ pub async fn find(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Bui
     }
     let time = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     let pace = time.zip(jobs).map(|(time, jobs)| Pace { episodes, time, jobs });
+    let sightings =
+        findings.iter().filter_map(|it| Some((it.signature.clone(), it.sightings.clone()?))).collect();
     let failures = findings.into_iter().map(|finding| (finding.signature, finding.runs)).collect();
     Ok(Build {
         name: build.unwrap_or_else(|| wanted.to_owned()),
         runs,
         episodes,
         failures,
+        sightings,
         files: None,
         pace,
     })

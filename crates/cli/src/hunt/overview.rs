@@ -152,12 +152,13 @@ fn describe_fix(Confirmation { before, needed, passed, confidence, confirmed, ..
     }
 }
 
-fn of_finding(Finding { failure, first_seen_s, run, runs, shrunk, .. }: &Finding) -> FailureEntry {
+fn of_finding(Finding { failure, first_seen_s, run, runs, changed, shrunk, .. }: &Finding) -> FailureEntry {
     let mut details = vec![
         ("seen", format!("in {}, first after {first_seen_s:.1} s", count(*runs, "run"))),
         ("example", one_line(&failure.example)),
         ("run", run.display().to_string()),
     ];
+    details.extend(changed.iter().map(|why| ("changed", one_line(why))));
     if let Some(shrunk) = shrunk {
         details.push(("shrunk", shrunk.describe()));
         details.extend(shrunk.plan.iter().map(|plan| ("plan", plan.display().to_string())));
@@ -220,10 +221,21 @@ mod tests {
         let (signature, example) = ("register/stale-read".into(), String::new());
         let failure =
             verdict::Failure { signature, example, verdict: Verdict::Violation, known: None, count: 1 };
-        let (first_seen_s, run, archived, seed, vars, runs) = Default::default();
+        let (first_seen_s, run, archived, seed, vars, runs, sightings, changed) = Default::default();
         let shrunk = Some(Shrunk::with_other_failure("register/lost-write"));
-        let details =
-            of_finding(&Finding { failure, first_seen_s, run, archived, seed, vars, runs, shrunk }).details;
+        let details = of_finding(&Finding {
+            failure,
+            first_seen_s,
+            run,
+            archived,
+            seed,
+            vars,
+            runs,
+            sightings,
+            changed,
+            shrunk,
+        })
+        .details;
         assert!(details.contains(&("also", "register/lost-write, in shrunk.other-7".into())), "{details:?}");
     }
 }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use coordination::RunId;
-use hunt::{Conclusion, Confirmation, Coverage, Gone, Ledger, RunName, Settings};
+use hunt::{Conclusion, Confirmation, Coverage, Gone, Ledger, RunName, Settings, Sightings};
 use plan::{FaultKind, Vars};
 use report::summary::{Batch, Member, Overview};
 use results::transitions::AllRuns;
@@ -113,6 +113,10 @@ pub struct Finding {
     pub vars: Vars,
     /// How many runs showed it.
     pub runs: u64,
+    /// The circumstances in which they did, which a later hunt compares with its own.
+    pub sightings: Sightings,
+    /// Why it counts as new although the `against` build had its signature, if it does.
+    pub changed: Option<String>,
     /// With `--shrink`, the result of shrinking that first run.
     pub shrunk: Option<Shrunk>,
 }
@@ -177,8 +181,19 @@ impl Ended {
 
     fn result(&self) -> HuntResult {
         let tally = &self.ledger.tally;
+        let Conclusion { verdict, verdict_of_new_failures, problems, changed, gone, confirmation } =
+            tally.conclude(&self.settings);
+        let change = |found: &hunt::Finding| {
+            let example = found.unusual_run.map(|run| format!("; see {}", self.folder_of(run).display()));
+            Some(changed.get(&found.failure.signature)?.clone() + &example.unwrap_or_default())
+        };
         let finding = |found: &hunt::Finding| Finding {
-            failure: found.failure.clone(),
+            failure: Failure {
+                known: found.failure.known.clone().filter(|_| change(found).is_none()),
+                ..found.failure.clone()
+            },
+            sightings: found.sightings.clone(),
+            changed: change(found),
             first_seen_s: found.first_seen.as_secs_f64(),
             run: self.folder_of(found.run),
             archived: self
@@ -204,8 +219,6 @@ impl Ended {
         };
         let mut findings: Vec<_> = tally.findings.iter().map(finding).collect();
         findings.sort_by(|a, b| a.first_seen_s.total_cmp(&b.first_seen_s));
-        let Conclusion { verdict, verdict_of_new_failures, problems, gone, confirmation } =
-            tally.conclude(&self.settings);
         HuntResult {
             verdict,
             verdict_of_new_failures,

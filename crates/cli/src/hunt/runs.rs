@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use controller::OnFailure;
-use hunt::{Lead, Order, RunState, SATURATED, Saved, Summary};
+use hunt::{Order, RunState, SATURATED, Saved, Summary};
 use plan::Plan;
 use tokio::time::Instant;
 use verdict::{RunDir, RunResult};
@@ -91,10 +91,9 @@ impl Finished<Started> {
         let finished = |result: &RunResult| {
             let (seen, is_saturated) =
                 (clock.age + (self.seen_at - clock.at), self.tag.cpu.busy_since() > SATURATED);
-            let needs_facts = self.tag.has_scripts || !result.leads.is_empty();
+            let needs_facts = self.tag.has_scripts || !result.leads.is_empty() || !result.failures.is_empty();
             let facts = needs_facts.then(|| RunDir::at(&self.folder).facts().ok()).flatten();
-            let leads = Lead::all_of(result, facts.as_ref());
-            let mut summary = Box::new(Summary::of(result, leads, seen, is_saturated));
+            let mut summary = Box::new(Summary::of(result, facts.as_ref(), seen, is_saturated));
             summary.missed_step = match &facts {
                 Some(facts) => facts.journal.missed_by_any_script(&facts.plan).map(|why| hunt::clip(&why)),
                 None => self.tag.has_scripts.then(|| "the run's facts.json could not be read".to_owned()),

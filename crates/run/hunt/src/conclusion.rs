@@ -9,10 +9,10 @@ use std::collections::BTreeMap;
 use history::count;
 use schemars::JsonSchema;
 use serde::Serialize;
-use verdict::Verdict;
+use verdict::{Failure, Verdict};
 
 use crate::ledger::MAX_FAILED_RUNS;
-use crate::{FailureRate, Settings, Tally};
+use crate::{FailureRate, Finding, Settings, Tally};
 
 pub struct Conclusion {
     pub verdict: Verdict,
@@ -20,6 +20,8 @@ pub struct Conclusion {
     pub verdict_of_new_failures: Verdict,
     /// Each makes the hunt invalid.
     pub problems: Vec<String>,
+    /// The signatures that the earlier build had too and that count as new all the same, each with the reason.
+    pub changed: BTreeMap<String, String>,
     pub gone: Vec<Gone>,
     pub confirmation: Option<Confirmation>,
 }
@@ -57,15 +59,16 @@ impl Tally {
                  known_failures to search beyond them"
             )
         }));
-        let is_clean =
-            self.passed() == self.runs() && self.findings.iter().all(|it| it.failure.known.is_some());
+        let changed = self.changed(settings);
+        let is_new = |failure: &Failure| failure.known.is_none() || changed.contains_key(&failure.signature);
+        let is_clean = self.passed() == self.runs() && !self.findings.iter().any(|it| is_new(&it.failure));
         if is_clean && problems.is_empty() {
             problems = self.doubt_from_speed().map_or_else(|| self.shortfalls(settings), |doubt| vec![doubt]);
         }
         let gravest = |verdicts: &BTreeMap<Verdict, u64>, has_known: bool| {
             let cut_short = (!problems.is_empty()).then_some(Verdict::Invalid);
             let failures = self.findings.iter().map(|finding| &finding.failure);
-            let of_findings = failures.filter(|it| has_known || it.known.is_none()).map(|it| it.verdict);
+            let of_findings = failures.filter(|it| has_known || is_new(it)).map(|it| it.verdict);
             match verdicts.keys().copied().chain(cut_short).chain(of_findings).min() {
                 Some(Verdict::Pass) if !self.unheard.is_empty() => Verdict::Incomplete,
                 gravest => gravest.unwrap_or(Verdict::Invalid),
@@ -81,7 +84,23 @@ impl Tally {
             confidence: if is_clean { fix.before.confidence_after(self.passed()) } else { 0.0 },
             confirmed: verdict_of_new_failures == Verdict::Pass,
         });
-        Conclusion { verdict, verdict_of_new_failures, problems, gone: self.gone(settings), confirmation }
+        Conclusion {
+            verdict,
+            verdict_of_new_failures,
+            problems,
+            changed,
+            gone: self.gone(settings),
+            confirmation,
+        }
+    }
+
+    /// A shrunk plan aims at one failure, so a confirmation's rates and circumstances are unlike those of any search.
+    fn changed(&self, settings: &Settings) -> BTreeMap<String, String> {
+        let Some(base) = settings.against.as_ref().filter(|_| settings.fix.is_none()) else {
+            return BTreeMap::new();
+        };
+        let change = |it: &Finding| Some((it.failure.signature.clone(), self.change_from(base, it)?));
+        self.findings.iter().filter_map(change).collect()
     }
 
     fn passed(&self) -> u64 {

@@ -25,6 +25,25 @@ impl FailureRate {
         1.0 - failures.map(|earlier| (tries - earlier as f64) / (all - earlier as f64)).product::<f64>()
     }
 
+    /// Whether this rate is above 0, and at least `factor` times the `other`.
+    pub(crate) fn is_times(self, factor: f64, other: FailureRate) -> bool {
+        self.failed > 0
+            && self.failed as f64 * other.tries as f64 >= factor * other.failed as f64 * self.tries as f64
+    }
+
+    /// The chance that at least this many of both samples' failures would fall in this one, if the true rates were equal.
+    pub(crate) fn chance_beside(self, other: FailureRate) -> f64 {
+        let ln_choose = |n: u64, k: u64| {
+            let ln_factorial = |n: u64| libm::lgamma(n as f64 + 1.0);
+            ln_factorial(n) - ln_factorial(k) - ln_factorial(n.saturating_sub(k))
+        };
+        let failures = self.failed.saturating_add(other.failed);
+        let ways = ln_choose(self.tries.saturating_add(other.tries), failures);
+        let exactly =
+            |here| (ln_choose(self.tries, here) + ln_choose(other.tries, failures - here) - ways).exp();
+        (self.failed..=failures.min(self.tries)).map(exactly).sum::<f64>().min(1.0)
+    }
+
     /// The fewest passes that give `confidence`. `None` if that is over [`MAX_PASSES`](Self::MAX_PASSES).
     pub fn passes_for(self, confidence: f64) -> Option<u64> {
         let is_enough = |passes| self.confidence_after(passes) >= confidence;
@@ -43,6 +62,16 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn the_chance_beside_another_sample_is_fishers() {
+        let chance = |failed, tries, others| {
+            FailureRate { failed, tries }.chance_beside(FailureRate { failed: others, tries: 4 })
+        };
+        for (found, of_70) in [(chance(4, 4, 0), 1.0), (chance(3, 4, 1), 17.0), (chance(0, 4, 4), 70.0)] {
+            assert!((found - of_70 / 70.0).abs() < 1e-9, "{found}");
+        }
+    }
 
     #[test]
     fn a_rarer_failure_needs_more_passes() {

@@ -245,8 +245,10 @@ impl Hunt {
         };
         let is_rare =
             outcomes.iter().any(|it| tally.runs_with(it) + (being_saved(it) as u64) < RUNS_KEPT_IN_FULL);
+        let unusual = tally.unusual_in(&summary, self.settings.against.as_ref());
         let run = under_way.get_mut(&number)?;
         let is_kept = is_rare
+            || !unusual.is_empty()
             || summary.rules_out_a_pass()
             || !run.saving.is_empty()
             || self.settings.keep_all && tally.can_keep_more();
@@ -265,6 +267,10 @@ impl Hunt {
             RunName { number, seed: attempt.map_or(self.seed_of_trial(number), |attempt| attempt.seed) };
         self.remove(number);
         let is_kept = self.ledger.tally.add_failures(name, &summary, is_saved) || is_kept;
+        let findings = self.ledger.tally.findings.iter_mut();
+        findings
+            .filter(|it| unusual.contains(&it.failure.signature))
+            .for_each(|it| it.unusual_run = Some(name));
         self.ledger.tally.failed_runs += u64::from(summary.rules_out_a_pass());
         self.ledger.is_closed |= self.ledger.tally.failed_runs >= MAX_FAILED_RUNS;
         if is_kept {

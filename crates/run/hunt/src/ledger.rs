@@ -11,7 +11,7 @@ use verdict::{Failure, Verdict};
 
 use crate::leads::Replay;
 use crate::summary::clip;
-use crate::{Build, Coverage, Lead, Pace, Reduction, Summary};
+use crate::{Build, Coverage, Lead, Pace, Reduction, Sightings, Summary};
 
 /// For each known failure, lead and other verdict, this many runs keep their record and logs.
 pub(crate) const RUNS_KEPT_IN_FULL: u64 = 3;
@@ -97,6 +97,9 @@ pub struct Tally {
     pub verdicts_of_new_failures: BTreeMap<Verdict, u64>,
     /// In the order in which they were counted.
     pub findings: Vec<Finding>,
+    /// The signatures that the plan itself lists as known. Each stands for every bug that has it.
+    #[serde(default)]
+    pub(crate) listed_by_plan: BTreeSet<String>,
     /// What the runs at speed found, and how many of those finished. They add to nothing else.
     pub leads: Vec<Lead>,
     pub runs_at_speed: u64,
@@ -148,8 +151,13 @@ pub struct Finding {
     pub first_seen: Duration,
     pub run: RunName,
     pub vars: Vars,
-    /// How many runs showed it.
+    /// How many runs showed it, and how.
     pub runs: u64,
+    #[serde(default)]
+    pub sightings: Sightings,
+    /// The latest run that showed it in a way that neither an earlier run nor the earlier build had.
+    #[serde(default)]
+    pub unusual_run: Option<RunName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -181,7 +189,9 @@ impl Ledger {
         let failures = tally.findings.iter().map(|finding| (finding.failure.signature.clone(), finding.runs));
         let (runs, episodes) = (tally.runs(), tally.coverage.episodes);
         let pace = self.searched_for.map(|time| Pace { episodes, time, jobs: tally.most_runs });
-        Build { name: name.to_owned(), runs, episodes, failures: failures.collect(), files, pace }
+        let sightings =
+            tally.findings.iter().map(|it| (it.failure.signature.clone(), it.sightings.clone())).collect();
+        Build { name: name.to_owned(), runs, episodes, failures: failures.collect(), sightings, files, pace }
     }
 
     /// Whether this ledger lacks anything that an `earlier` read of it had, and that a hunt never takes back.
@@ -223,6 +233,17 @@ impl Tally {
             .unwrap_or(otherwise)
     }
 
+    /// The signatures that a run showed in a way that neither the counted runs nor the `base` did.
+    pub(crate) fn unusual_in(&self, summary: &Summary, base: Option<&Build>) -> Vec<String> {
+        let is_unusual = |(signature, sightings): &(&String, &Sightings)| {
+            let so_far =
+                self.findings.iter().find(|it| it.failure.signature == **signature).map(|it| &it.sightings);
+            let before = base.and_then(|base| base.sightings.get(*signature));
+            before.is_some() && sightings.adds_to(&Vec::from_iter(before.into_iter().chain(so_far)))
+        };
+        summary.sightings.iter().filter(is_unusual).map(|(signature, _)| signature.clone()).collect()
+    }
+
     pub(crate) fn can_keep_more(&self) -> bool {
         self.kept.len() < MAX_KEPT_RUNS
     }
@@ -232,17 +253,31 @@ impl Tally {
         let mut is_example = false;
         for failure in &summary.failures {
             let (first_seen, vars) = (summary.seen, summary.vars.clone());
-            let found = Finding { failure: failure.clone(), first_seen, run, vars, runs: 1 };
+            let sightings = summary.sightings.get(&failure.signature).cloned().unwrap_or_default();
             let has_room = self.findings.len() < MAX_FINDINGS;
             match self.findings.iter_mut().find(|same| same.failure.signature == failure.signature) {
-                // Runs do not finish in the order in which they fail.
-                Some(same) if is_saved && first_seen < same.first_seen => {
-                    (*same, is_example) = (Finding { runs: same.runs + 1, ..found }, true);
+                Some(same) => {
+                    same.runs += 1;
+                    same.sightings.add(&sightings);
+                    // Runs do not finish in the order in which they fail.
+                    if is_saved && first_seen < same.first_seen {
+                        (same.failure, same.first_seen, same.run, same.vars) =
+                            (failure.clone(), first_seen, run, vars);
+                        is_example = true;
+                    }
                 }
-                Some(same) => same.runs += 1,
                 None if has_room => {
                     assert!(is_saved, "a finding is counted only once its run is saved");
-                    self.findings.push(found);
+                    let failure = failure.clone();
+                    self.findings.push(Finding {
+                        failure,
+                        first_seen,
+                        run,
+                        vars,
+                        runs: 1,
+                        sightings,
+                        unusual_run: None,
+                    });
                     is_example = true;
                 }
                 None => {

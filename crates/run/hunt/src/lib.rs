@@ -10,6 +10,7 @@
 //! All that must outlive a fleet's coordinator is in the [`Ledger`]. The coordinator commits that before it sends any
 //! answer, so its successor knows of every run that was begun, and counts none twice.
 
+mod comparison;
 mod conclusion;
 mod confidence;
 mod hunt;
@@ -19,6 +20,7 @@ mod ledger;
 mod orders;
 mod settings;
 mod shrinking;
+mod sightings;
 #[cfg(test)]
 mod simulation;
 mod slots;
@@ -32,5 +34,6 @@ pub use ledger::{Finding, KeptRun, Ledger, RunName, Tally};
 pub use orders::{Order, Plans};
 pub use settings::{Build, Fix, Pace, Settings};
 pub use shrinking::{Reduction, Shrinking};
+pub use sightings::Sightings;
 pub use slots::{SATURATED, next_slots};
 pub use summary::{Coverage, Summary, clip};

@@ -7,14 +7,19 @@ use plan::{FaultKind, KnownFailure, Part, Plan};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
+use verdict::Verdict;
 
 use crate::ledger::{Attempt, UnderWay};
-use crate::{Hunt, RunName};
+use crate::{Finding, Hunt, RunName};
 
 /// The load of each run, unless the plan's is shorter or the user says otherwise.
 const LONGEST_LOAD: Duration = Duration::from_secs(60);
 /// A run is not begun with less than this left for its load.
 const SHORTEST_LOAD: Duration = Duration::from_secs(10);
+
+/// Runs go on after a failure until each violation has shown in this many episodes. A run that stops at once shows too
+/// little of a bug's circumstances for a later hunt to tell another bug from it.
+const EPISODES_TO_KNOW_A_BUG: u64 = 10;
 
 /// The user's plan, and the corpus.
 pub trait Plans {
@@ -157,6 +162,10 @@ impl Hunt {
     }
 
     fn search_order(&mut self, number: u64, mut plan: Plan, plans: &impl Plans) -> Order {
+        self.ledger
+            .tally
+            .listed_by_plan
+            .extend(plan.known_failures.iter().map(|known| known.signature.clone()));
         self.add_failures_of_earlier_build(&mut plan);
         if let Some(fix) = &self.settings.fix {
             plan.known_failures.retain(|known| !fix.signatures.contains(&known.signature));
@@ -173,7 +182,12 @@ impl Hunt {
         let share_of_repeats = tally.repeated_failures as f64 / tally.runs().max(1) as f64;
         let (mut rng, chance) = (ChaCha8Rng::seed_from_u64(plan.seed), share_of_repeats.min(0.5));
         leave_out_kinds(&mut plan, || !is_first && rng.random_bool(chance));
-        let goes_on = !plan.known_failures.is_empty() || rng.random_bool(chance);
+        let is_little_known = |it: &Finding| {
+            it.failure.verdict == Verdict::Violation && it.sightings.episodes < EPISODES_TO_KNOW_A_BUG
+        };
+        let goes_on = !plan.known_failures.is_empty()
+            || rng.random_bool(chance)
+            || !plan.faults.planned_kinds().is_empty() && tally.findings.iter().any(is_little_known);
         if is_first {
             plans.replay_in(&mut plan);
         }

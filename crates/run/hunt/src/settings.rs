@@ -6,7 +6,7 @@ use std::time::Duration;
 use plan::Plan;
 use serde::{Deserialize, Serialize};
 
-use crate::FailureRate;
+use crate::{FailureRate, Sightings};
 
 /// One cluster of the slowest store that we have tested completes an episode in less.
 const SLOWEST_EPISODE: Duration = Duration::from_secs(60);
@@ -39,6 +39,9 @@ pub struct Build {
     pub episodes: u64,
     /// How many runs showed each signature.
     pub failures: BTreeMap<String, u64>,
+    /// How each signature showed. A hunt of an earlier version has none.
+    #[serde(default)]
+    pub sightings: BTreeMap<String, Sightings>,
     /// A digest of the files and images that the hunt shipped, if it shipped any.
     #[serde(default)]
     pub files: Option<String>,
@@ -67,6 +70,10 @@ impl Build {
         self.pace = self.pace.into_iter().chain(earlier.pace).min_by_key(|pace| pace.episodes);
         for (signature, runs) in earlier.failures {
             self.failures.entry(signature).or_insert(runs);
+        }
+        for (signature, earlier) in earlier.sightings {
+            let own = self.sightings.entry(signature).or_insert_with(|| earlier.clone());
+            own.fatal_lines.extend(earlier.fatal_lines);
         }
     }
 }

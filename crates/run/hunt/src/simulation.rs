@@ -318,6 +318,7 @@ impl Run {
             verdict,
             verdict_of_new_failures: if is_known { Verdict::Pass } else { verdict },
             failures: Vec::from_iter(failures.filter(|_| counts)),
+            sightings: BTreeMap::new(),
             reason: (verdict != Verdict::Pass).then(|| "a reason".into()),
             vars: Default::default(),
             seen: Duration::from_secs(self.ends_s),
@@ -443,6 +444,27 @@ fn a_failure_is_new_known_or_gone_against_an_earlier_build() {
     // The two hunts had about as many episodes, so each earlier sighting halves the chance of seeing none.
     let expected = 1.0 - 0.5_f64.powi(gone.runs_before as i32);
     assert!(gone.signature == STALE && (gone.confidence - expected).abs() < 0.005, "{gone:?}");
+}
+
+#[test]
+fn a_known_failure_that_has_become_far_more_frequent_is_new_unless_the_plan_lists_it() {
+    let rare: fn(&Plan, &mut ChaCha8Rng) -> Fate = |_, rng| sometimes(0.05, Fate::Fails, rng);
+    let world = |seed, against| World::new(seed, Settings { against, ..settings(200) }, 8, 0.0);
+    let base = |seed| world(seed, None).run(rare).0.hunt.ledger().as_build("earlier", None);
+    let bases = Vec::from_iter((0..SEEDS).map(base).filter(|base| !base.failures.is_empty()));
+    let is_stopped = |world: World, fate| world.run(fate).2.verdict_of_new_failures != Verdict::Pass;
+    let stops = |fate| {
+        (SEEDS..)
+            .zip(&bases)
+            .filter(|(seed, base)| is_stopped(world(*seed, Some((*base).clone())), fate))
+            .count()
+    };
+    assert!(stops(rare) * 20 <= bases.len());
+    assert_eq!(stops(|_, _| Fate::Fails), bases.len());
+
+    let mut listed = world(0, Some(bases[0].clone()));
+    listed.plans.0.known_failures.push(plan::KnownFailure { signature: STALE.into(), note: "KV-7".into() });
+    assert!(!is_stopped(listed, |_, _| Fate::Fails));
 }
 
 #[test]

@@ -7,9 +7,9 @@ use plan::{FaultKind, Vars};
 use results::Counts;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use verdict::{Failure, Reason, RunResult, Verdict};
+use verdict::{Facts, Failure, Reason, RunResult, Verdict};
 
-use crate::Lead;
+use crate::{Lead, Sightings};
 
 /// A reason or an example may quote the store at any length.
 const MAX_TEXT_CHARS: usize = 1000;
@@ -20,6 +20,8 @@ pub struct Summary {
     pub verdict: Verdict,
     pub verdict_of_new_failures: Verdict,
     pub failures: Vec<Failure>,
+    /// How each of those showed, by signature.
+    pub sightings: BTreeMap<String, Sightings>,
     pub leads: Vec<Lead>,
     pub is_at_speed: bool,
     /// The first reason against a pass.
@@ -56,7 +58,8 @@ pub struct Coverage {
 }
 
 impl Summary {
-    pub fn of(result: &RunResult, leads: Vec<Lead>, seen: Duration, was_saturated: bool) -> Summary {
+    pub fn of(result: &RunResult, facts: Option<&Facts>, seen: Duration, was_saturated: bool) -> Summary {
+        let leads = Lead::all_of(result, facts);
         let RunResult { run_verdict, load, coverage, .. } = result;
         let mut faults = BTreeMap::new();
         for fault in result.faults.iter().filter(|fault| fault.confirmed) {
@@ -84,6 +87,7 @@ impl Summary {
             verdict: run_verdict.verdict(),
             verdict_of_new_failures: result.verdict_of_new_failures(),
             failures: result.failures.iter().map(clipped).collect(),
+            sightings: facts.map(|facts| Sightings::of_run(result, &facts.journal)).unwrap_or_default(),
             leads,
             is_at_speed: result.run.is_at_speed(),
             suspicion,

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use history::{Interval, Op, Time, jsonl};
+use history::{Interval, Op, Time};
 use plan::{FaultKind, Script};
 use record::Record;
 use verdict::causes::{InjectedFaults, KeyRequests, Suspect, Witness};
-use verdict::{Facts, Lead, RunResult, Violation};
+use verdict::{Facts, Lead, RunResult};
 
 use crate::{Schedule, suspects};
 
@@ -79,17 +79,12 @@ impl Origin {
 fn witnesses<'a>(result: &'a RunResult, signatures: &[String]) -> Vec<(&'a str, Vec<Op>)> {
     let violations = result.run_verdict.all_violations();
     let wanted = violations.filter(|it| signatures.contains(&result.signature_of_anomaly(it.kind)));
-    wanted.map(|it| (it.key.as_str(), operations(it, result))).collect()
-}
-
-fn operations(violation: &Violation, result: &RunResult) -> Vec<Op> {
-    let header = result.header();
-    violation.witness.iter().filter_map(|object| Some(jsonl::parse_object(&header, object).ok()?.1)).collect()
+    wanted.map(|it| (it.key.as_str(), result.operations_of(it))).collect()
 }
 
 /// The scripts of the episodes that had begun when a `lead` of this run showed.
 pub fn scripts_before(lead: &Lead, facts: &Facts, result: &RunResult) -> Vec<Script> {
-    let witness = lead.violation.iter().flat_map(|violation| operations(violation, result));
+    let witness = lead.violation.iter().flat_map(|violation| result.operations_of(violation));
     let ends = witness.map(|op| op.end().unwrap_or(op.start));
     let shown = ends.chain(lead.store_failure.iter().map(|it| it.during.until)).map(|time| time.0).max();
     let episodes =

@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use coordination::{Access, Machine, RunId};
 use futures::{StreamExt, stream};
 use history::{Interval, Time};
-use hunt::{Hunt, Lead, Ledger, RunName, Summary};
+use hunt::{Hunt, Ledger, RunName, Summary};
 use results::event_log::ProcessEvent;
 use tracing::{debug, warn};
 use verdict::attribution::JudgedExit;
@@ -82,8 +82,8 @@ impl Follower<'_> {
         retrieved.decide(access, None, Default::default(), results::Problem::NoResult).await?;
         let result = run_dir.result().context("it has no result")?;
         let facts = run_dir.facts()?;
-        let leads = Lead::all_of(&result, Some(&facts));
-        let mut summary = Summary::of(&result, leads, hunt.ledger().searched_for.unwrap_or_default(), false);
+        let mut summary =
+            Summary::of(&result, Some(&facts), hunt.ledger().searched_for.unwrap_or_default(), false);
         if run_dir.was_decided_by_fetch() {
             // The reasons of a run that was killed say only that.
             let is_unexplained =

@@ -46,7 +46,9 @@ impl<'a> Leadership<'a> {
     fn may_record(&self, build: &str, Ledger { tally, .. }: &Ledger) -> bool {
         let is_own_baseline =
             self.spec.settings.against.as_ref().is_some_and(|against| against.name == build);
-        tally.runs() > 0 && (!is_own_baseline || tally.runs_with_new_failures().is_empty())
+        let has_nothing_new = tally.runs_with_new_failures().is_empty()
+            && tally.conclude(&self.spec.settings).changed.is_empty();
+        tally.runs() > 0 && (!is_own_baseline || has_nothing_new)
     }
 
     /// Makes the hunt's ledger durable, and returns how many bytes that took.
