@@ -102,8 +102,9 @@ impl Search {
         let unmeasured = self.best.filter(|&best| self.fresh_runs(best).count() < FRESH_RUNS);
         let candidate = smaller.or(unmeasured)?;
         let plan = self.candidates[candidate].plan.clone();
-        // A search that has found nothing may as well use its last seconds.
-        if self.best.is_some() && plan.workload.duration + RUN_OVERHEAD > left {
+        // A search that has no result yet may as well use its last seconds.
+        let has_result = self.best().is_some_and(|best| is_reproduced(best.reproduced, best.fresh));
+        if has_result && plan.workload.duration + RUN_OVERHEAD > left {
             return None;
         }
         self.runs.push(Run { candidate, is_fresh: smaller.is_none(), outcome: Outcome::UnderWay });

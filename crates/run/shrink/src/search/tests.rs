@@ -233,6 +233,14 @@ fn the_first_plan_to_fail_is_run_again_before_it_is_reduced() {
 }
 
 #[test]
+fn a_plan_that_has_failed_once_is_run_again_however_little_time_is_left() {
+    let mut search = search(FIRST_LOAD);
+    script(&mut search, 1, |_| true);
+    let (trial, _) = search.propose(Duration::from_secs(5), 1).unwrap();
+    assert!(search.is_of_the_best(trial));
+}
+
+#[test]
 fn a_smaller_plan_that_passes_its_fresh_runs_gives_way_to_the_last_that_failed_again() {
     let mut search = search(Duration::from_secs(600));
     script(&mut search, 1000, |number| number < 4);
