@@ -51,6 +51,21 @@ fn a_hunt_of_a_correct_store_passes_and_reports_what_each_run_drew() {
 }
 
 #[test]
+fn an_earlier_builds_failure_does_not_excuse_one_that_needs_none_of_its_faults() {
+    let (user_dir, hunt) = (user_dir(), format!("faultline hunt p.toml {CORRUPTS} --for 1s --jobs 1"));
+    let mut base = user_dir.json(&format!("{hunt} --out base"), 1);
+    let usual = &mut base["findings"][0]["sightings"]["usual"];
+    assert!(usual["size"].as_u64() > Some(0) && usual["with"]["node-under-fault"].is_null(), "{usual}");
+    *usual = json!({"size": 1000, "with": {"node-under-fault": 1000, "node-deposed": 1000, "restart": 1000}});
+    user_dir.write("base/hunt.json", &base.to_string());
+
+    let gate = user_dir.json(&format!("{hunt} --against base --allow-known --out gate"), 1);
+    let finding = &gate["findings"][0];
+    assert_eq!((&finding["signature"], &finding["known"]), (&json!(SIGNATURE), &json!(null)), "{gate:#}");
+    assert!(finding["changed"].as_str().unwrap().contains("and before in 0 of 1000"), "{gate:#}");
+}
+
+#[test]
 fn another_plans_hunt_excuses_no_failure() {
     let user_dir = user_dir();
     user_dir.json(&format!("faultline hunt p.toml {CORRUPTS} --for 1s --jobs 1 --out h"), 1);
