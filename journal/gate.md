@@ -24,6 +24,36 @@ A failure is gone only if the hunt completed its minimum of episodes. The same t
 
 A build records only what its own hunt saw. Carrying failures forward would keep a rare one from being called new again, but it would also excuse a fixed one that returns. A failure that is to stay known belongs in the plan.
 
+## Two bugs with one signature
+
+Every stale read has one signature, so one in the base [hid all others](bugs/N-201-known-failure-switches-off-the-gate.md). The gate must stop a different bug, and still let an unchanged build through 19 times of 20.
+
+The hard case has hunts of 25 s with one job. The base serves stale reads at a deposed leader, about 40 in a whole run. The commit has a race in its read cache, which gives 2 to 6. So the new bug is the *rarer* one, and faults are in force for most of either run.
+
+We recorded 14 whole runs of 25 s for each of 8 seeded bugs of the reference store, on 3 nodes at 500 op/s with five kinds of fault, and 14 more with only partitions for those two. We then drew pairs of hunts from them.
+Each option's limit was set so that the worst bug failed its own gate in 4% of the draws. The table gives the share of different bugs that was then stopped, among the pairs that share a signature. Rates are left out of it.
+
+| Option | The hard case | All pairs, 25 s | All pairs, 100 s | A second bug beside the first, 100 s |
+| --- | ---: | ---: | ---: | ---: |
+| Base runs stop at their first failure; one sighting an episode; six circumstances (6 runs a bug) | 30% | 15% | | |
+| Base runs go on; only the most surprising circumstance counts (8 runs a bug) | 23% | 17% | | |
+| Base runs go on; the surprises are summed; one sighting an episode | 68% | 24% | 51% | 22% |
+| The same, counting only the absence of a circumstance | 70% | 15% | 40% | 23% |
+| The same, counting presence at half | 69% | 16% | 56% | 27% |
+| The same, with three sightings an episode | 82% | 19% | 50% | 22% |
+| **The same, with six from the base and two from the commit** | 85% | 22% | 59% | 35% |
+| Ten and two | 85% | 23% | 57% | 36% |
+
+The limits were 10.4 for the short hunts and 8.6 for the long, so 10.5 serves both. Those figures were fitted to the same runs. TRIAL
+
+Most pairs stay hidden in a short hunt, because two bugs that lose writes at a restart look alike from outside. Our wrong guesses:
+
+- **That the new bug would show before any fault.** The first fault comes after about 1 s, and the race showed that early in few runs.
+- **That a longer signature would do.** Each circumstance varies within some bug: the race answered at a node under a fault in 23% of its sightings, by coincidence. A signature with it would have called that bug new in its own gate.
+- **That keys are independent.** One power loss spoils a thousand at once. So an episode gives only a few sightings, and a rate counts only each run's first.
+
+We did not build a control run with no faults. It would prove that a bug needs none, but it doubles a short hunt, and the base would need one too.
+
 ## A minimum of episodes
 
 A time budget alone lets a busy fleet pass a commit on almost nothing. The default of about one episode for each minute of the budget stops only that extreme, because an episode's length depends on the store.

@@ -1,12 +1,12 @@
 # J-3 A hunt can pass although a machine that is out of reach holds a failure
 
-Status: cannot be fixed.
+Status: fixed. Also listed as W-4.
 
-A review of the journal listed it, also as W-4. A hunter [reports a failure at once, and a machine that returns hands its failures in](B-606-hunt-forgets-a-cut-off-machines-failure.md), [also one that its run had not judged](G-103-agent-restart-just-after-a-crash.md).
-What is left is a machine that nobody can reach from before its report until the hunt ends.
+A hunter [reports a failure at once, and a machine that returns hands its failures in](B-606-hunt-forgets-a-cut-off-machines-failure.md), [also one that its run had not judged](G-103-agent-restart-just-after-a-crash.md).
+That left a machine that nobody can reach from before its report until the hunt ends.
 
-Take two hunts, each of which loses a machine at the same moment. In one the machine is destroyed while its run is correct. In the other it is cut off, and its run fails afterwards. No message leaves either machine, so all
-that the rest of the fleet sees is the same, and both hunts get the same verdict. The first must pass, since a hunt survives the loss of any one machine. A second copy of the record would not help, because the cut stops that too.
+We first called this unfixable. A machine that is destroyed during a correct run looks the same as one that is cut off before its run fails, and we wanted the first hunt to pass. But only finding the failure is impossible. Both hunts can say that they don't know.
 
-The pass rests only on the runs that were completed. The lost run counts for nothing, its seed is run again if there is time, and `fleet attach` reports the failure once the machine is back.
-`a_failure_stands_although_its_run_turns_up_only_after_the_hunt_has_passed`, in the hunt's simulation, shows both hunts.
+- **Fix.** The ledger lists each machine that was lost or preempted with a run. A hunt that would pass is `incomplete` until the concluding command has had each one's kept runs. Only the agent that hosted the run can answer, since a restarted one may have an older disk.
+- **Tests.** `a_hunt_is_incomplete_until_a_lost_machine_has_handed_in_its_runs`, and two hunts on a fleet that lose an agent and a hunter.
+- **Cost.** A gate that loses a machine for good must be run again. Machines are listed by name, so one whose agent restarted at any time during the hunt stays missing if it is also preempted with a run.

@@ -756,7 +756,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [G-367](G-367-old-key-changes-unseen.md) | Fixed | An old key of a saved disk could change unseen, and a lost one was called corrupt |
 | [J-1 = W-1](J-1-saved-keys-not-read-back.md) | Fixed | A release that dropped its old data could pass `start_from` |
 | [J-2 = W-2](J-2-unchecked-restore-passes.md) | Fixed | A restore whose keys were overwritten unread passed |
-| [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Cannot be fixed | A hunt can pass although a machine that is out of reach holds a failure |
+| [J-3 = W-4](J-3-hunt-passes-while-a-machine-is-away.md) | Fixed | A hunt can pass although a machine that is out of reach holds a failure |
+| [N-201](N-201-known-failure-switches-off-the-gate.md) | Fixed | A known failure switches off the gate for its whole class |
+| [K-1](K-1-shrink-says-reproduced-after-one-failure.md) | Fixed | `shrink` says `REPRODUCED` for a plan that never fails again |
 | [J-4 = W-7](A-5-helper-segfault-passes.md) | Fixed | A segmentation fault in a process that does not listen passed |
 | [J-5 = W-8](J-5-helper-abort-passes.md) | Fixed | A helper process could abort, and the run passed |
 | [J-6 = W-5](J-6-late-reply-after-the-load.md) | Fixed | A stale reply that came after the load had ended was not judged |
