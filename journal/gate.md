@@ -44,7 +44,16 @@ Each option's limit was set so that the worst bug failed its own gate in 4% of t
 | **The same, with six from the base and two from the commit** | 85% | 22% | 59% | 35% |
 | Ten and two | 85% | 23% | 57% | 36% |
 
-The limits were 10.4 for the short hunts and 8.6 for the long, so 10.5 serves both. Those figures were fitted to the same runs. TRIAL
+The limits were 10.4 for the short hunts and 8.6 for the long, so 10.5 serves both. Those figures were fitted to the same runs. So we then ran real gates of 25 s, on new seeds:
+
+| Base | Commit | Gates | Stopped as changed | Stopped otherwise |
+| --- | --- | ---: | ---: | --- |
+| The hard case | | 10 | 10 | |
+| `deposed-leader-reads`, `late-invalidation`, `ack-before-majority` | The same | 30 | 0 | |
+| `follower-reads` | The same | 10 | 0 | 2, for a second signature that the base had not shown |
+| `replay-skips-log` | The same | 10 | 0 | 10, with exit 3 |
+
+The last two rows are the gate's older rules, and miss the goal of 19 in 20. Exit 3 is for a known bug that leaves too little of the history checked.
 
 Most pairs stay hidden in a short hunt, because two bugs that lose writes at a restart look alike from outside. Our wrong guesses:
 
