@@ -12,7 +12,7 @@ The other, in a plan with no kills, is a crash that the tester may have caused. 
 
 The test is `a_crash_after_a_kill_that_the_plan_does_not_cover_is_not_the_stores`, in `verdict/tests/hosts.rs`.
 
-An older test, `a_store_that_crashes_for_good_with_no_fault_planned`, failed with this fix. It stood in for a crash with a SIGKILL from the host, which has been no crash of the store's since [N-21](N-21-signal-from-the-host.md), so it demanded this very bug.
+An older test, `as_root_a_store_that_crashes_for_good_with_no_fault_planned`, failed with this fix. It stood in for a crash with a SIGKILL from the host, which has been no crash of the store's since [N-21](N-21-signal-from-the-host.md), so it demanded this very bug.
 It now sends SIGABRT, and expects the same store failure. Its old case is `a_store_that_its_host_kills_for_good_with_no_fault_planned`, which must be `invalid`.
 
 Cost: a real crash or missed limit after such a kill, however much later, makes the run `invalid` and is no store failure. That includes a store that sends itself a SIGKILL, since Linux does not say who sent it.

@@ -28,14 +28,14 @@ fn a_store_that_never_starts() {
 }
 
 #[test]
-fn a_store_that_never_returns_from_a_kill() {
+fn as_root_a_store_that_never_returns_from_a_kill() {
     let kill = "faults = { kinds = ['kill'], tune.kill.targets = ['all'] }";
     let outcome = Setup::new(&[SHORT_TIMEOUTS, ONE_INCARNATION, kill].concat()).finish();
     outcome.assert_because(Verdict::StoreFailure, &["did not recover"]);
 }
 
 #[test]
-fn a_store_that_crashes_for_good_with_no_fault_planned() {
+fn as_root_a_store_that_crashes_for_good_with_no_fault_planned() {
     let run = Setup::new(&[SHORT_TIMEOUTS, ONE_INCARNATION].concat()).under_load();
     NODES.into_iter().for_each(|node| run.store(node).signal(Signal::SIGABRT));
     run.finish().assert_because(Verdict::StoreFailure, &["did not recover"]);
@@ -67,19 +67,19 @@ fn a_store_that_leaks_past_its_memory_limit() {
 }
 
 #[test]
-fn a_store_that_hangs_for_good() {
+fn as_root_a_store_that_hangs_for_good() {
     let run = Setup::new(SHORT_TIMEOUTS).under_load();
     NODES.into_iter().for_each(|node| run.store(node).hang());
     run.finish().assert_because(Verdict::StoreFailure, &["did not recover"]);
 }
 
 #[test]
-fn a_store_that_hangs_for_longer_than_its_limit() {
+fn as_root_a_store_that_hangs_for_longer_than_its_limit() {
     hang_past_limit("workload.timeout = '1s'");
 }
 
 #[test]
-fn a_store_that_hangs_for_longer_than_its_limit_while_every_worker_waits() {
+fn as_root_a_store_that_hangs_for_longer_than_its_limit_while_every_worker_waits() {
     hang_past_limit("workload.timeout = '30s'");
 }
 

@@ -57,7 +57,7 @@ fn as_root_a_crash_is_reported_in_every_format_with_its_log_and_its_disk() {
 }
 
 #[test]
-fn an_exit_that_the_plan_expects_is_listed_and_passes() {
+fn as_root_an_exit_that_the_plan_expects_is_listed_and_passes() {
     let outcome = Setup::new(&(exits_once() + "store.expected_exits = [{ code = 9 }]")).finish();
     outcome.assert_pass();
     assert!(outcome.result.unplanned[0].what.contains("exit code 9"), "{:#?}", outcome.result.unplanned);
@@ -65,12 +65,12 @@ fn an_exit_that_the_plan_expects_is_listed_and_passes() {
 
 /// The keys are many, so that later writes do not hide the loss.
 #[test]
-fn final_reads_find_a_loss_on_the_nodes_that_serve() {
+fn as_root_final_reads_find_a_loss_on_the_nodes_that_serve() {
     assert_loss_is_found("keys = 100000, distribution = 'uniform', mix = { write = 1 }");
 }
 
 #[test]
-fn the_drain_finds_a_loss_on_the_nodes_that_serve() {
+fn as_root_the_drain_finds_a_loss_on_the_nodes_that_serve() {
     assert_loss_is_found("model = 'at-least-once-queue', keys = 2, mix = { enqueue = 1 }");
 }
 
