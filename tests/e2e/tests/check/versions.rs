@@ -1,6 +1,6 @@
 //! A run's folder stays readable by later versions.
 //!
-//! Each `record-version-*` folder was written by the last commit that had that version, as `docs/stability.md` lists them.
+//! Each `record-version-*` folder was written by one of the commits that `docs/stability.md` lists.
 
 use std::path::{Path, PathBuf};
 
@@ -59,6 +59,24 @@ fn a_pass_of_version_1_or_2_is_read_whole_and_lacks_only_the_last_crashes() {
 fn a_pass_of_version_4_or_5_still_passes() {
     open("4", 0);
     open("5", 0);
+    open("5-faults", 0);
+}
+
+#[test]
+fn a_cancelled_run_of_version_5_still_only_lacks_coverage() {
+    let scratch = Scratch::in_memory();
+    let (code, result) = check(&copy_of("5-cancelled", &scratch), &[]);
+    let cancelled = json!({ "verdict": "invalid", "class": "shortfall", "why": "the run was cancelled" });
+    assert_eq!((code, &result["reasons"][0]), (5, &cancelled));
+    assert_eq!(result["only_lacks_coverage"], true, "{result}");
+}
+
+/// That version did not note which violations it had examined for an excuse.
+#[test]
+fn a_killed_run_of_version_5_keeps_its_violations() {
+    let scratch = Scratch::in_memory();
+    let (code, result) = check(&copy_of("5-killed", &scratch), &[]);
+    assert_eq!((code, &result["keys"]["violated"]), (4, &json!(3)), "{result}");
 }
 
 #[test]
