@@ -2,11 +2,12 @@
 //!
 //! One `faultline clock` process is the reference, and every role that needs the time is a [`Follower`] of
 //! it. A standby `faultline clock` follows it too, so that it can continue the timeline with a known error
-//! when the reference is lost.
+//! when the reference is lost. If both are lost, their successor takes the time from a controller.
 
 mod cut_off;
 mod filter;
 mod follower;
+mod handover;
 mod probation;
 mod reference;
 
@@ -16,6 +17,7 @@ use rpc::Address;
 use serde::{Deserialize, Serialize};
 
 pub use follower::Follower;
+pub use handover::hand_over_time;
 pub use reference::{can_spare, serve};
 
 const EPOCH: Key<Epoch> = Key::new("clock/epoch");

@@ -15,6 +15,7 @@ use rpc::{Connection, Router};
 use tracing::info;
 
 use crate::cut_off::{ReachesStore, any_reaches_store};
+use crate::handover::ask_followers;
 use crate::{EPOCH, Epoch, Follower, Stamp};
 
 const LEADER_KEY: Key<RoleName> = Key::new("clock/leader");
@@ -51,9 +52,14 @@ async fn take_over(context: &RoleContext, reference: &Reference) -> anyhow::Resu
         follower.fresh().await;
         info!("standing by, and able to carry the run's time on");
     };
+    let mut handed_over = None;
     let store = if context.store.get(&EPOCH).await?.is_some() {
         // A process that has never heard the reference can't carry its time on, and must not beat one that can.
-        synchronize.await;
+        tokio::select! {
+            biased;
+            () = synchronize => {}
+            exchange = ask_followers(context) => handed_over = Some(exchange?),
+        }
         context.lead(&LEADER_KEY).await?
     } else {
         tokio::select! {
@@ -70,6 +76,7 @@ async fn take_over(context: &RoleContext, reference: &Reference) -> anyhow::Resu
         Some(previous) => {
             let exchange = follower
                 .last()
+                .or(handed_over)
                 .context("the reference clock was lost before its standby had synchronized with it")?;
             join(&previous.value, exchange, now)
         }

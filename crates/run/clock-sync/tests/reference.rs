@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use clock::{Clock, Distortion, Local, Timeline};
-use clock_sync::{Follower, serve};
+use clock_sync::{Follower, hand_over_time, serve};
 use coordination::timeouts::HEARTBEAT_TTL;
-use coordination::{Lease, RoleContext, RoleKind, TestCluster};
+use coordination::{Key, Lease, RoleContext, RoleKind, TestCluster};
 use tokio::time::{sleep, timeout};
 
 async fn context(run: &TestCluster, kind: RoleKind, name: &str) -> RoleContext {
@@ -53,6 +53,43 @@ async fn wrong_clocks_never_reverse_two_readings_even_when_the_reference_is_lost
         assert!(pair[0].earliest.0 <= pair[1].latest.0, "{pair:?} are reversed");
     }
 }
+
+/// The new clock starts after the only reference is gone, so only the controller can tell it the time.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_time_outlives_the_loss_of_every_clock_and_does_not_run_backwards() {
+    let run = TestCluster::start().await.unwrap();
+    let first = context(&run, RoleKind::Clock, "clock-0").await;
+    let (lease, reference) = (first.lease.id(), tokio::spawn(serve(first)));
+    let controller = context(&run, RoleKind::Controller, "controller-0").await;
+    let follower = Follower::start(&controller, Clock::default()).unwrap();
+    let (mut exchanges, store) = (follower.exchanges(), controller.store.clone());
+    tokio::spawn(async move { hand_over_time(&controller).await });
+    // A reply shows that the controller has heard the reference.
+    store.put(&Key::new("clock/requests/test"), &()).await.unwrap();
+    store.wait_for(&Key::<IgnoredReply>::new("clock/replies/test")).await.unwrap();
+    let before = follower.stamp().await;
+    reference.abort();
+    run.store.revoke(lease).await.unwrap();
+
+    tokio::spawn(serve(context(&run, RoleKind::Clock, "clock-1").await));
+    let mut timeline = Timeline::default();
+    let first_of_new_epoch = async {
+        loop {
+            let exchange = exchanges.recv().await.unwrap();
+            timeline.push(exchange).unwrap();
+            if exchange.leap_ns > 0 {
+                return exchange.stamp;
+            }
+        }
+    };
+    let after = timeout(Duration::from_secs(60), first_of_new_epoch).await.expect("the new clock takes over");
+    // The new clock waits for 2 s before it asks.
+    assert!(after.since(before) >= Duration::from_secs(2), "{before:?} {after:?}");
+    assert_eq!(timeline.contradictions(), 0);
+}
+
+#[derive(Clone, PartialEq, serde::Serialize, serde::Deserialize)]
+struct IgnoredReply {}
 
 /// Gives the role a lease that is never renewed, as if it could not reach the store. The role stays registered.
 async fn cut_off(run: &TestCluster, context: &mut RoleContext) {

@@ -81,6 +81,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
     tokio::select! {
         biased;
         ended = serve_in(context.clone(), RealWorld::start) => ended,
+        Err(error) = clock_sync::hand_over_time(&context) => Err(error),
         never = segments::keep_copies(&context) => match never {},
         never = live_check::copy_checkpoints(&context) => match never {},
     }

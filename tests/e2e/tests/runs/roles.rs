@@ -47,6 +47,16 @@ fn lose(run: &Run, signal: Signal, names: &[&str]) {
     }
 }
 
+#[test]
+fn a_run_passes_although_both_clocks_are_killed_at_once() {
+    let run = Setup::new("faults.kinds = []\nworkload.duration = '8s'").under_load();
+    let clocks = ["clock-0", "clock-1"].map(|name| run.process(name));
+    // So that the standby can't take over between the two kills.
+    clocks.iter().for_each(|clock| clock.signal(Signal::SIGSTOP));
+    clocks.iter().for_each(|clock| clock.signal(Signal::SIGKILL));
+    run.finish().assert_pass();
+}
+
 /// The first kill only tells the test when to freeze the drivers, so that they sleep through the second.
 #[test]
 fn a_fault_that_the_drivers_slept_through_is_retried() {
