@@ -359,6 +359,9 @@ impl Nemesis {
             let begins = earliest.max(Instant::now() + turn.quiet);
             match self.executor.machine_monitor.unless_outage(self.hold_recovery_window(begins, past)).await {
                 Some(true) if self.repeats_batch_within_incident(past).await? => {}
+                Some(true) if let Some(why) = past.spent_upgrade() => {
+                    return self.executor.ask_for_fresh_cluster(why).await;
+                }
                 Some(true) => {
                     // The last batch may yet be voided, so only those before it are packed.
                     let first = past.episodes();

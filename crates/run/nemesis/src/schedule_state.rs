@@ -47,6 +47,8 @@ struct Turns {
     retries: BTreeMap<usize, u32>,
     /// What those turns ran. A successor does not know, and asks the scheduler.
     retried: BTreeMap<usize, Turn>,
+    /// For each of the plan's own scripts that has yet to count, its attempts so far.
+    attempts: BTreeMap<usize, Vec<Episode>>,
 }
 
 impl Turns {
@@ -112,6 +114,12 @@ impl<'a> ScheduleState<'a> {
         Some(Turn { quiet: self.plan.faults.quiet.least, ..turn })
     }
 
+    /// Why the next turn, which repeats one of the plan's scripts, can be carried out only on a fresh cluster.
+    pub fn spent_upgrade(&self) -> Option<String> {
+        let attempts = self.turns.attempts.get(&self.turns.next())?;
+        attempts.last()?.spent_upgrades(&Vec::from_iter(attempts), self.plan).into_iter().next()
+    }
+
     pub fn owes_a_retry(&self) -> bool {
         !self.turns.retries.is_empty()
     }
@@ -168,8 +176,12 @@ impl<'a> ScheduleState<'a> {
         if episode.stands() {
             self.turns.retries.remove(&episode.turn);
             self.turns.retried.remove(&episode.turn);
+            self.turns.attempts.remove(&episode.turn);
         } else {
             self.turns.void.insert(episode.turn);
+            if episode.turn < self.plan.faults.scripts.len() {
+                self.turns.attempts.entry(episode.turn).or_default().push(episode.clone());
+            }
         }
         if matches!(episode.ending, Some(Ending::Retried(_))) {
             *self.turns.retries.entry(episode.turn).or_default() += 1;

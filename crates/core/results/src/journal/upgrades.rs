@@ -1,4 +1,4 @@
-//! An upgrade stays, so a later attempt at its script can't make up for a fault that it missed.
+//! An upgrade stays, so a later attempt at its script can't make up for a fault that it missed. Only a fresh cluster can.
 
 use plan::{ActionKind, Fault, Plan, Script};
 
@@ -7,29 +7,43 @@ use crate::journal::{Episode, Injection, Journal};
 impl Journal {
     /// The faults that the plan's scripts lay over an upgrade, and that it missed in an attempt which did not count.
     pub(super) fn missed_by_upgrades(&self, plan: &Plan) -> Vec<String> {
-        let mut reasons = Vec::new();
-        for (turn, script) in plan.faults.scripts.iter().enumerate().filter(|(_, script)| !script.optional) {
-            let attempts: Vec<&Episode> = self.episodes.iter().filter(|each| each.turn == turn).collect();
-            let Some((last, earlier)) = attempts.split_last() else { continue };
-            let upgrades = last.faults.iter().enumerate().filter(|(_, each)| is(each, ActionKind::Upgrade));
-            for (step, upgrade) in upgrades {
-                let does = |each: &Injection, kind| {
-                    is(each, kind) && each.begun.is_some() && !each.nodes().is_disjoint(&upgrade.nodes())
-                };
-                let is_undone =
-                    |attempt: &Episode| attempt.faults.iter().any(|each| does(each, ActionKind::Downgrade));
-                let first = earlier
-                    .iter()
-                    .find(|attempt| does(&attempt.faults[step], ActionKind::Upgrade) && !is_undone(attempt));
-                reasons.extend(first.and_then(|attempt| missed(script, attempt, step)).map(|fault| {
-                    format!(
-                        "{upgrade} was done without {fault} in the script \"{}\", and a retry can't do that upgrade again",
-                        script.name
-                    )
-                }));
-            }
-        }
-        reasons
+        let of_turn = |turn| {
+            let attempts = Vec::from_iter(self.episodes.iter().filter(|each| each.turn == turn));
+            let (last, earlier) = attempts.split_last()?;
+            Some(last.spent_upgrades(earlier, plan))
+        };
+        (0..plan.faults.scripts.len()).filter_map(of_turn).flatten().collect()
+    }
+}
+
+impl Episode {
+    /// Describes each upgrade of this episode's script that one of the `void` attempts at it has done already, without a
+    /// fault that the plan lays over that upgrade. The attempts are in order.
+    pub fn spent_upgrades(&self, void: &[&Episode], plan: &Plan) -> Vec<String> {
+        let Some(script) = plan.faults.scripts.get(self.turn).filter(|script| !script.optional) else {
+            return Vec::new();
+        };
+        let spent = |(step, upgrade): (usize, &Injection)| {
+            let does = |each: &Injection, kind| {
+                is(each, kind) && each.begun.is_some() && !each.nodes().is_disjoint(&upgrade.nodes())
+            };
+            let is_undone =
+                |attempt: &Episode| attempt.faults.iter().any(|each| does(each, ActionKind::Downgrade));
+            let first = void
+                .iter()
+                .find(|attempt| does(&attempt.faults[step], ActionKind::Upgrade) && !is_undone(attempt))?;
+            Some(format!(
+                "{upgrade} was done without {} in the script \"{}\", and a retry can't do that upgrade again",
+                missed(script, first, step)?,
+                script.name
+            ))
+        };
+        self.faults
+            .iter()
+            .enumerate()
+            .filter(|(_, each)| is(each, ActionKind::Upgrade))
+            .filter_map(spent)
+            .collect()
     }
 }
 

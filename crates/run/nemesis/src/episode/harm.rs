@@ -50,6 +50,11 @@ impl Executor {
         std::future::pending().await
     }
 
+    /// Ends the segment now, although the store is unharmed, since the plan can't be carried out on this cluster.
+    pub(crate) async fn ask_for_fresh_cluster(&self, why: String) -> Result<()> {
+        self.declare(Harm { since: self.cluster.now().latest, lost: Nodes::new(), what: why }).await
+    }
+
     async fn declare(&self, harm: Harm) -> Result<()> {
         journal::write_harm(&self.store, &harm).await?;
         self.harm.set(harm.clone()).ok();

@@ -299,18 +299,9 @@ async fn an_upgrade_is_left_to_the_retry_if_a_fault_that_was_to_overlap_it_has_f
     assert_eq!((journal.episodes.len(), run.model.facts().victims_of(&Action::Terminate).len()), (2, 1));
 }
 
-#[tokio::test(start_paused = true)]
-async fn known_bug_j_78_a_fault_that_fails_during_an_upgrade_is_made_up_for() {
-    let steps = step(0, 200, "action = { name = 'upgrade', nodes = 'n1' }") + &step(50, 150, "pause = 'n2'");
-    let store = "builds = ['old', 'new']\nenv.BUILD = '{{ node.build }}'";
-    let run = Run::with_store(store, &script("", &steps)).await;
-    run.model.facts().refuses_once = Some(Action::Pause);
-    run.assert_valid(&run.run_once().await);
-}
-
 /// The pause does nothing at first. A retry can't upgrade the node again, unless the script has also downgraded it.
 #[tokio::test(start_paused = true)]
-async fn a_retry_that_only_restarts_a_node_does_not_make_up_for_a_fault_that_its_upgrade_missed() {
+async fn only_a_fresh_cluster_makes_up_for_a_fault_that_an_upgrade_missed() {
     let action =
         |at, name: &str| step(at, at + 200, &format!("action = {{ name = '{name}', nodes = 'n1' }}"));
     for (pause_at, rest, is_valid) in
@@ -321,11 +312,20 @@ async fn a_retry_that_only_restarts_a_node_does_not_make_up_for_a_fault_that_its
         let run = Run::with_store(store, &script("", &steps)).await;
         run.model.facts().refuses_once = Some(Action::Pause);
         let journal = run.run_once().await;
-        assert_eq!(journal.episodes.len(), 2);
-        assert_eq!(journal.invalid_reasons(&run.plan).len(), usize::from(!is_valid));
-        if !is_valid {
-            run.assert_invalid(&journal, "action upgrade at n1 was done without pause of n2");
+        let harm = run.store.value(&nemesis::HARM).await.unwrap();
+        if is_valid {
+            run.assert_valid(&journal);
+            assert_eq!((journal.episodes.len(), harm), (2, None));
+            continue;
         }
+        let (harm, why) = (harm.unwrap(), "action upgrade at n1 was done without pause of n2");
+        assert!(harm.what.contains(why) && harm.lost.is_empty(), "{harm:?}");
+        let [void] = &journal.episodes[..] else { panic!("the script was retried on the upgraded node") };
+        // The verdict would not count such a retry either.
+        let ending = Some(results::journal::Ending::Recovered(harm.since));
+        let episodes = vec![void.clone(), results::journal::Episode { ending, ..void.clone() }];
+        let reasons = results::journal::Journal { episodes, ..Default::default() }.invalid_reasons(&run.plan);
+        assert!(format!("{reasons:?}").contains(why), "{reasons:?}");
     }
 }
 
