@@ -95,6 +95,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | Problem | Decision |
 | --- | --- |
 | [Blame that was judged live, in four kinds of process](events-in-the-record.md) | Typed events in streams of their own, and one migration for old folders |
+| [A killed run whose record could not be judged](judging-a-prefix.md) | The controller repeats its facts as events, and marks each prefix that they cover |
 | [Recovery that was judged live](availability.md) | One function of the record, with three answers |
 | [Whether the new judges keep the old verdicts](one-judge.md) | Measured on the false alarms, the blind bugs and the real stores |
 | [How long to wait for a store](pacing.md) | Pause the load and probe at half of the limit, and conclude nothing |

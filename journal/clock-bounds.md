@@ -80,7 +80,8 @@ the leap with no special case. The old reference answers only while its lease ce
 it looks at the lease, so one that was frozen can't stamp its successor's time. Killing it in one live run stalled the load
 for no more than the 0.1 s that the result can resolve.
 
-If both are lost at once, nothing joins the timelines, and the run is invalid.
+If both are lost at once, their successor asks the controllers for their bounds, through the coordination store (`clock-sync/src/handover.rs`). Any follower's bounds will do, since the rule needs only the latest
+that the old clock could read. The leap then includes the store's round trip. A fresh segment on a new timeline was the first plan. It was dropped, since every time in the run's state outlives a segment.
 
 ## A dead driver's last operations
 

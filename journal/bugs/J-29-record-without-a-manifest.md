@@ -1,16 +1,10 @@
 # J-29 A record with no manifest is not checked at all
 
-Status: open.
+Status: fixed.
 
-A review of the journal listed it, also as W-41. After a killed command or the loss of both controllers, a violation that no live checker had confirmed is never found. The verdict is `incomplete`.
+A review of the journal listed it, also as W-41. After a killed command or the loss of both controllers, a violation that no live checker had confirmed was never found.
 
-Such a record has a gap at its beginning (`record/src/folder.rs`). To check it up to where every stream with a file ends would blame correct stores, for two reasons:
-
-- Nothing on disk lists the streams, so one whose files are all absent may have made the writes that the others read.
-- The journal of restores is in the coordination store until a run's first failure, and a restore explains the loss of writes.
-
-A second reading of the code found answers to both. Streams are numbered in turn, and one beyond the plan's drivers replaces a stream that has ended, so a check could go up to the first end of any stream if the first streams all have files. A model whose restores are unknown already blames nothing on them.
-
-It also found a third reason, which is why no code was written. The hosts' health (`Facts::hosts`) can withdraw a violation, and is saved only from a run's first failure. A fix must save it beside the frames throughout the run, with the time up to which it is complete.
-
-Its test, `known_bug_j_29_a_check_finds_a_violation_in_a_record_with_no_manifest`, is expected to fail.
+- **Cause.** Three things that can clear a store were kept outside the record until the verdict: the list of streams, the restores, and how far the hosts' health was known. So the gap began at the record's start.
+- **Fix.** The controller repeats its facts as events, and marks each time up to which they are complete. The record is checked up to the last mark. [The design](../judging-a-prefix.md) has the options.
+- **Tests.** `a_check_finds_a_violation_in_a_record_with_no_manifest`, which also removes a whole stream and expects no blame, and `verdict/tests/prefixes.rs`.
+- **Cost.** A violation in the last 1 to 10 s before the kill is still found only by a live checker. The verdict stays `incomplete`.

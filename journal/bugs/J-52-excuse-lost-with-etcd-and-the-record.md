@@ -1,15 +1,12 @@
 # J-52 A kept violation loses its excuse if etcd and the record are both lost
 
-Status: open.
+Status: fixed.
 
-A review of the journal found it. A host's trouble is reported within a second, and the controllers' copy has a violation as soon as it is confirmed. If etcd and the record are lost in between, the result lists a violation that the trouble may explain.
-Its verdict is `incomplete` either way.
+A review of the journal found it. A violation was copied out of etcd after 5 s even if no controller could ask about its hosts. If etcd and the record were then lost, the result listed a violation that a host's trouble may explain.
 
-[Two fixes have failed](D-611-excuse-lost-with-etcd.md). The copy is the same whether or not an excuse was about to follow, so any fix also withdraws the real violations of that second.
-
-Since [G-291](G-291-violation-withdrawn-by-a-later-loss.md) the copy waits for a check of the hosts, for up to 5 s. So the bug now also needs the leading controller, or the troubled machine, to be silent for that long.
-
-A third fix was undone. It listed a kept violation only if the facts showed a check of the hosts after it. Earlier builds made no such check, so their folders lost violations that they had shown, as two tests of `analysis/tests/clocks.rs` found.
-What is left to try is to mark the copy that was saved without a check.
-
-`known_bug_j_52_a_kept_violation_needs_a_report_of_its_hosts_health` is expected to fail.
+- **Earlier tries.** [Two failed](D-611-excuse-lost-with-etcd.md), since they compared times that the copy did not yet have. A third dropped the violations of older folders.
+- **Fix.** The leader reads the confirmed violations, then looks at every node and host, and commits the kinds for which it found no excuse (`Facts::unexcused`). The copies carry that mark.
+  If a run dies and its events may be incomplete, a kept violation needs the mark. Without it the key is `unknown`, and a reason says why. Runs before record version 6 keep all of theirs.
+- **Why kinds, and not a time.** The loss of a message has no time, and neither has a witness that was too large to keep. One mark for all would let a known violation vouch for a new one.
+- **Test.** `a_kept_violation_needs_a_look_at_its_nodes_and_their_hosts`.
+- **Cost.** A real violation is only a doubt if the run dies before any look has succeeded. Nobody can then tell it from a host's doing.

@@ -1,8 +1,9 @@
-# J-76 A run that loses both clocks, or never gets a controller, is not set up again
+# J-76 A run that is left with no controller is not set up again
 
 Status: open.
 
-A review of the journal found it. A run ends with no pass if both controllers take over 15 s to start, if a launch's replies are lost and neither started, or if both clocks are lost. One whose etcd is lost while it is saved is `incomplete`.
+A review of the journal found it. A run ends with no pass if both controllers take over 15 s to start, if a launch's replies are lost and neither started, or if both controllers' machines are lost at once. One whose etcd is lost while it is saved is `incomplete`.
 
-No fix has been tried. The run's timeline is lost with both clocks, and a new clock [must not lead](A-14-new-clock-beats-the-standby.md) without it. So the run would need a segment on a new timeline, whereas the clocks and every time in the run's state outlive a segment. `known_bug_j_76_a_run_survives_the_loss_of_both_clocks` is expected to fail.
-It loses both clocks' machines, and the simulated run ends with no verdict. Whether the controllers were on those machines too was not checked. With only the two clocks' processes killed, that run passes.
+- **Fixed: the loss of both clocks.** Their successor [takes the time from a controller](../clock-bounds.md#losing-the-reference). The tests are `the_time_outlives_the_loss_of_every_clock_and_does_not_run_backwards` and `a_run_passes_although_both_clocks_are_killed_at_once`.
+- **What is open.** Only a controller starts a controller, so the agents or the attached command would have to. `known_bug_j_76_a_run_survives_the_loss_of_both_clocks` is expected to fail.
+  It loses both clocks' machines, which also have both controllers.

@@ -783,7 +783,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-25](J-25-deposed-current-leader.md) | Cannot be fixed | A step for `current-leader` may be late, or fall on a deposed leader |
 | [J-26](J-26-failed-fetch-leaves-a-pass.md) | Fixed | A fetch that found a damaged file failed, but left a pass in its folder |
 | [J-27 = W-35](J-27-early-folders-show-a-pass.md) | Fixed | A folder of an early build can show a pass that it should not |
-| [J-29 = W-41](J-29-record-without-a-manifest.md) | Open | A record with no manifest is not checked at all |
+| [J-29 = W-41](J-29-record-without-a-manifest.md) | Fixed | A record with no manifest is not checked at all |
 | [J-30 = W-38](J-30-finished-copy-loses-its-manifest.md) | Fixed | A finished copy that lost its manifest before a keeper listed it was removed |
 | [J-31](J-31-fetch-misses-a-finished-attempt.md) | Fixed | A fetch lacked the result of another finished attempt, and said nothing |
 | [J-32 = W-37](J-32-archive-behind-an-unseen-mount.md) | Fixed | An agent could delete its archive through a late mount, or through a name that the mount table does not show |
@@ -800,7 +800,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-49 = W-59](D-620-host-signal-without-bpf.md) | Fixed | Without root or BPF, a store that a signal from its host has stopped can be blamed |
 | [J-50](J-50-host-signal-missed-with-bpf.md) | Fixed | With BPF, a signal from the host can still be missed |
 | [J-51](J-51-death-in-an-outage-that-outlasts-the-run.md) | Fixed | A violation stood although a node may have died in an outage that outlasted the run |
-| [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Open | A kept violation loses its excuse if etcd and the record are both lost |
+| [J-52 = W-64](J-52-excuse-lost-with-etcd-and-the-record.md) | Fixed | A kept violation loses its excuse if etcd and the record are both lost |
 | [J-53 = W-63](J-53-ignored-signal-cuts-a-transfer-short.md) | Fixed | A lone ignored signal cut a traced store's transfer short, with no deviation recorded |
 | [J-54](J-54-deviation-excuses-no-loss.md) | Fixed | A violation stood although the sandbox had departed from Linux |
 | [J-55](J-55-inherited-socket-timeout.md) | Fixed | A socket's timeout was forgotten when the process that set it closed the socket |
@@ -815,7 +815,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-69 = W-73](J-69-every-run-of-a-hunt-owes-a-sample.md) | Fixed | Each of a hunt's runs owed a sample of latencies and a checked restore |
 | [J-70](J-70-last-segment-owes-the-whole-sample.md) | Fixed | The last segment alone owed the sample of latencies |
 | [J-71](J-71-restores-excuse-a-short-segment.md) | Disproved | A short segment that its restores excuse made the run invalid |
-| [J-76](J-76-run-is-not-set-up-again.md) | Open | A run that loses both clocks, or never gets a controller, is not set up again |
+| [J-76](J-76-run-is-not-set-up-again.md) | Open | A run that is left with no controller is not set up again |
 | [J-80](J-80-rare-writes-make-a-run-invalid.md) | Fixed | A plan whose mix seldom gave a write was `invalid` on a healthy store |
 | [J-83 = W-78](J-83-failure-after-an-excess-kill.md) | Fixed | A real failure is only invalid after an unplanned kill, and so is a store that kills itself |
 | [J-94](J-94-loss-called-a-stale-read.md) | Cannot be fixed | A loss whose order the history does not show is called a stale read |
@@ -913,7 +913,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-64](J-64-socket-outlives-a-power-loss.md) | Fixed | On a kernel that can't destroy closed sockets, a server that could not bind after a power loss was blamed |
 | [J-72](J-72-export-refuses-segments-with-restores.md) | Fixed | `faultline export` refuses a run whose segments have different restores |
 | [J-74](J-74-look-before-a-kill-waits-for-the-disk.md) | Fixed | Init's look at the store before a kill could deadlock with the FUSE disk |
-| [J-78](J-78-upgrade-spent-on-a-failed-attempt.md) | Open | One unconfirmed fault over an upgrade makes the run invalid |
+| [J-78](J-78-upgrade-spent-on-a-failed-attempt.md) | Fixed | One unconfirmed fault over an upgrade makes the run invalid |
 | [J-84](J-84-deviation-outlasts-its-cause.md) | Fixed | A deviation can make a later, real crash or hang invalid |
 | [K-500](K-500-sync-saves-a-later-rename.md) | Fixed | A sync saved a rename that came after it began |
 | [K-501](K-501-damage-outlasts-a-restore.md) | Fixed | A bit flip excused a node's aborts even after a restore |

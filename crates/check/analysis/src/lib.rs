@@ -49,7 +49,8 @@ pub fn check_segment(
     let record = Record::open(&run_dir.record())
         .with_context(|| format!("can't read {}", run_dir.record().display()))?
         .of_run(&facts.run)
-        .of_result_in(run_dir.folder());
+        .of_result_in(run_dir.folder())
+        .with_prefix(facts.prefix.clone());
     let record = results::event_log::with_redeliveries(record, check_config.model);
     let mut analysis = streaming::check_record(&record, check_config, &questions, evidence)?;
     analysis.never_sent = never_sent(&record, verdict::unrecorded_values(facts));

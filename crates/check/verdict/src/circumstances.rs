@@ -1,6 +1,8 @@
 //! The facts that decide whether the store is blamed for a violation or a failure.
 
-use history::{NodeId, Time};
+use std::collections::BTreeSet;
+
+use history::{Anomaly, NodeId, Time};
 use results::event_log::LoggedEvent;
 use results::journal::{Episode, Journal};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,8 @@ pub struct Circumstances {
     pub hosts: Hosts,
     #[serde(default)]
     pub missed: Vec<results::StoreFailure>,
+    #[serde(default)]
+    pub unexcused: BTreeSet<Anomaly>,
     /// Events, which the record has too unless it is lost.
     pub log: Vec<LoggedEvent>,
 }
@@ -25,11 +29,12 @@ pub struct Circumstances {
 impl Circumstances {
     /// Takes what `other` has beyond these. All of them only grow during a run, so either may be the earlier.
     pub fn add(&mut self, other: Circumstances) {
-        let Circumstances { load, journal, healed, drained_without, hosts, missed, log } = other;
+        let Circumstances { load, journal, healed, drained_without, hosts, missed, unexcused, log } = other;
         let Journal { episodes, incidents, given_up, restores } = journal;
         self.load = self.load.filter(|own| own.end.is_some()).or(load).or(self.load);
         self.healed = self.healed.or(healed);
         self.hosts.add(hosts);
+        self.unexcused.extend(unexcused);
         keep_longer(&mut self.missed, missed);
         keep_longer(&mut self.drained_without, drained_without);
         self.log.extend(missing_from(&self.log, log));
@@ -43,16 +48,18 @@ impl Circumstances {
     pub(crate) fn add_to(self, facts: &mut Facts) {
         let mut all = Circumstances::of(facts);
         all.add(self);
-        let Circumstances { load, journal, healed, drained_without, hosts, missed, log } = all;
+        let Circumstances { load, journal, healed, drained_without, hosts, missed, unexcused, log } = all;
         facts.ended_before_load &= load.is_none();
         (facts.load, facts.journal, facts.healed) = (load, journal, healed);
         (facts.drained_without, facts.hosts, facts.missed) = (drained_without, hosts, missed);
+        facts.unexcused = unexcused;
         facts.add_events(log);
     }
 
     pub fn of(facts: &Facts) -> Circumstances {
-        let Facts { load, journal, healed, drained_without, hosts, missed, log, .. } = facts.clone();
-        Circumstances { load, journal, healed, drained_without, hosts, missed, log }
+        let Facts { load, journal, healed, drained_without, hosts, missed, unexcused, log, .. } =
+            facts.clone();
+        Circumstances { load, journal, healed, drained_without, hosts, missed, unexcused, log }
     }
 }
 

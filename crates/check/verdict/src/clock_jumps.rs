@@ -16,7 +16,7 @@ impl Facts {
     /// are all in the journal once the last fault has been healed.
     pub fn checked_model(&self) -> Model {
         let model = self.plan.checked_model();
-        match (model.group(), self.healed) {
+        match (model.group(), self.journalled_until()) {
             (Some(GroupModel::Log(settings)), Some(healed))
                 if settings.jumps_span_retention || settings.retention_without_jumps.is_some() =>
             {

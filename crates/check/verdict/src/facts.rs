@@ -1,12 +1,12 @@
 //! What the controller observed of a run, and the record does not show.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use history::{Anomaly, Interval, NodeId, Time};
 use plan::Plan;
-use record::{Gap, Record};
+use record::{Gap, Prefix, Record};
 use results::event_log::LoggedEvent;
 use results::journal::{Incident, Journal};
 use results::{Harm, Problem};
@@ -50,6 +50,9 @@ pub struct Facts {
     /// What the record's event streams lack. `None` until they have been read.
     #[serde(skip)]
     pub log_gaps: Option<Vec<Gap>>,
+    /// How much of the record can be judged, if it has no manifest.
+    #[serde(skip)]
+    pub prefix: Option<Prefix>,
     /// The events of the `log` that the record lacks, and that some process still knew.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unrecorded: Vec<LoggedEvent>,
@@ -77,6 +80,9 @@ pub struct Facts {
     /// The violations that the verifier confirmed while the run went on, up to a limit.
     #[serde(default)]
     pub confirmed: Vec<Violation>,
+    /// The kinds of those violations after which the controller looked at the nodes and their hosts, and found no excuse.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unexcused: BTreeSet<Anomaly>,
     /// The recovery limits that the store was seen to miss while the run went on, up to a limit.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed: Vec<results::StoreFailure>,
@@ -126,6 +132,9 @@ impl Facts {
         self.log_gaps = Some(gaps.context(
             "the record has an event that this version of Faultline does not know; use the version that wrote it",
         )?);
+        if record.manifest().is_none() {
+            self.add_prefix(&log);
+        }
         let mut others = std::mem::replace(&mut self.log, log);
         others.append(&mut self.unrecorded);
         self.add_events(others);
@@ -136,7 +145,7 @@ impl Facts {
     pub fn with_events_of(self, other: &Facts) -> Facts {
         let (log, log_gaps, unrecorded) =
             (other.log.clone(), other.log_gaps.clone(), other.unrecorded.clone());
-        Facts { log, log_gaps, unrecorded, ..self }
+        Facts { log, log_gaps, unrecorded, prefix: other.prefix.clone(), ..self }
     }
 
     /// Whether the run was ended early on purpose, by a cancellation or at its first violation. It then lacks evidence, such
@@ -221,6 +230,7 @@ impl Facts {
             journal: Journal::default(),
             log: Vec::new(),
             log_gaps: None,
+            prefix: None,
             unrecorded: Vec::new(),
             healed: None,
             exits_collected: false,
@@ -232,6 +242,7 @@ impl Facts {
             events: Vec::new(),
             drivers: Vec::new(),
             confirmed: Vec::new(),
+            unexcused: BTreeSet::new(),
             missed: Vec::new(),
             clocks_are_suspect: false,
             first_violation: None,

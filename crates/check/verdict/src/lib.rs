@@ -22,6 +22,7 @@ pub mod known;
 mod leads;
 mod log_excerpt;
 pub mod migration;
+mod prefix;
 mod ranges;
 mod restores;
 mod result;
@@ -45,6 +46,7 @@ pub use facts::{Event, Facts, Load};
 pub use hosts::Hosts;
 pub use incidents::{INCIDENT_REPORT_LAG, too_many_incidents};
 pub use leads::Lead;
+pub use prefix::LoggedFacts;
 pub use result::{
     ClockReport, CostReport, GapReport, HostClock, LoadReport, ProcessCost, RecordReport, RunReport,
     RunResult, Timing,
@@ -52,8 +54,8 @@ pub use result::{
 pub use results::health::HostProblem;
 pub use results::obligations::Obligation;
 pub use rules::{
-    clock_faults_outlasted_at, conclude, hidden_until, questions, rules_out_pass, unexplained_hangs,
-    unrecorded_values,
+    clock_faults_outlasted_at, conclude, hidden_until, questions, rules_out_pass, unexcused_anomalies,
+    unexplained_hangs, unrecorded_values,
 };
 pub use run_dir::{ConfirmedSoFar, RunDir, write_derived};
 pub use signatures::Failure;

@@ -15,7 +15,8 @@ const MAX_EXCUSED_SHARE: f64 = 0.75;
 /// unless a restore was left unfinished. Until then no loss is excused, and none is blamed.
 pub(crate) fn with_times(settings: eventual::Settings, facts: &Facts) -> eventual::Settings {
     let restores = &facts.journal.restores;
-    let are_known = settings.restores_unknown && facts.healed.is_some() && restores.unfinished.is_none();
+    let are_known =
+        settings.restores_unknown && facts.journalled_until().is_some() && restores.unfinished.is_none();
     match are_known.then(|| Restores::new(restores.finished.clone())).flatten() {
         Some(restores) => eventual::Settings { restores_unknown: false, restores, ..settings },
         None => settings,

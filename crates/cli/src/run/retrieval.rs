@@ -103,6 +103,8 @@ impl Retrieved {
         let mut keys: BTreeSet<_> = facts.confirmed.iter().map(|violation| violation.key.clone()).collect();
         for result in folders.filter_map(|folder| RunDir::at(folder).result().ok()) {
             let violations = result.run_verdict.violations().iter();
+            // The controller that reached that result had every excuse.
+            facts.unexcused.extend(violations.clone().map(|violation| violation.kind));
             facts
                 .confirmed
                 .extend(violations.filter(|violation| keys.insert(violation.key.clone())).cloned());

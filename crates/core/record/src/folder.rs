@@ -13,8 +13,8 @@ use serde::de::IgnoredAny;
 use crate::copies::{Copies, Location};
 use crate::redeliveries::{Redeliveries, Unacknowledged};
 use crate::{
-    Assembler, Closure, FileName, Frame, FrameNo, Gap, Manifest, Search, Stream, Summary, SuspectClocks,
-    Timed,
+    Assembler, Closure, FileName, Frame, FrameNo, Gap, Listed, Manifest, Prefix, Search, Stream, Summary,
+    SuspectClocks, Timed,
 };
 
 /// About how many operations are handed over at a time: few enough to stay in a core's cache.
@@ -24,6 +24,8 @@ const BATCH_OPS: usize = 2048;
 #[derive(Debug)]
 pub struct Record {
     manifest: Result<Manifest, String>,
+    /// Used only if there is no manifest.
+    prefix: Option<Prefix>,
     files: BTreeMap<Stream, Vec<(FileName, Location)>>,
     redeliveries: Redeliveries,
 }
@@ -40,7 +42,7 @@ pub struct Reading {
 /// One stream of a [`Record`], a batch at a time.
 pub struct Cursor<'a> {
     copies: Copies<'a>,
-    closure: Option<&'a Closure>,
+    closure: Option<Closure>,
     redeliveries: &'a Redeliveries,
     progress: Progress,
 }
@@ -55,6 +57,7 @@ impl Default for Record {
     fn default() -> Record {
         Record {
             manifest: Err("there is no record".into()),
+            prefix: None,
             files: BTreeMap::new(),
             redeliveries: Redeliveries::default(),
         }
@@ -154,10 +157,36 @@ impl Record {
         self.manifest.as_ref().ok()
     }
 
-    /// The streams of operations that the manifest lists, or without one, those that there are files of.
+    /// Lets a record that has no manifest be checked up to the end of `prefix`.
+    pub fn with_prefix(self, prefix: Option<Prefix>) -> Record {
+        Record { prefix, ..self }
+    }
+
+    /// No operation that began before this is in a stream that [`streams`](Self::streams) leaves out.
+    pub fn listed_until(&self) -> Moment {
+        match (self.manifest(), &self.prefix) {
+            (Some(_), _) => Moment::NEVER,
+            (None, Some(prefix)) => prefix.until.exact(),
+            (None, None) => Moment::BEGINNING,
+        }
+    }
+
+    /// The streams of operations, if the manifest or else the prefix lists them.
+    fn listed(&self) -> Option<Vec<Listed>> {
+        let sealed = self.manifest().map(|manifest| manifest.streams.iter().map(Listed::from).collect());
+        sealed.or_else(|| Some(self.prefix.as_ref()?.streams.clone()))
+    }
+
+    /// The gap of a record that has no manifest.
+    fn unsealed_end(&self) -> Option<Gap> {
+        let what = format!("the manifest is unreadable: {}", self.manifest_error()?);
+        Some(Gap { after: self.listed_until(), ..Gap::anywhere(what) })
+    }
+
+    /// The streams of operations that are listed, or with no list, those that there are files of.
     pub fn streams(&self) -> Vec<Stream> {
-        match self.manifest() {
-            Some(manifest) => manifest.streams.iter().map(|sealed| sealed.stream).collect(),
+        match self.listed() {
+            Some(listed) => listed.iter().map(|one| one.stream).collect(),
             None => self.files.keys().copied().filter(|stream| !stream.id.holds_events()).collect(),
         }
     }
@@ -255,10 +284,10 @@ impl Record {
 
     /// A cursor over one stream, for a reader that keeps the streams in step by their watermarks.
     pub fn cursor(&self, stream: Stream) -> Cursor<'_> {
-        let sealed = self.manifest().and_then(|all| all.streams.iter().find(|one| one.stream == stream));
+        let listed = self.listed().into_iter().flatten().find(|one| one.stream == stream);
         Cursor {
             copies: Copies::new(self.files_of(stream)),
-            closure: sealed.map(|sealed| &sealed.closure),
+            closure: listed.and_then(|listed| listed.closure),
             redeliveries: &self.redeliveries,
             progress: Progress::Reading(Box::new(Assembler::new(stream.id, FrameNo(0)))),
         }
@@ -268,12 +297,10 @@ impl Record {
     pub fn reading(&self, mut streams: Vec<Summary>) -> Reading {
         streams.sort_by_key(|summary| summary.stream);
         let recorded = streams.iter().map(|summary| summary.recorded).sum();
-        let no_manifest =
-            self.manifest.as_ref().err().map(|why| format!("the manifest is unreadable: {why}"));
         let unread =
             self.streams().into_iter().filter(|one| streams.iter().all(|read| read.stream != one.id));
-        let gaps = (no_manifest.into_iter().chain(unread.map(|one| format!("{} was not read", one.id))))
-            .map(Gap::anywhere)
+        let gaps = (self.unsealed_end().into_iter())
+            .chain(unread.map(|one| Gap::anywhere(format!("{} was not read", one.id))))
             .chain(streams.iter().filter_map(|summary| summary.gap.clone()))
             .collect();
         Reading { issued: self.manifest().map_or(recorded, Manifest::issued), recorded, gaps, streams }
@@ -288,26 +315,26 @@ impl Record {
     }
 
     fn search(&self, id: OpId) -> Result<Option<Timed>, Gap> {
-        let manifest = self.manifest.as_ref().map_err(Gap::anywhere)?;
-        let Some(sealed) = manifest.streams.iter().find(|sealed| sealed.workers.contains(&id.worker)) else {
-            return Ok(None);
+        let listed = self.listed().into_iter().flatten().find(|listed| listed.workers.contains(&id.worker));
+        let Some(Listed { stream, closure, .. }) = listed else {
+            return self.unsealed_end().map_or(Ok(None), Err);
         };
-        let (files, end) = (self.files_of(sealed.stream), sealed.closure.end.frame);
+        let (files, end) = (self.files_of(stream), closure.map_or(FrameNo(u32::MAX), |it| it.end.frame));
         let chunks = files.iter().map(|(name, _)| name.first).filter(|&first| first < end);
-        let (mut search, mut copies) = (Search::new(sealed.stream.id, id, chunks), Copies::new(files));
+        let (mut search, mut copies) = (Search::new(stream.id, id, chunks), Copies::new(files));
         while search.wanted() < end {
             match copies.frame(search.wanted()).map(|frame| search.feed(frame)) {
                 Some(Ok(Some(timed))) => return Ok(Some(timed)),
                 Some(Ok(None)) => {}
                 None if search.skip() => {}
                 None | Some(Err(_)) => {
-                    let what = format!("{} of {} is unreadable", search.wanted(), sealed.stream.id);
-                    let gap = Gap { what, after: search.horizon(), stream: Some(sealed.stream.id) };
-                    return search.end(Some(&sealed.closure)).map(Some).ok_or(gap);
+                    let what = format!("{} of {} is unreadable", search.wanted(), stream.id);
+                    let gap = Gap { what, after: search.horizon(), stream: Some(stream.id) };
+                    return search.end(closure.as_ref()).map(Some).ok_or(gap);
                 }
             }
         }
-        Ok(search.end(Some(&sealed.closure)))
+        Ok(search.end(closure.as_ref()))
     }
 
     fn files_of(&self, stream: Stream) -> &[(FileName, Location)] {
@@ -367,7 +394,7 @@ impl Cursor<'_> {
                 None | Some(Err(_)) => break,
             }
         }
-        let summary = assembler.end(self.closure, ops);
+        let summary = assembler.end(self.closure.as_ref(), ops);
         afterwards(assembler);
         self.progress = Progress::Ended(summary.clone());
         Some(summary)

@@ -7,7 +7,7 @@
 //! write a stream of [events](Record::each_event).
 //!
 //! Where a stream ends is never inferred from the frames that are found. The [`Manifest`] gives the end, and
-//! a [`Record`] reports anything that is missing as a [`Gap`].
+//! a [`Record`] reports anything that is missing as a [`Gap`]. With no manifest, only a [`Prefix`] can be checked.
 //!
 //! There is no network and no runtime here, so that the verifier can read a record with little else.
 //! Getting frames onto several disks is the `recorder` crate's job.
@@ -23,6 +23,7 @@ mod folder;
 mod frame;
 mod manifest;
 mod margin;
+mod prefix;
 mod redeliveries;
 mod reply_size;
 mod search;
@@ -40,6 +41,7 @@ pub use folder::{Cursor, Reading, Record};
 pub use frame::{Frame, Frames, MAX_FRAME_BYTES};
 pub use manifest::{Closure, Gap, Manifest, Proof, Sealed, VERSION};
 pub use margin::{Margin, Widths};
+pub use prefix::{Listed, Prefix};
 pub use redeliveries::Unacknowledged;
 pub use reply_size::{OversizedReply, fit};
 pub use search::Search;

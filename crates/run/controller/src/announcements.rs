@@ -19,6 +19,7 @@ use crate::{Mode, fallback};
 
 /// How long the nemesis may take to make its events durable, and then the copies to be saved.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(5);
+const LOOK_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A broken store may fail all the time, and each save reads the run's whole journal.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A failure is dated late by up to twice its clock's skew bound, and a check of health early by as much.
@@ -111,8 +112,12 @@ impl Run {
             _ = tokio::join!(flush, sleep(skew.min(MAX_WAIT_BEFORE_CHECK)));
         }
         if has_new_store_failure || seen.violated_keys > handled.violated_keys {
-            let sighting = self.roles.poll(RoleKind::Nemesis, &nemesis::SightNodes, SAVE_TIMEOUT);
-            tokio::join!(sighting, self.commit_health_of_nodes()).1?;
+            // A nemesis that is being replaced, or a node that is being restarted, fails a look at once.
+            let began = Instant::now();
+            while self.look_at_cluster().await?.is_none() && began.elapsed() < SAVE_TIMEOUT {
+                sleep(LOOK_RETRY_PAUSE).await;
+            }
+            self.commit_checks().await?;
             let missed = Vec::from_iter(self.reports().missed.iter().take(MISSES_KEPT).cloned());
             if missed.len() > self.state().missed.len() {
                 self.update_state(|state| state.missed = missed).await?;

@@ -209,6 +209,7 @@ fn may_excuse(logged: &LoggedEvent) -> bool {
         RunEvent::Reply(event) => event.client_failure().is_some(),
         RunEvent::Service(_)
         | RunEvent::Health(_)
+        | RunEvent::Control(_)
         | RunEvent::Latency(_)
         | RunEvent::CheckBegins(_)
         | RunEvent::Check(_)

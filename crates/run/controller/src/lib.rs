@@ -34,6 +34,7 @@ mod network_checks;
 mod orphaned_connections;
 mod phases;
 mod placement;
+mod prefixes;
 mod provision;
 mod replacement;
 mod roles;
@@ -117,6 +118,7 @@ async fn lead(run: Run) -> Result<()> {
         Err(error) = run.world.maintain_record() => Err(error),
         Err(error) = run.publish_statuses() => Err(error),
         never = Box::pin(run.announce_failures()) => match never {},
+        never = Box::pin(run.mark_prefixes()) => match never {},
         Err(error) = run.date_logs() => Err(error),
         Err(error) = run.watch_health() => Err(error),
         never = run.watch_availability() => match never {},

@@ -80,18 +80,36 @@ impl Run {
         Ok(self.with_checks(self.state().hosts))
     }
 
-    /// Checks the machines that have nodes, and commits that they were checked.
-    pub(crate) async fn commit_health_of_nodes(&self) -> Result<()> {
-        let layout = self.machines.layout();
-        let places = layout.places.iter().filter(|place| !place.nodes.is_empty());
-        self.check_once(places.map(|place| &place.machine.name)).await?;
+    /// Checks the machines whose nodes have not been given up, and returns whether they all answered. The time `after` has
+    /// passed already.
+    pub(crate) async fn check_hosts_of_nodes(&self, after: Time) -> Result<bool> {
+        let (layout, lost) =
+            (self.machines.layout(), self.state().harm.map(|it| it.lost).unwrap_or_default());
+        let places = layout.places.iter().filter(|place| place.nodes.iter().any(|node| !lost.contains(node)));
+        let answered = self.check_once(places.clone().map(|place| &place.machine.name)).await?;
+        let checked = &mut self.reports().health_checked;
+        for machine in &answered {
+            checked.entry((*machine).clone()).and_modify(|at| at.0 = at.0.max(after.0)).or_insert(after);
+        }
+        Ok(answered.len() == places.count())
+    }
+
+    /// Commits when each machine was last checked.
+    pub(crate) async fn commit_checks(&self) -> Result<()> {
         self.update_state(|state| state.hosts = self.with_checks(std::mem::take(&mut state.hosts))).await
     }
 
-    async fn check_once(&self, machines: impl Iterator<Item = &MachineName>) -> Result<()> {
-        let check =
-            async |machine| timeout(LAST_CHECK_TIMEOUT, self.check_health(machine)).await.unwrap_or(Ok(()));
-        join_all(machines.map(check)).await.into_iter().collect()
+    /// Returns the `machines` that answered in time.
+    async fn check_once<'a>(
+        &self,
+        machines: impl Iterator<Item = &'a MachineName>,
+    ) -> Result<Vec<&'a MachineName>> {
+        let check = async |machine| {
+            let has_answered =
+                timeout(LAST_CHECK_TIMEOUT, self.check_health(machine)).await.unwrap_or(Ok(false));
+            has_answered.map(|has_answered| has_answered.then_some(machine))
+        };
+        join_all(machines.map(check)).await.into_iter().filter_map(Result::transpose).collect()
     }
 
     /// Commits each driver's crash that an agent knows of. The agent commits it too, but may have failed to, or not yet
@@ -117,14 +135,14 @@ impl Run {
         }
     }
 
-    /// Fails only if the coordination store does. A machine that does not answer stays unchecked.
-    async fn check_health(&self, machine: &MachineName) -> Result<()> {
+    /// Returns whether the machine answered. Fails only if the coordination store does.
+    async fn check_health(&self, machine: &MachineName) -> Result<bool> {
         let asked = self.world.now().map(|now| now.earliest);
         let reports = match async { self.machines.agent(machine)?.check_health().await }.await {
             Ok(reports) => reports,
             Err(error) => {
                 debug!("can't check the health of {machine}: {error:#}");
-                return Ok(());
+                return Ok(false);
             }
         };
         let answered = self.world.now().map(|now| now.latest);
@@ -141,7 +159,7 @@ impl Run {
             }
         }
         self.reports().health_checked.extend(asked.map(|asked| (machine.clone(), asked)));
-        Ok(())
+        Ok(true)
     }
 
     /// Ends the load for a node that broke down by itself. It is never recreated, so the run can't pass. The nemesis would
@@ -175,7 +193,7 @@ impl Run {
         .await
     }
 
-    fn log_checks(&self) {
+    pub(crate) fn log_checks(&self) {
         for Place { machine, nodes, .. } in self.machines.layout().places {
             let until = self.reports().health_checked.get(&machine.name).copied().unwrap_or(Time(i64::MIN));
             let event = ProcessEvent::HostChecked { machine: machine.name.to_string(), nodes };

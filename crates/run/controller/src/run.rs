@@ -1,13 +1,13 @@
 //! The leading controller's state: what it has committed, and what the roles last reported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use coordination::timeouts::CLOCK_STAMP_TIMEOUT;
 use coordination::{Coordinator, Key, MachineName, Role, RoleContext, RunId, Stopwatch, Transaction};
-use history::{NodeId, Time};
+use history::{Anomaly, NodeId, Time};
 use live_check::Confirmed;
 use parking_lot::{Mutex, MutexGuard};
 use results::event_log::EventLog;
@@ -61,6 +61,8 @@ pub(crate) struct State {
     pub hosts: Hosts,
     /// As [`Facts::missed`].
     pub missed: Vec<results::StoreFailure>,
+    /// As [`Facts::unexcused`].
+    pub unexcused: BTreeSet<Anomaly>,
     pub events: Vec<Event>,
     pub first_violation: Option<Time>,
     /// Whether a violation is of a kind that the plan does not list as known. It is kept only under `--fail-fast`.
@@ -91,6 +93,7 @@ impl State {
             problems: self.problems.into_iter().chain(crashes).collect(),
             hosts: self.hosts,
             missed: self.missed,
+            unexcused: self.unexcused,
             events: set_ups.chain(self.events).collect(),
             drivers: committed_progress(store).await?.into_iter().collect(),
             confirmed: Confirmed::merge(store.list(&Confirmed::ALL).await?),
@@ -151,10 +154,10 @@ pub async fn last_known(run: &RunId, run_spec: &RunSpec, store: &Coordinator) ->
 
 /// Leaves out the events, which are not in the coordination store.
 pub(crate) async fn read_circumstances(store: &Coordinator) -> Result<Circumstances> {
-    let State { load, healed, drained_without, hosts, missed, .. } =
+    let State { load, healed, drained_without, hosts, missed, unexcused, .. } =
         store.value(&STATE).await?.unwrap_or_default();
     let journal = nemesis::read_journal(store).await?;
-    Ok(Circumstances { load, journal, healed, drained_without, hosts, missed, log: Vec::new() })
+    Ok(Circumstances { load, journal, healed, drained_without, hosts, missed, unexcused, log: Vec::new() })
 }
 
 /// The run, as its leader sees it.

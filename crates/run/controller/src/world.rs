@@ -14,7 +14,7 @@ use clock_sync::Follower;
 use coordination::{MachineName, Role, RoleContext};
 use futures::future::BoxFuture;
 use history::Time;
-use record::Manifest;
+use record::{Listed, Manifest};
 use recorder::{Policy, RecordedLog, StreamManager};
 use results::event_log::{EventLog, LoggedEvent};
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -34,6 +34,8 @@ pub(crate) trait World: Send + Sync {
     async fn maintain_record(&self) -> Result<Infallible>;
     /// Whether the record would stay whole without these recorders.
     async fn can_spare_recorders(&self, silent: &[Role]) -> Result<bool>;
+    /// As [`StreamManager::list`].
+    async fn list_streams(&self) -> Result<Option<Vec<Listed>>>;
     async fn seal_record(&self) -> Result<Manifest>;
     /// Copies the sealed record's operations and manifest from the recorders into `folder`.
     async fn collect_record(&self, manifest: &Manifest, folder: &Path) -> Result<()>;
@@ -107,6 +109,10 @@ impl World for RealWorld {
 
     async fn can_spare_recorders(&self, silent: &[Role]) -> Result<bool> {
         self.streams.can_spare(silent).await
+    }
+
+    async fn list_streams(&self) -> Result<Option<Vec<Listed>>> {
+        self.streams.list().await
     }
 
     async fn seal_record(&self) -> Result<Manifest> {

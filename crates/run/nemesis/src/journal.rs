@@ -35,12 +35,18 @@ const MAX_PACKED_BYTES: usize = 1 << 20;
 
 /// Reads the journal from the run's part of the coordination store.
 pub async fn read_journal(store: &Coordinator) -> anyhow::Result<Journal> {
+    read_journal_from(store, 0).await
+}
+
+/// As [`read_journal`], without the episodes before the one at the place `first`.
+pub async fn read_journal_from(store: &Coordinator, first: usize) -> anyhow::Result<Journal> {
     let mut episodes = Vec::new();
     loop {
-        let page = read_page(store, episodes.len() / PAGE).await?;
+        let page = read_page(store, first / PAGE + episodes.len() / PAGE).await?;
         let last = page.len() < PAGE;
         episodes.extend(page);
         if last {
+            episodes.drain(..episodes.len().min(first % PAGE));
             let (incidents, given_up) = (store.values(&INCIDENTS).await?, store.value(&GIVEN_UP).await?);
             let restores = store.value(&agent::RESTORES).await?.unwrap_or_default();
             return Ok(Journal { episodes, incidents, given_up, restores });

@@ -74,7 +74,7 @@ pub use cluster::Cluster;
 pub use cluster::world::{StartNodes, World};
 pub use deadlines::{finish_timeout, outage_timeout, schedule_timeout};
 pub use executor::stop_timeout;
-pub use journal::{HARM, SURVIVORS_HEALED, read_journal};
+pub use journal::{HARM, SURVIVORS_HEALED, read_journal, read_journal_from};
 pub use nemesis::Nemesis;
 pub use requests::FailureSummary;
 pub use requests::{
@@ -125,7 +125,7 @@ pub async fn serve_in<W: World + 'static>(
         .on(|nemesis, AwaitsReport { within }| async move { Ok(nemesis.awaits_report(within).await) })
         .on(|nemesis, Hold { is_held }| async move { Ok(nemesis.hold(is_held)) })
         .on(|nemesis, AwaitOutage { since, lost }| async move { Ok(nemesis.await_outage(since, lost).await) })
-        .on(|nemesis, _: SightNodes| async move { nemesis.sight_nodes().await })
+        .on(|nemesis, SightNodes { after }| async move { nemesis.sight_nodes(after).await })
         .on(|nemesis, _: PollExits| async move { Ok(nemesis.poll_exits().await) })
         .on(|nemesis, CollectExits { within }| async move { Ok(nemesis.collect_exits(within).await) })
         .on(|nemesis, ExamineCluster { since }| async move { nemesis.examine_cluster(since).await })

@@ -41,6 +41,8 @@ pub struct Nemesis {
     finished: SetOnce<Evidence>,
     /// Held while the store recovers from an outage between episodes.
     recovering: tokio::sync::Mutex<()>,
+    /// Keeps an earlier sighting from being committed over a later one.
+    committing_sighting: tokio::sync::Mutex<()>,
     executor: Executor,
 }
 
@@ -63,6 +65,7 @@ impl Nemesis {
             examined_incident: Mutex::default(),
             finished: SetOnce::new(),
             recovering: Default::default(),
+            committing_sighting: Default::default(),
         })
     }
 
@@ -104,9 +107,15 @@ impl Nemesis {
     }
 
     /// Answers [`SightNodes`](crate::SightNodes).
-    pub async fn sight_nodes(&self) -> Result<()> {
-        let seen = self.executor.machine_monitor.sight_all().await;
-        Ok(self.executor.store.put(&journal::NODES_SEEN, &seen).await?)
+    pub async fn sight_nodes(&self, after: Time) -> Result<bool> {
+        let Executor { machine_monitor, watchdog, failures, store, .. } = &self.executor;
+        let nodes = &self.executor.all() - &self.executor.lost_nodes();
+        let exits = join_all(nodes.iter().map(|node| watchdog.has_logged_exits(*node)));
+        let ((), exits) = tokio::join!(machine_monitor.sight_all(after), exits);
+        let _committing = self.committing_sighting.lock().await;
+        let seen = |nodes: &Nodes| machine_monitor.last_seen(nodes).unwrap_or(after);
+        store.put(&journal::NODES_SEEN, &seen(&self.executor.all())).await?;
+        Ok(seen(&nodes).0 >= after.0 && !exits.contains(&false) && failures.flush().await.is_ok())
     }
 
     /// Answers [`PollExits`](crate::PollExits).

@@ -150,9 +150,13 @@ pub struct PollExits;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FlushEvents;
 
-/// Answered once the nemesis has asked after every node, so that the later loss of one is not dated before this request.
+/// Has the nemesis ask after every node. The answer is true if each still exists or has been given up, and its exits so far
+/// are durably logged. No nemesis then dates the loss of a node before `after`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct SightNodes;
+pub struct SightNodes {
+    /// A time of the reference clock that had passed when this request was sent.
+    pub after: Time,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
@@ -184,5 +188,5 @@ rpc::requests! {
     AwaitOutage => bool;
     PollExits => FailureSummary;
     FlushEvents => ();
-    SightNodes => ();
+    SightNodes => bool;
 }

@@ -1,5 +1,6 @@
 //! A violation that a run has confirmed is in its result, whatever then happens to the tester.
 
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -138,13 +139,29 @@ fn a_missed_recovery_is_the_stores_failure_although_the_run_dies_before_its_reco
 
 /// Without the saved copy, the folder is that of a run whose checker had fallen behind.
 #[test]
-fn known_bug_j_29_a_check_finds_a_violation_in_a_record_with_no_manifest() {
+fn a_check_finds_a_violation_in_a_record_with_no_manifest() {
     let mut run = until_a_violation(Setup::new(PLAN));
-    sleep(Duration::from_secs(3));
     let (run_dir, processes) = (RunDir::at(run.folder()), run.processes());
+    let prefix_end = || Some(run_dir.facts().ok()?.prefix?.until.0);
+    // A round that ends after the violation may have begun before it. The next one can't have.
+    let mut last = prefix_end();
+    for _ in 0..3 {
+        last = Some(run.wait_for("the prefix grows", || prefix_end().filter(|end| Some(*end) > last)));
+    }
     run.command.kill();
     run.end();
     processes.iter().for_each(|process| process.await_end());
     run_dir.remove_confirmed();
-    assert!(check(run_dir.folder()).keys().violated > 0);
+    let checked = check(run_dir.folder());
+    assert!(
+        checked.verdict() == Verdict::Incomplete && checked.keys().violated > 0,
+        "{:#?}",
+        checked.reasons()
+    );
+
+    // The other streams read what this one wrote, so nothing can be concluded without it.
+    let files = e2e::frame_files(&run_dir.record());
+    let of_first_stream = |path: &&PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("s0-");
+    files.iter().filter(of_first_stream).for_each(|path| std::fs::remove_file(path).unwrap());
+    assert_eq!(check(run_dir.folder()).keys().violated, 0);
 }

@@ -188,14 +188,16 @@ fn await_load_of_segment(run: &Run, number: usize) {
     });
 }
 
-/// Writes a value that no worker wrote, until a read has seen it.
+/// Writes a value that no worker wrote, until a read has seen it and the controller has found the nodes healthy since.
 fn plant_a_value(run: &Run) {
     run.wait_for("a violation", || {
         let set = r"read own _ < <(hostname -I); exec 3<>/dev/tcp/$own/6379; printf '*3\r\n$3\r\nSET\r\n$2\r\nk0\r\n$1\r\nx\r\n' >&3; read -t 0.2 <&3";
 for node in NODES {
 run.process(node).enter("--net", set).output().unwrap();
 }
-        fs::read_to_string(run.folder().join("confirmed.json")).ok()?.contains("\"k0\"").then_some(())
+        let saved = verdict::RunDir::at(run.folder()).confirmed();
+        let is_examined = |it: &verdict::Violation| saved.circumstances.unexcused.contains(&it.kind);
+        saved.confirmed.iter().any(|it| it.key == "k0" && is_examined(it)).then_some(())
     });
 }
 

@@ -143,6 +143,19 @@ impl Attribution {
     }
 }
 
+/// The kinds of the `confirmed` violations that no event or host's problem in `facts` can excuse. The answer is final if the
+/// nodes and their hosts were looked at after the violations were confirmed.
+pub fn unexcused_anomalies(facts: &Facts) -> BTreeSet<Anomaly> {
+    let losses = facts.timeline().excuses().into_iter().filter(|it| it.effects.contains(&Effect::DataLoss));
+    let first_loss = losses.map(|excuse| excuse.during.from.0).min();
+    let is_unexcused = |violation: &&Violation| {
+        let seen = last_observation(violation, facts.plan.workload.model);
+        let seen = seen.or_else(|| facts.first_confirmed(&facts.confirmed));
+        first_loss.is_none_or(|loss| seen.is_some_and(|seen| seen.0 < loss))
+    };
+    facts.confirmed.iter().filter(is_unexcused).map(|violation| violation.kind).collect()
+}
+
 /// One whole limit with no excuse is enough for blame, so only the last of a longer wait matters.
 fn excuse_for_silence(facts: &Facts, excuses: &[Excuse], failure: &StoreFailure) -> Option<String> {
     let Interval { from, until } = failure.during;

@@ -19,6 +19,7 @@ use plan::FaultKind;
 use record::{FrameNo, Gap, Manifest};
 use results::{Problem, StoreFailure};
 
+pub use self::attribution::unexcused_anomalies;
 pub use self::clients::{rules_out_pass, unrecorded_values};
 pub use self::hangs::unexplained_hangs;
 pub use self::hidden_messages::{clock_faults_outlasted_at, hidden_until};
@@ -63,15 +64,19 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     let record = RecordReport::of(manifest, &gaps, analysis);
     let clock = ClockReport::of(facts, analysis);
     let mut tally = analysis.tally.clone();
-    let Restored { doubts, note: of_restored } = Restored::add_to(&mut tally, facts, &clock, gaps.is_empty());
+    let Restored { doubts, unexamined, note: of_restored } =
+        Restored::add_to(&mut tally, facts, &clock, manifest, gaps.is_empty());
     let Availability { mut missed, inconclusive } = availability(facts, &analysis.service);
     if !gaps.is_empty() {
+        // Beyond the prefix, the journal may lack the fault that explains a wait.
+        missed.retain(|miss| facts.prefix.as_ref().is_none_or(|it| miss.during.until.0 <= it.until.0));
         // Only the operations show a miss, and those were still whole when the run judged them.
         crate::circumstances::keep_longer(&mut missed, facts.missed.clone());
     }
     let timeline = facts.timeline();
-    let Attribution { tally, mut failures, withdrawn, note } =
+    let Attribution { mut tally, mut failures, mut withdrawn, note } =
         Attribution::of(facts, &timeline, &clock, tally, missed);
+    withdrawn.extend(restored::withdraw_unexamined(&mut tally, &unexamined));
     let checks = Checks::of(facts, &timeline);
     failures.extend(checks.failures);
     failures.sort_by_key(|failure| failure.during.until.0);

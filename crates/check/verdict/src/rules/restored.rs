@@ -5,25 +5,42 @@
 use std::collections::BTreeSet;
 
 use history::{Anomaly, count};
+use record::Manifest;
 use serde_json::Value as Json;
 
+use crate::migration::Version;
 use crate::{ClockReport, Facts, Tally, Violation};
 
 pub(crate) struct Restored {
     /// A reason against a pass for each key that has a witness, and passed all the same, and one for the violations that
     /// the clocks put in doubt.
     pub doubts: Vec<String>,
+    /// The kinds of violation that an excuse may explain which was lost with the run.
+    pub unexamined: BTreeSet<Anomaly>,
     pub note: Option<String>,
 }
 
 impl Restored {
     /// `is_whole` says that `tally` counts every key of the run.
-    pub fn add_to(tally: &mut Tally, facts: &Facts, clock: &ClockReport, is_whole: bool) -> Restored {
+    pub fn add_to(
+        tally: &mut Tally,
+        facts: &Facts,
+        clock: &ClockReport,
+        manifest: Option<&Manifest>,
+        is_whole: bool,
+    ) -> Restored {
         let before = tally.keys().violated;
         let trusts_clocks =
             !facts.clocks_are_suspect && clock.hosts.iter().all(|host| host.contradictions == 0);
         let certain =
             facts.confirmed.iter().filter(|violation| trusts_clocks || holds_under_any_clock(violation));
+        let mut unexamined = BTreeSet::new();
+        if may_lack_excuses(facts, manifest) {
+            let is_proved = |kind: &Anomaly| {
+                facts.unexcused.contains(kind) || tally.violations().iter().any(|found| found.kind == *kind)
+            };
+            unexamined.extend(facts.confirmed.iter().map(|kept| kept.kind).filter(|kind| !is_proved(kind)));
+        }
         let contradicted = certain.filter(|violation| !tally.restore(violation, is_whole));
         // A message that an early drain did not find may still have been delivered afterwards.
         let was_drained = |name: &str| facts.drained_at.keys().any(|&key| record::key_name(key) == name);
@@ -40,8 +57,28 @@ impl Restored {
                 count(restored, "key")
             )
         });
-        Restored { doubts, note }
+        Restored { doubts, unexamined, note }
     }
+}
+
+/// Whether the run died, and took with it events that may excuse its last violations. A run before version 6 did not note
+/// which violations it had examined, and keeps them all.
+fn may_lack_excuses(facts: &Facts, manifest: Option<&Manifest>) -> bool {
+    let has_all_events = manifest.is_some() && facts.log_gaps.as_ref().is_none_or(Vec::is_empty);
+    facts.ran_as >= Version::V6 && facts.checked.is_none() && !has_all_events
+}
+
+/// Withdraws the violations of the [`unexamined`](Restored::unexamined) kinds that no known excuse has covered, and says why.
+pub(crate) fn withdraw_unexamined(tally: &mut Tally, unexamined: &BTreeSet<Anomaly>) -> Option<String> {
+    let (before, why) =
+        (tally.keys().violated, "the run died before it had found its nodes and their hosts healthy again");
+    unexamined
+        .iter()
+        .for_each(|kind| tally.withdraw(*kind, &[], &format!("its history is illegal, but {why}")));
+    let keys = before - tally.keys().violated;
+    (keys > 0).then(|| {
+        format!("{why}, so the illegal history of {} is not attributed to the store", count(keys, "key"))
+    })
 }
 
 /// Each violation was confirmed under the measured skew bounds, in the part of its history that those put first. Once a

@@ -126,13 +126,18 @@ fn the_latencies_of_all_segments_make_one_sample() {
 
 /// The record and the coordination store are lost, so nobody can tell whether the host's disk had failed.
 #[test]
-fn known_bug_j_52_a_kept_violation_needs_a_report_of_its_hosts_health() {
+fn a_kept_violation_needs_a_look_at_its_nodes_and_their_hosts() {
     let script = "0..30 load; facts hosts.m1.checked = '@19'; \
                   facts confirmed = [{ key = 'k', kind = 'lost-write', explanation = '', witness = [{ start = '@20', end = '@20' }] }]";
-    let facts = Run::of(script.split("; ")).facts;
-    let nothing =
-        verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(&facts));
-    assert_eq!(verdict::conclude(&facts, None, &nothing).run_verdict.violations(), []);
+    let violations = |more: &str| {
+        let facts = Run::of(script.split("; ").chain([more])).facts;
+        let nothing =
+            verdict::Analysis::none(&verdict::CheckConfig::of(&facts.plan), &verdict::questions(&facts));
+        verdict::conclude(&facts, None, &nothing).run_verdict.violations().len()
+    };
+    assert_eq!(["", "facts unexcused = ['stale-read']"].map(violations), [0; 2]);
+    let kept = ["facts unexcused = ['lost-write']", "facts checked = '@31'", "facts ran_as = 5"];
+    assert_eq!(kept.map(violations), [1; 3]);
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! event: it is a missing interval. Text in an event is for people, and no rule reads it.
 
 mod check;
+mod control;
 mod health;
 mod incident;
 mod latency;
@@ -21,6 +22,7 @@ use history::Interval;
 use serde::{Deserialize, Serialize};
 
 pub use self::check::{CheckEnding, CheckEvent, CheckStart};
+pub use self::control::ControlEvent;
 pub use self::health::{Controls, HealthEvent, Tally};
 pub use self::incident::{IncidentEvent, IncidentKind};
 pub use self::latency::{LatencyEvent, ProbeOutcome, Probes};
@@ -61,6 +63,7 @@ pub enum RunEvent {
     CheckBegins(CheckStart),
     Check(CheckEvent),
     Incident(IncidentEvent),
+    Control(ControlEvent),
     Latency(LatencyEvent),
 }
 

@@ -26,6 +26,8 @@ pub enum Case {
     /// The copies are read as soon as a status shows the failure.
     AnnouncedCrash,
     AnnouncedViolation,
+    /// A node is destroyed with its disk as soon as a status shows a violation, before the nemesis's next poll.
+    ViolationBeforeLoss,
     /// A driver logs a reply that it could not read.
     LostReply,
     /// The leader's machine is lost for good just as the leader has ended a segment.
@@ -39,9 +41,10 @@ impl Injector {
         sleep(self.up_to(8)).await;
         match case {
             Case::AnnouncedCrash => self.crash_once(1).await,
-            Case::AnnouncedViolation => {
+            Case::AnnouncedViolation | Case::ViolationBeforeLoss => {
+                let witness = vec![serde_json::json!({ "start": network.now(), "end": network.now() })];
                 let (key, explanation) = ("k0".to_owned(), "a write is missing".to_owned());
-                let violation = Violation::new(key, Anomaly::LostWrite, explanation, Vec::new());
+                let violation = Violation::new(key, Anomaly::LostWrite, explanation, witness);
                 at_once(Confirmed::commit(&fleet.store, Share { index: 0, of: 1 }, |_| [violation.clone()]));
                 self.record.lock().violated_keys = 1;
             }
@@ -70,6 +73,9 @@ impl Injector {
         }
         while read(&fleet.store, &STATUS).is_none_or(|it| it.store_failures + it.violated_keys == 0) {
             network.after_messages(1).await;
+        }
+        if case == Case::ViolationBeforeLoss {
+            return self.inflict(Failure::Reboot(0, AGENT_LEASE_TTL, SurvivingState::Nothing)).await;
         }
         let copies_on = |machine| fallback_copies(&RunDir::at(fleet.run_folder(machine)));
         let holders =
@@ -105,6 +111,13 @@ fn a_failure_can_be_judged_on_two_machines_before_any_status_shows_it() {
             outcome.log.iter().any(|line| line.contains("2 machines have the failure"))
         });
     }
+}
+
+#[test]
+fn a_violation_that_a_status_has_shown_is_not_excused_by_the_loss_of_a_node() {
+    simulate_all(Scenario::Copies(Case::ViolationBeforeLoss), few_seeds(), |outcome| {
+        (outcome.segments, outcome.violations) == (1, 1)
+    });
 }
 
 #[test]

@@ -421,7 +421,8 @@ impl Failures {
         (starts.count, starts.last) = (starts.count + 1, Instant::now());
     }
 
-    fn has_seen(&self, id: u64) -> bool {
+    /// Whether the exit or the deviation with this id has been logged.
+    pub fn has_seen(&self, id: u64) -> bool {
         self.timeline.lock().has_seen(id)
     }
 

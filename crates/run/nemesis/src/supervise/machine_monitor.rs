@@ -182,16 +182,16 @@ impl MachineMonitor {
         lost_nodes
     }
 
-    /// Asks after every node without waiting for the next poll, and returns the last time at which all existed.
-    pub async fn sight_all(&self) -> Time {
+    /// Asks after every node without waiting for the next poll. The time `after` has passed already. This process's own
+    /// bound on the time may be earlier, by as much as its clock's skew.
+    pub async fn sight_all(&self, after: Time) {
         // The polls deal with a node that is missing. To see it here, just recreated, would hide when it was lost.
         let present = &self.nodes - &self.missing();
-        join_all(present.iter().map(|node| timeout(SILENCE_TIMEOUT, self.sight(*node)))).await;
-        self.last_seen(&self.nodes).unwrap_or(Time(i64::MIN))
+        join_all(present.iter().map(|node| timeout(SILENCE_TIMEOUT, self.sight(*node, after)))).await;
     }
 
-    async fn sight(&self, node: NodeId) -> anyhow::Result<SurvivingState> {
-        let asked_at = self.cluster.now().earliest;
+    async fn sight(&self, node: NodeId, after: Time) -> anyhow::Result<SurvivingState> {
+        let asked_at = Time(self.cluster.now().earliest.0.max(after.0));
         let surviving_state = self.cluster.surviving_state(node).await?;
         if surviving_state == SurvivingState::Node {
             self.last_seen.lock().entry(node).and_modify(|seen| seen.0 = seen.0.max(asked_at.0));
@@ -204,7 +204,7 @@ impl MachineMonitor {
         loop {
             sleep(POLL_INTERVAL).await;
             let asked = Instant::now();
-            let change = match self.sight(node).await {
+            let change = match self.sight(node, Time(i64::MIN)).await {
                 Ok(surviving_state) => {
                     silent_since = None;
                     self.see(node, surviving_state)

@@ -124,6 +124,26 @@ impl Watchdog {
         }
     }
 
+    /// Whether the polls log every exit and deviation that the node has had so far, within a few seconds. This only waits
+    /// for them, since a check of its own would restart the node.
+    pub async fn has_logged_exits(&self, node: NodeId) -> bool {
+        let logged = async {
+            let status = loop {
+                match self.cluster.status(node).await.ok()? {
+                    status if status.has_pending_exit => sleep(POLL_INTERVAL).await,
+                    status => break status,
+                }
+            };
+            let exits = status.recent_exits.iter().map(|exit| exit.id);
+            let ids = Vec::from_iter(exits.chain(status.deviations.iter().map(|met| met.id)));
+            while !ids.iter().all(|id| self.failures.has_seen(*id)) {
+                sleep(POLL_INTERVAL / 5).await;
+            }
+            Some(())
+        };
+        timeout(SILENCE_TIMEOUT, logged).await.is_ok_and(|logged| logged.is_some())
+    }
+
     /// Ends `step`'s holds, and starts or resumes the nodes that no other step holds back. `None` if there are none.
     pub async fn release(&self, step: usize) -> Option<Evidence> {
         let mut held = self.holds.held_nodes();

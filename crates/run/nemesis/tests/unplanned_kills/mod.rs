@@ -85,8 +85,9 @@ async fn no_nemesis_dates_the_loss_of_a_node_before_a_sighting() {
     for (since_poll, is_replaced) in [(130, false), (370, false), (130, true)] {
         let (run, first) = after_an_episode(&kills("'follower'"), 0).await;
         sleep(Duration::from_millis(since_poll)).await;
-        let asked = run.model.now().earliest;
-        first.nemesis.sight_nodes().await.unwrap();
+        // Later than the nemesis's own lower bound on the time.
+        let asked = run.model.now().latest;
+        assert!(first.nemesis.sight_nodes(asked).await.unwrap());
         run.model.facts().dead.insert(LEADER, SurvivingState::Disk);
         let _second = match is_replaced {
             true => {

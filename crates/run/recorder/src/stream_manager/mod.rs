@@ -16,7 +16,7 @@ use coordination::{Coordinator, Role, RoleKind};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use history::Time;
-use record::{FrameNo, Proof};
+use record::{FrameNo, Listed, Proof};
 use rpc::Dialer;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -108,6 +108,18 @@ impl StreamManager {
             failed = keep_copies => failed,
             failed = close_abandoned => failed,
         }
+    }
+
+    /// The streams of operations so far. `None` while an open one has no acknowledged frame, since a reader could not
+    /// tell from when on that stream may have operations.
+    pub async fn list(&self) -> Result<Option<Vec<Listed>>> {
+        let catalog = Catalog::read(&*self.world).await?;
+        let list = |listing: &Listing| {
+            let (stream, workers, closure) = (listing.stream, listing.workers.clone(), listing.closure());
+            let has_begun = closure.is_some() || catalog.settled(listing).frame > FrameNo(0);
+            has_begun.then_some(Listed { stream, workers, closure })
+        };
+        Ok(catalog.listings.iter().filter(|listing| !listing.holds_events()).map(list).collect())
     }
 
     pub fn health(&self) -> Health {

@@ -14,7 +14,8 @@ const ROUND_OPS_A_THREAD: usize = 49_152;
 pub(super) struct Source<'a> {
     readers: Vec<Reader<'a>>,
     spares: Spares,
-    has_manifest: bool,
+    /// Whole streams may be missing after this, if the record has no manifest.
+    listed_until: Moment,
 }
 
 /// One stream, as far as it has been read.
@@ -48,7 +49,7 @@ impl<'a> Source<'a> {
         Source {
             readers: record.streams().into_iter().map(reader).collect(),
             spares: Spares { batches: Mutex::default(), shards },
-            has_manifest: record.manifest().is_some(),
+            listed_until: record.listed_until(),
         }
     }
 
@@ -90,10 +91,8 @@ impl<'a> Source<'a> {
     }
 
     pub fn frontier(&self) -> Frontier {
-        // Without a manifest, whole streams may be missing.
-        let unlisted = if self.has_manifest { Moment::NEVER } else { Moment::BEGINNING };
         let ended = self.readers.iter().filter(|reader| !reader.is_open());
-        let gap = ended.map(|reader| reader.watermark).fold(unlisted, Moment::min);
+        let gap = ended.map(|reader| reader.watermark).fold(self.listed_until, Moment::min);
         Frontier { watermark: self.readers.iter().map(|reader| reader.watermark).fold(gap, Moment::min), gap }
     }
 }
