@@ -107,6 +107,6 @@ CASES = {
     ),
     **{
         "hunt-" + name.replace("_", "-"): dict(mode="up", machines=5, hunt=name)
-        for name in ("survives", "keeps_its_finding", "loses_a_failed_run", "loses_every_run", "gives_way")
+        for name in "survives keeps_its_finding loses_a_failed_run loses_every_run gives_way hears_a_lost_hunter".split()
     },
 }

@@ -63,7 +63,7 @@ class Hunt:
 
     def end(self) -> tuple[dict, int]:
         result = json.loads(self.command.communicate(timeout=300)[0])
-        figures = "verdict verdicts lost starved preempted episodes problems error".split()
+        figures = "verdict verdicts lost starved preempted missing_machines episodes problems error".split()
         self.story = str({name: result[name] for name in figures if name in result})
         return result, self.command.returncode
 
@@ -73,11 +73,13 @@ def survives(trial: Any) -> None:
     hunt = Hunt(trial, "--for", "100s", "--jobs", "3", "--keep-all")
     wait(lambda: len(busy_machines()) > 1)
     hunt.attach_anew()
-    hunt.disrupt("reimage", busy_machines()[:1], 5)
+    hunt.disrupt("reimage", reimaged := busy_machines()[:1], 5)
     hunt.disrupt("restart", trial.rig.roles("etcd")[:1], 3)
     hunt.disrupt("suspend", wait(busy_machines)[:1], 28)
     result, code = hunt.end()
-    trial.score("D116 P12", code == 0, hunt.story)
+    trial.score("D116 P12", set(result["verdicts"]) == {"pass"} and not result["problems"], hunt.story)
+    is_owned_up = code == 4 and reimaged[0].name in result["missing_machines"]
+    trial.score("D130", is_owned_up, f"a machine was wiped with a run that may have failed: {hunt.story}")
     trial.score("D118", result["lost"] + result["preempted"] >= 2, f"a lost run is not counted: {hunt.story}")
     listed = tool(FAULTLINE, "--json", "fleet", "runs", *trial.rig.flags).stdout
     archived = set(re.findall(rf'"(\w*{hunt.id[-10:]}-\d+)"', listed))
@@ -88,6 +90,15 @@ def survives(trial: Any) -> None:
         episodes += json.load(open(f"{out}/result.json"))["coverage"]["episodes"]
     is_backed = len(archived) >= result["runs"] and episodes >= result["episodes"]
     trial.score("D118", is_backed, f"{len(archived)} runs and {episodes} episodes are archived: {hunt.story}")
+
+
+def hears_a_lost_hunter(trial: Any) -> None:
+    """The hunter dies and its agent does not, so the agent can say that the run had not failed."""
+    hunt = Hunt(trial, "--for", "60s", "--jobs", "2")
+    machine = wait(lambda: busy_machines()[1:])[0]
+    hunt.disrupt("kill", [p for p in trial.rig.members(machine) if p.kind == "hunter"], 0)
+    result, code = hunt.end()
+    trial.score("D116 D130 P12", code == 0 and result["lost"] > 0, hunt.story)
 
 
 def keeps_its_finding(trial: Any) -> None:
