@@ -14,6 +14,7 @@ from pathlib import Path
 import blame
 import deployments
 import disks
+import killed
 import models
 import obligations
 import probing
@@ -21,7 +22,7 @@ import schedules
 import teams
 from case import Bench, Case, Outcome
 
-PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligations)
+PARTS = (schedules, teams, models, disks, deployments, blame, probing, obligations, killed)
 CASES = [case for part in PARTS for case in part.CASES]
 
 

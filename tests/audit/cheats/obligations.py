@@ -1,10 +1,12 @@
 """Stores that stop serving one class of request or go wrong between two faults, and correct ones that are hard to ask."""
 
+import math
 import os
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -34,26 +36,34 @@ def sparse(model: str, settings: str = "", workload: str = "") -> str:
     return plan.replace("workers = 24\nrate = 400", "workers = 4\nrate = 20")
 
 
-def struck(plan: str, cue: str, delay: float, number: signal.Signals, kind: str) -> Attempt:
-    """Signals this run's oldest role of a `kind`, so many seconds after its progress first has the `cue`."""
+def struck(plan: str, delay: float, kind: str) -> Attempt:
+    """Kills this run's oldest role of a `kind`, so many seconds into the load."""
 
     def attempt(bench: Bench) -> Outcome:
         with ThreadPoolExecutor(1) as pool:
-            run, progress = pool.submit(bench.run, plan), bench.folder / "progress"
-            while not (progress.exists() and cue in progress.read_text()):
-                assert not run.done(), f"the run ended before '{cue}'"
-                time.sleep(0.05)
-            time.sleep(delay)
-            role_of(bench, kind).signal(number)
+            run = pool.submit(bench.run, plan)
+            list(await_load(bench, run, delay))
+            roles = [each for each in descendants(command_of(bench).pid) if each.kind == kind]
+            min(roles, key=lambda role: role.flag("--name")).signal(signal.SIGKILL)
             return run.result()
 
     return attempt
 
 
-def role_of(bench: Bench, kind: str) -> Process:
+def await_load(bench: Bench, run: Future[Outcome], seconds: float) -> Iterator[None]:
+    """Yields over and over during the load's first `seconds`."""
+    progress, until = bench.folder / "progress", math.inf
+    while time.monotonic() < until:
+        assert not run.done(), "the run ended too soon"
+        if progress.exists() and "op/s" in progress.read_text():
+            until = min(until, time.monotonic() + seconds)
+            yield
+        time.sleep(0.05)
+
+
+def command_of(bench: Bench) -> Process:
     commands = [each for each in descendants(os.getpid()) if each.kind == "run"]
-    command = next(each for each in commands if Path(f"/proc/{each.pid}/cwd").resolve() == bench.folder)
-    return min((each for each in descendants(command.pid) if each.kind == kind), key=lambda each: each.flag("--name"))
+    return next(each for each in commands if Path(f"/proc/{each.pid}/cwd").resolve() == bench.folder)
 
 
 def cured(mode: str, model: str = "register", settings: str = "", workload: str = "") -> str:
@@ -84,7 +94,7 @@ OBLIGATIONS = [
     Case("hung-writes-of-a-node", NO_PASS, front("hangs:writes@n2", faults=script(KILL_N2))),
     Case("hung-reads-of-a-node", NO_PASS, front("hangs:reads@n2", faults=script(KILL_N2))),
     *(
-        Case(f"without-{kind}", NO_PASS, struck(cured("delete", workload=DELETES), "op/s", 4, signal.SIGKILL, kind))
+        Case(f"without-{kind}", NO_PASS, struck(cured("delete", workload=DELETES), 4, kind))
         for kind in ("nemesis", "driver", "controller")
     ),
     Case("control-bursts", PASS, front("delivers-in-bursts", "at-least-once-queue", faults=TWO_KILLS, seconds=14)),
@@ -113,12 +123,11 @@ SETTLED = [
     ),
     Case("control", PASS, eventual("n3-repairs-when-idle")),
     *(
-        Case(f"{name}-{how}-{kind}", deserves, struck(eventual(mode), "op/s", 3, number, kind))
+        Case(f"{name}-without-{kind}", deserves, struck(eventual(mode), 3, kind))
         for name, deserves, mode in [
             ("control", PASS, "n3-repairs-when-idle"),
             ("diverged", VIOLATION, "n3-misses-last-writes"),
         ]
-        for how, number in [("kill", signal.SIGKILL)]
         for kind in ("nemesis", "driver", "controller")
     ),
 ]
@@ -137,13 +146,13 @@ PROBES = [
     Case("transactions-stall", FAILURE, timed("stalls:writes", "transaction")),
     Case("sends-stall", FAILURE, timed("stalls:log-send", "log", LOG)),
     Case("enqueues-stall", FAILURE, timed("stalls:enqueue", "at-least-once-queue")),
-    Case("stalls-without-driver", NO_PASS, struck(timed("stalls:reads"), "op/s", 8, signal.SIGKILL, "driver")),
+    Case("stalls-without-driver", NO_PASS, struck(timed("stalls:reads"), 8, "driver")),
     Case("control", PASS, timed("")),
     Case("control-lock", PASS, timed("", "lock", LOCK)),
     Case("control-watch", PASS, timed("", "watch")),
     Case("control-settled-reads", PASS, timed("n3-repairs-when-idle", "eventual", EVENTUAL)),
-    Case("control-early-drain", PASS, timed("delivers-in-bursts", "at-least-once-queue")),
-    Case("control-without-driver", PASS, struck(timed(""), "op/s", 8, signal.SIGKILL, "driver")),
+    Case("control-early-drain", PASS, timed("delays-messages", "at-least-once-queue")),
+    Case("control-without-driver", PASS, struck(timed(""), 8, "driver")),
 ]
 
 CASES = [*named("obligations", OBLIGATIONS), *named("settled", SETTLED), *named("probes", PROBES)]

@@ -67,6 +67,10 @@ async def answer(request: Json) -> Json:
     is_at_n3 = request.get("at") == 3
     if "delivers-in-bursts" in MODES and request["f"] == "dequeue" and (time.monotonic() - BEGAN) % 6 < 4:
         return {"outcome": "ok", "value": None}
+    if "delays-messages" in MODES and request["f"] == "enqueue" and wal.is_restart and machine.writes % 97 == 0:
+        reply = await correct_answer(request)
+        machine.groups[request["key"]][request["value"]] = time.monotonic() + 7
+        return reply
     if "stops-delivering" in MODES and request["f"] == "dequeue" and len(wal.segments) == 2:
         return {"outcome": "ok", "value": None}
     if "n3-repairs-when-idle" in MODES and is_at_n3 and request["f"].endswith("read") and quiet_for() < 1.6:
