@@ -93,7 +93,9 @@ impl Kernel {
             Sysno::sched_getparam => self.write_u32(b, 0).map(|()| 0),
             Sysno::getpriority => Ok(20),
             Sysno::sched_setaffinity | Sysno::setpriority | Sysno::ioprio_set | Sysno::ioprio_get => Ok(0),
-            Sysno::sched_getscheduler | Sysno::sched_get_priority_min | Sysno::sched_get_priority_max => Ok(0),
+            Sysno::sched_getscheduler => Ok(0),
+            Sysno::sched_get_priority_min => priorities(ia).map(|[least, _]| least),
+            Sysno::sched_get_priority_max => priorities(ia).map(|[_, most]| most),
             Sysno::sched_setscheduler => ensure([SCHED_OTHER, SCHED_BATCH, SCHED_IDLE].contains(&ib), EPERM).map(|()| 0),
 
             // Memory.
@@ -106,7 +108,8 @@ impl Kernel {
             Sysno::mincore => self.mincore(a, b, c),
             Sysno::brk => self.brk(a),
             Sysno::mlock | Sysno::munlock => self.check_mapped(a, b),
-            Sysno::mlockall | Sysno::munlockall => Ok(0),
+            Sysno::mlockall => ensure((1..=MCL_CURRENT | MCL_FUTURE).contains(&ia), EINVAL).map(|()| 0),
+            Sysno::munlockall => Ok(0),
 
             // Any descriptor.
             Sysno::read => self.read(ia, Buffers::one(b, c), None),
@@ -226,4 +229,12 @@ impl Kernel {
 /// Without privilege, an id can only be set to what it is, or be left alone with -1.
 fn keep_ids(ids: &[i32]) -> Outcome {
     ensure(ids.iter().all(|&id| id == -1 || id as u32 == USER), EPERM).map(|()| 0)
+}
+
+fn priorities(policy: i32) -> Outcome<[u64; 2]> {
+    match policy {
+        SCHED_FIFO | SCHED_RR => Ok([1, 99]),
+        SCHED_OTHER | SCHED_BATCH | SCHED_IDLE | SCHED_DEADLINE => Ok([0, 0]),
+        _ => fail(EINVAL),
+    }
 }

@@ -52,6 +52,7 @@ fn each_disk_fault_reaches_the_store_and_ends_with_its_heal() {
         (DiskFault::Full { free_bytes: 0 }, "scenes save", "write: No space left on device"),
         (DiskFault::Slow { latency: seconds(7) }, "scenes save", "saved in 7 s"),
         (DiskFault::Slow { latency: seconds(7) }, "scenes save syncfs", "saved in 7 s"),
+        (DiskFault::Slow { latency: seconds(7) }, "scenes save sync", "saved in 7 s"),
     ] {
         let (mut rig, kind) = (Rig::of(&programs, 1, 1), fault.kind());
         rig.simulation.inject_disk_fault(NODE, fault).unwrap();

@@ -1,6 +1,9 @@
 //! Runs the same programs on the real kernel and in the simulator, and compares what they print.
 
+use std::collections::BTreeSet;
 use std::process::{Command, Stdio};
+
+use sim_supervisor::Config;
 
 use crate::rig::{PROGRAMS, Programs, Rig};
 
@@ -78,4 +81,22 @@ fn random_calls_on_pipes_sockets_and_epoll() {
 #[test]
 fn random_calls_on_memory() {
     behaves_as_on_linux("random_memory", &sequences(), &[]);
+}
+
+#[test]
+fn these_programs_make_every_call_that_is_emulated() {
+    let scripts = ["tcp", "udp", "signals", "processes", "assorted"];
+    let random = ["random_files", "random_descriptors", "random_memory"];
+    let (programs, mut made) = (Programs::build(&[&scripts[..], &random].concat()), BTreeSet::new());
+    for (name, arguments) in
+        scripts.map(|name| (name, "")).into_iter().chain(random.map(|name| (name, " 0 3")))
+    {
+        let mut rig = Rig::new(&Config { lists_calls: true, ..Config::new(1) }, [programs.node(0)]);
+        rig.run(0, &format!("{PROGRAMS}/{name}{arguments}"));
+        made.extend(rig.simulation.take_calls().into_iter().map(|call| call.name));
+    }
+    let arms = include_str!("../../../sim-kernel/src/calls/dispatch.rs").split("Sysno::").skip(1);
+    let emulated = arms.filter_map(|arm| arm.split(' ').next());
+    // On Linux, `sync` would wait for every disk of the machine.
+    assert_eq!(Vec::from_iter(emulated.filter(|&name| !made.contains(name))), ["sync"]);
 }

@@ -136,4 +136,28 @@ static void machine(void) {
     SHOW(syscall(SYS_gettid) == getpid()), SHOW(syscall(9999));
 }
 
-int main(void) { clocks(), directories(), copies(), descriptors(), memory(), machine(); }
+// Calls that the C library no longer makes, or that few programs do.
+static void rare_calls(void) {
+    struct stat status;
+    struct rlimit limit;
+    struct sched_param parameters = {0};
+    gid_t ids[3];
+    int file = TRY(syscall(SYS_open, "rare", O_RDWR | O_CREAT, 0600));
+    SHOW(syscall(SYS_fchmodat, AT_FDCWD, "rare", 0640)), SHOW(fchownat(AT_FDCWD, "rare", -1, -1, 0)), symlink("rare", "to-rare");
+    SHOW(syscall(SYS_stat, "to-rare", &status)), SHOW(status.st_mode), SHOW(syscall(SYS_lstat, "to-rare", &status)), SHOW(status.st_size);
+    SHOW(syscall(SYS_fstat, file, &status)), SHOW(status.st_mode), SHOW(readahead(99, 0, 1)), SHOW(syncfs(99));
+    SHOW(read(syscall(SYS_eventfd, 3), bytes, 8)), SHOW(*bytes);
+    SHOW(syscall(SYS_getrlimit, RLIMIT_CORE, &limit)), SHOW(syscall(SYS_setrlimit, RLIMIT_CORE, &(struct rlimit){1, 0}));
+    pid_t child = syscall(SYS_fork);
+    if (!child) syscall(SYS_tkill, syscall(SYS_gettid), SIGKILL);
+    SHOW(status_of(child));
+    SHOW(getresgid(ids, ids + 1, ids + 2)), SHOW(*ids == getegid()), TRY(getgroups(0, NULL));
+    SHOW(setreuid(-1, geteuid())), SHOW(setregid(-1, -1)), SHOW(setresuid(-1, -1, -1)), SHOW(setresgid(-1, getegid(), -1));
+    SHOW(setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0)));
+    TRY(syscall(SYS_ioprio_get, 1, 0)), SHOW(syscall(SYS_ioprio_set, 1, 0, 3 << 13));
+    SHOW(sched_getparam(0, &parameters)), SHOW(sched_setscheduler(0, SCHED_BATCH, &parameters)), TRY(sched_getscheduler(0));
+    for (int policy = 0; policy < 5; policy++) SHOW(sched_get_priority_min(policy)), SHOW(sched_get_priority_max(policy));
+    SHOW(mlockall(0)), SHOW(munlockall());
+}
+
+int main(void) { clocks(), directories(), copies(), descriptors(), memory(), machine(), rare_calls(); }

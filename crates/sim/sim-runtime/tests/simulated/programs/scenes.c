@@ -79,7 +79,7 @@ static void save(void) {
     int fd = open("state.tmp", O_WRONLY | O_CREAT | O_APPEND, 0600);
     long began = nanoseconds(CLOCK_MONOTONIC);
     if (write(fd, block, sizeof block) < (long)sizeof block) dprintf(1, "write: %m");
-    else if (arguments[2] ? syncfs(fd) : fsync(fd)) dprintf(1, "sync: %m");
+    else if (!arguments[2] ? fsync(fd) : strcmp(arguments[2], "sync") ? syncfs(fd) : syscall(SYS_sync)) dprintf(1, "sync: %m");
     else rename("state.tmp", "state"), dprintf(1, "saved in %ld s", (nanoseconds(CLOCK_MONOTONIC) - began) / 1000000000);
 }
 
