@@ -52,11 +52,12 @@ happened 0 or 1 times in a virtual minute of etcd. A `pause` instruction is chea
 
 A loop that counts its turns is no cycle. The JVM ran into one within its first 12 s, in both of two runs: `java T.java` never finished while its threads were stalled.
 We did not find which loop. A process that generates code is now not stalled, and that command then gave the same trace twice.
-If a store without generated code ever has such a loop, the third option is the next to build.
+No such loop showed in 245 seeds of etcd, 243 of the blind Raft store and 138 of the reference store, each with five kinds of fault at 100 op/s.
+If a store without generated code ever has one, the third option is the next to build.
 
 ## Calls against the real kernel
 
-The same C programs run on Linux and in the simulator. Fixed scripts found nothing but the missing `sendfile`. Seeded random sequences found five differences within 40 seeds of 300 calls:
+The same C programs run on Linux and in the simulator. Fixed scripts found the missing `sendfile`, and a test fails if any emulated call but `sync` is made by none of the programs. Seeded random sequences found five differences within 40 seeds of 300 calls:
 
 - `lseek` succeeds on an eventfd.
 - `FIONREAD` works on a pipe's writing end.

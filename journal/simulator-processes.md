@@ -56,6 +56,9 @@ the supervisor stops: a test stops every 27 µs and gets the same hash. That is 
 for the reference store and 4,500 to 6,000 for etcd. In a profile of the reference store the host's kernel had 35% of the time, of which its scheduler had over half, the simulator 37% and the store 19%.
 We did not build the other design, so we don't know how many of those switches it would save.
 
+The reference store ran at 12 to 14 virtual seconds a CPU-second, against a goal of 20. In one sample of 7 s, about three quarters of its calls were clock reads, each of which saves the vector state and goes through
+the scheduler. Answering those in the stub, as a vDSO would, is the first thing to try. Compiling the kernel at `opt-level = 3` in place of 1 changed nothing that rose above the noise.
+
 ## A paused tokio clock
 
 Tokio can't be asked for its next timer, so a simulation can't be run up to it. Polling each millisecond would cost 1,000 stops for each idle virtual second. So each report says until when

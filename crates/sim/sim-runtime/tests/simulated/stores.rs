@@ -1,9 +1,9 @@
-//! Unmodified stores in Rust, Go and C.
+//! Unmodified programs in Rust, Go, C and Python.
 
 use sim_supervisor::*;
 
 use crate::cluster::{Cluster, Store};
-use crate::rig::Programs;
+use crate::rig::{Programs, Rig};
 
 const RATE: u32 = 20;
 
@@ -39,4 +39,18 @@ fn etcd_serves_under_faults_and_replays() {
 #[test]
 fn redis_serves_under_faults_and_replays() {
     serves_under_faults_and_replays(Store::redis());
+}
+
+#[test]
+fn a_python_program_runs_and_its_random_bytes_follow_the_seed() {
+    let programs = Programs::build(&[]);
+    let [first, replay, other] = [1, 1, 2].map(|seed| {
+        let mut rig = Rig::of(&programs, 1, seed);
+        rig.simulation
+            .write_file(NodeIndex(0), "/config/adapter.py", include_bytes!("programs/adapter.py"))
+            .unwrap();
+        (rig.run(0, "/usr/bin/python3 /config/adapter.py"), rig.simulation.trace())
+    });
+    assert!(first.0.starts_with("echoed\n1800001000\n['a', 'b']\n[(7,)]\nba7816bf\n"), "{}", first.0);
+    assert!(first == replay && first.0 != other.0);
 }
