@@ -12,6 +12,7 @@ Status: fixed.
 
 The quarter is a judgement. It leaves the rule for a file of one key as it was. Applying that rule to the whole file would pass two large keys of which one was never read after its start.
 
-A no-break space, a code fence and Faultline's own lines in one array were refused with advice about something else. The line of an error is now examined for the first two (`history/src/pasted.rs`).
+A no-break space, a code fence and Faultline's own lines in one array were refused with advice about something else. So were an empty file, a comment and lines that end with CR. Each now has its own message, most of them from a look at the error's line (`history/src/pasted.rs`).
+A log whose last message has no line end is whole, if its run had ended.
 
 Tests: `analysis/tests/other_tools/layouts.rs`.

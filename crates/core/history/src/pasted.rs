@@ -1,5 +1,5 @@
-//! The marks that a history picks up when it is copied from a web page or a chat. Each parser would report one as some
-//! other mistake, so the line of an error is examined for them.
+//! The marks that a history picks up when it is copied or edited by hand. Each parser would report one as some other
+//! mistake, so the line of an error is examined for them.
 
 use std::io::{BufRead, BufReader, Read, Seek};
 
@@ -9,7 +9,7 @@ use crate::file::{finish_line, rewind};
 /// Replaces the message of `error` if its line has such a mark.
 pub(crate) fn name_cause(error: Error, input: &mut (impl Read + Seek)) -> Error {
     let Error::Malformed { line, .. } = error else { return error };
-    text_of(line, input).as_deref().and_then(cause).map_or(error, |cause| Error::at(line, cause))
+    text_of(line, input).and_then(|text| cause(&text, line)).map_or(error, |cause| Error::at(line, cause))
 }
 
 fn text_of(line: u64, input: &mut (impl Read + Seek)) -> Option<String> {
@@ -22,7 +22,16 @@ fn text_of(line: u64, input: &mut (impl Read + Seek)) -> Option<String> {
     String::from_utf8(bytes).ok()
 }
 
-fn cause(line: &str) -> Option<String> {
+fn cause(line: &str, number: u64) -> Option<String> {
+    if line.is_empty() && number == 1 {
+        return Some("the file is empty; give the history of a run that made operations".to_owned());
+    }
+    if line.trim_end().contains('\r') {
+        return Some("the file's lines end with a carriage return alone; save it with LF or CRLF".to_owned());
+    }
+    if line.trim_start().starts_with("//") {
+        return Some("this is a comment, which a history can't have; remove it".to_owned());
+    }
     if ["```", "~~~"].iter().any(|fence| line.trim_start().starts_with(fence)) {
         return Some("this is a Markdown code fence; remove it, and keep only the history".to_owned());
     }

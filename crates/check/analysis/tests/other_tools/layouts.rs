@@ -31,6 +31,7 @@ fn a_log_of_several_runs_is_refused() {
     for boundary in ["Running test:\n {:name \"x\"}", "Relative time begins now", "Run complete, writing"] {
         let (boundary, run) = (log(&[boundary]), log(&RUN));
         expect(&[&*boundary, &boundary, &run, &boundary].concat(), "Pass");
+        expect([&*run, &boundary].concat().trim_end(), "Pass");
         expect(&[&*run, &boundary, &run].concat(), "several runs, and the first had ended by line 7");
     }
 }
@@ -148,5 +149,8 @@ fn an_error_names_the_mark_that_pasting_left() {
     {
         expect(&format!("```text\n{file}\n```\n"), "line 1: this is a Markdown code fence");
         expect(&file.replacen(' ', "\u{a0}", 1), "has a no-break space, U+00A0");
+        expect(&format!("// from Monday\n{file}\n"), "line 1: this is a comment");
     }
+    expect(&RUN.join("\r"), "a carriage return alone");
+    expect("", "the file is empty");
 }

@@ -140,7 +140,8 @@ impl<R: Read> Table<R> {
                 return Ok(Some((self.line, entry)));
             }
             let is_passed_over = text.trim().is_empty()
-                || row.is_none() && (self.is_in_error || is_log && text.ends_with('\n'));
+                || row.is_none()
+                    && (self.is_in_error || is_log && (text.ends_with('\n') || self.end_of_run.is_some()));
             if !text.ends_with('\n') {
                 self.require_no_stray()?;
                 self.cut_off = (!is_passed_over).then_some(self.line);
