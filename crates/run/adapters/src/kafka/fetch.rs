@@ -18,6 +18,8 @@ use super::topics::topic_name;
 use crate::{Failure, Key, received};
 
 const MAX_BYTES: i32 = 256 << 10;
+/// The least that a broker's own `fetch.max.bytes` can be.
+const MIN_BROKER_LIMIT: usize = 1 << 10;
 const READ_COMMITTED: i8 = 1;
 const EARLIEST_TIMESTAMP: i64 = -2;
 /// With this id a follower answers for its own copy.
@@ -89,7 +91,7 @@ async fn log_start(
     Ok(partitions.next().context("the response has no partition")?.offset)
 }
 
-/// The broker stops at `MAX_BYTES` even within a batch, so the last may be incomplete and is then left out.
+/// The broker stops at `MAX_BYTES` or its own limit even within a batch, so the last may be incomplete and is then left out.
 /// The first is always sent whole.
 fn decode(mut batches: Bytes) -> Result<Vec<Record>> {
     // A batch begins with its offset in 8 bytes, and the length of the rest in 4.
@@ -99,11 +101,27 @@ fn decode(mut batches: Bytes) -> Result<Vec<Record>> {
         let batch = RecordBatchDecoder::decode(&mut batches);
         records.extend(batch.map_err(|error| Failure::unreadable(error.context("a damaged batch")))?.records);
     }
-    let is_cut_by_the_limit = sent >= MAX_BYTES as usize && batches.len() < sent;
+    let is_cut_by_the_limit = sent >= MIN_BROKER_LIMIT && batches.len() < sent && !has_all_records(&batches);
     if !batches.is_empty() && !is_cut_by_the_limit {
         return Err(Failure::unreadable(anyhow!("a batch is shorter than its length")).into());
     }
     Ok(records)
+}
+
+/// Whether all the records that a batch counts end within these bytes, so that only a damaged length can say otherwise.
+fn has_all_records(batch: &[u8]) -> bool {
+    const ATTRIBUTES_END: usize = 22;
+    const COMPRESSION: u8 = 0b111;
+    const COUNT: usize = 57;
+    // Each record begins with the length of its rest, as a zigzag varint.
+    fn after_record(bytes: &[u8]) -> Option<&[u8]> {
+        let digits = 1 + bytes.iter().take(5).position(|byte| byte & 0x80 == 0)?;
+        let zigzag = bytes[..digits].iter().rfold(0, |sum, byte| sum << 7 | usize::from(byte & 0x7f));
+        bytes.get(digits + zigzag / 2..)
+    }
+    let Some((count, records)) = batch.get(COUNT..).and_then(<[u8]>::split_first_chunk) else { return false };
+    batch[ATTRIBUTES_END] & COMPRESSION == 0
+        && (0..u32::from_be_bytes(*count)).try_fold(records, |rest, _| after_record(rest)).is_some()
 }
 
 /// Leaves out control records and aborted transactions. Each of those lasts until its producer's next abort marker.
@@ -165,6 +183,25 @@ mod tests {
         *batches.last_mut().unwrap() ^= 1;
         let error = decode(batches.freeze()).unwrap_err();
         assert!(matches!(Failure::of(error, Failure::certain), Failure::Unreadable(_)));
+    }
+
+    #[test]
+    fn a_broker_may_have_a_lower_limit_and_a_later_batchs_length_is_still_checked() {
+        let large = |sequence: i32| Record {
+            sequence,
+            value: Some(vec![b'v'; 600].into()),
+            ..data(sequence.into(), 7)
+        };
+        let batch = encode(&[large(0), large(1)]).unwrap();
+        let two = [&batch[..], &batch].concat();
+        for length in batch.len()..two.len() {
+            assert_eq!(decode(Bytes::copy_from_slice(&two[..length])).unwrap().len(), 2, "{length}");
+        }
+        for count in [2, 300] {
+            let mut too_long = vec![batch.clone(); count].concat();
+            too_long[batch.len() + 8] = 1;
+            assert!(decode(too_long.into()).is_err());
+        }
     }
 
     #[test]
