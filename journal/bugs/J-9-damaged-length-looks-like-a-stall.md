@@ -10,4 +10,6 @@ Status: open.
 - **Tests.** `a_reply_whose_length_is_too_great_is_lost`, and those in `refstore/transport.rs` and `kafka/connection.rs`, which try every prefix of a correct reply.
 - **What is open.** The client libraries of etcd, NATS, RabbitMQ, ZooKeeper and PostgreSQL, and those of adapter programs, do not show a partial reply. A damaged HTTP/2 frame from etcd while no call is open is missed too, and so is a header line that has lost its colon in Go.
   `known_bug_j_9_a_nats_message_whose_length_is_too_great_is_lost` shows the first.
+- **Counting bytes below the adapter is not enough.** Bytes that come after a request and complete no reply are also what HTTP/2's window updates, NATS's pings and the first steps of a transaction look like. And nothing below a program says which connection has which request.
+  A relay that keeps each connection's unparsed tail would work for the built-in protocols, at the cost of a copy of every byte.
 - **What can't be known.** A RESP array whose count is too great is a prefix of a correct reply.
