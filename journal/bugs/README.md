@@ -975,6 +975,8 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-405](K-405-ordinary-files-refused.md) | Fixed | Ordinary Jepsen and Maelstrom files got no verdict |
 | [K-406](K-406-multiplex-breaks-eventual.md) | Fixed | With `multiplex = true`, every request of `eventual` failed |
 | [K-407](K-407-restart-of-a-server-that-waits-for-its-clients.md) | Fixed | PostgreSQL's `restart` action was `invalid` |
+| [K-408](K-408-etcd-expires-late-under-load.md) | Not a bug | etcd gets `late-expiry` under a heavy `ttl` load |
+| [J-82, for Kafka](J-82-kafka-replies-called-unreadable.md) | Fixed | Correct Kafka replies counted as unreadable |
 | [J-28](J-28-stale-reads-trusted-the-reader.md) | Fixed | A pass of a Jepsen set, counter or bank rested on the file's reader |
 | [N-101](N-101-sentinel-host-names.md) | Fixed | `redis-sentinel` assumed IP addresses |
 | [N-102](N-102-docker-logins-ignored.md) | Fixed | Some logins in `config.json` were ignored, and a pull was never retried |

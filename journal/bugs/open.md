@@ -33,7 +33,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
 | J-79 | A correct store is `invalid` if it exits as expected in all three passes of the final reads, needs over `ready.heal` after an outage, shows a read-only shard only episodes after its disk error, or keeps a lost driver's transaction open for over the limit. |
 | J-81 | A correct lock store with writes of up to 1.2 s and a limit of 4 s was `invalid` in 1 run of 8. With [probes](../probes.md), seeds 1 to 8 all passed, which is too few runs to rule it out. |
-| J-82 | Correct replies can count as unreadable: a Go client's bare `io.EOF`, a Python client that reads in another thread, a lost connection that libpq words differently, a Kafka `fetch.max.bytes` under 256 KiB, an etcd response over 64 MiB, or any reply still over 6 MiB in the record. |
+| J-82 | Correct replies can count as unreadable: a Go client's bare `io.EOF`, a Python client that reads in another thread, a lost connection that libpq words differently, an etcd response over 64 MiB, or any reply still over 6 MiB in the record. |
 | J-85 = W-80 | A dead key or store is `invalid`, and no `store-failure`, if the window had an outage of over 30% of the limit, if the limit ended in a failover, or on a small ext4 disk that is a tenth full. |
 | J-86 = W-87 | A key can be `unknown` although it is illegal: after one clock contradiction if it is over `key_memory` or stale by under 0.2 s, or if its witness needs over 100,000 operations. A tangled history at snapshot isolation can time out, legal or not. |
 | J-87 | On a fleet, the disks of the store's machines are not watched for room, so they can fill without the orderly early end. |
