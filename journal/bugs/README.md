@@ -923,6 +923,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-505](K-505-saved-disk-is-not-a-reboot.md) | Fixed | A saved disk was not what a reboot leaves |
 | [K-506](K-506-traced-store-stopped-by-its-host.md) | Fixed | A traced store that its host had stopped was blamed for hanging |
 | [K-507](K-507-unseen-restart-and-settling.md) | Fixed | A supervised restart that init missed did not begin a settling time again |
+| [K-508](K-508-traced-servers-crash-hidden-by-a-fault.md) | Fixed | Before Linux 6.15, a fault could hide the crash of a supervised server |
 | [J-91](J-91-server-ends-just-after-an-exec.md) | Fixed | Before Linux 6.15, a supervised server that ended just after an `exec` made the run invalid |
 | [J-98](J-98-kill-waits-for-every-thread.md) | Fixed | A kill at a crash point came later the more threads the server had |
 | [G-601](G-601-retention-by-size-excuses-a-hole.md) | Fixed | Retention by size excuses a hole in the middle of a log |

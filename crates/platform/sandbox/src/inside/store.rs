@@ -388,8 +388,8 @@ impl Store {
         let first_process = self.main_process().filter(|_| self.orphans.is_none());
         // Before a kill at the disk's request, init's second thread has looked at the server.
         let may_have_ended = |server| self.is_killed_by_disk() || has_begun_to_exit(server);
-        let has_server_ended = self.supervised.awaits_reaping()
-            || (!self.supervised.needs_tracing() && self.supervised.pid().is_some_and(may_have_ended));
+        let has_server_ended =
+            self.supervised.awaits_reaping() || self.supervised.pid().is_some_and(may_have_ended);
         if !self.is_killed_by_disk() {
             self.dumps().note(first_process, self.supervised.pid());
         }

@@ -236,9 +236,14 @@ fn as_root_a_fault_does_not_hide_the_crash_of_a_server_whose_thread_waits_for_th
             signal(SIGUSR1, crash), pthread_create(&thread, NULL, sync_once, NULL); }"#;
     let source = include_str!("server.c").replace(r#"unlink("/data/go")"#, "pause()");
     let program = compile("server", &format!("{source}\n{syncs}"), "-pthread");
-    for fault in [Action::PowerLoss { seed: 1 }, Action::Kill] {
+    let faults = [Action::PowerLoss { seed: 1 }, Action::Kill];
+    for (fault, is_old) in faults.iter().flat_map(|fault| [(fault, false), (fault, true)]) {
         let node = NodeSpec { disk: fuse(Persistence::Journal), ..serving("server 0; sleep 1000") };
-        let rig = Rig::running(1, shipping(&program, "server", node));
+        let node = shipping(&program, "server", node);
+        let (rig, _init) = match is_old {
+            true => started_on_an_old_kernel(node, ""),
+            false => (Rig::running(1, node), open_folder()),
+        };
         await_server(&rig, 1);
         rig.act(&[N1], Action::InjectDiskFault(DiskFault::Slow { latency: Duration::from_secs(60) }));
         fs::write(rig.inside(N1, "/data/sync"), "").unwrap();
@@ -250,7 +255,7 @@ fn as_root_a_fault_does_not_hide_the_crash_of_a_server_whose_thread_waits_for_th
         signal(children(rig.store(N1))[0], "USR1");
         assert!(eventually(|| read(0, "status").contains("(zombie)")));
         rig.act(&[N1], fault.clone());
-        assert_eq!(exits(&rig), [ExitStatus::Code(2)], "{fault:?}");
+        assert_eq!(exits(&rig), [ExitStatus::Code(2)], "{fault:?}, old kernel: {is_old}");
     }
 }
 
