@@ -173,6 +173,7 @@ impl Watchdog {
                 _ => None,
             }));
         }
+        join_all(stopped.keys().map(|node| self.arrange_repair(*node))).await;
         let started = nodes.iter().filter(|node| revival == Revival::Start || stopped.contains_key(node));
         self.failures.note_start(&started.copied().collect()).await;
         // Starting a store that runs only probes it.
@@ -196,6 +197,15 @@ impl Watchdog {
             }
         }
         evidence_at(nodes, Ok(pieces))
+    }
+
+    /// Has the plan's `repair` run before the next start of a node that has exited, if a fault has damaged its disk.
+    async fn arrange_repair(&self, node: NodeId) {
+        if let Some(command) = self.failures.repair_for(node, &self.desired.topology()) {
+            let (nodes, repair) = (Nodes::from([node]), sandbox::NodeCommand::Repair(command));
+            let arranged = self.cluster.act(&nodes, &Action::Command(repair)).await;
+            tracing::info!("a repair is due at {}", evidence_at(&nodes, arranged).detail);
+        }
     }
 
     async fn lock(&self, nodes: &Nodes) -> Vec<MutexGuard<'_, Contact>> {
@@ -274,12 +284,8 @@ impl Watchdog {
             State::Paused => (Action::Resume, Some("paused")),
         };
         let nodes = Nodes::from([node]);
-        if let State::Exited(_) = state
-            && let Some(command) = self.failures.repair_for(node, &self.desired.topology())
-        {
-            let repair =
-                self.cluster.act(&nodes, &Action::Command(sandbox::NodeCommand::Repair(command))).await;
-            tracing::info!("a repair is due at {}", evidence_at(&nodes, repair).detail);
+        if let State::Exited(_) = state {
+            self.arrange_repair(node).await;
         }
         if action == Action::Start {
             self.failures.note_start(&nodes).await;

@@ -426,6 +426,23 @@ async fn damage_that_is_found_after_readiness_gets_the_plans_repair_and_excuses_
     }
 }
 
+/// The step holds the node, so its heal starts the store again, and not the watchdog's poll.
+#[tokio::test(start_paused = true)]
+async fn a_damaged_node_that_exits_during_a_disk_error_gets_the_plans_repair() {
+    for (damaged, repairs) in [("n1", 1), ("n2", 0)] {
+        let steps = step(0, 20, &format!("bit-flip = {{ nodes = '{damaged}', bits = 1 }}"))
+            + &step(1000, 3000, "disk-error = { nodes = 'n1', operation = 'sync' }");
+        let run = Run::with_store("tolerates.repairs = true\nrepair = ['fsck']", &script("", &steps)).await;
+        let nemesis = run.start_nemesis().await;
+        nemesis.until(|progress| progress.in_force.iter().any(|fault| fault.contains("disk-error"))).await;
+        sleep(Duration::from_millis(500)).await;
+        run.model.facts().exit(N1, abort());
+        nemesis.until(|progress| progress.done).await;
+        let fsck = Action::Command(sandbox::NodeCommand::Repair(vec!["fsck".into()]));
+        assert_eq!(run.model.facts().victims_of(&fsck).len(), repairs, "{damaged}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_successor_finds_the_store_ready_after_its_predecessor_resumed_a_node() {
     use results::event_log::{ProcessEvent, RunEvent};
