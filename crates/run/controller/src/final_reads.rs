@@ -104,8 +104,8 @@ impl Run {
         for pass in 1..=MAX_PASSES {
             while let Err(problem) = self.retry_if_paused(|| self.read_everything(since)).await {
                 // This controller may not see the end of the second try.
-                let given_up = shorten(format!("{problem:#}"));
-                self.update_state(|state| state.reads_given_up = Some(given_up)).await?;
+                let given_up = (Some(shorten(format!("{problem:#}"))), self.stamp().await.ok());
+                self.update_state(|state| (state.reads_given_up, state.reads_given_up_at) = given_up).await?;
                 if !self.try_reads_again(since).await? {
                     return Err(problem);
                 }
@@ -128,7 +128,9 @@ impl Run {
         }
         self.update_state(|state| state.exits_collected = true).await?;
         // An earlier controller was lost during the second try.
-        if let Some(why) = self.state().reads_given_up {
+        if let Some(why) = self.state().reads_given_up
+            && !self.was_restarted_for_reads().await?
+        {
             bail!(why);
         }
         ensure!(

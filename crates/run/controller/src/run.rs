@@ -49,6 +49,8 @@ pub(crate) struct State {
     pub retried: bool,
     /// Why the final reads or the drain were given up, unless nodes have been restarted for that.
     pub reads_given_up: Option<String>,
+    /// When that was.
+    pub reads_given_up_at: Option<Time>,
     pub exits_collected: bool,
     pub drained: bool,
     pub drained_without: Vec<NodeId>,

@@ -53,6 +53,16 @@ impl Run {
         Ok(false)
     }
 
+    /// Whether the nemesis has made a restart that the store was owed, since the reads were last given up. The controller that
+    /// asked for it may have been lost before it had the answer.
+    pub(crate) async fn was_restarted_for_reads(&self) -> Result<bool> {
+        let Some(given_up) = self.state().reads_given_up_at else { return Ok(false) };
+        Ok(self.log.read(0).await?.iter().any(|logged| {
+            matches!(logged.event, RunEvent::Service(ServiceEvent::RestartedAfterDiskFault { .. }))
+                && logged.during.from.0 > given_up.0
+        }))
+    }
+
     /// Whether the nemesis has stopped waiting for the store, which rules out a pass and accounts for failing requests.
     pub(crate) async fn has_stopped_waiting(&self) -> Result<bool> {
         let log = self.log.read(0).await?;

@@ -6,9 +6,11 @@ use std::time::Duration;
 use agent::SurvivingState;
 use coordination::RoleKind;
 use coordination::timeouts::AGENT_LEASE_TTL;
+use history::{Interval, NodeId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use results::Phase;
+use results::event_log::{EventLog, RunEvent, ServiceEvent};
 use tokio::time::sleep;
 use verdict::Verdict;
 
@@ -31,6 +33,13 @@ pub enum Overlap {
     LossAmongBusyMachines,
     /// The machines of two of the three nodes are lost.
     LostMajority,
+    /// A node's machine reboots or is lost for good, within a few messages of the last final read.
+    LossAfterFinalReads,
+    /// A node's machine reboots in the final reads, and the leading controller is killed while the node is created again.
+    FailoverDuringLateRestart,
+    /// A node refuses the final reads until the restart that it is owed for a disk fault, and the leading controller is
+    /// killed before it hears of that restart.
+    FailoverDuringOwedRestart,
 }
 
 impl Injector {
@@ -78,6 +87,37 @@ impl Injector {
                 sleep(Duration::from_secs(1) + self.up_to(10)).await;
                 tokio::join!(self.clone().inflict(Failure::Lose(0)), self.clone().inflict(Failure::Lose(1)));
             }
+            Overlap::LossAfterFinalReads => {
+                self.await_phase(Phase::Reading).await;
+                while self.record.lock().final_reads.values().any(Option::is_none) {
+                    network.after_messages(1).await;
+                }
+                let messages = network.state().rng.random_range(1..60);
+                network.after_messages(messages).await;
+                let reboot = Failure::Reboot(0, AGENT_LEASE_TTL + self.up_to(10), SurvivingState::Disk);
+                self.clone().inflict(if self.chance(0.5) { reboot } else { Failure::Lose(0) }).await;
+            }
+            Overlap::FailoverDuringLateRestart => {
+                self.await_phase(Phase::Reading).await;
+                self.clone().inflict(Failure::Reboot(0, AGENT_LEASE_TTL, SurvivingState::Disk)).await;
+                sleep(self.up_to(3)).await;
+                let leader = fleet.oracle.leader(RoleKind::Controller).unwrap();
+                self.clone().inflict(Failure::Kill(leader)).await;
+            }
+            Overlap::FailoverDuringOwedRestart => {
+                self.record.lock().refuses_final_reads = true;
+                while self.record.lock().reconnects == 0 {
+                    network.after_messages(1).await;
+                }
+                sleep(Duration::from_secs(1)).await;
+                let (log, now) = (fleet.log.lock().open("nemesis-0"), network.now());
+                let (nodes, follows_later_fault) = ([NodeId(0)].into(), false);
+                let restart = ServiceEvent::RestartedAfterDiskFault { nodes, follows_later_fault };
+                log.append(Interval { from: now, until: now }, RunEvent::Service(restart));
+                log.flush().await.unwrap();
+                fleet.end_process(&fleet.oracle.leader(RoleKind::Controller).unwrap(), "it was killed");
+                self.record.lock().refuses_final_reads = false;
+            }
             Overlap::LossAmongBusyMachines => {
                 self.await_phase(Phase::Loading).await;
                 let leader = fleet.oracle.leader(RoleKind::Controller).unwrap();
@@ -112,6 +152,21 @@ fn a_run_passes_although_an_incident_disturbs_a_clusters_start() {
     simulate_all(Scenario::Overlap(Overlap::FalseStart), half_the_seeds(), |outcome| {
         passed(outcome) && outcome.log.iter().any(|line| line.contains("so the cluster was set up again"))
     });
+}
+
+#[test]
+fn a_run_passes_although_a_nodes_machine_is_lost_after_its_last_final_read() {
+    simulate_all(Scenario::Overlap(Overlap::LossAfterFinalReads), half_the_seeds(), passed);
+}
+
+#[test]
+fn a_run_passes_although_its_leader_is_lost_while_a_node_is_restarted_in_the_final_reads() {
+    simulate_all(Scenario::Overlap(Overlap::FailoverDuringLateRestart), half_the_seeds(), passed);
+}
+
+#[test]
+fn final_reads_that_needed_an_owed_restart_are_not_held_against_the_next_controller() {
+    simulate_all(Scenario::Overlap(Overlap::FailoverDuringOwedRestart), few_seeds(), passed);
 }
 
 #[test]
