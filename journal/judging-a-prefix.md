@@ -20,6 +20,14 @@ Rounds are a thirtieth of the load so far apart, between 1 and 10 s. So a six-ho
 The facts that only a pass needs are not repeated: the drivers' counts, the drain, and the collection of the last exits. A prefix is always `incomplete`. They are also the ones that can go back, as when a restart repeats
 the drain, and a stale `drained` could blame a store for a message that was still to come. A sealed record is still judged with `facts.json`.
 
+## Measurements
+
+Fourteen runs of the correct reference store, each with another model or example plan, ran at 300 op/s with their plans' faults. Each command was killed after 14 s, and in seven of the runs a driver had been killed after 6 s.
+`faultline check` on the record alone found no violation and no store failure in any.
+
+In two of those runs the controller's event stream had 50 and 114 kB after 14 and 15 marks, against 10 and 12 kB for the nemesis's. Most of it is episodes, which are logged about twice: once open, and once ended.
+Every reader of the log keeps those in memory, so a night of 5,000 episodes may add 40 to 80 MB to a controller. That is extrapolated. If it matters, leave the probes' text out of the logged episodes.
+
 ## A wrong guess
 
 The first design gave kept violations a time too, "no excuse began before this". But a lost message has no time, and neither has a witness that was too large for etcd. So the look marks

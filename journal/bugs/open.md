@@ -29,7 +29,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
 | J-68 = W-69 | `examples/nightly.toml` overloads five one-core tester machines, and is `invalid`. `multiplex = true` in its adapter held the rate, and the example still lacks it. |
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
-| J-75 = W-75 | One loss in the tester can cost the pass: the nemesis's machine during a check command, a node's machine after its last final read, or the controller during a restart that is owed in the final reads. |
+| J-75 = W-75 | The loss of the nemesis's machine during a check command costs the pass, since only that machine knew how the command ended. |
 | J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
 | J-79 | A correct store is `invalid` if it exits as expected in all three passes of the final reads, needs over `ready.heal` after an outage, shows a read-only shard only episodes after its disk error, or keeps a lost driver's transaction open for over the limit. |
 | J-81 | A correct lock store with writes of up to 1.2 s and a limit of 4 s was `invalid` in 1 run of 8. With [probes](../probes.md), seeds 1 to 8 all passed, which is too few runs to rule it out. |
@@ -46,7 +46,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 | W-81 | A lost transaction at a level that ignores real time, a weak-reads replica that never converges, and a damaged value that only a failed call read give `invalid` with no witness. |
 | W-82 | A correct store gets no pass if its watches lag by over 5%. [The other cases](../exits-and-hosts.md#what-no-tester-can-decide) can't be decided, or were disproved. |
 | W-83 | Memory is not bounded. A checker grew from 170 to 240 MB in two hours at a twentieth of the rate, and to 508 MB after a restart. `check` holds a whole key beyond `--memory`. The verifier can need more `$TMPDIR` than the record. |
-| W-84 | Losing both controllers with no command attached leaves the run `incomplete`. Losing both recorders of a stream leaves a gap until the end, though their disks are intact. A checker that is lost late delays the verdict by a whole reading. |
+| W-84 | Losing both controllers with no command attached leaves the run `incomplete`, though its record is judged up to then. Losing both recorders of a stream leaves a gap until the end, though their disks are intact. A checker that is lost late delays the verdict by a whole reading. |
 | W-85 | Many runs that start at once on one machine are refused after 60 s. A path that drops only large packets is never found sick. |
 | W-88 | A hunt that runs have wholly preempted does not resume unless a command is attached. |
 
@@ -80,7 +80,6 @@ Independent testers had no time for these.
 - Redis with `ttl` and short pauses gave a violation once, which was not traced. One Kafka broker with the default replication of its internal topics is never ready.
 - By reading, offsets that lag more than polls could give a false `lost-commit`, and a watch's failed read before its marker is not repeated.
 - A step for `current-leader` may fall on a deposed leader although the store has terms that could show that ([J-25](J-25-deposed-current-leader.md)). A restore of etcd from a snapshot might be noticed by its term or index ([J-18](J-18-fact-lost-with-its-agent-and-etcd.md)).
-- A node that exits during a `disk-error` step does not get its pending `repair`.
 - Two hangs at damaged replies pass in a partition's first second, or on its smaller side. By reading, so does one that begins within a timeout before a long pause or kill.
 - Three busy runs on one core are enough for a shortage of CPU time, which may hide a real hang.
 - On overloaded cores, `staleness_far_shorter_than_the_skew_is_caught` once missed its planted bug.
