@@ -176,3 +176,24 @@ fn a_watch_may_drop_no_event_even_of_a_write_that_timed_out() {
         }
     }
 }
+
+/// Such a watch shows only whether each key was present before each event.
+#[test]
+fn a_watch_without_previous_values_may_drop_no_creation_or_deletion_that_its_next_event_needs() {
+    let mut violations = 0;
+    for seed in 0..CASES {
+        let mut etcd = Etcd::run(seed, None);
+        etcd.events.iter_mut().for_each(|event| event["PrevValue"] = Value::Null);
+        let (events, last) = (&etcd.events, etcd.states.len() - 1);
+        assert_eq!(outcome(&etcd.report(2, events, last)), "Pass", "seed {seed}");
+        let changes_presence =
+            |event: &Value| event["IsCreate"] == true || event["Type"] == "delete-operation";
+        // The first event shows that this report marks creations.
+        for dropped in (1..events.len()).filter(|&index| changes_presence(&events[index])) {
+            let report = etcd.report(2, &[&events[..dropped], &events[dropped + 1..]].concat(), last);
+            assert_eq!(outcome(&report), "Violation", "seed {seed}, event {dropped}\n{report}");
+            violations += 1;
+        }
+    }
+    assert!(violations > CASES);
+}

@@ -22,7 +22,8 @@ pub(super) struct Transition<'a> {
 
 impl<'a> Presence<'a> {
     pub fn add(&mut self, key: &'a str, revision: u64, is_present: bool) {
-        self.0.entry(key).or_default().insert(revision, is_present);
+        // A new store is empty, and at revision 1.
+        self.0.entry(key).or_insert_with(|| BTreeMap::from([(1, false)])).insert(revision, is_present);
     }
 
     pub fn add_request(&mut self, request: &'a Request, store: &Store<'a>) {

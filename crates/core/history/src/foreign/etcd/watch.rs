@@ -56,6 +56,9 @@ pub(super) fn as_reads(watches: &[Watch], requests: &[Request]) -> Vec<Request> 
         }
     }
     changes.extend(written.iter().flat_map(|(&revision, keys)| keys.iter().map(move |&key| (revision, key))));
+    // An event leaves out `IsCreate` if that is false, and older reports never have it.
+    let mut events = watches.iter().flat_map(|watch| &watch.responses).flat_map(|response| &response.events);
+    let marks_creations = events.any(|event| event.before == Some(None));
     let mut sightings = BTreeMap::new();
     for watch in watches {
         for Response { time, events, .. } in &watch.responses {
@@ -63,7 +66,7 @@ pub(super) fn as_reads(watches: &[Watch], requests: &[Request]) -> Vec<Request> 
                 let previous = before.iter().flatten().map(|&(_, revision)| revision);
                 let unacknowledged = previous.chain([*revision]).filter(|at| !written.contains_key(at));
                 changes.extend(unacknowledged.map(|at| (at, key.as_str())));
-                if after.is_none() {
+                if after.is_none() || marks_creations && before.is_none() {
                     presence.add(key, revision.saturating_sub(1), true);
                 }
                 let before = before.as_ref().map(|held| (revision.saturating_sub(1), held));
