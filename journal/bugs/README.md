@@ -956,6 +956,9 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-200](K-200-node-is-never-asked.md) | Fixed | A correct sharded store was `invalid`, since a node that no request went to had not served |
 | [K-201](K-201-idle-watchers-fail-min-success.md) | Fixed | Polls on connections that a kill had closed counted against `min_success` |
 | [K-202](K-202-retired-locks-are-never-fenced.md) | Fixed | Fencing was never tested on a lock that had retired |
+| [K-203](K-203-refused-acknowledgements-pass.md) | Fixed | A queue that refused every acknowledgement for longer than its limit passed |
+| [K-204](K-204-poll-ends-a-consumers-wait.md) | Fixed | A log that refused every consumer for longer than its limit passed |
+| [K-205](K-205-refused-class-looks-like-chance.md) | Open | A store that refuses one class of request may be only `invalid` |
 | [G-641](G-641-jepsen-index-falls.md) | Fixed | A Jepsen file that is out of order gets a verdict by position |
 | [G-644](G-644-rw-registers-that-begin-at-0.md) | Fixed | A legal `rw-register` file whose registers begin as 0 is a violation |
 | [G-756](G-756-slow-adapter-excuses-the-store.md) | Fixed | An adapter's slow start turns a missed recovery into `invalid` |

@@ -171,6 +171,9 @@ impl Classifier {
             Obligation::Node(node) => return format!("no operation succeeded on {node}"),
             Obligation::Shard(shard) => format!("write to shard {shard}"),
             Obligation::Class(Class::Feature(feature)) => match feature {
+                Feature::Delivery if self.model.properties().redelivers => {
+                    return "no dequeue returned a message that could be acknowledged".into();
+                }
                 Feature::Delivery => return "no dequeue returned a message".into(),
                 Feature::WatchFromNow => return "no watch from now delivered an event".into(),
                 Feature::PartialWatch => return "no watch of a part of a group delivered an event".into(),

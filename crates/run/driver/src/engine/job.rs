@@ -44,6 +44,9 @@ pub trait Source {
     /// Handles the outcome of one of this source's jobs that was sent.
     fn settle(&mut self, job: &Job, id: OpId, answer: &Answer, now: Instant);
 
+    /// Comes before [`settle`](Self::settle), with the answer as far as it meets the run's obligations.
+    fn note_service(&mut self, _job: &Job, _id: OpId, _answer: &Answer) {}
+
     /// Called every few milliseconds, even while no worker is idle.
     fn tick(&mut self, _lanes: &Lanes, _now: Instant) {}
 

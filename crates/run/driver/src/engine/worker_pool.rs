@@ -305,6 +305,14 @@ impl WorkerPool {
             let outcome = if is_excused { Outcome::Served } else { Outcome::of(&report.answer) };
             waits.lock().settled_finally(request, job.permit.granted, outcome, now);
         }
+        // A delivery that could not be acknowledged shows no more of the queue's service than an empty answer does.
+        let is_unacknowledged = matches!(report.answer, Answer::Ok(_)) && report.error_text.is_some();
+        let empty = Answer::Ok(history::Reply::Saw(None));
+        source.note_service(
+            job,
+            report.id,
+            if is_unacknowledged && self.redelivers { &empty } else { &report.answer },
+        );
         source.settle(job, report.id, &report.answer, now);
         self.scoreboard.settled(&report.answer, report.error_text);
         self.pool.put(job.permit.lane, report.client);

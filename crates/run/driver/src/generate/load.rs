@@ -514,7 +514,10 @@ impl Source for Load {
         }
         self.rereads.settled(key, permit.granted);
         self.worker_context.waits.lock().settled(subject(job), permit.granted, Outcome::of(answer), now);
-        self.worker_context.note_service(permit, key, &intent.call(id), job.is_final, answer);
+    }
+
+    fn note_service(&mut self, job: &Job, id: OpId, answer: &Answer) {
+        self.worker_context.note_service(job.permit, job.key, &job.intent.call(id), job.is_final, answer);
     }
 
     fn tick(&mut self, lanes: &Lanes, now: Instant) {

@@ -52,3 +52,18 @@ async fn a_key_that_is_written_once_is_read_beyond_max_staleness() {
     };
     assert!(keys.values().filter(|ops| is_read_late(ops)).count() >= 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delivery_is_owed_until_one_has_been_acknowledged() {
+    let rig = Rig::start("model = 'at-least-once-queue'").await;
+    let has_delivered = async || {
+        sleep(Duration::from_secs(1)).await;
+        rig.ask(Begin { since: Time(0) }).await.served.owed.values().all(Option::is_some)
+    };
+    rig.store.state().acknowledgements_to_lose = usize::MAX;
+    rig.load_until(|_| rig.store.state().acknowledgements > 100).await;
+    assert!(!has_delivered().await);
+    rig.store.state().acknowledgements_to_lose = 0;
+    has_delivered().await;
+    assert!(has_delivered().await);
+}

@@ -32,6 +32,8 @@ use crate::engine::session::{ActiveGroups, Answer, Convergence, Member, Part, Se
 const IN_A_TRANSACTION: Part = 1 << 15;
 /// Added to a consumer group's number to make the part that holds its offsets.
 const OFFSETS: Part = 1 << 14;
+/// Added to a consumer group's number to make the part of its members' polls. A partition's polls may succeed while they fail.
+const MEMBERS: Part = 1 << 13;
 /// The part that stands for a topic's transactions over several partitions, which also need a commit across shards.
 const SEVERAL_PARTITIONS: Part = Part::MAX;
 /// The share of steps that poll. The rest send.
@@ -355,9 +357,8 @@ impl SessionWorkload for Logs {
         match call {
             Call::Poll(poll) => poll.partition,
             Call::Send(send) => send.messages.first().map_or(0, |(partition, _)| *partition),
-            Call::Consume { group } | Call::Commit(Commit { group, .. }) | Call::Committed { group, .. } => {
-                *group
-            }
+            Call::Consume { group } => MEMBERS | group,
+            Call::Commit(Commit { group, .. }) | Call::Committed { group, .. } => *group,
             Call::Open { .. } => 0,
         }
     }
@@ -381,6 +382,14 @@ impl SessionWorkload for Logs {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_other_read_ends_the_wait_of_a_consumer_group() {
+        let polls =
+            (0..256).map(|partition| Call::Poll(Poll { partition, from: 0, replica: None, is_final: false }));
+        let mut others = polls.chain([Call::Committed { group: 0, is_final: false }]);
+        assert!(others.all(|call| Logs::part_of(&call) != Logs::part_of(&Call::Consume { group: 0 })));
+    }
 
     #[test]
     fn a_commit_in_flight_is_tracked_as_the_part_whose_refusals_its_consumer_notes() {
