@@ -549,6 +549,9 @@ class Locks(Machine):
         self.idle_at_restart: set[str] = set()
 
     def holds(self, lock: Lock, args: Json) -> bool:
+        # A restart must not bring back a lease that a client has been told is over.
+        if "extends-leases-at-restart" in self.modes and self.now >= lock.expires_at:
+            lock.holder = None
         return lock.holder == args["token"] and (self.now < lock.expires_at or "expires-lazily" in self.modes)
 
     def acquire(self, lock: Lock, _: Json) -> Json | str:
