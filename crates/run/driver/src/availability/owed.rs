@@ -75,7 +75,8 @@ impl OwedRequests {
 
     /// The nemesis is waiting for the `wanted` obligations. It repeats the list for as long as it waits.
     pub fn want(&mut self, wanted: &[Obligation], successes: &RecentSuccesses<Instant>, now: Instant) {
-        for (obligation, success) in successes.obligations().filter(|(it, _)| wanted.contains(it)) {
+        let all = successes.obligations().chain([(Obligation::Writes, successes.write)]);
+        for (obligation, success) in all.filter(|(it, _)| wanted.contains(it)) {
             if success.is_none_or(|success| now - success > REPORT_LAG) {
                 let longest = GAPS.1.min(self.limit / 32);
                 self.ask(obligation, success, |times| (GAPS.0 * (1 << times.min(8)) / 2).min(longest), now);

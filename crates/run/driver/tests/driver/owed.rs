@@ -40,6 +40,22 @@ async fn a_class_that_the_load_seldom_draws_is_sent_on_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_is_sent_on_request() {
+    let rig = Rig::start("rate = 10\nmix = { read = 1000000, write = 1 }").await;
+    let has_written = async || {
+        sleep(Duration::from_millis(300)).await;
+        rig.ask(Begin { since: Time(0) }).await.served.write.is_some()
+    };
+    rig.load_until(|progress| progress.counts.ok > 0).await;
+    assert!(!has_written().await);
+    for _ in 0..4 {
+        rig.ask(Owed(vec![Obligation::Writes])).await;
+        has_written().await;
+    }
+    assert!(has_written().await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_key_that_is_written_once_is_read_beyond_max_staleness() {
     let rig = Rig::start("model = { name = 'eventual', max_staleness = '1s', writes_per_key = 1 }").await;
     rig.load_until(|progress| progress.counts.ok > 3000).await;

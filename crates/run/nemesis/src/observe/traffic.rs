@@ -38,6 +38,8 @@ const MAX_OUTSTANDING_SPANS: usize = 1 << 16;
 
 /// A node that has served nothing for this long may hang.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(300);
+/// After so long with reads and no write, the drivers are asked for a write.
+const ONLY_READS: Duration = Duration::from_millis(250);
 /// How long a driver that has returned, or has replaced another, must run until its waiting keys are a sample.
 const RESAMPLE_TIME: Duration = Duration::from_millis(250);
 
@@ -135,11 +137,15 @@ impl Traffic {
         *wanted = Some(wanted.map_or(since, |other| later(other, since)));
     }
 
-    /// What the drivers should ask for. While the store takes no writes, more requests would only have unknown outcomes.
+    /// What the drivers should ask for. While the store takes no writes, more requests would only have unknown outcomes. But
+    /// if it answers reads, the load may have drawn nothing else.
     pub fn take_wanted(&self, plan: &Plan) -> Vec<Obligation> {
         let (since, reports) = (self.wanted_since.lock().take(), self.reports.borrow());
-        let since = since.filter(|&since| is_after(reports.last_write, since));
-        since.map_or_else(Vec::new, |since| reports.unmet(plan, since).collect())
+        match since {
+            Some(since) if is_after(reports.last_write, since) => reports.unmet(plan, since).collect(),
+            Some(since) if is_after(reports.last_read, since + ONLY_READS) => vec![Obligation::Writes],
+            _ => Vec::new(),
+        }
     }
 
     /// How many shards each owe a write.

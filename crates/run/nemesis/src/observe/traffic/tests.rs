@@ -97,3 +97,15 @@ fn every_node_and_every_key_must_be_served() {
     assert_eq!(unserved("leader_share = 1.0", report(4, 6)), None);
     assert_eq!(unserved("", report(6, 4)), Some(Unserved::Key(7)));
 }
+
+#[test]
+fn a_write_is_asked_for_once_the_store_has_answered_only_reads() {
+    let wanted = |reports: Vec<DriverReport>| {
+        let traffic = hearing(reports);
+        traffic.want(at(5));
+        traffic.take_wanted(&plan(""))
+    };
+    assert_eq!(wanted(vec![read(6), write(4)]), [Obligation::Writes]);
+    assert_eq!(wanted(vec![read(4), write(4)]), []);
+    assert_eq!(wanted(vec![read(6), write(6)]), []);
+}
