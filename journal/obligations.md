@@ -30,6 +30,24 @@ A register's value is its operation's id, and the value decides the size. So the
 The share of successes, the rate and the skew limit depend on which time counts. Copying those rules would have doubled them, and sharing them would have checked nothing.
 So the verifier sorts time into sure, doubtful and excluded, and reads doubtful time in the run's favour. It catches a result that is plainly unearned, and never refuses an earned one.
 
+## What went wrong
+
+- **The first rule missed two classes.** An independent test planted 17 flaws, each in one class and between two faults, and 13 got the right verdict. Refused acknowledgements ([K-203](bugs/K-203-refused-acknowledgements-pass.md)) and refused consumers ([K-204](bugs/K-204-poll-ends-a-consumers-wait.md)) passed. Two more were only `invalid` ([K-205](bugs/K-205-refused-class-looks-like-chance.md)).
+- **Writes as a whole were left to the load,** on the guess that it always draws some. With 8 workers and a store that takes 30 ms, it sent only reads for over 3 s after a heal. The nemesis now asks for a write once reads alone have succeeded for 250 ms.
+- **Taking the turn first did not cure idle watchers** ([K-201](bugs/K-201-idle-watchers-fail-min-success.md)). Their polls no longer failed, but so few were left that one run delivered no event under any fault.
+- **A toy store that served as a correct one was not.** It revived a lease that it had refused, which no request had asked about before [K-202](bugs/K-202-retired-locks-are-never-fenced.md)'s fix.
+
+What owed requests cost a recovery window has not been measured.
+
+## Not built
+
+A black-box tester could decide each of these, and `limits.md` lists them.
+
+- **Deep backlogs.** Depth can be a class only once the workload can produce it at will.
+- **A fault in an incident's first 7 s.** The nemesis hears of the incident after the episode has ended, and would have to repeat a turn that already stands.
+- **A disk fault on every node.** A store with no quorum may never touch the last disks, so those nodes would need an episode of their own.
+- **An optional script's unmatched `files`.** Saved schedules are optional scripts too, and rely on the fallback to any file.
+
 ## What stays a limit
 
 - **Shards that the adapter does not place keys in.** Nothing can aim at them.
