@@ -27,3 +27,21 @@ Half of a log's topics used to retire when a call failed, with a semaphore, a mi
 
 Rereads of registers and lists stay. They are sent within milliseconds of a node's return, when a damaged replica may answer only briefly, and their reads bind at any time. Audit queues stay too: no read can settle an unknown dequeue.
 A `weak-reads` replica that never catches up, and a queue that never redelivers, are still only `invalid`. Those models promise no bound, so a slow correct store gives the same replies.
+
+## Measurements
+
+Each is one run of 40 s of `examples/refstore-MODEL.toml`, with a correct store, on two cores of a busy machine. The earlier build was a release build, and this one an optimised debug build. All twelve passed.
+
+| Model | Episodes a minute before, seeds 1 and 2 | With settled reads | Suspensions |
+| --- | --- | --- | --- |
+| `eventual` | 23, 26 | 23, 27 | 0, 0 |
+| `ttl` | 25, 29 | 25, 26 | 0, 0 |
+| `log`, first version | 23, 27 | 20, 27 | 1, 6 |
+
+`bench/blind` was not run. Its stores have only registers, lists and queues, whose reads did not change.
+
+## A wrong guess
+
+The first version expected a consumer group to hold the offset of its last acknowledged commit, or a lower one that was sent later. The correct log was suspended seven times in those two runs. We did not catch the commit that misled it.
+By reading, a commit with a lower offset that overlaps the last, or whose outcome is unknown, would. The expectation also outlived its settled reads, so one mistake stopped the topic's commits and raised the suspicion again and again.
+The driver now exempts every commit that may have come last, as the checker does, and forgets its expectation once it has raised a suspicion.

@@ -33,6 +33,8 @@ pub struct Convergence {
     pub within: Duration,
     /// For how long after it has retired a group is expected to look unsettled.
     pub min_age: Duration,
+    /// Whether sound replies clear a suspect although some replicas did not answer.
+    pub is_cleared_by_any_node: bool,
 }
 
 /// One driver's watchlist, and when it is next read.
@@ -187,9 +189,10 @@ async fn read<W: SessionWorkload>(
         session.call_final(To::Any, group, adapted(last)).await?;
     }
     (session.is_inspecting, session.is_urgent) = (false, false);
+    let is_enough = !replies.is_empty() && workload.convergence().is_some_and(|it| it.is_cleared_by_any_node);
     Ok(match workload.unsettled(group, &replies) {
         Some(hash) if is_whole || !session.is_healed() => Finding::Unsettled(hash),
-        None if is_whole => Finding::Sound,
+        None if is_whole || is_enough => Finding::Sound,
         _ => Finding::Unanswered,
     })
 }

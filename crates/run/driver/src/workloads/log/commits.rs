@@ -4,8 +4,9 @@
 //! what was acknowledged, the topic becomes a [suspect](crate::reads::watchlist), and gets no commit until some node shows
 //! the offsets or they have had their settled reads. Its messages go on, so it still grows deep.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::time::Duration;
 
 use adapters::Key;
@@ -13,41 +14,75 @@ use anyhow::Result;
 use history::log::{Call, Group, Offset, Partition, Reply};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
+use tokio::time::Instant;
 
 use super::{LogSession, Topic};
+use crate::bounded::push_within;
 use crate::engine::session::{Convergence, Member, To};
 
 /// A node that has restarted may take over a group some time after the last call to it failed.
 const AT_RISK_FOR: Duration = Duration::from_secs(5);
 /// After so many reads in a row have failed, the commit is made regardless. The store may be refusing only those.
 const MAX_FAILED_READS: u32 = 2;
-/// A final read of offsets must not lag at all. This is a margin for a store whose adapter can't ask for such a read.
+/// A final read of offsets must not lag at all, so the time is a margin for a store whose adapter can't ask for such a read.
+/// One node that has the offsets clears the topic, since a node that is cut off would otherwise stop its commits.
 pub(super) const CONVERGENCE: Convergence =
-    Convergence { within: Duration::from_secs(5), min_age: Duration::ZERO };
+    Convergence { within: Duration::from_secs(5), min_age: Duration::ZERO, is_cleared_by_any_node: true };
+
+/// Older commits that did not succeed are forgotten. If one of those takes effect, it costs a needless settled period.
+const MAX_SOURCES: usize = 64;
 
 pub(super) type Offsets = BTreeMap<Partition, Offset>;
 
-/// The least offsets that the store may hold for one consumer group.
-#[derive(Default)]
+/// What the store may hold for one consumer group.
+#[derive(Clone, Default)]
 pub(super) struct Acknowledged {
-    offsets: Offsets,
+    partitions: BTreeMap<Partition, Committed>,
     failed_reads: u32,
 }
 
-/// For each suspect topic, the consumer group that is behind, and the offsets that it should have.
+#[derive(Clone, Default)]
+struct Committed {
+    /// The offset of the last commit to be acknowledged.
+    last: Option<Offset>,
+    /// The commits that may have taken effect after that one, each with when it was acknowledged. After a rebalance they
+    /// may rightly have lower offsets.
+    sources: VecDeque<(Offset, Option<Instant>)>,
+}
+
+/// For each suspect topic, the consumer group that is behind, and what it should have.
 #[derive(Default)]
-pub(super) struct MissingCommits(Mutex<FxHashMap<Key, (Group, Offsets)>>);
+pub(super) struct MissingCommits(Mutex<FxHashMap<Key, (Group, Acknowledged)>>);
 
 impl Acknowledged {
-    /// After a rebalance a member may rightly commit lower offsets, and those may take effect whatever the answer.
     pub fn note_sent(&mut self, commit: &Offsets) {
-        for (partition, &offset) in commit {
-            self.offsets.entry(*partition).and_modify(|least| *least = offset.min(*least));
+        for (&partition, &offset) in commit {
+            push_within(
+                &mut self.partitions.entry(partition).or_default().sources,
+                (offset, None),
+                MAX_SOURCES,
+            );
         }
     }
 
-    pub fn note_acknowledged(&mut self, commit: Offsets) {
-        self.offsets.extend(commit);
+    pub fn note_acknowledged(&mut self, commit: &Offsets, Range { start, end }: Range<Instant>) {
+        for (&partition, &offset) in commit {
+            let Committed { last, sources } = self.partitions.entry(partition).or_default();
+            *last = Some(offset);
+            if let Some(own) = sources.iter_mut().rfind(|source| **source == (offset, None)) {
+                own.1 = Some(end);
+            }
+            sources.retain(|(_, ended)| ended.is_none_or(|ended| ended >= start));
+        }
+    }
+
+    fn is_lost_in(&self, reply: &Reply) -> bool {
+        let Reply::Committed { offsets } = reply else { return false };
+        let all_held = Offsets::from_iter(offsets.iter().copied());
+        self.partitions.iter().any(|(partition, Committed { last, sources })| {
+            let held = all_held.get(partition).copied();
+            held < *last && sources.iter().all(|&(offset, _)| Some(offset) != held)
+        })
     }
 }
 
@@ -59,12 +94,12 @@ impl MissingCommits {
         topic: &Member<Topic>,
         group: Group,
     ) -> Result<bool> {
-        let mut owed = topic.state().acknowledged.entry(group).or_default().offsets.clone();
         if session.is_suspect(topic.key()) {
             return Ok(false);
-        } else if owed.is_empty() || !session.has_seen_a_failure(AT_RISK_FOR) {
+        } else if !session.has_seen_a_failure(AT_RISK_FOR) {
             return Ok(true);
         }
+        let Some(owed) = topic.state().acknowledged.get(&group).cloned() else { return Ok(true) };
         session.make_urgent();
         let reply =
             session.call(To::Any, topic.key(), Call::Committed { group, is_final: false }).await?.ok();
@@ -72,12 +107,12 @@ impl MissingCommits {
         let now = state.acknowledged.entry(group).or_default();
         now.failed_reads = if reply.is_some() { 0 } else { now.failed_reads + 1 };
         let Some(reply) = reply else { return Ok(now.failed_reads > MAX_FAILED_READS) };
-        // Another member may have committed lower offsets meanwhile.
-        owed.iter_mut().for_each(|(partition, offset)| *offset = now.offsets[partition].min(*offset));
-        if is_behind(&reply, &owed) && !session.is_suspect(topic.key()) {
+        // Another member may have committed meanwhile.
+        if owed.is_lost_in(&reply) && now.is_lost_in(&reply) && !session.is_suspect(topic.key()) {
             let mut missing = self.0.lock();
             missing.retain(|&other, _| session.is_suspect(other));
-            missing.insert(topic.key(), (group, owed));
+            // Whatever the settled reads show, the same offsets must not make the topic a suspect again.
+            missing.insert(topic.key(), (group, std::mem::take(now)));
             session.suspect(topic.key());
         }
         Ok(!session.is_suspect(topic.key()))
@@ -87,16 +122,35 @@ impl MissingCommits {
         self.0.lock().get(&topic).map(|&(group, _)| Call::Committed { group, is_final: false })
     }
 
-    /// One node that has the offsets clears the topic. A node that is cut off would otherwise stop its commits.
     pub fn unsettled(&self, topic: Key, replies: &[Reply]) -> Option<u64> {
         let missing = self.0.lock();
         let (_, owed) = missing.get(&topic)?;
-        replies.iter().all(|reply| is_behind(reply, owed)).then(|| FxBuildHasher.hash_one(replies))
+        replies.iter().all(|reply| owed.is_lost_in(reply)).then(|| FxBuildHasher.hash_one(replies))
     }
 }
 
-fn is_behind(reply: &Reply, owed: &Offsets) -> bool {
-    let Reply::Committed { offsets } = reply else { return false };
-    let held = Offsets::from_iter(offsets.iter().copied());
-    owed.iter().any(|(partition, offset)| held.get(partition) < Some(offset))
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each commit is its offset, and the milliseconds at which it was sent and acknowledged. They are in order of their ends.
+    /// Returns which of the offsets from 0 to 9 would show a loss.
+    fn losses(commits: &[(Offset, u64, Option<u64>)]) -> Vec<Offset> {
+        let (mut group, began) = (Acknowledged::default(), Instant::now());
+        let at = |ms| began + Duration::from_millis(ms);
+        commits.iter().for_each(|&(offset, ..)| group.note_sent(&[(0, offset)].into()));
+        for &(offset, sent, acknowledged) in commits {
+            acknowledged.inspect(|&end| group.note_acknowledged(&[(0, offset)].into(), at(sent)..at(end)));
+        }
+        (0..10).filter(|&offset| group.is_lost_in(&Reply::Committed { offsets: vec![(0, offset)] })).collect()
+    }
+
+    #[test]
+    fn a_lower_offset_is_a_loss_unless_its_commit_may_have_come_last() {
+        assert_eq!(losses(&[(1, 0, Some(1)), (3, 2, Some(3))]), [0, 1, 2]);
+        assert_eq!(losses(&[(1, 0, Some(2)), (3, 1, Some(3))]), [0, 2]);
+        assert_eq!(losses(&[(1, 0, None), (3, 2, Some(3))]), [0, 2]);
+        assert_eq!(losses(&[(3, 0, Some(1)), (1, 2, Some(3))]), [0]);
+        assert!(losses(&[(3, 0, None)]).is_empty());
+    }
 }

@@ -13,6 +13,7 @@ use anyhow::Result;
 use history::log::{Call, Commit, Group, Offset, Partition, Reply, Send, Transaction};
 use history::{GroupReply, Value};
 use rand::Rng;
+use tokio::time::Instant;
 
 use super::{LogSession, Logs, Topic, offsets_part};
 use crate::engine::session::{Connection, Member, To};
@@ -140,7 +141,7 @@ impl Consumer {
         let (group, key) = (self.membership.group, self.topic.key());
         let in_a_transaction =
             self.refused().unwrap_or_else(|| logs.settings.transactions && session.rng().random());
-        let offsets = self.membership.uncommitted.clone();
+        let (offsets, began) = (self.membership.uncommitted.clone(), Instant::now());
         self.topic.state().acknowledged.entry(group).or_default().note_sent(&offsets);
         // A store that has no coordinator for the offsets may still abort.
         let mut aborts = false;
@@ -158,8 +159,9 @@ impl Consumer {
             self.topic.state().refused.insert(group, in_a_transaction);
             session.note_refusal(key, part);
         } else if !aborts {
-            self.topic.state().refused.remove(&group);
-            self.topic.state().acknowledged.entry(group).or_default().note_acknowledged(offsets);
+            let mut state = self.topic.state();
+            state.refused.remove(&group);
+            state.acknowledged.entry(group).or_default().note_acknowledged(&offsets, began..Instant::now());
             session.end_wait(key, part);
         }
         if session.rng().random_bool(READS_OF_OFFSETS) {

@@ -205,7 +205,11 @@ impl Draw for eventual::Settings {
     }
 
     fn convergence(&self) -> Option<Convergence> {
-        Some(Convergence { within: self.converges_within, min_age: Duration::ZERO })
+        Some(Convergence {
+            within: self.converges_within,
+            min_age: Duration::ZERO,
+            is_cleared_by_any_node: false,
+        })
     }
 
     fn settled(_: eventual::Call) -> eventual::Call {
@@ -258,7 +262,7 @@ impl Draw for ttl::Settings {
     }
 
     fn convergence(&self) -> Option<Convergence> {
-        Some(Convergence { within: self.max_ttl(), min_age: self.max_ttl() })
+        Some(Convergence { within: self.max_ttl(), min_age: self.max_ttl(), is_cleared_by_any_node: false })
     }
 
     fn settled(_: ttl::Call) -> ttl::Call {
