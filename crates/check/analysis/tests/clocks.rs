@@ -15,7 +15,7 @@ use record::{
     Answer, CHUNK_BYTES, Closure, Encoder, FileName, Finish, FrameNo, Manifest, Proof, Record, Sealed, Start,
     Stream, StreamId, SuspectClocks,
 };
-use verdict::{Analysis, CheckConfig, Facts, Questions, Tally};
+use verdict::{Analysis, CheckConfig, Facts, Questions, Tally, Violation};
 
 const MS: i64 = 1_000_000;
 const END_MS: i64 = 12_000;
@@ -56,6 +56,12 @@ impl Run {
         let plan =
             Plan::parse(&format!("{store}\n{}", self.plan), Path::new("plan.toml"), &Overrides::default());
         Facts::new("0123456789ab".into(), plan.unwrap(), SystemTime::UNIX_EPOCH, 1)
+    }
+
+    /// The facts of a run that died with these violations, after its controller had found no excuse for them.
+    fn facts_after(&self, confirmed: Vec<Violation>, clocks_are_suspect: bool) -> Facts {
+        let unexcused = confirmed.iter().map(|violation| violation.kind).collect();
+        Facts { confirmed, unexcused, clocks_are_suspect, ..self.facts() }
     }
 
     fn save_record(&self, folder: &Path) {
@@ -264,7 +270,7 @@ fn a_violation_is_not_restored_if_the_record_that_showed_a_stalled_clock_is_lost
     let confirmed = run.analyse(&Questions::default()).tally.violations().to_vec();
     let nothing = Analysis::none(&CheckConfig::of(&run.facts().plan), &Questions::default());
     let violated_keys = |clocks_are_suspect| {
-        let facts = Facts { confirmed: confirmed.clone(), clocks_are_suspect, ..run.facts() };
+        let facts = run.facts_after(confirmed.clone(), clocks_are_suspect);
         verdict::conclude(&facts, None, &nothing).run_verdict.keys().violated
     };
     assert_eq!((violated_keys(true), violated_keys(false)), (0, 1));
@@ -275,8 +281,7 @@ fn a_violation_is_not_restored_if_the_record_that_showed_a_stalled_clock_is_lost
 fn violated_without_the_record(ops: Vec<(usize, i64, Call, Reply)>) -> [u64; 2] {
     let run = Run::of(ops);
     let analysis = run.analyse(&Questions::default());
-    let facts =
-        Facts { confirmed: analysis.tally.violations().to_vec(), clocks_are_suspect: true, ..run.facts() };
+    let facts = run.facts_after(analysis.tally.violations().to_vec(), true);
     let nothing = Analysis::none(&CheckConfig::of(&facts.plan), &Questions::default());
     [nothing, analysis].map(|left| verdict::conclude(&facts, None, &left).run_verdict.keys().violated)
 }
@@ -310,7 +315,7 @@ fn upheld_without_the_record(ops: Vec<(usize, i64, Call, Reply)>) -> [u64; 2] {
     confirmed.extend(recheck.uphold_so_far(&clocks, frontier.watermark, &record).unwrap());
     assert!(!recheck.has_timed_violations());
 
-    let facts = Facts { confirmed, clocks_are_suspect: true, ..run.facts() };
+    let facts = run.facts_after(confirmed, true);
     [Analysis::none(&check_config, &Questions::default()), run.analyse(&Questions::default())]
         .map(|left| verdict::conclude(&facts, None, &left).run_verdict.keys().violated)
 }
