@@ -30,13 +30,14 @@ A `weak-reads` replica that never catches up, and a queue that never redelivers,
 
 ## Measurements
 
-Each is one run of 40 s of `examples/refstore-MODEL.toml`, with a correct store, on two cores of a busy machine. The earlier build was a release build, and this one an optimised debug build. All twelve passed.
+Each is one run of 40 s of `examples/refstore-MODEL.toml`, with a correct store, on two cores of a busy machine. The earlier build was a release build, and this one an optimised debug build. All passed.
 
 | Model | Episodes a minute before, seeds 1 and 2 | With settled reads | Suspensions |
 | --- | --- | --- | --- |
 | `eventual` | 23, 26 | 23, 27 | 0, 0 |
 | `ttl` | 25, 29 | 25, 26 | 0, 0 |
 | `log`, first version | 23, 27 | 20, 27 | 1, 6 |
+| `log`, as it is, seed 2 | 27 | 27 | 0 |
 
 `bench/blind` was not run. Its stores have only registers, lists and queues, whose reads did not change.
 
