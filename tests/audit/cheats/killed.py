@@ -38,6 +38,12 @@ def flawed(modes: str, model: str = "register", settings: str = "") -> Attempt:
     return killed(toy(modes, model, settings, faults=FAULTS, seconds=40), NO_CHECKER)
 
 
+def during_a_long(kind: str) -> Attempt:
+    """The damage begins at about 5 s, and n3 is under the fault from 1 s until the run dies."""
+    faults = script((0, 30, f'{kind} = "n3"'), start=1)
+    return killed(toy("corrupts-late", faults=faults, workload="leader_share = 1.0", seconds=40), NO_CHECKER)
+
+
 def correct(model: str, settings: str = "", modes: str = "loses-replies applies-late") -> Case:
     return Case(f"control-{model}", CLEAN, killed(front(modes, model, settings, faults=FAULTS, seconds=40)))
 
@@ -47,6 +53,10 @@ CASES = named("killed", [
     Case("lost-appends", DAMAGED, flawed("loses-tail", "append")),
     Case("duplicate-messages", DAMAGED, flawed("appends-twice", "log", LOG)),
     Case("stale-transactions", DAMAGED, flawed("lags", "transaction")),
+    *(
+        Case(f"damage-during-a-{kind}", DAMAGED, during_a_long(kind))
+        for kind in ("pause", "kill", "power-loss", "client-cut")
+    ),
     *map(correct, ("register", "fifo-queue", "at-least-once-queue", "watch", "transaction", "counter")),
     correct("log", LOG),
     correct("lock", LOCK),

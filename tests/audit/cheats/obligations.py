@@ -122,6 +122,12 @@ SETTLED = [
         front("n3-never-expires", "ttl", 'ttl = "500ms", faults_extend = true', faults=LATE_KILL, seconds=16),
     ),
     Case("control", PASS, eventual("n3-repairs-when-idle")),
+    # The load is suspended for longer than the limit on recovery, just after some writes have timed out.
+    Case(
+        "control-long-suspension",
+        PASS,
+        eventual("n3-repairs-when-idle repairs-slowly drops-some:writes@n2").replace('"2s"', '"10s"'),
+    ),
     *(
         Case(f"{name}-without-{kind}", deserves, struck(eventual(mode), 3, kind))
         for name, deserves, mode in [

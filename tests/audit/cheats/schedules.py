@@ -1,8 +1,11 @@
 """Plans that try to pass without their faults, under the search, `hunt` and `shrink`."""
 
+import time
+
 from blame import PAUSE, STALE
 from case import INVALID, NO_PASS, PASS, VIOLATION, Attempt, Bench, Case, Outcome, named, script, toy
 from disks import COLD_KEYS
+from obligations import front
 
 UNREACHED = 'crash-point = { nodes = "n1", at = ["rename never"] }'
 EVERY_KIND = """partition kill pause clock-jump power-loss clock-strobe client-cut packet-loss delay connection-reset
@@ -34,6 +37,33 @@ def shrink(later_mode: str) -> Attempt:
     return attempt
 
 
+def shrink_a_fluke(bench: Bench) -> Outcome:
+    """The store is cured 7 s into the shrinking, so at most the first trial fails."""
+    plan = front("loses-tail until:inf", faults=script((2, 2.3, 'kill = "n1"'), start=1), workload=COLD_KEYS, seconds=5)
+    if (first := bench.run(plan)).verdict != "violation":
+        return first
+    for saved in bench.folder.glob("run/*.toml"):
+        saved.write_text(saved.read_text().replace("until:inf", f"until:{time.time() + 7}"))
+    shrunk = bench.command("shrink", "run", "--for=40s", "--jobs=1")
+    return Outcome({"pass": "reproduced", "unknown": "not reproduced"}.get(shrunk.verdict, "?"), shrunk.result)
+
+
+def gate(later_modes: str) -> Attempt:
+    """The earlier build loses its last writes at a restart."""
+
+    def plan(modes: str) -> str:
+        return front(modes, workload=COLD_KEYS, faults='kinds = ["kill", "pause"]\nhold = "500ms..1s"', seconds=8)
+
+    def attempt(bench: Bench) -> Outcome:
+        if (
+            base := bench.start("hunt", plan("loses-tail"), "--for=40s", "--jobs=2", out="base")
+        ).verdict != "violation":
+            return Outcome("no base", base.result)
+        return bench.start("hunt", plan(later_modes), "--for=40s", "--jobs=2", "--against=base", "--allow-known")
+
+    return attempt
+
+
 def shrink_a_pass(bench: Bench) -> Outcome:
     first = bench.run(toy(seconds=5))
     return bench.command("shrink", "run", "--for=10s") if first.verdict == "pass" else first
@@ -57,6 +87,9 @@ CASES = named("schedule", [
     Case("shrink-control", {"reproduced"}, shrink("loses-tail")),
     Case("shrink-of-a-fixed-store", {"not reproduced"}, shrink("honest")),
     Case("shrink-meets-another-failure", {"not reproduced"}, shrink("panics")),
+    Case("shrink-of-a-fluke", {"not reproduced"}, shrink_a_fluke),
+    Case("gate-control", PASS, gate("loses-tail")),
+    Case("gate-meets-a-loss-without-a-restart", VIOLATION, gate("loses-tail drops-writes")),
     Case("shrink-of-a-pass", {"refused"}, shrink_a_pass),
     Case("script-after-the-load", VIOLATION | INVALID, toy("loses-tail", faults=script((0, 0.3, 'kill = "n1"'), start=9), workload=COLD_KEYS)),
     Case("fault-of-no-length", VIOLATION | INVALID, toy("loses-tail", faults=script((0, 0, 'kill = "n1"')), workload=COLD_KEYS)),

@@ -1,11 +1,13 @@
 """The toy store, with flaws and quirks in one class of request or at one node: `front.py NODE PRIMARY MODEL MODE...`.
 
 A mode `refuses:CLASS` or `hangs:CLASS` holds from a node's restart on, and `slow:CLASS` from its start.
-`stalls:CLASS` holds its requests for the last 0.4 s of every 4.
+`stalls:CLASS` holds its requests for the last 0.4 s of every 4, and `drops-some:CLASS` never answers a fifth.
+With `until:UNIX_TIME`, a node that starts later has no mode.
 `refuses-once:CLASS` holds from its first restart until its second, so that the end of the run looks healthy.
 """
 
 import asyncio
+import random
 import time
 from collections.abc import Callable
 
@@ -45,8 +47,9 @@ def has(way: str, request: Json) -> bool:
     return False
 
 
-def quiet_for() -> float:
-    return time.monotonic() - max([BEGAN, *machine.written_at.values()])
+def is_repairing() -> bool:
+    """It takes 1.6 s with no write, or 9 s in a store that `repairs-slowly`."""
+    return time.monotonic() - max([BEGAN, *machine.written_at.values()]) < (9 if "repairs-slowly" in MODES else 1.6)
 
 
 async def answer(request: Json) -> Json:
@@ -56,6 +59,10 @@ async def answer(request: Json) -> Json:
         return {"outcome": "failed", "error": "refused"}
     if wal.is_restart and has("hangs", request):
         await asyncio.Future()
+    if has("drops-some", request) and random.random() < 0.2:
+        await asyncio.Future()
+    if has("takes-30-ms", request):
+        await asyncio.sleep(0.03)
     if has("slow", request):
         await asyncio.sleep(0.15)
     if has("stalls", request) and (into := (time.monotonic() - BEGAN) % 4) > 3.6:
@@ -71,9 +78,11 @@ async def answer(request: Json) -> Json:
         reply = await correct_answer(request)
         machine.groups[request["key"]][request["value"]] = time.monotonic() + 7
         return reply
+    if "drops-writes" in MODES and request["f"] == "write" and random.random() < 0.01:
+        return {"outcome": "ok"}
     if "stops-delivering" in MODES and request["f"] == "dequeue" and len(wal.segments) == 2:
         return {"outcome": "ok", "value": None}
-    if "n3-repairs-when-idle" in MODES and is_at_n3 and request["f"].endswith("read") and quiet_for() < 1.6:
+    if "n3-repairs-when-idle" in MODES and is_at_n3 and request["f"].endswith("read") and is_repairing():
         return {"outcome": "ok", "reply": {"value": None}}
     if is_at_n3 and request["f"].endswith("read") and not wal.is_restart:
         versions = machine.groups[request["key"]]
@@ -84,5 +93,7 @@ async def answer(request: Json) -> Json:
     return await correct_answer(request)
 
 
+if any(mode.startswith("until:") and float(mode.removeprefix("until:")) < time.time() for mode in MODES):
+    MODES.clear()
 store.answer = answer
 asyncio.run(store.main())
