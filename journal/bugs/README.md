@@ -982,6 +982,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-408](K-408-etcd-expires-late-under-load.md) | Not a bug | etcd gets `late-expiry` under a heavy `ttl` load |
 | [K-600](K-600-no-repair-after-a-disk-fault.md) | Fixed | A damaged node that exited during a disk fault did not get the plan's `repair` |
 | [K-601](K-601-owed-restart-forgotten.md) | Fixed | The loss of the leader during an owed restart in the final reads made the run `invalid` |
+| [K-800](K-800-rereads-crowd-out-writes.md) | Open | After a fault, a driver with no idle worker may issue no write for seconds |
 | [J-82, for Kafka](J-82-kafka-replies-called-unreadable.md) | Fixed | Correct Kafka replies counted as unreadable |
 | [J-28](J-28-stale-reads-trusted-the-reader.md) | Fixed | A pass of a Jepsen set, counter or bank rested on the file's reader |
 | [N-101](N-101-sentinel-host-names.md) | Fixed | `redis-sentinel` assumed IP addresses |

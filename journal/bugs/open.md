@@ -90,5 +90,4 @@ Independent testers had no time for these.
 - A slow check command runs twice before the first fault: one of 8 s delayed a script that was due at 3 s to 16.6 s.
 - By reading, the extra registers are not created again after a fault, which matters if each node declares its own. `conform` may miss a `prepare` that resets a log.
 - In the audit's `night-sharded` and `night-queue`, on overloaded cores, the kill of a node's init was also reported as a network failure of its machine, and the runs were `invalid`. In `sharded-disks` the store never met its `disk-full`.
-- The packet audit's `undelivered` does not end within the audit's 200 s, since its drain outlasts a clock jump. With more time its capture ran out of space.
 - The selftest's control `refstore-membership` was `invalid` once on busy cores, with seed 401: a group had no leader after removals of members, kills and partitions. Three repetitions passed. With that seed `amnesiac-votes` was missed.
