@@ -26,7 +26,7 @@ pub enum Case {
     /// The copies are read as soon as a status shows the failure.
     AnnouncedCrash,
     AnnouncedViolation,
-    /// A node is destroyed with its disk as soon as a status shows a violation, before the nemesis's next poll.
+    /// A node is destroyed with its disk as soon as the leader has a violation saved, which is before any status shows it.
     ViolationBeforeLoss,
     /// A driver logs a reply that it could not read.
     LostReply,
@@ -71,11 +71,14 @@ impl Injector {
                 return self.clone().inflict(Failure::Lose(machine)).await;
             }
         }
+        if case == Case::ViolationBeforeLoss {
+            while read(&fleet.store, &crate::fallback::COPY_REQUEST).is_none() {
+                network.after_messages(1).await;
+            }
+            return self.inflict(Failure::Reboot(0, AGENT_LEASE_TTL, SurvivingState::Nothing)).await;
+        }
         while read(&fleet.store, &STATUS).is_none_or(|it| it.store_failures + it.violated_keys == 0) {
             network.after_messages(1).await;
-        }
-        if case == Case::ViolationBeforeLoss {
-            return self.inflict(Failure::Reboot(0, AGENT_LEASE_TTL, SurvivingState::Nothing)).await;
         }
         let copies_on = |machine| fallback_copies(&RunDir::at(fleet.run_folder(machine)));
         let holders =
