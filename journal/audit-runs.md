@@ -80,6 +80,6 @@ Either cause is allowed by the page, so the audit now leaves the time of that se
 A correct store that takes 30 ms, with 8 workers and no rate, was `invalid` in every run, on the earlier release too: after a heal the driver sent only reads for over 3 s. That is [K-800](bugs/K-800-rereads-crowd-out-writes.md).
 
 The gate was first tried with lists. The earlier build lost its last appends at each restart, and the later one also dropped 1% of all appends. The gate did not call that new: the earlier build failed every run already, and 30 of 47 later sightings still had a restart.
-Both it and the unchanged build exited with 3, which was not traced. With registers the gate stopped the later build and let the unchanged one through, so that is the case that stays.
+Both it and the unchanged build exited with 3, probably since `--allow-known` needs half of the operations to be on keys that pass. With registers the gate stopped the later build and let the unchanged one through, so that is the case that stays.
 
 Wrong guesses: that a suspension of the load would outlast the wait for a node's timed-out write, that probes would come due during an early drain, and that a long fault would keep a killed run's prefix from growing. Each has a case, which held.
