@@ -73,7 +73,7 @@ fn what_breaks_a_rule_is_malformed_and_names_its_line() {
     assert_classifications(
         FILE,
         &[
-            (FILE, "", "line 1: this is not a JSON object; begin the file with a header"),
+            (FILE, "", "line 1: the file is empty"),
             (r#""faultline": 1"#, r#""faultline": 2"#, "line 1: the format's version is 2"),
             ("register", "stack", "line 1: unknown variant `stack`"),
             (r#""a": 200"#, r#""a": -1"#, "line 1: invalid value"),
