@@ -5,6 +5,7 @@ Node 1 logs each write and applies it, and the others pass their requests on to 
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
 import signal
@@ -33,6 +34,8 @@ is_under_load = False
 last_request: float | None = None
 resumed: float | None = None
 BEGAN = time.monotonic()
+# A random draw would sometimes accept as large a share of the commits as `store.min_success` asks for.
+COMMITS = itertools.count(1)
 
 
 def execute(request: Json) -> Json:
@@ -195,7 +198,7 @@ async def answer(request: Json) -> Json:
         is_late = "late-commits" in MODES and time.monotonic() < BEGAN + 16
         if ("shard-without-commits" in MODES or is_late) and request["f"] == "log-commit":
             return {"outcome": "failed", "error": "no coordinator"}
-    if "refuses-most-commits" in MODES and request["f"] == "log-commit" and random.random() < 0.8:
+    if "refuses-most-commits" in MODES and request["f"] == "log-commit" and next(COMMITS) % 5:
         return {"outcome": "failed", "error": "busy"}
     if "refuses-some-settled-reads" in MODES and request["f"] == "eventual-settled-read" and random.random() < 0.4:
         return {"outcome": "failed", "error": "busy"}
