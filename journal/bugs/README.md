@@ -992,6 +992,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [N-105](N-105-defragment-needs-http-on-the-client-port.md) | Fixed | `defragment` needed HTTP on etcd's client port |
 | [N-106](N-106-unreplicated-commit-is-ok.md) | Fixed | `postgres` recorded `ok` for a commit that was not replicated |
 | [N-202](N-202-late-reply-to-leader.md) | Fixed | A late reply to `leader` shifted every later reply by one |
+| [L-400](L-400-spill-into-memory.md) | Fixed | A role's temporary files were in memory |
 | [N-203](N-203-conform-blames-a-slow-start.md) | Fixed | `conform` left rules unchecked for a program that starts slowly |
 | [G-772](G-772-reserved-readers-hold-every-connection.md) | Fixed | The libraries' reserved readers could take a store's last connections |
 | J-40 = W-51, J-41, J-42 = W-50, J-43, J-46, J-58, J-67 = W-70, J-68 = W-69, J-73, J-75 = W-75, J-77, J-79, J-81, J-82, J-85 = W-80, J-86 = W-87, J-87, J-88, J-89, J-90, J-92, J-95, J-96 = W-94, J-99, J-101, J-103, J-105, J-106, J-107, J-109, J-113, W-52, W-55, W-72, W-77, W-81, W-82, W-83, W-84, W-85, W-88, W-93, W-95 | Open, and not yet reproduced | [Each is described](open.md) |

@@ -93,7 +93,7 @@ fn etcd_part(report: &Path, name: &Path) -> io::Result<impl Read + use<>> {
 }
 
 fn joined(parts: impl IntoIterator<Item = io::Result<impl Read>>) -> io::Result<(File, Checksum)> {
-    let (mut whole, mut hasher) = (tempfile::tempfile()?, blake3::Hasher::new());
+    let (mut whole, mut hasher) = (tempfile::tempfile_in(history::spill_folder())?, blake3::Hasher::new());
     for part in parts {
         let mut part = BufReader::with_capacity(1 << 16, part?);
         while let bytes @ [_, ..] = part.fill_buf()? {

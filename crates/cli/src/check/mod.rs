@@ -72,8 +72,8 @@ pub struct Effort {
     #[arg(long, value_name = "SIZE")]
     key_memory: Option<ByteSize>,
 
-    /// How much memory to use in all. Operations beyond a quarter of it are spilled to $TMPDIR. Only for a
-    /// history file [default: 3GiB].
+    /// How much memory to use in all. Operations beyond a quarter of it are spilled to $TMPDIR, or else to /tmp
+    /// or /var/tmp, whichever is on a disk. Only for a history file [default: 3GiB].
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
 

@@ -59,7 +59,7 @@ struct Chain {
 }
 
 impl<T: Serialize + DeserializeOwned> Groups<T> {
-    /// Holds up to `budget` bytes in memory, and the rest in `$TMPDIR`.
+    /// Holds up to `budget` bytes in memory, and the rest in the [`spill_folder`](crate::spill_folder).
     pub fn new(budget: usize) -> Groups<T> {
         let bucket = |_| Bucket {
             records: Vec::new(),
@@ -118,7 +118,7 @@ impl<T: Serialize + DeserializeOwned> Groups<T> {
     fn spill(&mut self) -> io::Result<()> {
         let file = match &self.spill {
             Some(file) => file,
-            None => self.spill.insert(Arc::new(tempfile::tempfile()?)),
+            None => self.spill.insert(Arc::new(tempfile::tempfile_in(crate::spill_folder())?)),
         };
         for bucket in self.buckets.iter_mut().filter(|bucket| !bucket.records.is_empty()) {
             let (start, mut checksum) = (self.spilled, crc32fast::Hasher::new());

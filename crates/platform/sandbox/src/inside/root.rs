@@ -73,11 +73,12 @@ impl Root {
         Ok(root)
     }
 
-    /// A root for a process that is loaded already and starts no other: `folder`, `/tmp`, and a read-only
-    /// `/proc`. What the host mounts in `folder` later appears here too, so that both see the same files.
+    /// A root for a process that is loaded already and starts no other: `folder`, and a read-only `/proc`.
+    /// What the host mounts in `folder` later appears here too, so that both see the same files.
+    ///
+    /// There is no `/tmp`, since one in memory would defeat spilling. The process needs a `TMPDIR` within `folder`.
     pub fn of_one_folder(folder: &Path) -> Result<Root> {
         let root = Root::empty(MsFlags::MS_SLAVE)?;
-        mount_memory(&root.path("/tmp"), "mode=1777")?;
         bind_read_only(Path::new("/proc"), &root.path("/proc"))?;
         bind(folder, &root.path(folder)).with_context(|| format!("cannot mount {}", folder.display()))?;
         Ok(root)

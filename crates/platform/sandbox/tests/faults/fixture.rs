@@ -46,6 +46,7 @@ fn isolated(folder: PathBuf) -> Result<ExitCode> {
         ("fifo", nix::unistd::mkfifo(&folder.join("fifo"), nix::sys::stat::Mode::S_IRWXU).is_ok()),
         ("read-outside", std::fs::read("/etc/passwd").is_ok()),
         ("write-outside", std::fs::write("/file", "").is_ok()),
+        ("write-to-memory", std::fs::write("/tmp/file", "").is_ok()),
     ];
     attempts.iter().filter(|(_, worked)| *worked).for_each(|(what, _)| println!("{what}"));
     Ok(ExitCode::SUCCESS)

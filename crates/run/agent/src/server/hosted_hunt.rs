@@ -264,7 +264,7 @@ async fn host_hunter(
     })
     .await?;
     // The hunter asks to die with the thread that starts it, which is the agent's only async thread.
-    let mut command = Command::from(process::unprivileged_command(&config.program));
+    let mut command = Command::from(process::unprivileged_command(&config.program, &assignment.folder));
     command.args(["hunter", "--hunt", assignment.hunt.as_str(), "--machine", config.name.as_str()]);
     command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log.try_clone()?);
     let mut hunter = command.process_group(0).kill_on_drop(true).spawn()?;

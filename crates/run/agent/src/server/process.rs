@@ -57,7 +57,7 @@ impl RoleProcess {
         log: File,
     ) -> anyhow::Result<Self> {
         let Assignment { kind, name, run, .. } = assignment;
-        let mut command = unprivileged_command(program);
+        let mut command = unprivileged_command(program, &assignment.folder);
         command.args([&kind.to_string(), "--run", run.as_str(), "--name", name.as_str()]);
         let (input, theirs) = UnixStream::pair()?;
         let exit_codes = adapter.as_ref().map(|adapter| adapter.exit_codes.clone()).unwrap_or_default();
@@ -132,10 +132,12 @@ impl RoleProcess {
     }
 }
 
-/// A command without the agent's variables, which may hold the keys to the archive's bucket.
-pub fn unprivileged_command(program: &Path) -> Command {
+/// A command without the agent's variables, which may hold the keys to the archive's bucket. Its temporary files go
+/// in its own `folder`.
+pub fn unprivileged_command(program: &Path, folder: &Path) -> Command {
     let mut command = Command::new(program);
     command.env_clear().envs(env::vars_os().filter(|(name, _)| INHERITED.iter().any(|kept| name == kept)));
+    command.env("TMPDIR", folder);
     command
 }
 

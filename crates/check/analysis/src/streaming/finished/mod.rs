@@ -39,7 +39,7 @@ pub fn check_record(
             *check_config,
             Share { index, of: shares },
             create(evidence, &evidence_file(index))?,
-            &std::env::temp_dir(),
+            &history::spill_folder(),
         ))
     };
     let mut shards = (0..shares).map(shard).collect::<Result<Vec<_>>>()?;
