@@ -43,7 +43,6 @@ mod watchdog;
 
 use std::sync::{Mutex, MutexGuard};
 
-pub use address::{ClientId, MAX_NODES, node_address};
 pub use beneath::{Beneath, remove_tree};
 pub use capabilities::{
     Ability, Capabilities, capabilities, capabilities_for, check_socket_removal, check_traps,
@@ -70,8 +69,8 @@ pub use node::Interrupter;
 pub use sandbox::Sandbox;
 pub use shared_folder::SharedFolder;
 pub use spec::{
-    CONFIG, ClockSpeed, DATA, Disk, FILES, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED, NodeSpec, Overlay,
-    Peer, Program, SHARED, SandboxSpec, UNPACK_DISK, User,
+    ClockSpeed, Disk, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED, NodeSpec, Overlay, Peer, Program,
+    SandboxSpec, User,
 };
 pub use vsock::deny_unconfined_vsock;
 pub use watchdog::{FatalError, Watchdog, WatchdogErrors};

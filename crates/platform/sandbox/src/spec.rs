@@ -12,18 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::ClientId;
 
-/// The store's working and home directory. Like all that the store can write, it is on the node's disk.
-pub const DATA: &str = "/data";
-/// Where a node sees its rendered files, which it may change.
-pub const CONFIG: &str = "/config";
-/// Where a confined program sees its shipped files, read-only. It is first on the `PATH`.
-pub const FILES: &str = "/files";
-/// Where a [command inside a node](crate::NodeCommand) sees a folder that no fault reaches, and that lasts for the run.
-pub const SHARED: &str = "/shared";
-/// A built-in program for [`Program::init`]. It unpacks the saved disk that its first argument names. The others name
-/// the [rendered](NodeSpec::rendered) files.
-pub const UNPACK_DISK: &str = "faultline:unpack-disk";
-
 /// The specification of a sandbox. It names paths on the host, so it must come from the agent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SandboxSpec {
@@ -77,7 +65,7 @@ pub struct Program {
     /// For a store: a command that prepares each new disk, before `command` first runs on it. It may be empty.
     pub init: Vec<String>,
     pub env: BTreeMap<String, String>,
-    /// Files or directories on the host, by the relative path that each gets under [`FILES`]. They must
+    /// Files or directories on the host, by the relative path that each gets under [`FILES`](crate::FILES). They must
     /// be readable by all, though the directories above them need not be.
     pub shipped: BTreeMap<String, PathBuf>,
     /// For a store: what it sees in place of the host's system directories.
@@ -112,8 +100,8 @@ pub struct NodeSpec {
     /// The port on which it serves clients. A crash of the process that listens there is noted even under a
     /// supervisor.
     pub port: Option<u16>,
-    /// Text to write before the first start and after a wipe. A relative path is under [`CONFIG`], and
-    /// an absolute one must be under that or [`DATA`]. Only the store's user can read them.
+    /// Text to write before the first start and after a wipe. A relative path is under [`CONFIG`](crate::CONFIG), and
+    /// an absolute one must be under that or [`DATA`](crate::DATA). Only the store's user can read them.
     pub rendered: BTreeMap<String, String>,
     pub disk: Disk,
     /// A host folder that makes the disk persistent: it outlives the node, and the caller must remove it. If

@@ -75,7 +75,9 @@ impl Kernel {
         }
     }
 
-    pub fn obey(&mut self, request: Request) {
+    /// `at` is when the request is made. The supervisor may have skipped idle time since the last report.
+    pub fn obey(&mut self, at: Duration, request: Request) {
+        self.now = nanos(at).clamp(self.now, self.idle_until());
         match request {
             Request::Command(command) => {
                 self.outbox.answer = Some(self.carry_out(command).unwrap_or_else(Answer::Refused));

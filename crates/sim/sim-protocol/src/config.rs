@@ -45,6 +45,8 @@ pub struct NodeSpec {
     pub address: Ipv4Addr,
     /// How the network's rules name the node.
     pub party: Party,
+    /// Whether the node can reach only itself.
+    pub is_offline: bool,
     /// How many processors guests are told of, from 1 to 64.
     pub cpus: u8,
     pub disk: DiskSpec,
@@ -61,7 +63,15 @@ impl NodeSpec {
             eviction: Eviction::OnceSkipped,
             sync_latency: [Duration::from_micros(200), Duration::from_millis(2)],
         };
-        NodeSpec { name: name.to_owned(), address, party, cpus: 2, disk, mounts: Vec::new() }
+        NodeSpec {
+            name: name.to_owned(),
+            address,
+            party,
+            is_offline: false,
+            cpus: 2,
+            disk,
+            mounts: Vec::new(),
+        }
     }
 }
 

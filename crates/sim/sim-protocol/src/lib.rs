@@ -1,7 +1,7 @@
 //! The messages between a simulation's supervisor and its simulator.
 //!
 //! The supervisor sends a [`Config`]. From then on the two take turns: the simulator sends a [`Report`] and stands still, and the
-//! supervisor sends a [`Request`]. Times are virtual, and counted from the start of the simulation.
+//! supervisor sends a time and a [`Request`]. Times are virtual, and counted from the start of the simulation.
 //!
 //! Guests run inside the simulator's processes and can overwrite anything there. So the supervisor shares no memory with
 //! them, and these messages are all that it reads.

@@ -22,7 +22,7 @@ use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 
 use sim_kernel::{Kernel, SpaceId, Step};
-use sim_protocol::{Config, Request, read_message, write_message};
+use sim_protocol::{Config, read_message, write_message};
 
 #[global_allocator]
 static HEAP: heap::SharedHeap = heap::SharedHeap;
@@ -73,7 +73,8 @@ fn simulate() -> io::Result<std::convert::Infallible> {
             }
             Step::Report => {
                 write_message(supervisor.get_mut(), &kernel.report())?;
-                kernel.obey(read_message::<Request>(supervisor)?);
+                let (at, request) = read_message(supervisor)?;
+                kernel.obey(at, request);
             }
             Step::Exit => processes::await_guests_and_exit(),
         }

@@ -1,8 +1,7 @@
 //! Runs a simulation from the tester's side.
 //!
-//! A [`Simulation`] stands still except within [`run_until`](Simulation::run_until). To drive it from a paused tokio clock, one
-//! task sleeps until [`idle_until`](Simulation::idle_until) or the next command, and then runs the simulation up to tokio's
-//! time. The same commands and inputs at the same times give the same [`trace`](Simulation::trace), wherever else it stops.
+//! A [`Simulation`] stands still except within [`run_until`](Simulation::run_until). `sim-cluster` drives it from a paused
+//! tokio clock. The same commands and inputs at the same times give the same [`trace`](Simulation::trace), wherever else it stops.
 //!
 //! Guests can take over the simulator, so nothing that it says is trusted. It is another program, which shares no memory
 //! with this one. Each of its messages has a limit on its size and on its time, and is checked before it is used.

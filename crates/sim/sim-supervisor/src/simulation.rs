@@ -87,6 +87,16 @@ impl Simulation {
         self.counters
     }
 
+    /// Why the simulation is over, if it is.
+    pub fn failure(&self) -> Option<&Failure> {
+        self.failure.as_ref()
+    }
+
+    /// The events that commands have caused since the last run.
+    pub fn take_events(&mut self) -> Vec<Timed> {
+        std::mem::take(&mut self.events)
+    }
+
     /// The calls since this was last asked, if [`Config::lists_calls`].
     pub fn take_calls(&mut self) -> Vec<TraceRecord> {
         std::mem::take(&mut self.calls)
@@ -101,12 +111,17 @@ impl Simulation {
         self.inputs.push((guest, Vec::new()));
     }
 
-    /// Runs until the time, or until there are events. So it returns none only once the time has come.
+    /// Runs until the time, or until there are events. So it returns none only once the time has come. Idle time is skipped
+    /// with no message to the simulator.
     ///
     /// All events that came before a failure are returned before it.
     pub fn run_until(&mut self, time: Duration) -> Result<Vec<Timed>, Failure> {
         while self.events.is_empty() && (self.now < time || !self.inputs.is_empty() || self.failure.is_some())
         {
+            if self.failure.is_none() && time <= self.idle_until() && self.inputs.is_empty() {
+                self.now = time;
+                break;
+            }
             let mut bytes = 0;
             let fits = |(_, input): &&(GuestId, Vec<u8>)| {
                 bytes += input.len() + 8;
@@ -117,7 +132,7 @@ impl Simulation {
             // All of the inputs arrive at the same instant.
             let until = if self.inputs.is_empty() { time.max(self.now) } else { self.now };
 
-            if let Err(failure) = self.exchange(&Request::Run { inputs, until }, until)
+            if let Err(failure) = self.exchange(&(self.now, Request::Run { inputs, until }), until)
                 && self.events.is_empty()
             {
                 return Err(failure);
@@ -127,13 +142,16 @@ impl Simulation {
     }
 
     /// Ends every process in order, so that this process's children's CPU time includes the guests'.
-    pub fn finish(mut self) -> Result<(), Failure> {
-        match self.simulator.finish(&Request::Finish) {
-            true => Ok(()),
-            false => Err(self
+    pub fn finish(&mut self) -> Result<(), Failure> {
+        self.failure.clone().filter(|_| self.simulator.is_reaped).map_or(Ok(()), Err)?;
+        if !self.simulator.finish(&(self.now, Request::Finish)) {
+            return Err(self
                 .failure
-                .unwrap_or(Failure::Misbehaved("it did not exit when it was told to".to_owned()))),
+                .clone()
+                .unwrap_or_else(|| self.distrust("it did not exit when it was told to")));
         }
+        self.stop(&Failure::Ended("the simulation is over".to_owned()));
+        Ok(())
     }
 
     /// `accept` picks out the answer that the command should have.
@@ -142,7 +160,7 @@ impl Simulation {
         command: Command,
         accept: impl FnOnce(Answer) -> Option<T>,
     ) -> Result<T, Error> {
-        match self.exchange(&Request::Command(command), self.now)? {
+        match self.exchange(&(self.now, Request::Command(command)), self.now)? {
             Some(Answer::Refused(reason)) => Err(Error::Refused(reason)),
             answer => Ok(answer
                 .and_then(accept)

@@ -54,7 +54,7 @@ pub struct Simulator {
     socket: BufReader<TimedSocket>,
     stderr: TimedSocket,
     timeout: Duration,
-    is_reaped: bool,
+    pub is_reaped: bool,
 }
 
 /// A socket whose deadline holds for a whole message, however slowly that trickles.

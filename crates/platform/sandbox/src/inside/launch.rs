@@ -17,12 +17,11 @@ use nix::unistd::{self, ForkResult, Pid};
 
 use super::shared_state;
 use crate::namespace::{become_user, enter_user_namespace_as, user_exists};
-use crate::{DATA, FILES, Program, UNPACK_DISK, User};
+use crate::{DATA, FILES, Program, SYSTEM_PATH, UNPACK_DISK, User};
 
 /// The exit code for a failure of the tester, and not of the program.
 pub const TESTER_FAILURE: u8 = 70;
 pub const NOBODY: u32 = 65534;
-const SYSTEM_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
 /// Runs `child` in a new process. It ends in `exec`, or else in an error, which `report` is given.
 pub fn fork(child: impl FnOnce() -> Result<Infallible>, report: impl FnOnce(String)) -> Result<Pid> {

@@ -12,7 +12,7 @@ use libc::{
 use nix::sys::socket::SockProtocol;
 
 use super::netlink::{APPEND, Attributes, CREATE, Message, Netlink, REPLACE, field};
-use crate::address::{Endpoint, PREFIX_LENGTH};
+use crate::address::{Endpoint, PREFIX_LENGTH, mac};
 use crate::namespace::NetworkNamespace;
 use crate::{Overlay, wait};
 
@@ -113,7 +113,7 @@ impl Links {
         neighbours: impl IntoIterator<Item = Endpoint>,
     ) -> Result<()> {
         let message = |neighbour: Endpoint| {
-            let entry = entry(libc::AF_INET, link, libc::NUD_PERMANENT, 0, neighbour.mac());
+            let entry = entry(libc::AF_INET, link, libc::NUD_PERMANENT, 0, mac(neighbour));
             Message::new(
                 libc::RTM_NEWNEIGH,
                 CREATE | REPLACE,
@@ -131,7 +131,7 @@ impl Links {
     /// configured, and learning moves even a static entry.
     pub fn forward(&mut self, endpoint: Endpoint, port: Link) -> Result<()> {
         let flags = libc::NTF_MASTER | NTF_STICKY;
-        let entry = entry(libc::AF_BRIDGE, port, libc::NUD_NOARP, flags, endpoint.mac());
+        let entry = entry(libc::AF_BRIDGE, port, libc::NUD_NOARP, flags, mac(endpoint));
         self.change(libc::RTM_NEWNEIGH, CREATE | REPLACE, entry)
     }
 
@@ -190,7 +190,7 @@ impl Inventory {
 
 impl Route {
     fn entry(self, tunnel: Link) -> Attributes {
-        let mac = self.endpoint.map_or([0; 6], Endpoint::mac);
+        let mac = self.endpoint.map_or([0; 6], mac);
         entry(libc::AF_BRIDGE, tunnel, libc::NUD_PERMANENT, libc::NTF_SELF, mac)
             .bytes(libc::NDA_DST, &self.peer.ip().octets())
             .bytes(libc::NDA_PORT, &self.peer.port().to_be_bytes())

@@ -159,7 +159,7 @@ impl Network {
         ensure!(!self.members.contains_key(&endpoint), "{endpoint} is in this sandbox already");
         let namespace = Arc::new(NetworkNamespace::new()?);
         let port = endpoint.to_string();
-        self.links.add_veth(&port, &namespace, INTERFACE, endpoint.mac())?;
+        self.links.add_veth(&port, &namespace, INTERFACE, crate::address::mac(endpoint))?;
         let (mut inside, mut links, socket) =
             namespace.within(|| Ok((Links::open()?, Inventory::open()?, Echo::bind()?)))?;
 

@@ -121,6 +121,7 @@ impl Kernel {
             return;
         }
         let (from, to) = (self.nodes[packet.from].spec.party, self.nodes[packet.to].spec.party);
+        let is_unplugged = [packet.from, packet.to].iter().any(|&node| self.nodes[node].spec.is_offline);
         let (links, random, state) =
             (&mut self.network.links, &mut self.random.network, &mut self.nodes[packet.from].state);
         let rules = || links.rules.iter().filter(|rule| rule.covers(from, to));
@@ -129,7 +130,7 @@ impl Kernel {
             Effect::Loss(share) => random.random::<f64>() < share,
             _ => false,
         };
-        if rules().any(is_lost) {
+        if is_unplugged || rules().any(is_lost) {
             state.packets_dropped += 1;
             return;
         }

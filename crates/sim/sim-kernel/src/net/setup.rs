@@ -151,6 +151,7 @@ impl Kernel {
         let (node, socket) = (self.current.node, self.socket_in(file)?);
         let (([mut local, peer], peer_node), options) =
             (self.route(socket.bound.unwrap_or(ANY), peer), socket.options.clone());
+        ensure(!self.node().spec.is_offline || peer_node == Some(node), ENETUNREACH)?;
         if local.port() == 0 {
             local.set_port(self.node_mut().ports.ephemeral().ok_or(EADDRNOTAVAIL)?);
         }

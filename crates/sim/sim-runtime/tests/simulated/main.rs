@@ -1,5 +1,6 @@
 //! Runs real programs in the simulator. Every test is in virtual time, so none depends on how busy the machine is.
 
+mod clients;
 mod cluster;
 mod disks;
 mod exactness;

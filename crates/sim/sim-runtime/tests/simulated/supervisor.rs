@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use sim_supervisor::*;
-use tokio::time::{Instant, interval, sleep_until};
 
 use crate::rig::{Programs, Rig, seconds};
 
@@ -104,32 +103,4 @@ fn a_bad_command_is_refused_with_its_cause_and_the_simulation_goes_on() {
     ];
     assert_eq!(errors.map(|error| error.to_string()), expected);
     assert_eq!(rig.run(0, "uname -n"), "n1\n");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_task_on_a_paused_clock_talks_to_a_guest_and_skips_its_idle_time() {
-    let programs = Programs::build(&[]);
-    let mut simulation = Rig::of(&programs, 1, 1).simulation;
-    let script = "while read time; do sleep $time; echo slept; done";
-    let guest = simulation.spawn(GuestSpec::new(NODE, Role::Client, ["sh", "-c", script])).unwrap();
-    let (origin, mut requests) = (Instant::now(), interval(seconds(100)));
-    let (mut replies, mut turns) = (Vec::new(), 0);
-    while replies.len() < 3 {
-        // Tokio's timers have a resolution of 1 ms, so the simulation is at most that far behind.
-        let wake_at = origin + simulation.idle_until().max(origin.elapsed() + Duration::from_millis(1));
-        let has_request = tokio::select! {
-            biased;
-            _ = requests.tick() => true,
-            () = sleep_until(wake_at) => false,
-        };
-        while !simulation.run_until(origin.elapsed()).unwrap().is_empty() {
-            replies.push(origin.elapsed().as_secs());
-        }
-        if has_request {
-            simulation.write_stdin(guest, b"7\n");
-        }
-        turns += 1;
-    }
-    assert_eq!(replies, [7, 107, 207]);
-    assert!(turns < 2070, "{turns} turns, which is over one in 100 ms");
 }

@@ -51,7 +51,7 @@ mod tests {
     #[test]
     fn no_frame_is_changed_or_kept_for_ever_however_rules_overlap() {
         let mut random = ChaCha8Rng::seed_from_u64(0);
-        let macs = [1, 0].map(|node| Endpoint::Node(NodeId(node)).mac());
+        let macs = [1, 0].map(|node| crate::address::mac(Endpoint::Node(NodeId(node))));
         let mut step = || {
             let mut frame =
                 [&[0; 10][..], macs.as_flattened(), &[8, 0, 0x45], &[0; 8], &[6], &[0; 40]].concat();
