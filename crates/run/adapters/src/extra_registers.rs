@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use plan::Plan;
-use sandbox::Launcher;
 
-use crate::{Retries, Target};
+use crate::{Launcher, Retries, Target};
 
 /// Enough for one synced write to a spinning disk.
 const TIME_A_KEY: Duration = Duration::from_millis(20);
@@ -35,7 +34,7 @@ pub fn extra_registers_timeout(plan: &Plan) -> Duration {
 pub async fn prepare_all_registers(
     plan: &Plan,
     target: &Target,
-    launcher: Option<Arc<Launcher>>,
+    launcher: Option<Arc<dyn Launcher>>,
 ) -> Result<()> {
     if extra_registers_timeout(plan).is_zero() {
         return Ok(());
@@ -56,7 +55,7 @@ pub async fn prepare_all_registers(
 pub async fn prepare_extra_registers(
     plan: &Plan,
     target: &Target,
-    launcher: Option<Arc<Launcher>>,
+    launcher: Option<Arc<dyn Launcher>>,
 ) -> Result<()> {
     let (timeout, keys) = (extra_registers_timeout(plan), plan.key_bound());
     if timeout.is_zero() {

@@ -15,6 +15,7 @@ mod etcd;
 mod eventual;
 mod extra_registers;
 mod kafka;
+mod launcher;
 mod nats;
 mod operator;
 mod postgres;
@@ -35,7 +36,6 @@ mod zookeeper;
 use std::sync::Arc;
 
 use anyhow::Context;
-use sandbox::Launcher;
 
 pub use adapter::{
     Adapter, AdapterFailure, Client, FailureReport, Late, LateReply, LateResponse, Unsupported,
@@ -44,6 +44,7 @@ pub use adapter::{
 pub use async_trait::async_trait;
 pub use broken_frames::broken_frame_layer;
 pub use extra_registers::{extra_registers_timeout, prepare_all_registers, prepare_extra_registers};
+pub use launcher::{Launcher, Purpose};
 pub use operator::Operator;
 pub use program::{Child, Program, hang_detection_time};
 pub use received::{Received, value_of_key, visit_reply_values, with_received_values};
@@ -51,12 +52,16 @@ pub use request::{Failure, Key, Request, Response};
 pub use retries::{Retries, first_answer};
 pub use target::{Members, Shard, Target};
 
-/// The adapter that a plan names. It connects to nothing until it is used. Only a program needs the `launcher`.
+/// The adapter that a plan names. It connects to nothing until it is used. With no `launcher`, it must be built in, and
+/// runs in this process.
 pub fn open(
     choice: &plan::Adapter,
     target: Target,
-    launcher: Option<Arc<Launcher>>,
+    launcher: Option<Arc<dyn Launcher>>,
 ) -> anyhow::Result<Arc<dyn Adapter>> {
+    if let Some(launcher) = launcher.as_ref().filter(|_| !matches!(choice, plan::Adapter::Program { .. })) {
+        return launcher.open_built_in(choice, target);
+    }
     Ok(match choice.clone() {
         plan::Adapter::Refstore { multiplex } => Arc::new(refstore::Refstore::new(target, multiplex)),
         plan::Adapter::RedisSentinel { primary, sentinel_port } => {
@@ -81,7 +86,7 @@ pub fn open(
             env.insert("FAULTLINE_REDELIVERY_MS".into(), target.redelivery.as_millis().to_string());
             env.insert("FAULTLINE_WORKERS".into(), target.connections_per_node.to_string());
             let launcher = launcher.context("an adapter that is a program needs a launcher")?;
-            Arc::new(Program::new(target, move || launcher.launch_with(&command, &env)))
+            Arc::new(Program::new(target, move || launcher.launch(&command, Purpose::Adapter(&env))))
         }
     })
 }

@@ -14,11 +14,10 @@ use futures::future::{BoxFuture, Shared, join_all, try_join_all};
 use history::NodeId;
 use parking_lot::Mutex;
 use plan::{ActionKind, NodeGroup, Plan, Renderer, Topology};
-use sandbox::{Confined, Launcher};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Adapter, Child, Retries, Shard, Target};
+use crate::{Adapter, Child, Launcher, Purpose, Retries, Shard, Target};
 
 const READINESS_RETRIES: Retries =
     Retries { pause: Duration::from_millis(100), first_wait: Duration::from_secs(5) };
@@ -40,7 +39,7 @@ type Definition = (String, Option<usize>);
 pub struct Operator {
     plan: Plan,
     adapter: Arc<dyn Adapter>,
-    launcher: Arc<Launcher>,
+    launcher: Arc<dyn Launcher>,
     /// Shares its list of members with the adapter.
     target: Target,
     topology: Mutex<Topology>,
@@ -51,7 +50,7 @@ pub struct Operator {
 
 impl Operator {
     /// For a cluster on a run's private network that is yet to be founded.
-    pub fn new(plan: &Plan, launcher: Arc<Launcher>) -> Result<Operator> {
+    pub fn new(plan: &Plan, launcher: Arc<dyn Launcher>) -> Result<Operator> {
         let target = Target::of(plan, sandbox::node_address).with_own_keys(plan);
         Ok(Operator {
             adapter: crate::open(&plan.store.adapter, target.clone(), Some(launcher.clone()))?,
@@ -108,7 +107,7 @@ impl Operator {
         .await?;
         let setup = self.renderer(group.nodes[0]).setup()?;
         if !setup.is_empty() {
-            let outcome = timeout_at(deadline, run_command(&self.launcher, &setup)).await;
+            let outcome = timeout_at(deadline, run_command(&*self.launcher, &setup)).await;
             let outcome = outcome.with_context(|| format!("not done within {limit:?} (store.ready.start)"));
             outcome.flatten().with_context(|| format!("the setup of {} failed", group.name))?;
         }
@@ -138,7 +137,7 @@ impl Operator {
     async fn check_readiness(&self, node: NodeId) -> Result<()> {
         let readiness = self.renderer(node).readiness()?;
         if !readiness.is_empty() {
-            run_command(&self.launcher, &readiness)
+            run_command(&*self.launcher, &readiness)
                 .await
                 .with_context(|| format!("the readiness of {node}"))?;
         }
@@ -170,7 +169,7 @@ impl Operator {
             self.plan.store.groups().into_iter().filter(has_leads).flat_map(|group| group.nodes).collect();
         let leads = |node| async move {
             let leads = self.renderer(node).leads().ok()?;
-            timeout(LEADS_TIMEOUT, run_command(&self.launcher, &leads)).await.ok()?.ok().map(|_| node)
+            timeout(LEADS_TIMEOUT, run_command(&*self.launcher, &leads)).await.ok()?.ok().map(|_| node)
         };
         loop {
             let leaders = join_all(asked.iter().copied().map(leads)).await;
@@ -186,7 +185,7 @@ impl Operator {
             true => self.adapter.perform_action(action, node).await,
             false => {
                 self.try_offline(action, node, run.clone());
-                run_command(&self.launcher, &run).await
+                run_command(&*self.launcher, &run).await
             }
         }
     }
@@ -203,10 +202,10 @@ impl Operator {
         let (plan, topology, launcher) = (self.plan.clone(), self.topology(), self.launcher.clone());
         let name = action.to_owned();
         let trial = async move {
-            let output = outcome_of(launcher.launch_offline(&run)?, &run).await?;
+            let output = outcome_of(launcher.launch(&run, Purpose::OfflineCommand)?, &run).await?;
             let probe = plan.renderer(node, &topology, sandbox::node_address).action_probe(&name, &output)?;
             ensure!(!probe.is_empty(), "the adapter probes it");
-            outcome_of(launcher.launch_offline(&probe)?, &probe).await
+            outcome_of(launcher.launch(&probe, Purpose::OfflineCommand)?, &probe).await
         };
         let passed =
             tokio::spawn(timeout(OFFLINE_TIMEOUT, trial)).map(|trial| matches!(trial, Ok(Ok(Ok(_)))));
@@ -237,7 +236,7 @@ impl Operator {
     /// Whether the plan's own probe of the action passes with no output of the action's.
     pub async fn passes_unprompted(&self, action: &str, node: NodeId) -> Result<bool> {
         let probe = self.renderer(node).action_probe(action, "")?;
-        Ok(run_command(&self.launcher, &probe).await.is_ok())
+        Ok(run_command(&*self.launcher, &probe).await.is_ok())
     }
 
     /// As [`Adapter::probe_action`].
@@ -246,7 +245,7 @@ impl Operator {
         if probe.is_empty() {
             return self.adapter.probe_action(action, node, output).await;
         }
-        let printed = run_command(&self.launcher, &probe).await?;
+        let printed = run_command(&*self.launcher, &probe).await?;
         self.ensure_store_is_asked(action, node, OFFLINE_WAIT).await?;
         Ok(format!("the plan's probe passed {printed}").trim_end().to_owned())
     }
@@ -255,7 +254,7 @@ impl Operator {
     /// command's code under this `id`.
     pub async fn run_check(&self, name: &str, id: u64) -> Result<(u8, String)> {
         let command = self.plan.check_command(name, &self.topology(), sandbox::node_address)?;
-        let (status, output, errors) = ending_of(self.launcher.launch_and_keep_code(&command, id)?).await?;
+        let (status, output, errors) = ending_of(self.launcher.launch(&command, Purpose::Check(id))?).await?;
         let code = status.code().with_context(|| format!("the command's sandbox ended with {status}"))?;
         Ok((code as u8, [output, errors].join("\n").trim().to_owned()))
     }
@@ -278,18 +277,18 @@ const KEPT_BYTES: usize = 2048;
 /// Runs one of the plan's own commands, confined as an adapter's program is.
 ///
 /// Returns what `command` printed, trimmed, if it exits with 0. Dropping the future kills the command.
-async fn run_command(launcher: &Launcher, command: &[String]) -> Result<String> {
-    outcome_of(launcher.launch(command)?, command).await
+async fn run_command(launcher: &dyn Launcher, command: &[String]) -> Result<String> {
+    outcome_of(launcher.launch(command, Purpose::Command)?, command).await
 }
 
 /// The command's status, its stdout and its stderr.
-async fn ending_of(launched: Confined) -> Result<(ExitStatus, String, String)> {
-    let Child { stdin, stdout, stderr, exit, .. } = launched.try_into()?;
+async fn ending_of(launched: Child) -> Result<(ExitStatus, String, String)> {
+    let Child { stdin, stdout, stderr, exit, .. } = launched;
     drop(stdin);
     Ok(tokio::try_join!(exit, tail(stdout), tail(stderr))?)
 }
 
-async fn outcome_of(launched: Confined, command: &[String]) -> Result<String> {
+async fn outcome_of(launched: Child, command: &[String]) -> Result<String> {
     let (status, output, errors) = ending_of(launched).await?;
     let program = command.first().map_or("", String::as_str);
     ensure!(status.success(), "{program} ended with {status}: {}", [output, errors].join(" ").trim());

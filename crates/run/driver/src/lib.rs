@@ -45,6 +45,6 @@ pub use requests::{
     ReadFinally, ReadSettled, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares, Stop,
     Suspend, Undelivered, UntriedWrites,
 };
-pub use service::{serve, serve_with};
+pub use service::{serve, serve_on, serve_with};
 pub use settings::Settings;
 pub use workloads::{LOCK_GRANT, LockHolder, written_parts};

@@ -127,7 +127,7 @@ impl<'a> LocalStore<'a> {
         })
     }
 
-    fn launcher(&self, network: PathBuf) -> Result<Arc<Launcher>> {
+    fn launcher(&self, network: PathBuf) -> Result<Arc<dyn crate::Launcher>> {
         let host = Host { init: std::env::current_exe()?, hidden: vec![self.folder.path().to_owned()] };
         let spec = AdapterSpec {
             cpu: Arc::default(),

@@ -10,15 +10,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use sandbox::Confined;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::UnixStream;
 use tokio::net::unix::pipe::{Receiver, Sender};
 use tokio_util::task::AbortOnDropHandle;
 
 pub struct Child {
-    pub(crate) stdin: Sender,
-    pub(crate) stdout: Receiver,
-    pub(crate) stderr: Receiver,
+    pub(crate) stdin: Input,
+    pub(crate) stdout: Output,
+    pub(crate) stderr: Output,
     /// Dropping it kills the program.
     pub(crate) exit: Exit,
     /// Whether the program keeps a core busy. Only a launcher measures that.
@@ -29,19 +29,31 @@ pub struct Child {
     pub(crate) was_ended_by_host: Arc<AtomicBool>,
 }
 
+pub(crate) type Input = Box<dyn AsyncWrite + Send + Unpin>;
+pub(crate) type Output = Box<dyn AsyncRead + Send + Unpin>;
 pub(crate) type Exit = BoxFuture<'static, io::Result<ExitStatus>>;
 
 impl Child {
-    fn new([stdin, stdout, stderr]: [OwnedFd; 3], exit: Exit) -> io::Result<Child> {
-        Ok(Child {
-            stdin: Sender::from_owned_fd(stdin)?,
-            stdout: Receiver::from_owned_fd(stdout)?,
-            stderr: Receiver::from_owned_fd(stderr)?,
-            exit,
+    /// Dropping `exit` must kill the program.
+    pub fn new(
+        stdin: impl AsyncWrite + Send + Unpin + 'static,
+        [stdout, stderr]: [impl AsyncRead + Send + Unpin + 'static; 2],
+        exit: impl Future<Output = io::Result<ExitStatus>> + Send + 'static,
+    ) -> Child {
+        Child {
+            stdin: Box::new(stdin),
+            stdout: Box::new(stdout),
+            stderr: Box::new(stderr),
+            exit: exit.boxed(),
             is_busy: Arc::default(),
             was_stopped: Arc::default(),
             was_ended_by_host: Arc::default(),
-        })
+        }
+    }
+
+    fn of_pipes([stdin, stdout, stderr]: [OwnedFd; 3], exit: Exit) -> io::Result<Child> {
+        let outputs = [Receiver::from_owned_fd(stdout)?, Receiver::from_owned_fd(stderr)?];
+        Ok(Child::new(Sender::from_owned_fd(stdin)?, outputs, exit))
     }
 }
 
@@ -71,7 +83,7 @@ impl TryFrom<Confined> for Child {
             is_busy,
             was_stopped,
             was_ended_by_host,
-            ..Child::new([stdin.into(), stdout.into(), stderr.into()], exit.boxed())?
+            ..Child::of_pipes([stdin.into(), stdout.into(), stderr.into()], exit.boxed())?
         })
     }
 }
@@ -87,6 +99,6 @@ impl TryFrom<Command> for Child {
         let pipes = child.stdin.take().zip(child.stdout.take()).zip(child.stderr.take());
         let ((stdin, stdout), stderr) = pipes.expect("all three were piped");
         let pipes = [stdin.into_owned_fd()?, stdout.into_owned_fd()?, stderr.into_owned_fd()?];
-        Child::new(pipes, async move { child.wait().await }.boxed())
+        Child::of_pipes(pipes, async move { child.wait().await }.boxed())
     }
 }

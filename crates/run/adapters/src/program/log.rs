@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
-use tokio::net::unix::pipe::Receiver;
 use tokio::time::Instant;
 use tracing::{info, warn};
+
+use super::child::Output;
 
 /// Once this much has been logged, only one line in each [`THROTTLED_INTERVAL`] is.
 const UNTHROTTLED_BYTES: usize = 8 << 20;
@@ -29,7 +30,7 @@ struct Throttle {
 
 impl Log {
     /// Returns the last line, once the program has closed its standard error.
-    pub async fn pass_on(self, stderr: Receiver) -> Option<String> {
+    pub async fn pass_on(self, stderr: Output) -> Option<String> {
         let (mut stderr, mut line, mut last) = (BufReader::new(stderr), Vec::new(), Vec::new());
         while let Ok(1..) = (&mut stderr).take(LONGEST_LINE).read_until(b'\n', &mut line).await {
             if self.0.lock().admits(line.len(), Instant::now()) {

@@ -14,7 +14,6 @@ mod log;
 mod process;
 mod protocol;
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,13 +52,13 @@ pub struct Program {
 
 impl Program {
     /// `start` is called each time that the program must be started.
-    pub fn new<C: TryInto<Child, Error = io::Error>>(
+    pub fn new<C: TryInto<Child, Error: Into<anyhow::Error>>>(
         target: Target,
         start: impl Fn() -> anyhow::Result<C> + Send + Sync + 'static,
     ) -> Program {
         Program {
             target,
-            start: Box::new(move || Ok(start()?.try_into()?)),
+            start: Box::new(move || start()?.try_into().map_err(Into::into)),
             instances: Arc::default(),
             shared: Arc::default(),
         }

@@ -11,13 +11,12 @@ use anyhow::{Context, anyhow, bail};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::io::{AsyncWriteExt, BufWriter};
-use tokio::net::unix::pipe::{Receiver, Sender};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::codec::{AnyDelimiterCodec, FramedRead};
 use tracing::warn;
 
-use super::child::{Child, Exit};
+use super::child::{Child, Exit, Input, Output};
 use super::late::{Delivery, Operation};
 use super::log::Log;
 use super::protocol::{Answer, Line, Question};
@@ -269,6 +268,7 @@ async fn supervise(
     let Child { stdin, stdout, stderr, mut exit, was_ended_by_host, .. } = child;
     let last_logged = tokio::spawn(shared.log.clone().pass_on(stderr));
     let (error, lost_reply) = tokio::select! {
+        biased;
         () = feed(stdin, &mut unsent, &pending) => return,
         heard = listen(stdout, &pending, limit, &shared) => {
             let lost_reply = pending.lock().may_have_lost_a_reply();
@@ -307,7 +307,7 @@ async fn supervise(
 }
 
 /// Returns once nobody is left to make requests.
-async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<Pending>) {
+async fn feed(stdin: Input, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<Pending>) {
     let mut stdin = BufWriter::new(stdin);
     while let Some(Call { id, line, operation, timeout, reply }) = unsent.recv().await {
         pending.lock().requests.insert(id, Sent { at: Instant::now(), operation, timeout, reply });
@@ -320,7 +320,7 @@ async fn feed(stdin: Sender, unsent: &mut mpsc::Receiver<Call>, pending: &Mutex<
 
 /// Returns when the program closes its output, and fails if it says anything but an answer.
 async fn listen(
-    stdout: Receiver,
+    stdout: Output,
     pending: &Mutex<Pending>,
     limit: Duration,
     shared: &Arc<Shared>,

@@ -6,14 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Operator, Retries};
+use adapters::{Launcher, Operator, Retries};
 use agent::TOPOLOGY;
 use anyhow::Result;
 use coordination::Coordinator;
 use history::Interval;
 use plan::Plan;
 use results::event_log::{RunEvent, ServiceEvent};
-use sandbox::Launcher;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
@@ -30,7 +29,7 @@ pub struct ReadinessCheck<'a> {
     pub plan: &'a Plan,
     pub store: &'a Coordinator,
     pub worker_context: &'a WorkerContext,
-    pub launcher: Arc<Launcher>,
+    pub launcher: Arc<dyn Launcher>,
 }
 
 impl ReadinessCheck<'_> {

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use adapters::{Adapter, Key};
+use adapters::{Adapter, Key, Launcher};
 use anyhow::{Context, anyhow};
 use clock_sync::Follower;
 use coordination::timeouts::HEARTBEAT_TTL;
@@ -59,8 +59,16 @@ use crate::{Poll, Progress, Settings};
 /// Returns only with an error: a driver that can't record, or can't tell the time, must die and be replaced.
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
     allow_many_connections()?;
-    let Settings { plan, target, .. } = context.settings()?;
-    let launcher = Some(Arc::new(sandbox::Launcher::inherited()?));
+    serve_on(context, Arc::new(sandbox::Launcher::inherited()?), Arc::new(ThisProcess)).await
+}
+
+/// As [`serve`], on any host, with clients that run where the `launcher` puts them.
+pub async fn serve_on(
+    context: RoleContext,
+    launcher: Arc<dyn Launcher>,
+    host: Arc<dyn Host>,
+) -> anyhow::Result<()> {
+    let (Settings { plan, target, .. }, launcher) = (context.settings()?, Some(launcher));
     let (members, mut changes) = (target.members.clone(), context.store.watch(&agent::TOPOLOGY));
     let follow_membership = async {
         loop {
@@ -76,7 +84,7 @@ pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
     let adapter = adapters::past_saved_keys(adapter, &plan.store);
     tokio::select! {
         biased;
-        failed = serve_as_given(context, adapter, Arc::new(ThisProcess), launcher) => failed,
+        failed = serve_as_given(context, adapter, host, launcher) => failed,
         never = follow_membership => never,
     }
 }
@@ -95,7 +103,7 @@ async fn serve_as_given(
     context: RoleContext,
     adapter: Arc<dyn Adapter>,
     host: Arc<dyn Host>,
-    launcher: Option<Arc<sandbox::Launcher>>,
+    launcher: Option<Arc<dyn Launcher>>,
 ) -> anyhow::Result<()> {
     let (fatal, mut errors) = mpsc::channel(1);
     let driver = Arc::new(Driver::new(&context, adapter, host, launcher.clone(), fatal).await?);
@@ -174,7 +182,7 @@ fn allow_many_connections() -> anyhow::Result<()> {
 struct Driver {
     settings: Settings,
     store: Coordinator,
-    launcher: Option<Arc<sandbox::Launcher>>,
+    launcher: Option<Arc<dyn Launcher>>,
     /// As [`Lanes::lost`].
     lost_nodes: Arc<parking_lot::Mutex<BTreeSet<NodeId>>>,
     worker_context: Arc<WorkerContext>,
@@ -213,7 +221,7 @@ impl Driver {
         context: &RoleContext,
         adapter: Arc<dyn Adapter>,
         host: Arc<dyn Host>,
-        launcher: Option<Arc<sandbox::Launcher>>,
+        launcher: Option<Arc<dyn Launcher>>,
         fatal: mpsc::Sender<anyhow::Error>,
     ) -> anyhow::Result<Driver> {
         let settings: Settings = context.settings()?;
