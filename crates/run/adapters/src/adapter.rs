@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use history::{GroupCall, GroupReply, NodeId, Revisions};
+use serde::{Deserialize, Serialize};
 
 use crate::{Failure, Key, Received, Request, Response, Shard, broken_frames, eventual, weak_reads};
 
@@ -89,7 +90,7 @@ pub trait Adapter: Send + Sync {
 pub struct Unsupported(pub String);
 
 /// A failure of the adapter itself, which says nothing about the store. [`Adapter::prepare`] may return it too.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 #[error("{what}")]
 pub struct AdapterFailure {
     pub what: String,

@@ -25,6 +25,7 @@ mod received;
 mod redis;
 mod redis_commands;
 mod refstore;
+pub mod remote;
 mod request;
 mod retries;
 mod saved_keys;

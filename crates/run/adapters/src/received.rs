@@ -4,16 +4,18 @@
 //! driver judges those that the reply lacks.
 
 use std::cell::RefCell;
+use std::future::poll_fn;
 use std::pin::pin;
 
 use history::transaction::{Step, StepResult};
 use history::{GroupCall, GroupReply, Value};
+use serde::{Deserialize, Serialize};
 
 tokio::task_local! {
     static RECEIVED: RefCell<Vec<Received>>;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Received {
     /// The key of a transaction that held the value, if the adapter said.
     pub key: Option<i64>,
@@ -49,8 +51,26 @@ pub(crate) fn value(bytes: &[u8]) -> Value {
 /// As `value`, for an adapter that learns a transaction's reads before its outcome.
 pub fn value_of_key(key: Option<i64>, bytes: &[u8]) -> Value {
     let value = Value::of_bytes(bytes);
-    RECEIVED.try_with(|received| received.borrow_mut().push(Received { key, value: value.clone() })).ok();
+    note([Received { key, value: value.clone() }]);
     value
+}
+
+pub(crate) fn note(values: impl IntoIterator<Item = Received>) {
+    RECEIVED.try_with(|received| received.borrow_mut().extend(values)).ok();
+}
+
+/// Hands over the values that the store has sent, each time that the `call` waits and when it ends.
+pub(crate) async fn passing_on<T>(call: impl Future<Output = T>, pass_on: impl Fn(Vec<Received>)) -> T {
+    let mut call = pin!(call);
+    let watched = poll_fn(|context| {
+        let poll = call.as_mut().poll(context);
+        let values = RECEIVED.with(RefCell::take);
+        if !values.is_empty() {
+            pass_on(values);
+        }
+        poll
+    });
+    RECEIVED.scope(RefCell::default(), watched).await
 }
 
 /// Also returns the values that the store sent during the `call`. Any timeout must be a part of the `call`.

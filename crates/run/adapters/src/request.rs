@@ -5,7 +5,7 @@ use std::fmt;
 use arrayvec::ArrayString;
 use bytes::Bytes;
 use history::Value;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// A key of a run. Stores see it as it is displayed: `k7`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -34,7 +34,7 @@ pub enum Request<'a> {
 }
 
 /// What the store answered.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     Done,
     /// `None` for an absent key or an empty queue. Zero bytes are a value, not the absence of one.
@@ -50,7 +50,7 @@ pub enum Response {
 }
 
 /// Why there was no answer. The text is for people, and is counted, so it should not vary needlessly.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
     /// The request had no effect and never will.
     #[error("{0}")]

@@ -1,16 +1,33 @@
 //! A value that arrives before its call fails is still shown to the driver.
 
 use std::future::pending;
+use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
-use adapters::{Key, Members, Received, Target, open, with_received_values};
+use adapters::remote::RemoteAdapters;
+use adapters::{Adapter, Key, Members, Received, Target, open, with_received_values};
 use history::{GroupCall, Model, NodeId, Value, log, transaction};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
-/// What the adapter has received when the `call` fails at what `serve` sends.
+/// What the adapter has received when the `call` fails at what `serve` sends, both in this process and in another.
 async fn received(
     adapter: &str,
+    model: Model,
+    call: GroupCall,
+    serve: impl AsyncFn(&mut BufReader<TcpStream>),
+) -> Vec<Received> {
+    let choice = serde_json::from_value(serde_json::json!({ "kind": adapter })).unwrap();
+    let remote =
+        RemoteAdapters::new(|| Ok(Command::new(env!("CARGO_BIN_EXE_faultline-adapters")).try_into()?));
+    let here = received_by(|target| open(&choice, target, None).unwrap(), model, call.clone(), &serve).await;
+    assert_eq!(received_by(|target| remote.open(&choice, target).unwrap(), model, call, &serve).await, here);
+    here
+}
+
+async fn received_by(
+    open: impl Fn(Target) -> Arc<dyn Adapter>,
     model: Model,
     call: GroupCall,
     serve: impl AsyncFn(&mut BufReader<TcpStream>),
@@ -28,8 +45,7 @@ async fn received(
         redelivery: Duration::from_secs(60),
         speed: 1,
     };
-    let adapter =
-        open(&serde_json::from_value(serde_json::json!({ "kind": adapter })).unwrap(), target, None).unwrap();
+    let adapter = open(target);
     let operate = async { adapter.connect(NodeId(0)).await.unwrap().perform_call(Key(0), &call).await };
     let answer = async {
         let mut socket = BufReader::new(server.accept().await.unwrap().0);

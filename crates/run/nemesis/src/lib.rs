@@ -88,8 +88,15 @@ pub const LEADER_KEY: Key<RoleName> = Key::new("faults/nemesis");
 
 /// Runs the `nemesis` role.
 pub async fn serve(context: RoleContext) -> anyhow::Result<()> {
+    serve_on(context, Arc::new(sandbox::Launcher::inherited()?)).await
+}
+
+/// As [`serve`], with clients and commands that run where the `launcher` puts them.
+pub async fn serve_on(context: RoleContext, launcher: Arc<dyn adapters::Launcher>) -> anyhow::Result<()> {
     let log = Arc::new(RecordedLog::open(&context, context.settings::<Settings>()?.policy));
-    let start_world = |context: &_, plan: &_| cluster::world::RealWorld::start(context, plan, log.clone());
+    let start_world = |context: &_, plan: &_| {
+        cluster::world::RealWorld::start(context, plan, launcher.clone(), log.clone())
+    };
     tokio::select! {
         biased;
         ended = serve_in(&context, start_world, async |router| context.listener.serve(router).await) => ended,

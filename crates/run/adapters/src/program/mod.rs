@@ -35,6 +35,7 @@ use crate::{
 };
 
 pub use child::Child;
+pub(crate) use log::Log;
 pub use process::hang_detection_time;
 
 /// How long a program has to answer `close`. Leaving a consumer group can take longer than an operation.

@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use adapters::{Operator, Shard, async_trait};
+use adapters::{Launcher, Operator, Shard, async_trait};
 use anyhow::Result;
-use clock::{Bounds, Clock};
+use clock::Bounds;
 use clock_sync::Follower;
 use coordination::RoleContext;
 use futures::future::BoxFuture;
@@ -57,9 +57,14 @@ pub(crate) struct RealWorld {
 }
 
 impl RealWorld {
-    pub fn start(context: &RoleContext, plan: &Plan, log: Arc<dyn EventLog>) -> Result<RealWorld> {
-        let operator = Operator::new(plan, Arc::new(sandbox::Launcher::inherited()?))?;
-        Ok(RealWorld { operator, log, follower: Follower::start(context, Clock::default())? })
+    pub fn start(
+        context: &RoleContext,
+        plan: &Plan,
+        launcher: Arc<dyn Launcher>,
+        log: Arc<dyn EventLog>,
+    ) -> Result<RealWorld> {
+        let operator = Operator::new(plan, launcher)?;
+        Ok(RealWorld { operator, log, follower: Follower::start(context, context.clock.clone())? })
     }
 }
 
