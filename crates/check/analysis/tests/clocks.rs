@@ -148,7 +148,7 @@ impl Run {
         let ((so_far, _kept), (record, _also_kept)) = (open(so_far), open(self));
         let check_config = CheckConfig { key_memory: 1 << 20, ..CheckConfig::of(&self.facts().plan) };
         let mut shard =
-            LiveCheck::new(check_config, Share { index: 0, of: 1 }, io::sink(), &std::env::temp_dir());
+            LiveCheck::new(check_config, Share { index: 0, of: 1 }, io::sink(), &Default::default());
         let (mut recheck, mut arrivals, mut ops) =
             (Recheck::new(check_config), Arrivals::default(), Vec::new());
         let reading = record
@@ -297,7 +297,7 @@ fn upheld_without_the_record(ops: Vec<(usize, i64, Call, Reply)>) -> [u64; 2] {
     let (run, folder) = (Run::of(ops), tempfile::tempdir().unwrap());
     run.save_record(folder.path());
     let (record, check_config) = (Record::open(folder.path()).unwrap(), CheckConfig::of(&run.facts().plan));
-    let mut shard = LiveCheck::new(check_config, Share { index: 0, of: 1 }, io::sink(), folder.path());
+    let mut shard = LiveCheck::new(check_config, Share { index: 0, of: 1 }, io::sink(), &Default::default());
     let (mut recheck, mut arrivals, mut ops) = (Recheck::new(check_config), Arrivals::default(), Vec::new());
     let reading = record.each(|timed| {
         ops.push(timed.clone());

@@ -69,7 +69,7 @@ impl InMemory {
             timeout: Duration::from_secs(1),
         };
         let mut shard =
-            LiveCheck::new(check_config, Share { index: 0, of: 1 }, io::sink(), &std::env::temp_dir());
+            LiveCheck::new(check_config, Share { index: 0, of: 1 }, io::sink(), &Default::default());
         let (mut recheck, mut arrivals) = (Recheck::new(check_config), Arrivals::default());
         let (mut traffic, ops) = (Traffic::new(&check_config), self.0.iter().map(timed).collect::<Vec<_>>());
         traffic.note(&ops);

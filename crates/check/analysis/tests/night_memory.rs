@@ -69,7 +69,7 @@ fn held_after_a_night(model: Model, percent_writes: u32, scale: u64) -> usize {
     };
     let mut store = Store::new(model, percent_writes, keys);
     let (mut shard, mut arrivals) =
-        (LiveCheck::new(check_config, SHARE, io::sink(), &std::env::temp_dir()), Arrivals::default());
+        (LiveCheck::new(check_config, SHARE, io::sink(), &Default::default()), Arrivals::default());
     let mut advance = |mut ops: Vec<Timed>, watermark| {
         arrivals.add(Batch::new(1).fill(|batch| batch.append(&mut ops)));
         let frontier = Frontier { watermark, gap: Moment::NEVER };

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::Path;
 
-use analysis::streaming::{Arrivals, Batch, Frontier, LiveCheck, Suspect, checkpoint};
+use analysis::streaming::{Arrivals, Batch, Frontier, LiveCheck, Scratch, Suspect, checkpoint};
 use history::Moment;
 use record::{Summary, Timed};
 
@@ -24,9 +24,10 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    pub fn new(settings: &Settings, evidence: Evidence, spill: &Path) -> Reading {
+    pub fn new(settings: &Settings, evidence: Evidence, folder: &Path) -> Reading {
+        let scratch = Scratch::new(folder, Scratch::DEFAULT_MEMORY);
         Reading {
-            shard: LiveCheck::new(settings.check_config, settings.share, evidence, spill),
+            shard: LiveCheck::new(settings.check_config, settings.share, evidence, &scratch),
             undelivered: UndeliveredMessages::new(settings.redelivery),
             failed_writes: FailedWrites::new(settings.workers_per_driver),
             operations: 0,

@@ -1,7 +1,6 @@
 //! The two ways to check a share of a growing record in bounded memory.
 
 use std::io::{self, Write};
-use std::path::Path;
 
 use history::Time;
 use verdict::{Analysis, CheckConfig, Questions};
@@ -10,7 +9,7 @@ use crate::streaming::arrivals::{Due, Frontier};
 use crate::streaming::groups::GroupShard;
 use crate::streaming::recheck::{Suspect, UnresolvedKey};
 use crate::streaming::shard::Shard;
-use crate::streaming::{Share, checkpoint};
+use crate::streaming::{Scratch, Share, checkpoint};
 
 pub enum LiveCheck<W> {
     /// Keys that last the whole run are certified a piece at a time.
@@ -20,11 +19,12 @@ pub enum LiveCheck<W> {
 }
 
 impl<W: Write> LiveCheck<W> {
-    /// Retired key groups are kept in a temporary file in the folder `spill`.
-    pub fn new(check_config: CheckConfig, share: Share, evidence: W, spill: &Path) -> LiveCheck<W> {
+    pub fn new(check_config: CheckConfig, share: Share, evidence: W, scratch: &Scratch) -> LiveCheck<W> {
         match check_config.model.group() {
             None => LiveCheck::InPieces(Box::new(Shard::new(check_config, share, evidence))),
-            Some(_) => LiveCheck::AtRetirement(Box::new(GroupShard::new(check_config, evidence, spill))),
+            Some(_) => {
+                LiveCheck::AtRetirement(Box::new(GroupShard::new(check_config, evidence, scratch.folder())))
+            }
         }
     }
 

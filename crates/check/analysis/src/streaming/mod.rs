@@ -12,6 +12,7 @@ mod arrivals;
 pub mod checkpoint;
 mod counters;
 mod deliveries;
+mod disk_map;
 mod finished;
 mod follow;
 mod groups;
@@ -33,6 +34,7 @@ use history::Moment;
 use serde::{Deserialize, Serialize};
 
 pub use self::arrivals::{Arrivals, Batch, Frontier};
+pub use self::disk_map::{DiskKey, DiskMap, Scratch};
 pub use self::finished::check_record;
 pub use self::live::LiveCheck;
 pub use self::recheck::{Ending, Lookup, Recheck, Suspect, lost_messages};

@@ -18,10 +18,14 @@ use self::source::Source;
 use crate::streaming::arrivals::{Arrivals, Frontier};
 use crate::streaming::live::LiveCheck;
 use crate::streaming::recheck::{Ending, Recheck, Suspect};
-use crate::streaming::{Share, evidence_file};
+use crate::streaming::{Scratch, Share, evidence_file};
 
 /// More shards than threads, so that the one with the hottest key does not hold up the rest.
 const SHARDS_A_THREAD: usize = 8;
+
+/// For all shards together, as much as two live checkers have.
+const MEMORY: usize = 2 * Scratch::DEFAULT_MEMORY;
+const MIN_MEMORY_A_SHARD: usize = 4 << 20;
 
 type Evidence = Box<dyn Write + Send>;
 
@@ -39,7 +43,7 @@ pub fn check_record(
             *check_config,
             Share { index, of: shares },
             create(evidence, &evidence_file(index))?,
-            &history::spill_folder(),
+            &Scratch::new(&history::spill_folder(), (MEMORY / shares as usize).max(MIN_MEMORY_A_SHARD)),
         ))
     };
     let mut shards = (0..shares).map(shard).collect::<Result<Vec<_>>>()?;
