@@ -12,7 +12,7 @@ const MAX_KEPT: usize = 256;
 pub struct ExitCodes(Arc<Mutex<VecDeque<(u64, u8)>>>);
 
 impl ExitCodes {
-    pub(crate) fn keep(&self, id: u64, code: u8) {
+    pub fn keep(&self, id: u64, code: u8) {
         let mut kept = lock(&self.0);
         kept.push_front((id, code));
         kept.truncate(MAX_KEPT);

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use anyhow::Result;
 use fault_protocol::{ClientId, Endpoint};
-use sim_supervisor::{Exit, Failure, GuestId, Mount, NodeIndex, NodeSpec, Role, Simulation, Stream};
+use sim_supervisor::{Exit, Failure, GuestId, NodeIndex, NodeSpec, Role, Simulation, Stream};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::Cluster;
@@ -15,8 +15,8 @@ use crate::world::guest_spec;
 
 /// A guest's write never blocks. So a guest is killed once it has this much unread output, where Linux would stop it.
 const MAX_UNREAD_BYTES: usize = 256 << 20;
-/// No run has this many clients.
-const OFFLINE: ClientId = ClientId(65_000);
+/// Machines that are asked for by no id are numbered down from here. No run has this many clients.
+const LAST_CLIENT: u16 = 65_000;
 
 /// A computer for clients. No fault reaches it, but for those of the network.
 #[derive(Clone)]
@@ -70,22 +70,21 @@ struct Pipe {
 impl Cluster {
     /// The machine at this client's address, which is made at the first call.
     pub fn add_client(&self, id: ClientId) -> Result<Machine> {
-        self.add_client_with(id, &[])
+        self.machine(id, false)
     }
 
-    /// A machine that has no route to anywhere.
-    pub fn offline_machine(&self) -> Result<Machine> {
-        self.add_client(OFFLINE)
+    pub(crate) fn add_machine(&self, is_offline: bool) -> Result<Machine> {
+        let count = self.with(|world| world.clients.machines.len());
+        self.machine(ClientId(LAST_CLIENT - count as u16), is_offline)
     }
 
-    /// As [`Self::add_client`], for a machine that sees more than the shipped files.
-    pub fn add_client_with(&self, id: ClientId, mounts: &[Mount]) -> Result<Machine> {
+    fn machine(&self, id: ClientId, is_offline: bool) -> Result<Machine> {
         self.with(|world| {
             if !world.clients.machines.contains_key(&id) {
                 let endpoint = Endpoint::Client(id);
                 let spec = NodeSpec {
-                    is_offline: id == OFFLINE,
-                    mounts: [&world.mounts, mounts].concat(),
+                    is_offline,
+                    mounts: world.mounts.clone(),
                     ..NodeSpec::new(&id.to_string(), endpoint.address(), endpoint.party())
                 };
                 world.clients.machines.insert(id, world.simulation.add_node(spec)?);
@@ -123,6 +122,10 @@ impl Machine {
 }
 
 impl Clients {
+    pub fn is_running(&self, guest: GuestId) -> bool {
+        self.exits.get(&guest) == Some(&None)
+    }
+
     pub fn deliver(&mut self, simulation: &mut Simulation, guest: GuestId, stream: Stream, bytes: Vec<u8>) {
         let Some(pipe) = self.pipes.get_mut(&(guest, stream)).filter(|pipe| !pipe.is_closed) else { return };
         pipe.unread.extend(bytes);
@@ -161,6 +164,10 @@ impl Pipe {
 }
 
 impl Process {
+    pub(crate) fn id(&self) -> GuestId {
+        self.guest
+    }
+
     /// Fails if the simulation ends first.
     pub async fn wait(&self) -> Result<Exit, Failure> {
         self.cluster
@@ -211,7 +218,7 @@ impl Drop for Output {
 impl AsyncWrite for Stdin {
     fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         Poll::Ready(self.cluster.with(|world| {
-            if world.clients.exits.get(&self.guest) != Some(&None) || world.simulation.failure().is_some() {
+            if !world.clients.is_running(self.guest) || world.simulation.failure().is_some() {
                 return Err(io::ErrorKind::BrokenPipe.into());
             }
             world.simulation.write_stdin(self.guest, bytes);

@@ -8,12 +8,14 @@
 
 mod clients;
 mod cluster;
+mod machine_pool;
 mod pump;
 mod world;
 
 pub use clients::{Guest, Machine, Output, Process, Stdin};
 pub use cluster::{Cluster, ClusterSpec};
+pub use machine_pool::MachinePool;
 pub use sim_supervisor::{
-    Config, Counters, DiskSpec, Exit, Failure, Launcher, Mount, PROGRAM, Simulation, TraceRecord,
-    first_difference, pin_to_current_core,
+    Config, Counters, DiskSpec, Exit, Failure, Launcher, MAX_DESCRIPTORS, Mount, PROGRAM, Simulation,
+    TraceRecord, first_difference, pin_to_current_core,
 };

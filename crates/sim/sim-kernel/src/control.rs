@@ -216,7 +216,12 @@ impl Kernel {
             Command::Inspect(node) => {
                 let (processes, listening_ports) =
                     (self.live_processes(node).len() as u64, self.listening_ports(node));
-                return Ok(Answer::State(NodeState { processes, listening_ports, ..self.nodes[node].state }));
+                return Ok(Answer::State(NodeState {
+                    processes,
+                    listening_ports,
+                    unacked_peers: self.unacked_peers(node),
+                    ..self.nodes[node].state
+                }));
             }
         }
         Ok(Answer::Done)

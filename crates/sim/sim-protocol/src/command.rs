@@ -1,5 +1,6 @@
 //! What the supervisor can do to a simulation. A command takes no virtual time, and a question changes nothing in the trace.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use disk_model::FaultMet;
@@ -107,6 +108,8 @@ pub struct NodeState {
     pub processes: u64,
     pub is_paused: bool,
     pub listening_ports: Vec<u16>,
+    /// The far end of each connection, open or closed, that has sent what is not yet acknowledged.
+    pub unacked_peers: Vec<Ipv4Addr>,
     pub calls: u64,
     pub clock_reads: u64,
     /// Of the packets that the node sent, those that a rule dropped, delayed or held.

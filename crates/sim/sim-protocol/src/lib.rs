@@ -19,6 +19,9 @@ pub use report::{Counters, Event, Exit, Failure, Report, Stream, Timed, TraceRec
 use serde::{Deserialize, Serialize};
 pub use work::{WORK_PER_REPORT, WorkBudget, WorkLimit};
 
+/// The most files that a process can have open.
+pub const MAX_DESCRIPTORS: u64 = 65536;
+
 /// A simulated computer, which runs a store's node or clients. They are numbered in the order in which they were added.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NodeIndex(pub u16);

@@ -13,8 +13,8 @@ mod simulator;
 
 pub use difference::{Difference, first_difference};
 pub use sim_protocol::{
-    Config, Counters, DiskSpec, Event, Exit, Failure, GuestId, GuestSpec, Mount, NodeIndex, NodeSpec,
-    NodeState, Role, Stream, Timed, TraceRecord, WorkLimit,
+    Config, Counters, DiskSpec, Event, Exit, Failure, GuestId, GuestSpec, MAX_DESCRIPTORS, Mount, NodeIndex,
+    NodeSpec, NodeState, Role, Stream, Timed, TraceRecord, WorkLimit,
 };
 pub use simulation::{Error, Simulation};
 pub use simulator::{Launcher, PROGRAM, pin_to_current_core};

@@ -315,4 +315,8 @@ impl Kernel {
         let ends: Vec<EndId> = self.ends_of(node).map(|(id, _)| id).collect();
         ends.into_iter().for_each(|id| self.close_end(id, ECONNRESET));
     }
+
+    pub(crate) fn unacked_peers(&self, node: NodeIndex) -> Vec<std::net::Ipv4Addr> {
+        self.ends_of(node).filter(|(_, end)| end.is_waiting()).map(|(_, end)| *end.peer.ip()).collect()
+    }
 }

@@ -2,6 +2,7 @@
 
 use libc::*;
 use rand::RngCore;
+pub use sim_protocol::MAX_DESCRIPTORS;
 
 use super::Pid;
 use crate::abi::{Buffers, Outcome, ensure, fail, time_words, unsupported};
@@ -11,7 +12,6 @@ use crate::{GUEST_ADDRESSES, Kernel};
 
 /// The user and the group of every process. Some stores refuse to run as root.
 pub const USER: u32 = 1000;
-pub const MAX_DESCRIPTORS: u64 = 65536;
 pub const MEMORY_BYTES: u64 = 4 << 30;
 /// Programs expect no call that this kernel lacked. `calls/refused.rs` relies on that.
 const RELEASE: &str = "4.2.0";

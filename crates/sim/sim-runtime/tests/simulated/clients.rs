@@ -22,6 +22,31 @@ fn shell(machine: &Machine, script: &str) -> Guest {
     machine.spawn(&["bash", "-c", script].map(String::from), &[].into()).unwrap()
 }
 
+fn pooled_shell(pool: &MachinePool, script: &str) -> Guest {
+    pool.spawn(&["bash", "-c", script].map(String::from), &[].into()).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pooled_guest_sees_the_files_of_no_other() {
+    let pool = MachinePool::new(&cluster(1));
+    for _ in 0..2 {
+        let guests = [(); 2].map(|()| pooled_shell(&pool, "mkdir /tmp/a /data/a && sleep 1"));
+        for guest in guests {
+            assert_eq!(guest.process.wait().await, Ok(Exit::Code(0)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_counts_until_what_it_sent_is_acknowledged_or_abandoned() {
+    let pool = MachinePool::new(&cluster(1));
+    let guest = pooled_shell(&pool, "echo > /dev/tcp/198.18.0.9/80");
+    sleep(seconds(1)).await;
+    assert_eq!(pool.peers_with_unacked_bytes().unwrap(), [std::net::Ipv4Addr::new(198, 18, 0, 9)]);
+    guest.process.wait().await.unwrap();
+    assert!(pool.peers_with_unacked_bytes().unwrap().is_empty());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_task_sees_a_guests_output_at_its_instant_and_a_guest_the_input_at_the_tasks() {
     let cluster = cluster(1);
@@ -82,7 +107,7 @@ async fn a_guest_ends_with_its_input_or_a_kill_and_an_offline_one_reaches_nothin
     assert_eq!(killed.process.wait().await, Ok(Exit::Signal(9)));
     assert_eq!(cluster.with_simulation(|it| it.inspect(machine.index())).unwrap().processes, 0);
 
-    let mut offline = shell(&cluster.offline_machine().unwrap(), "echo > /dev/tcp/198.19.0.1/80");
+    let mut offline = pooled_shell(&MachinePool::offline(&cluster), "echo > /dev/tcp/198.19.0.1/80");
     offline.stderr.read_to_string(&mut text).await.unwrap();
     assert!(text.contains("Network is unreachable"), "{text}");
     assert_eq!((cluster.finish(), cluster.failure()), (Ok(()), None));
