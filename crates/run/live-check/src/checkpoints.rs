@@ -14,9 +14,10 @@ use anyhow::{Context, Result, ensure};
 use coordination::{Role, RoleContext, RoleKind};
 use futures::future::join_all;
 use history::Moment;
-use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 use tracing::debug;
+
+use crate::blocking::in_place;
 
 /// The least time between two checkpoints.
 pub(crate) const INTERVAL: Duration = Duration::from_secs(10);
@@ -62,7 +63,7 @@ pub(crate) async fn load(context: &RoleContext, share: u32) -> Result<Option<Vec
     let all = latest(context, RoleKind::Controller).await?;
     let Some(found) = all.iter().find(|found| found.share == share) else { return Ok(None) };
     fetch(context, found).await?;
-    let mut bytes = block_in_place(|| fs::read(found.path.under(&context.run_folder)))?;
+    let mut bytes = in_place(|| fs::read(found.path.under(&context.run_folder)))?;
     let hash = bytes.split_off(bytes.len().checked_sub(blake3::OUT_LEN).context("the checkpoint is empty")?);
     ensure!(blake3::hash(&bytes) == hash[..], "{} is damaged", found.path);
     Ok(Some(bytes))

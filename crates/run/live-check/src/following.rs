@@ -4,8 +4,7 @@
 //! until the whole one has caught up with it, and is then dropped.
 
 use std::io;
-use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use analysis::streaming::{Suspect, checkpoint};
 use anyhow::{Context, Result};
@@ -13,11 +12,12 @@ use clock_sync::Follower;
 use history::Moment;
 use record::Summary;
 use recorder::{Batch, Place, Tail};
-use tokio::sync::{MappedMutexGuard, MutexGuard};
-use tokio::task::{block_in_place, yield_now};
-use tokio::time::timeout;
+use tokio::sync::{MappedMutexGuard, MutexGuard, mpsc};
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
 
+use crate::blocking::in_place;
 use crate::checkpoints::{self, FETCH_TIMEOUT, INTERVAL};
 use crate::reading::Reading;
 use crate::{Checker, Confirmed, Settings};
@@ -44,7 +44,7 @@ pub(crate) async fn resume(
         let (mut reading, bytes) =
             (Reading::new(settings, Box::new(io::sink()), &context.folder), &mut &bytes[..]);
         let mut tail = Tail::resume(context, checkpoint::take(bytes)?);
-        block_in_place(|| reading.restore(bytes))?;
+        in_place(|| reading.restore(bytes))?;
         // This fails if the checkpoint is that of an earlier segment.
         anyhow::Ok(tail.next().await?.map(|first| (reading, tail, first)))
     };
@@ -66,7 +66,7 @@ impl Checker {
         &self,
         mut tail: Tail,
         first: Batch,
-        suspects: mpsc::Sender<Suspect>,
+        suspects: mpsc::UnboundedSender<Suspect>,
     ) -> Result<()> {
         let mut next = Some(first);
         while let Some(mut batch) = next {
@@ -85,7 +85,7 @@ impl Checker {
     pub(crate) async fn follow_whole(
         &self,
         mut tail: Tail,
-        suspects: mpsc::Sender<Suspect>,
+        suspects: mpsc::UnboundedSender<Suspect>,
         time: &Follower,
     ) -> Result<Vec<Summary>> {
         // The resumed reading has the core to itself until it has reached the present.
@@ -150,21 +150,22 @@ impl Checker {
         let began = Instant::now();
         if let Some(place) = place {
             let mut bytes = Vec::new();
-            let saved = block_in_place(|| {
+            let saved = in_place(|| {
                 checkpoint::put(&mut bytes, &place);
                 reading.save(&mut bytes);
                 checkpoints::save(&self.context, self.settings.share.index, reading.frontier.watermark, bytes)
             });
             saved.unwrap_or_else(|error| warn!("can't save a checkpoint: {error:#}"));
             *next_checkpoint = began + (began.elapsed() * CHECKPOINT_SHARE).clamp(INTERVAL, MAX_INTERVAL);
-        } else if began >= *next_checkpoint {
+        // No checker of a simulation is ever lost.
+        } else if began >= *next_checkpoint && !self.context.clock.is_simulated() {
             tail.ask_for_place();
             *next_checkpoint = began + INTERVAL;
         }
     }
 }
 
-fn pass_on(found: Vec<Suspect>, suspects: &mpsc::Sender<Suspect>) -> Result<()> {
+fn pass_on(found: Vec<Suspect>, suspects: &mpsc::UnboundedSender<Suspect>) -> Result<()> {
     found
         .into_iter()
         .try_for_each(|suspect| suspects.send(suspect).ok())

@@ -1,6 +1,7 @@
 //! The `faultline checker` process, which analyses one share of a run's record as it grows, and the requests that a
 //! controller can send it. Each request may be repeated.
 
+mod blocking;
 mod checkpoints;
 mod confirmed;
 mod failed_writes;
@@ -14,12 +15,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use analysis::streaming::{Ending, LiveCheck, Lookup, Recheck, Share, Suspect, Traffic, lost_messages};
 use anyhow::{Context, Result};
-use clock::Clock;
 use clock_sync::Follower;
 use coordination::RoleContext;
 use futures::future::OptionFuture;
@@ -28,11 +28,11 @@ use record::{Summary, SuspectClocks, Timed, key_name};
 use recorder::{Fetcher, Tail, Urgency};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
-use tokio::sync::{Mutex, OnceCell, SetOnce, watch};
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::sync::{Mutex, OnceCell, SetOnce, mpsc, watch};
+use tokio::time::{Instant, timeout};
 use verdict::{CheckConfig, Questions, ServiceAnswers, Violation};
 
+use self::blocking::{block_on, on_thread};
 pub use self::checkpoints::copy_checkpoints;
 pub use self::confirmed::Confirmed;
 pub use self::failed_writes::FailedWrite;
@@ -180,11 +180,7 @@ pub async fn serve(context: RoleContext) -> Result<()> {
         .unzip();
     let whole = Some(Reading::new(&settings, Box::new(evidence), &context.folder));
     let tails = || resumed_tail.iter().map(|(tail, _)| tail).chain([&tail]);
-    let record = Recorders {
-        context: context.clone(),
-        fetchers: tails().map(Tail::fetcher).collect(),
-        runtime: Handle::current(),
-    };
+    let record = Recorders { context: context.clone(), fetchers: tails().map(Tail::fetcher).collect() };
     let checker = Arc::new(Checker {
         context: context.clone(),
         readings: Mutex::new(Readings {
@@ -228,13 +224,13 @@ impl Checker {
         resumed: Option<(Tail, recorder::Batch)>,
         record: Recorders,
     ) -> Result<()> {
-        let time = Follower::start(&self.context, Clock::default())?;
+        let time = Follower::start(&self.context, self.context.clock.clone())?;
 
         // Not bounded, since following must not wait. It holds each key once at most.
-        let (suspect_sender, suspects) = mpsc::channel();
-        let recheck_suspects = spawn_blocking({
+        let (suspect_sender, suspects) = mpsc::unbounded_channel();
+        let recheck_suspects = on_thread(&self.context.clock, {
             let (checker, record, time) = (self.clone(), record.clone(), time.clone());
-            move || checker.recheck_suspects(&suspects, &record, &time)
+            move || checker.recheck_suspects(suspects, &record, &time)
         });
         let follow = async {
             let follow_resumed = OptionFuture::from(
@@ -246,20 +242,26 @@ impl Checker {
                 streams = self.follow_whole(tail, suspect_sender, &time) => streams,
             }
         };
-        let (streams, recheck) = tokio::try_join!(follow, async { recheck_suspects.await? })?;
+        let (streams, recheck) = tokio::try_join!(follow, recheck_suspects)?;
 
         let questions =
             self.questions.subscribe().wait_for(Option::is_some).await?.clone().unwrap_or_default();
         let shard =
             self.readings.lock().await.whole.take().context("the checker has already concluded")?.shard;
         let traffic = self.traffic.lock().await.take().context("the checker has already concluded")?;
-        block_in_place(|| self.write_files(shard, recheck, (traffic, streams), &questions, &record))?;
+        let checker = self.clone();
+        let write = move || checker.write_files(shard, recheck, (traffic, streams), &questions, &record);
+        on_thread(&self.context.clock, write).await?;
         self.concluded.send_replace(true);
         Ok(())
     }
 
     /// Passes on the violations of a run's one early drain that ended with a message missing.
-    async fn find_lost_messages(&self, record: &Recorders, found: mpsc::Sender<Suspect>) -> Result<()> {
+    async fn find_lost_messages(
+        &self,
+        record: &Recorders,
+        found: mpsc::UnboundedSender<Suspect>,
+    ) -> Result<()> {
         let ConfirmLosses { drained_at, as_of } = self.early_drain.wait().await;
         let mut drained = BTreeMap::new();
         for (&key, &at) in drained_at.iter().filter(|(key, _)| self.settings.share.has(**key)) {
@@ -268,7 +270,7 @@ impl Checker {
         if !drained.is_empty() {
             let (config, until, record) = (self.settings.check_config, as_of.exact(), record.clone());
             let find = move || lost_messages(&config, |key| drained.get(&key).copied(), until, &record);
-            for violated in spawn_blocking(find).await?? {
+            for violated in on_thread(&self.context.clock, find).await? {
                 found.send(violated).ok().context("the recheck of suspect keys has stopped")?;
             }
         }
@@ -278,12 +280,12 @@ impl Checker {
     /// Rechecks suspects as they arrive, until the channel closes.
     fn recheck_suspects(
         &self,
-        suspects: &mpsc::Receiver<Suspect>,
+        mut suspects: mpsc::UnboundedReceiver<Suspect>,
         record: &Recorders,
         time: &Follower,
     ) -> Result<Recheck> {
         let (mut recheck, mut may_reread) = (Recheck::new(self.settings.check_config), Instant::now());
-        let (mut has_room, mut may_uphold) = (true, Instant::now());
+        let (mut has_room, mut may_uphold, started) = (true, Instant::now(), Instant::now());
         loop {
             if Instant::now() >= may_uphold {
                 let began = Instant::now();
@@ -298,16 +300,19 @@ impl Checker {
             } else {
                 CATCH_UP_TIMEOUT
             };
-            match suspects.recv_timeout(wait) {
-                Ok(first) => {
-                    recheck.open([first].into_iter().chain(suspects.try_iter()).collect(), record)?
-                }
-                Err(mpsc::RecvTimeoutError::Disconnected) => return Ok(recheck),
-                Err(mpsc::RecvTimeoutError::Timeout) if !recheck.has_unread() => {}
-                Err(mpsc::RecvTimeoutError::Timeout) => {
+            let mut arrived = Vec::new();
+            match block_on(timeout(wait, suspects.recv_many(&mut arrived, usize::MAX))) {
+                Ok(0) => return Ok(recheck),
+                Ok(_) => recheck.open(arrived, record)?,
+                Err(_) if !recheck.has_unread() => {}
+                Err(_) => {
                     let began = Instant::now();
                     recheck.read_so_far(record)?;
-                    may_reread = began + began.elapsed() * REREADING_SHARE;
+                    may_reread = match self.context.clock.is_simulated() {
+                        // A reading takes no virtual time, and its real cost grows with the record.
+                        true => began + started.elapsed() / REREADING_SHARE,
+                        false => began + began.elapsed() * REREADING_SHARE,
+                    };
                 }
             }
             if recheck.violated_keys() == before {
@@ -318,7 +323,7 @@ impl Checker {
                 let keys = recheck.violated().filter(move |key| !known.has(&key_name(*key)));
                 keys.filter_map(|key| recheck.violation(key))
             };
-            has_room = has_room && self.commit(record, new)?;
+            has_room = has_room && self.commit(new)?;
             self.progress.send_modify(|progress| {
                 (progress.violated_keys, progress.first) = (recheck.violated_keys(), progress.first.or(now));
             });
@@ -331,24 +336,24 @@ impl Checker {
         let watermark = self.progress.borrow().watermark;
         let clocks = SuspectClocks::of(&self.suspect_streams.borrow(), self.settings.check_config.model);
         if let Some(clocks) = clocks {
-            self.commit_missing(record, &recheck.uphold_so_far(&clocks, watermark, record)?)?;
+            self.commit_missing(&recheck.uphold_so_far(&clocks, watermark, record)?)?;
         }
         Ok(())
     }
 
-    fn commit_missing(&self, record: &Recorders, violations: &[Violation]) -> Result<()> {
+    fn commit_missing(&self, violations: &[Violation]) -> Result<()> {
         if !violations.is_empty() {
-            self.commit(record, |known| violations.iter().filter(move |new| !known.covers(new)).cloned())?;
+            self.commit(|known| violations.iter().filter(move |new| !known.covers(new)).cloned())?;
         }
         Ok(())
     }
 
     /// As [`Confirmed::commit`], on a thread that may block.
-    fn commit<I>(&self, record: &Recorders, new: impl Fn(Confirmed) -> I) -> Result<bool>
+    fn commit<I>(&self, new: impl Fn(Confirmed) -> I) -> Result<bool>
     where
         I: IntoIterator<Item = Violation>,
     {
-        Ok(record.runtime.block_on(Confirmed::commit(&self.context.store, self.settings.share, new))?)
+        Ok(block_on(Confirmed::commit(&self.context.store, self.settings.share, new))?)
     }
 
     fn write_files(
@@ -375,7 +380,7 @@ impl Checker {
         let under_causal_bounds = analysis.streams.iter().any(|stream| stream.contradictions > 0);
         let violations = analysis.tally.violations().iter();
         let violations = violations.map(|it| Violation { under_causal_bounds, ..it.clone() });
-        self.commit_missing(record, &Vec::from_iter(violations))?;
+        self.commit_missing(&Vec::from_iter(violations))?;
         closed?;
 
         let mut file = BufWriter::new(File::create(self.context.folder.join(ANALYSIS_FILE))?);
@@ -460,15 +465,11 @@ struct Recorders {
     context: RoleContext,
     /// One for each tail, since either may have read further.
     fetchers: Vec<Fetcher>,
-    runtime: Handle,
 }
 
 impl Lookup for Recorders {
     fn fetch(&self, id: OpId, _: Moment) -> Result<Option<Timed>> {
-        self.fetchers
-            .iter()
-            .find_map(|fetcher| self.runtime.block_on(fetcher.fetch(id)).transpose())
-            .transpose()
+        self.fetchers.iter().find_map(|fetcher| block_on(fetcher.fetch(id)).transpose()).transpose()
     }
 
     fn scan(&self, until: Moment, sink: &mut dyn FnMut(&Timed) -> io::Result<()>) -> Result<()> {
@@ -482,7 +483,7 @@ impl Lookup for Recorders {
 
 impl Recorders {
     fn read(&self, until: Moment, sink: &mut dyn FnMut(&Timed, Moment) -> io::Result<()>) -> Result<()> {
-        self.runtime.block_on(async {
+        block_on(async {
             let (mut tail, mut watermark) = (Tail::follow(&self.context), Moment::BEGINNING);
             while let Some(batch) = tail.next().await? {
                 batch.ops.iter().try_for_each(|timed| sink(timed, watermark))?;
