@@ -35,6 +35,7 @@ mod namespace;
 mod network;
 mod node;
 mod sandbox;
+mod seeded_entropy;
 mod shared_folder;
 mod spec;
 mod vsock;
@@ -67,6 +68,7 @@ pub use network::relay_frames;
 pub use network::{PathQuality, TunnelProbe};
 pub use node::Interrupter;
 pub use sandbox::Sandbox;
+pub use seeded_entropy::seed_entropy;
 pub use shared_folder::SharedFolder;
 pub use spec::{
     ClockSpeed, Disk, FuseSpec, Host, Image, Limits, MAX_CLOCK_SPEED, NodeSpec, Overlay, Peer, Program,
