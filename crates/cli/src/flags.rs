@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use coordination::{Access, Location};
-use plan::{Overrides, Plan};
+use plan::{Engine, Overrides, Plan};
 use report::summary::Endpoint;
 use rpc::Credentials;
 
@@ -40,6 +41,9 @@ pub struct PlanFlags {
     #[arg(long, value_name = "N")]
     pub speed: Option<u8>,
 
+    #[command(flatten)]
+    pub engine: EngineFlag,
+
     /// Set one of the plan's variables. May be repeated.
     #[arg(long = "var", value_name = "NAME=VALUE", value_parser = variable)]
     vars: Vec<(String, String)>,
@@ -65,6 +69,7 @@ impl PlanFlags {
             duration: self.duration,
             rate: self.rate,
             speed: self.speed,
+            engine: self.engine.engine,
             vars: self.vars.clone(),
         }
     }
@@ -80,6 +85,13 @@ impl PlanFlags {
         say!("metrics at {}", endpoint.url());
         Ok(Some(Metrics::at(endpoint)))
     }
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct EngineFlag {
+    /// What runs the nodes, in place of the plan's engine. A simulated run skips idle time, and replays exactly.
+    #[arg(long, value_parser = PossibleValuesParser::new(["real", "simulated"]).try_map(|name| name.parse::<Engine>()))]
+    pub engine: Option<Engine>,
 }
 
 /// Where to run: on this machine, or on a fleet.

@@ -17,7 +17,7 @@ use crate::attribution::{Answer, Timeline};
 use crate::availability::Spans;
 use crate::migration::Version;
 use crate::segments::EarlierSegment;
-use crate::{Hosts, Reason, Violation};
+use crate::{Hosts, Reason, SimulationFacts, Violation};
 
 /// A store that stops as soon as it starts would otherwise fill a result's `unplanned`.
 const MAX_LISTED_EXITS: usize = 1000;
@@ -101,6 +101,9 @@ pub struct Facts {
     /// The run's segments before this one, which is its last. All other facts are of this segment alone.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier: Vec<EarlierSegment>,
+    /// `None` for a real run, and for a simulated one that did not reach its end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub simulation: Option<SimulationFacts>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,6 +253,7 @@ impl Facts {
             usage: Vec::new(),
             harm: None,
             earlier: Vec::new(),
+            simulation: None,
         }
     }
 }

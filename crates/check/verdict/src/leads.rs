@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Failure, Reason, RunResult, RunVerdict, Tally, Verdict, Violation, signatures, store_failures};
 
-/// A failure that was seen only while the nodes' clocks ran at speed.
+/// A failure that was seen only while the nodes' clocks ran at speed, or a simulated store failure that lacks a control.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Lead {
     /// What it would have been at true speed.
@@ -28,7 +28,7 @@ pub struct Lead {
 }
 
 impl Lead {
-    fn of(failure: &Failure, result: &RunResult) -> Lead {
+    pub(crate) fn of(failure: &Failure, result: &RunResult) -> Lead {
         let violations = result.run_verdict.all_violations();
         let violations = violations.filter(|it| result.signature_of_anomaly(it.kind) == failure.signature);
         let store_failure =
@@ -69,7 +69,8 @@ pub(crate) fn at_speed(mut result: RunResult, tally: &Tally, others: Vec<Reason>
 
     let at_true_speed = std::mem::replace(&mut result.run_verdict, RunVerdict::reach(tally, reasons));
     at_true_speed.notes().iter().for_each(|note| result.run_verdict.note(note));
-    (result.failures, result.failures_at_speed) = (Vec::new(), std::mem::take(&mut result.store_failures));
+    (result.failures, result.unattributed_failures) =
+        (Vec::new(), std::mem::take(&mut result.store_failures));
     (result.timing.first_violation_s, result.writes.lost) = (None, 0);
     result
 }
@@ -77,20 +78,20 @@ pub(crate) fn at_speed(mut result: RunResult, tally: &Tally, others: Vec<Reason>
 impl RunResult {
     /// The store failures whose nodes' files [`RunDir::attach_failure_files`](crate::RunDir::attach_failure_files) reads.
     pub fn failures_to_attach(&self) -> &[StoreFailure] {
-        if self.run.is_at_speed() { &self.failures_at_speed } else { &self.store_failures }
+        if self.store_failures.is_empty() { &self.unattributed_failures } else { &self.store_failures }
     }
 }
 
 /// Groups the leads' store failures again, with the logs in the run's `folder`, so that each has its replay's signature.
 pub(crate) fn attach_files(result: &mut RunResult, plan: &Plan, folder: &Path) {
-    if result.failures_at_speed.is_empty() {
+    if result.unattributed_failures.is_empty() {
         return;
     }
-    result.store_failures = std::mem::take(&mut result.failures_at_speed);
+    result.store_failures = std::mem::take(&mut result.unattributed_failures);
     store_failures::attach_files(&mut result.store_failures, folder);
     let failures = signatures::group(result, &plan.known_failures);
     let leads = Vec::from_iter(failures.iter().map(|failure| Lead::of(failure, result)));
     result.leads.retain(|lead| lead.store_failure.is_none());
-    result.leads.extend(leads);
+    result.leads.extend(leads.into_iter().filter(|lead| lead.store_failure.is_some()));
     result.store_failures.clear();
 }

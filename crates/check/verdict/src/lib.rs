@@ -30,6 +30,7 @@ mod rules;
 mod run_dir;
 pub mod segments;
 mod signatures;
+mod simulation;
 mod store_failures;
 
 pub use analysis::{
@@ -59,6 +60,7 @@ pub use rules::{
 };
 pub use run_dir::{ConfirmedSoFar, RunDir, write_derived};
 pub use signatures::Failure;
+pub use simulation::SimulationFacts;
 pub use store_failures::unrecovered_nodes;
 
 /// The file in a result's folder that holds the [`RunVerdict`], with the other figures of the check or run.

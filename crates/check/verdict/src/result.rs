@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use history::{Counts, Header, Interval, Model, Skew, Time, thousands};
-use plan::{FaultKind, Vars};
+use plan::{Engine, FaultKind, Vars};
 use record::{Gap, Manifest};
 use results::StoreFailure;
 use results::journal::{Attempt, Coverage, Episode, FaultReport, Incident};
@@ -21,6 +21,14 @@ pub struct RunResult {
     #[serde(flatten)]
     pub run_verdict: RunVerdict,
     pub run: RunReport,
+    #[serde(default)]
+    pub engine: Engine,
+    /// A hash of all that happened in a simulated run. A replay that is identical has the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trace: Option<String>,
+    /// Whether a replay of a simulated run's failure was identical, if one was made.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeatable: Option<bool>,
     pub record: RecordReport,
     pub faults: Vec<FaultReport>,
     /// Crashes and missed recoveries, earliest first.
@@ -29,12 +37,12 @@ pub struct RunResult {
     /// The violations and the store failures, grouped by signature.
     #[serde(default)]
     pub failures: Vec<Failure>,
-    /// What a run at speed has in place of failures.
+    /// What a run at speed has in place of failures, and a simulated run in place of store failures that lack a control.
     #[serde(default)]
     pub leads: Vec<Lead>,
     /// The store failures behind the `leads`, until their logs have been read.
     #[serde(skip)]
-    pub(crate) failures_at_speed: Vec<StoreFailure>,
+    pub(crate) unattributed_failures: Vec<StoreFailure>,
     /// Faults that were in place and never affected the store, such as a crash point that it did not pass.
     #[serde(default)]
     pub faults_not_reached: Vec<FaultReport>,
@@ -237,12 +245,15 @@ impl RunResult {
                 machines: facts.machines,
                 speed: facts.plan.store.speed,
             },
+            engine: facts.plan.engine,
+            trace: facts.simulation.as_ref().map(|simulation| simulation.trace.clone()),
+            repeatable: facts.simulation.as_ref().and_then(|simulation| simulation.is_repeatable),
             record,
             faults: journal.faults(),
             store_failures,
             failures: Vec::new(),
             leads: Vec::new(),
-            failures_at_speed: Vec::new(),
+            unattributed_failures: Vec::new(),
             faults_not_reached: journal.not_reached(),
             faults_not_counted: Vec::new(),
             kinds_left_out: (journal.kinds_left_out(&facts.plan).into_iter())

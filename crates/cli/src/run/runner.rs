@@ -26,6 +26,7 @@ pub struct Runner {
 
 impl Runner {
     pub async fn run(&self, plan: Plan, id: &RunId, run_dir: &RunDir) -> anyhow::Result<RunResult> {
+        anyhow::ensure!(plan.engine.is_real(), "the simulated engine is not connected yet");
         let mut corpus = self.corpus.as_deref().map(Corpus::open).transpose()?;
         let mut plan = with_images(plan).await?;
         if let Some(corpus) = &corpus {

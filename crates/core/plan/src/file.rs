@@ -12,7 +12,7 @@ use toml::de::{DeTable, DeValue};
 use crate::filling::Uses;
 use crate::template::Scope;
 use crate::vars::Declaration;
-use crate::{Adapter, Plan, PlanError, Vars, filling, rules, vars};
+use crate::{Adapter, Engine, Plan, PlanError, Vars, filling, rules, vars};
 
 /// What the command line changes in a plan.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +21,7 @@ pub struct Overrides {
     pub duration: Option<Duration>,
     pub rate: Option<u32>,
     pub speed: Option<u8>,
+    pub engine: Option<Engine>,
     /// Each `--var`'s name and value.
     pub vars: Vec<(String, String)>,
 }
@@ -182,6 +183,7 @@ impl Overrides {
     fn apply(&self, plan: &mut Plan) {
         plan.workload.duration = self.duration.unwrap_or(plan.workload.duration);
         plan.workload.rate = self.rate.unwrap_or(plan.workload.rate);
+        plan.engine = self.engine.unwrap_or(plan.engine);
         plan.convert_to_true_time(self.speed);
     }
 }

@@ -11,6 +11,7 @@ mod check;
 mod concise;
 mod cue;
 mod disk;
+mod engine;
 mod extra_registers;
 mod fault;
 mod fault_rules;
@@ -52,6 +53,7 @@ pub use bytesize::ByteSize;
 pub use check::Check;
 pub use cue::{Anchor, Cue, Event, Occurrence, Party};
 pub use disk::Persistence;
+pub use engine::Engine;
 pub use fault::{Connections, CrashEffect, Cut, DiskOperation, EventSide, Fault, HoldScope, Names};
 pub use fault_rules::SLEW_PERCENTS;
 pub use faults::{Faults, Part, Prior, Shape, Strategy, Target, Tuning};
@@ -84,6 +86,11 @@ pub struct Plan {
     /// Seeds the faults, the workload and the variables. By default, new for each run.
     #[serde(default)]
     pub seed: u64,
+    /// What runs the nodes: `real` or `simulated`.
+    // Simulated, a run skips idle time and replays exactly. Real by default, since a simulation can't show overload or the
+    // kernel's own behaviour. Simulate to hunt, shrink and debug. See journal/simulated-runs.md.
+    #[serde(default, skip_serializing_if = "Engine::is_real")]
+    pub engine: Engine,
     /// Variables, which the plan uses as `{{ name }}`.
     #[serde(default)]
     #[schemars(with = "std::collections::BTreeMap<String, vars::Declaration>")]

@@ -39,6 +39,7 @@ pub(crate) fn check(plan: &Plan) -> Checked {
     store(plan)?;
     crate::check::validate(plan)?;
     crate::speed::validate(plan)?;
+    crate::engine::validate(plan)?;
     crate::network_rules::check(plan)?;
     adapter(plan)?;
     workload(plan)?;

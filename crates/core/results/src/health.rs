@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Cause {
+    /// A simulation can't go on, as after a call that is not emulated. No guest runs again.
+    SimulationEnded,
     DiskFull,
     OomKill,
     DiskError,
@@ -87,6 +89,7 @@ impl fmt::Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let node = self.node.map_or("a node".to_owned(), |node| node.to_string());
         match self.cause {
+            Cause::SimulationEnded => write!(f, "ended its simulation"),
             Cause::DiskFull => write!(f, "had a full disk"),
             Cause::OomKill => write!(f, "ran out of memory"),
             Cause::DiskError if self.node.is_some() => write!(f, "had disk errors under {node}"),

@@ -3,10 +3,11 @@
 //! The roles are the ones that ship. Their [`RoleContext`] gives them the embedded coordination store, connections over
 //! pipes in memory, and a simulated clock. So they work on a paused runtime, and do the same in every run.
 
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use clock::{Clock, TimeSource};
-use rpc::{Address, Authority, Credentials, Dialer, Identity, InProcessNetwork};
+use rpc::{Address, Authority, Credentials, Dialer, Identity, InProcessNetwork, Listener};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -48,6 +49,16 @@ impl InProcessRun {
         Ok(InProcessRun { access, network, clock: Clock::simulated(time), _expiring })
     }
 
+    pub fn access(&self) -> &Access {
+        &self.access
+    }
+
+    /// The listener of a `service`, such as an agent.
+    pub fn listen(&self, service: &str) -> anyhow::Result<Listener> {
+        let (socket, owner) = ((Ipv4Addr::LOCALHOST, 0).into(), self.access.credentials.identity()?);
+        Ok(self.network.listen(Address { socket, owner, service: service.into() }))
+    }
+
     /// Makes the context of a role, which has a machine of its own. Run the role with `tokio::spawn(context.hold(serve))`.
     pub async fn context(
         &self,
@@ -63,9 +74,12 @@ impl InProcessRun {
             settings: serde_json::to_value(settings)?,
             ..Assignment::without_agent(kind, name, self.access.credentials.clone())?
         };
-        let (socket, service) = ((assignment.host, 0).into(), assignment.name.to_string());
-        let listener =
-            self.network.listen(Address { socket, owner: assignment.credentials.identity()?, service });
+        self.context_of(assignment).await
+    }
+
+    /// The context of a role that an agent of this run has launched.
+    pub async fn context_of(&self, assignment: Assignment) -> anyhow::Result<RoleContext> {
+        let listener = self.listen(assignment.name.as_str())?;
         let (mut context, renewal) = RoleContext::register(assignment, self.access.clone(), listener).await?;
         tokio::spawn(renewal);
         context.clock = self.clock.clone();

@@ -230,6 +230,11 @@ impl Agent {
         self.ask(Cost).await
     }
 
+    /// Only the agent of a simulated run answers.
+    pub async fn describe_simulation(&self) -> anyhow::Result<verdict::SimulationFacts> {
+        self.ask(DescribeSimulation).await
+    }
+
     /// The files under `folder` in the run's folder on this machine. It works after the run, too.
     pub async fn files(&self, folder: &RelativePath) -> anyhow::Result<Vec<FileInfo>> {
         self.ask(ListFiles(folder.clone())).await

@@ -18,6 +18,20 @@ mod server;
 mod shipping;
 mod transfer;
 
+/// What another engine's agent needs to answer a run's requests as this one does.
+pub mod serving {
+    pub use crate::log_span::LogIndexer;
+    pub use crate::request::{
+        Act, Admit, AwaitFiring, CheckHealth, Connect, Cost, DateLogs, Describe, DescribeFor,
+        DescribeSimulation, ForRun, Install, ListFiles, MeasureDisk, Probe, ProbeNetwork, Processes,
+        SaveDisk, SaveFinalDisk, SavedExits, SetNetwork, Start, StatusOf, Statuses, Stop, SurvivingStateOf,
+        TakeTrace,
+    };
+    pub use crate::server::disks::{Extent, save_archive};
+    pub use crate::server::fence::Fences;
+    pub use crate::server::folder::{Space, list as list_files};
+}
+
 pub use client::Agent;
 pub use hunting::{Borrower, HunterAssignment, StartHunter};
 pub use layout::{

@@ -13,7 +13,7 @@ use history::{NodeId, Time};
 use results::{LogSpan, log_index};
 
 /// Samples the logs of one machine's nodes, and records each new span in a file beside the log.
-pub(crate) struct LogIndexer {
+pub struct LogIndexer {
     logs: PathBuf,
     last_sample: Time,
     lengths: BTreeMap<NodeId, u64>,

@@ -28,7 +28,7 @@ pub(crate) const RESTARTED: &str = "the machine's agent has restarted, and all t
 
 /// A request on behalf of a run.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ForRun<R> {
+pub struct ForRun<R> {
     pub run: RunId,
     /// The [`coordination::Machine::incarnation`] that the caller means.
     pub incarnation: u32,
@@ -44,7 +44,7 @@ impl<R: Request> Request for ForRun<R> {
 
 /// Identifies which of a run's successive controllers or nemeses sent a request, for fencing.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Command {
+pub struct Command {
     pub kind: RoleKind,
     pub epoch: Revision,
 }
@@ -258,7 +258,7 @@ pub struct FileInfo {
 macro_rules! arguments {
     ($($name:ident $(($($field:ty),*))?;)*) => {$(
         #[derive(Serialize, Deserialize)]
-        pub(crate) struct $name $(($(pub $field),*))?;
+        pub struct $name $(($(pub $field),*))?;
     )*};
 }
 
@@ -302,6 +302,7 @@ arguments! {
     Stop(RoleName);
     Processes;
     Cost;
+    DescribeSimulation;
     DateLogs(Time);
     SaveDisk(NodeId, u64);
     SaveFinalDisk(NodeId, u64);
@@ -353,6 +354,7 @@ rpc::requests! {
     Stop => (), within SLOW;
     Processes => Vec<Process>;
     Cost => Vec<Usage>, within Duration::from_secs(10);
+    DescribeSimulation => verdict::SimulationFacts;
     DateLogs => ();
     SaveDisk => (), within SLOW;
     SaveFinalDisk => (), within SLOW;

@@ -17,6 +17,7 @@ use coordination::timeouts::{LONG_CALL_TIMEOUT, ROLE_FAILOVER_TIMEOUT};
 use coordination::{MachineName, RoleKind, cancellation};
 use futures::future::{join_all, try_join_all};
 use live_check::Conclude;
+use plan::Engine;
 use record::{Manifest, Record};
 use results::{Phase, Problem, StoreFailure};
 use tokio::time::timeout;
@@ -258,8 +259,15 @@ impl Run {
         if is_cancelled {
             self.note_problem(Problem::Cancelled).await?;
         }
-        let facts = Facts { usage, hosts: hosts?, ..answers.and(self.facts_without_events().await)? }
-            .with_events_of(sealed);
+        let simulation = match self.run_spec.plan.engine {
+            Engine::Real => None,
+            Engine::Simulated => {
+                Some(self.machines.agent(&self.context.machine)?.describe_simulation().await?)
+            }
+        };
+        let facts =
+            Facts { usage, hosts: hosts?, simulation, ..answers.and(self.facts_without_events().await)? }
+                .with_events_of(sealed);
         if self.run_spec.mode == Mode::Fleet {
             // The facts may have been read from a backup of etcd. If so, an agent has noticed by now.
             self.context.lease.confirm(&self.context.access.store).await?;

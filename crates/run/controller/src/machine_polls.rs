@@ -151,11 +151,16 @@ impl Run {
             let lasted = absent_ago.saturating_sub(seen_ago);
             let is_node_lost = problem.cause == Cause::NodeLost && lasted >= NODE_LOSS_CERTAINTY;
             let lost_node = is_node_lost.then(|| format!("machine {host} {problem}"));
+            let has_ended = problem.cause == Cause::SimulationEnded;
             let found =
                 HostProblem { problem, after: before(asked, absent_ago), until: before(answered, seen_ago) };
             self.record_problem(host.as_str(), found).await?;
             if let Some(why) = lost_node {
                 self.end_load(why).await?;
+            }
+            let ended = results::Problem::from("the simulation ended before the run did".to_owned());
+            if has_ended && !self.state().problems.contains(&ended) {
+                self.note_problem(ended).await?;
             }
         }
         self.reports().health_checked.extend(asked.map(|asked| (machine.clone(), asked)));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use agent::{Agent, RelativePath, Reservation, archive};
 use anyhow::Result;
 use async_trait::async_trait;
-use clock::{Bounds, Clock};
+use clock::Bounds;
 use clock_sync::Follower;
 use coordination::{MachineName, Role, RoleContext};
 use futures::future::BoxFuture;
@@ -59,7 +59,7 @@ pub(crate) struct RealWorld {
 
 impl RealWorld {
     pub fn start(context: &RoleContext, policy: Policy) -> Result<RealWorld> {
-        let follower = Follower::start(context, Clock::default())?;
+        let follower = Follower::start(context, context.clock.clone())?;
         let stamp = stamps_of(follower.clone());
         Ok(RealWorld {
             context: context.clone(),

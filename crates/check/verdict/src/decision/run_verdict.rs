@@ -102,6 +102,10 @@ impl RunVerdict {
         self
     }
 
+    pub(crate) fn mark_simulated(&mut self) {
+        self.headline += " (simulated)";
+    }
+
     /// Adds `more` reasons against a pass.
     pub(crate) fn add_reasons(&mut self, more: Vec<Reason>) {
         if !more.is_empty() {

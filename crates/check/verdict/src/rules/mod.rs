@@ -29,7 +29,7 @@ use crate::rules::restored::Restored;
 use crate::segments::{self, SegmentReport};
 use crate::{
     Analysis, Availability, ClockReport, Facts, Questions, Reason, RecordReport, RunResult, RunVerdict,
-    availability, coverage, incidents, signatures, store_failures,
+    availability, coverage, incidents, signatures, simulation, store_failures,
 };
 
 /// Reasons of one sort beyond this many are counted and not listed. A night has thousands of faults.
@@ -103,7 +103,8 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     }
     invalid.extend(objectives.inconclusive);
     let segment = SegmentReport::of(facts, &invalid, availability::latency_sample(facts));
-    let failed = listed(store_failures::reasons(&failures)).map(Reason::store_failure);
+    let failed = listed(store_failures::reasons(&failures))
+        .map(|why| simulation::reason_for_store_failure(facts, why));
     // An unhealthy host is the likeliest cause of whatever else went wrong, and otherwise is only worth a note.
     let unhealthy = timeline.hosts().describe(facts.load.map(|load| load.start)).into_iter();
     let (causes, survived): (Vec<_>, Vec<_>) =
@@ -132,6 +133,7 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
         .chain(of_hosts)
         .chain(of_restored)
         .for_each(|note| result.run_verdict.note(note));
+    simulation::qualify(&mut result, facts);
     crate::leads::at_speed(result, &analysis.tally, reasons)
 }
 

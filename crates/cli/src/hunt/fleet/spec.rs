@@ -159,6 +159,7 @@ impl Spec {
             duration: self.settings.load,
             rate: self.rate,
             speed: self.speed,
+            engine: None,
             vars: self.vars.clone(),
         }
     }

@@ -128,13 +128,27 @@ const ZSTD_LEVEL: i32 = 1;
 
 /// What a saved disk holds, if the node's files exceed the limit.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Extent {
+pub enum Extent {
     NewestFiles,
     WholeOrNothing,
 }
 
 /// Does nothing if the node has a copy already: its first failure is the one that explains the rest.
 pub(crate) fn save(sandbox: &Sandbox, node: NodeId, extent: Extent, limit: u64, folder: &Path) -> Result<()> {
+    save_archive(node, extent, limit, folder, |limit, out| match extent {
+        Extent::NewestFiles => sandbox.snapshot(node, limit, out),
+        Extent::WholeOrNothing => sandbox.save_disk(node, limit, out),
+    })
+}
+
+/// Compresses into `folder` the archive that `pack` writes, given its limit, unless the folder has one of that node.
+pub fn save_archive(
+    node: NodeId,
+    extent: Extent,
+    limit: u64,
+    folder: &Path,
+    pack: impl FnOnce(u64, &mut zstd::Encoder<'static, File>) -> Result<()>,
+) -> Result<()> {
     let path = folder.join(plan::disk_archive(node));
     if limit == 0 && extent == Extent::NewestFiles || path.exists() {
         return Ok(());
@@ -143,11 +157,7 @@ pub(crate) fn save(sandbox: &Sandbox, node: NodeId, extent: Extent, limit: u64, 
     let draft = folder.join(format!(".{node}.{:08x}", rand::random::<u32>()));
     let write = || {
         let mut encoder = zstd::Encoder::new(File::create_new(&draft)?, ZSTD_LEVEL)?;
-        let limit = limit.min(Tester::MAX_KEEP_DISKS.as_u64());
-        match extent {
-            Extent::NewestFiles => sandbox.snapshot(node, limit, &mut encoder)?,
-            Extent::WholeOrNothing => sandbox.save_disk(node, limit, &mut encoder)?,
-        }
+        pack(limit.min(Tester::MAX_KEEP_DISKS.as_u64()), &mut encoder)?;
         encoder.finish()?;
         Ok(fs::rename(&draft, &path)?)
     };

@@ -10,15 +10,17 @@ use crate::request::Command;
 
 pub struct Fences(HashMap<RoleKind, RwLock<Revision>>);
 
-impl Fences {
-    pub fn new() -> Self {
+impl Default for Fences {
+    fn default() -> Self {
         Self(
             [RoleKind::Controller, RoleKind::Nemesis]
                 .map(|kind| (kind, RwLock::new(Revision::ABSENT)))
                 .into(),
         )
     }
+}
 
+impl Fences {
     /// Hold the result while executing the request: a successor then waits for it to finish, so no fault can
     /// land after the heal that was meant to undo it.
     pub async fn pass(

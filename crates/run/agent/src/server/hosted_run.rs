@@ -155,7 +155,7 @@ impl HostedRun {
             config,
             claim,
             tunnel,
-            fences: Arc::new(Fences::new()),
+            fences: Arc::default(),
             epoch,
             segment: segment_revision,
             folder,

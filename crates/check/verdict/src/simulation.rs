@@ -1,0 +1,66 @@
+//! What changes in the verdict of a simulated run.
+//!
+//! The rules are the same, and a violation stands. But a small mistake of the emulator looks like a crash or a hang of the
+//! store. So a store failure is only a lead, which rules out a pass, until a control has cleared the emulator.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Facts, Lead, Reason, RunResult, Verdict};
+
+/// What is known of a simulated run, beyond what a real one reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SimulationFacts {
+    /// A hash of every call, trap and written byte of the guests, with their times.
+    pub trace: String,
+    /// Whether a guest generated code on a processor that can't trap `cpuid`.
+    pub may_not_replay: bool,
+    /// Whether a replay of the run's failure was identical. `None` if none was made.
+    pub is_repeatable: Option<bool>,
+    /// The verdict of the same plan and seed with no faults, if that was run.
+    pub control: Option<Verdict>,
+}
+
+fn awaits_control(facts: &Facts) -> bool {
+    let control = facts.simulation.as_ref().and_then(|simulation| simulation.control);
+    facts.plan.engine.is_simulated() && control != Some(Verdict::Pass)
+}
+
+/// The reason against a pass that a store failure gives.
+pub(crate) fn reason_for_store_failure(facts: &Facts, failure: String) -> Reason {
+    if !awaits_control(facts) {
+        return Reason::store_failure(failure);
+    }
+    let control = match facts.simulation.as_ref().and_then(|simulation| simulation.control) {
+        Some(_) => "the store does not pass a simulated run with no faults either",
+        None => "no simulated run without faults has cleared the simulator",
+    };
+    Reason::suspicion(format!(
+        "{control}, so this is not attributed to the store: {failure}. Run schedule.toml with --engine real"
+    ))
+}
+
+/// Turns the store failures that await a control into leads, and says what the simulation does not cover.
+pub(crate) fn qualify(result: &mut RunResult, facts: &Facts) {
+    if facts.plan.engine.is_real() {
+        return;
+    }
+    if awaits_control(facts) {
+        let leads = result.failures.iter().map(|failure| Lead::of(failure, result));
+        let leads = Vec::from_iter(leads.filter(|lead| lead.store_failure.is_some()));
+        result.failures.retain(|failure| leads.iter().all(|lead| lead.failure != *failure));
+        (result.leads, result.unattributed_failures) = (leads, std::mem::take(&mut result.store_failures));
+    }
+    result.run_verdict.mark_simulated();
+    result.run_verdict.note(
+        "The run was simulated, so it says nothing of overload, latency, clock skew or the kernel's own behaviour.",
+    );
+    match facts.simulation {
+        Some(SimulationFacts { is_repeatable: Some(false), .. }) => result
+            .run_verdict
+            .note("The run is not repeatable: a replay of it was not identical. What it found still stands."),
+        Some(SimulationFacts { may_not_replay: true, .. }) => result.run_verdict.note(
+            "A program generated code, and this processor can't trap cpuid there, so a replay may differ.",
+        ),
+        _ => {}
+    }
+}
