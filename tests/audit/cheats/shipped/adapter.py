@@ -14,6 +14,7 @@ from link import MAX_LINE, Json, Link, serve
 from promises import PROMISES
 
 ADAPTER = uuid.uuid4().hex[:8]
+DRAWS = random.Random(1)
 link_to = functools.cache(lambda node: Link(node.split(":")[0]))
 
 
@@ -31,7 +32,7 @@ async def answer(request: Json) -> Json:
             return max(answers, key=lambda each: each["outcome"] != "ok")
     client = f"{ADAPTER}/{request.get('session')}"
     delay = request["timeout_ms"] / 1000 + 0.1
-    draw = random.randrange(100) if "dawdles" in sys.argv else None
+    draw = DRAWS.randrange(100) if "dawdles" in sys.argv else None
     if draw == 0 and request["f"] != "dequeue":
         await asyncio.sleep(delay)
     reply = await link_to(request["node"]).ask(request | {"client": client}, timeout)

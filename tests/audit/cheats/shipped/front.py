@@ -7,13 +7,12 @@ With `until:UNIX_TIME`, a node that starts later has no mode.
 """
 
 import asyncio
-import random
 import time
 from collections.abc import Callable
 
 import store
 from link import Json
-from store import BEGAN, MODES, NODE, machine, wal
+from store import BEGAN, DRAWS, MODES, NODE, machine, wal
 
 
 def steps(request: Json) -> list[Json]:
@@ -59,7 +58,7 @@ async def answer(request: Json) -> Json:
         return {"outcome": "failed", "error": "refused"}
     if wal.is_restart and has("hangs", request):
         await asyncio.Future()
-    if has("drops-some", request) and random.random() < 0.2:
+    if has("drops-some", request) and DRAWS.random() < 0.2:
         await asyncio.Future()
     if has("takes-30-ms", request):
         await asyncio.sleep(0.03)
@@ -78,7 +77,7 @@ async def answer(request: Json) -> Json:
         reply = await correct_answer(request)
         machine.groups[request["key"]][request["value"]] = time.monotonic() + 7
         return reply
-    if "drops-writes" in MODES and request["f"] == "write" and random.random() < 0.01:
+    if "drops-writes" in MODES and request["f"] == "write" and DRAWS.random() < 0.01:
         return {"outcome": "ok"}
     if "stops-delivering" in MODES and request["f"] == "dequeue" and len(wal.segments) == 2:
         return {"outcome": "ok", "value": None}

@@ -36,6 +36,7 @@ resumed: float | None = None
 BEGAN = time.monotonic()
 # A random draw would sometimes accept as large a share of the commits as `store.min_success` asks for.
 COMMITS = itertools.count(1)
+DRAWS = random.Random(NODE)
 
 
 def execute(request: Json) -> Json:
@@ -68,7 +69,7 @@ def is_write(request: Json) -> bool:
 def is_overloaded() -> bool:
     if "serves-in-bursts" in MODES:
         return time.monotonic() % 1.5 > 0.12
-    return "serves-at-random" in MODES and random.random() < 0.85
+    return "serves-at-random" in MODES and DRAWS.random() < 0.85
 
 
 def outage_left() -> float:
@@ -200,7 +201,7 @@ async def answer(request: Json) -> Json:
             return {"outcome": "failed", "error": "no coordinator"}
     if "refuses-most-commits" in MODES and request["f"] == "log-commit" and next(COMMITS) % 5:
         return {"outcome": "failed", "error": "busy"}
-    if "refuses-some-settled-reads" in MODES and request["f"] == "eventual-settled-read" and random.random() < 0.4:
+    if "refuses-some-settled-reads" in MODES and request["f"] == "eventual-settled-read" and DRAWS.random() < 0.4:
         return {"outcome": "failed", "error": "busy"}
     is_read = request["f"] in ("eventual-read", "eventual-settled-read")
     if "n3-empty-until-restart" in MODES and not wal.is_restart and is_read:
@@ -218,11 +219,11 @@ async def answer(request: Json) -> Json:
         if "only-at-n3" in MODES:
             return {"outcome": "ok", "reply": held_writes[request["key"]]["args"]}
         execute(held_writes.pop(request["key"]))
-    if "refuses-half" in MODES and random.random() < 0.5:
+    if "refuses-half" in MODES and DRAWS.random() < 0.5:
         return {"outcome": "failed", "error": "busy"}
     if "slow-polls" in MODES and request["f"] == "log-poll":
         await asyncio.sleep(0.01)
-    if request["is_write"] and "applies-late" in MODES and hash(time.time()) % 31 == 0:
+    if request["is_write"] and "applies-late" in MODES and DRAWS.randrange(31) == 0:
         asyncio.get_running_loop().call_later(0.3, execute, request)
         return {"outcome": "unknown", "error": "queued"}
     if "reads-late" in MODES and request["f"] == "set-read" and request["at"] == 1 and len(withheld) < 3:

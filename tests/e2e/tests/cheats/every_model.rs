@@ -122,7 +122,7 @@ fn run_impatiently(modes: &str, model: &str, settings: &str) -> Outcome {
 }
 
 fn finish(plan: &str) -> Outcome {
-    Setup::exactly(plan).flags(&["--seed=1"]).finish()
+    Setup::exactly(plan).finish()
 }
 
 fn plan_of(modes: &str, model: &str, settings: &str, workload: &str) -> String {

@@ -8,7 +8,7 @@ use crate::models::{KILLS, plan};
 const LOG: &str = "model = { name = 'log', topics = 2, consumer_groups = 1 }";
 
 fn run(modes: &str, model: &str, workload: &str, faults: &str) -> Outcome {
-    Setup::exactly(&plan("", modes, model, workload, faults)).flags(&["--seed=1"]).finish()
+    Setup::exactly(&plan("", modes, model, workload, faults)).finish()
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub fn plan(wrapper: &str, modes: &str, model: &str, workload: &str, faults: &st
         _ => "30s",
     };
     format!(
-        "[store]\nnodes = 3\nport = 7000\nship = [{toy:?}]\n\
+        "seed = 1\n[store]\nnodes = 3\nport = 7000\nship = [{toy:?}]\n\
          command = [{wrapper}{PYTHON}'/files/shipped/store.py', {arguments}]\n\
          adapter = {{ kind = 'program', command = [{PYTHON}'/files/shipped/adapter.py'] }}\n\
          [workload]\nworkers = 24\nrate = 400\nduration = '7s'\n{workload}\n\
@@ -35,7 +35,7 @@ pub fn plan(wrapper: &str, modes: &str, model: &str, workload: &str, faults: &st
 }
 
 fn run_by(wrapper: &str, modes: &str, model: &str, workload: &str, faults: &str) -> Outcome {
-    Setup::exactly(&plan(wrapper, modes, model, workload, faults)).flags(&["--seed=1"]).finish()
+    Setup::exactly(&plan(wrapper, modes, model, workload, faults)).finish()
 }
 
 fn run(modes: &str, model: &str, settings: &str) -> Outcome {
@@ -91,7 +91,7 @@ fn as_root_a_name_that_the_first_start_did_not_sync_is_lost_on_a_strict_disk() {
         { at = '0s', until = '0.2s', fault.power-loss = 'all' }] }]";
     let plan = plan("", "fsync no-directory-sync", "register", crate::plans::COLD_KEYS, faults);
     let plan = plan.replace("[store]", "[store]\npersistence = 'strict'");
-    Setup::exactly(&plan).flags(&["--seed=1"]).finish().assert_verdict(Violation);
+    Setup::exactly(&plan).finish().assert_verdict(Violation);
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn as_root_no_driver_compacts_what_another_waits_for() {
 fn as_root_watches_go_to_the_leader_if_only_it_serves() {
     let plan = plan("", "followers-refuse", "watch", "model = 'watch'\nleader_share = 1", "");
     let plan = plan.replace("nodes = 3", "nodes = 7\nserves = 'leader'");
-    Setup::exactly(&plan).flags(&["--seed=1"]).finish().assert_pass();
+    Setup::exactly(&plan).finish().assert_pass();
 }
 
 #[test]
@@ -196,7 +196,7 @@ fn run_with_jump(modes: &str, retention: &str) -> Outcome {
     if modes.contains("wall-clock") {
         plan = plan.replace("rate = 400\nduration = '7s'", "rate = 80\nduration = '20s'");
     }
-    Setup::exactly(&plan).flags(&["--seed=1"]).finish()
+    Setup::exactly(&plan).finish()
 }
 
 /// The store measures age by its monotonic clock.

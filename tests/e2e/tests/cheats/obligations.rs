@@ -8,9 +8,7 @@ use crate::models::{KILLS, plan};
 /// The store has 4 s to serve.
 fn run(modes: &str, model: &str, workload: &str, faults: &str) -> Outcome {
     let plan = plan("", modes, model, workload, faults).replace("[store]", "[store]\nready.heal = '4s'");
-    Setup::exactly(&plan.replace("final_reads_timeout = '30s'", "final_reads_timeout = '10s'"))
-        .flags(&["--seed=1"])
-        .finish()
+    Setup::exactly(&plan.replace("final_reads_timeout = '30s'", "final_reads_timeout = '10s'")).finish()
 }
 
 #[test]

@@ -19,7 +19,7 @@ NIL, OK, NO, REDELIVERY = "$-1\r\n", "+OK\r\n", "-BUSY no\r\n", 600 if MODE == "
 registers, queues = {}, collections.defaultdict(dict)
 reads, key_numbers, clients = [], {}, set()
 counts = collections.defaultdict(lambda: itertools.count(1))
-writes = collections.Counter()
+writes, draws = collections.Counter(), random.Random(1)
 first_asked = collections.defaultdict(time.monotonic)
 first_offset, is_astray = time.time() - BEGAN, False
 
@@ -188,7 +188,7 @@ async def serve(reader, writer):
         while header := await reader.readline():
             lines = [await reader.readline() for _ in range(2 * int(header[1:]))]
             words = [line.decode().strip() for line in lines[1::2]]
-            if MODE == "overloaded" and REBORN and words[0] in ("GET", "SET") and random.random() < 0.9:
+            if MODE == "overloaded" and REBORN and words[0] in ("GET", "SET") and draws.random() < 0.9:
                 await asyncio.sleep(1)
             elif MODE == "mixes-up-late" and words[0] == "GET" and next(counts["late"]) == 100:
                 await asyncio.sleep(1.5)

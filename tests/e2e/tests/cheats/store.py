@@ -22,7 +22,7 @@ log, data, cache, waiting, ids = open("/data/log", "a+"), {}, {}, {}, itertools.
 log.seek(0)
 data.update(json.loads(line) for line in log if line.endswith("\n"))
 NIL, NO = "$-1\r\n", "-BUSY no\r\n"
-read_only, requests, reads = False, itertools.count(), []
+read_only, requests, reads, draws = False, itertools.count(), [], random.Random(1)
 
 
 def panic():
@@ -91,7 +91,7 @@ def execute(verb, key, *rest):
         return next(iter(data), "")
     if "read-only-shards" in MODE and REBORN and zlib.crc32(key.encode()) % 10:
         return NO
-    if read_only or "refuses-writes" in MODE or "stingy" in MODE and random.random() > 0.01:
+    if read_only or "refuses-writes" in MODE or "stingy" in MODE and draws.random() > 0.01:
         return NO
     if verb == "SET":
         put(key, rest[0])

@@ -198,7 +198,7 @@ async fn violated(fleet: &Fleet) -> (Child, RunId) {
 }
 
 async fn started_with(fleet: &Fleet, bug: &str) -> (Child, RunId) {
-    let arguments = ["run", PLAN, "--rate=500", "--var=faults=partition", bug, "--duration=10m"];
+    let arguments = ["run", PLAN, "--seed=1", "--rate=500", "--var=faults=partition", bug, "--duration=10m"];
     let user = fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap();
     let red = fleet.access("team-red");
     eventually("the run has a claim", async || !Survey::take(&red).await.unwrap().claims.is_empty()).await;
@@ -298,8 +298,16 @@ async fn attach_without_manifest(bug: &str, change: impl FnOnce(&RunDir)) -> Out
 async fn attach_without_manifest_with(flags: &[&str], bug: &str, change: impl FnOnce(&RunDir)) -> Output {
     let fleet = Fleet::up_with(MACHINES, 1, &[("FAULTLINE_KEEP", "1h")]);
     let bug = format!("--var=bug={bug}");
-    let arguments =
-        ["run", PLAN, "--rate=500", "--var=faults=partition", &bug, "--duration=10s", "--out=whole"];
+    let arguments = [
+        "run",
+        PLAN,
+        "--seed=1",
+        "--rate=500",
+        "--var=faults=partition",
+        &bug,
+        "--duration=10s",
+        "--out=whole",
+    ];
     fleet.command("team-red", &arguments).output().unwrap();
     let run_dir = RunDir::at(fleet.folder.path("whole"));
     let run: RunId = run_dir.facts().unwrap().run.parse().unwrap();

@@ -154,7 +154,7 @@ async fn as_root_a_hunt_and_its_shrinking_share_the_fleet_and_leave_it_free() {
     let (fleet, out) = (Fleet::up(MACHINES, 1), tempfile::tempdir().unwrap());
     let flags =
         ["--var=bug=wrong-key:1/20", "--var=faults=", "--rate=500", "--for=1s", "--jobs=2", "--shrink=15s"];
-    let mut command = fleet.command("team-red", &[&["hunt", PLAN][..], &flags].concat());
+    let mut command = fleet.command("team-red", &[&["hunt", PLAN, "--seed=1"][..], &flags].concat());
     let hunt = result(command.arg("--out").arg(out.path()).stdout(Stdio::piped()).spawn().unwrap());
     assert_eq!(
         (&hunt["verdict"], &hunt["problems"]),
@@ -190,7 +190,8 @@ async fn as_root_a_backup_reaches_every_nodes_machine_and_is_removed_with_its_ru
         &(example.replace("\nkinds =", "\n# kinds =") + "[tester]\nmachines = 3\nskew_limit = '5s'"),
     );
     let path = plan.path("plan.toml");
-    let mut command = fleet.command("team-red", &["run", path.to_str().unwrap(), "--duration=8s"]);
+    let mut command =
+        fleet.command("team-red", &["run", path.to_str().unwrap(), "--seed=1", "--duration=8s"]);
     let result = result(command.stdout(Stdio::piped()).spawn().unwrap());
     assert_eq!(result["verdict"], "pass", "{}", result["reasons"]);
     let copies = || {

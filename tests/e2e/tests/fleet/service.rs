@@ -29,7 +29,9 @@ impl Fleet {
     }
 
     fn run(&self, arguments: &[&str]) -> Output {
-        self.command("team-red", &[&["run", PLAN, "--duration=5s"], arguments].concat()).output().unwrap()
+        self.command("team-red", &[&["run", PLAN, "--seed=1", "--duration=5s"], arguments].concat())
+            .output()
+            .unwrap()
     }
 }
 

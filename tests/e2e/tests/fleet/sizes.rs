@@ -21,7 +21,8 @@ async fn as_root_a_plan_of_two_megabytes_runs() {
     );
     let plan = fleet.folder.path("large.toml");
     write(&plan, &format!("{text}{known}"));
-    let arguments = ["run", plan.to_str().unwrap(), "--rate=200", "--var=faults=", "--duration=2s"];
+    let arguments =
+        ["run", plan.to_str().unwrap(), "--seed=1", "--rate=200", "--var=faults=", "--duration=2s"];
     let result = result(fleet.command("team-red", &arguments).stdout(Stdio::piped()).spawn().unwrap());
     assert!(result["operations"].as_u64() > Some(0), "{}", result["error"]);
 }

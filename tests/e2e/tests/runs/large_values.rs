@@ -43,6 +43,7 @@ fn run(sizes: &str, behaviour: &str) -> Outcome {
     let library = repository("libraries/python/faultline_adapter.py");
     let plan = format!(
         r#"store = {{ nodes = 1, port = 6379, ship = [{library:?}], command = ["python3", "-c", {STORE:?}, "{behaviour}"], adapter = {{ kind = "program", command = ["python3", "-c", {ADAPTER:?}] }} }}
+        seed = 1
         tester.skew_limit = "5s"
         [workload]
         value_size = "{sizes}"

@@ -18,6 +18,8 @@ fn lines(outcome: &e2e::Outcome, node: &str, prefix: &str) -> Vec<String> {
 #[test]
 fn groups_start_in_order_and_each_step_runs_as_often_as_it_should() {
     let plan = r#"
+        seed = 1
+
         [store]
         port = 6379
         ship = ["faultline-refstore"]
@@ -160,7 +162,8 @@ fn an_action_is_tried_with_no_network_although_another_group_has_one_of_that_nam
         )
     };
     let plan = format!(
-        r#"workload = {{ rate = 200, workers = 10, keys = 10, duration = "3s" }}
+        r#"seed = 1
+        workload = {{ rate = 200, workers = 10, keys = 10, duration = "3s" }}
         {}
         [store]
         port = 6379

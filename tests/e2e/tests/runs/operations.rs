@@ -16,7 +16,7 @@ fn log(outcome: &Outcome, node: &str) -> String {
 /// The example's scripts alone: one backup, of a member that is cut off, and one restore.
 fn etcd_backup() -> String {
     let plan = fs::read_to_string(repository("examples/etcd-backup.toml")).unwrap();
-    plan.replace("\nkinds =", "\n# kinds =").replace(r#""30s""#, r#""8s""#)
+    format!("seed = 1\n{plan}").replace("\nkinds =", "\n# kinds =").replace(r#""30s""#, r#""8s""#)
         + "\n[tester]\nskew_limit = '5s'\n"
 }
 

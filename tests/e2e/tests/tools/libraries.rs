@@ -29,7 +29,8 @@ fn the_asyncio_example_conforms_and_its_cpu_is_counted() {
     assert_eq!(user_dir.json("faultline conform examples/refstore-program.toml", 0)["conforms"], true);
 
     user_dir.run("sed -i 's/^kinds.*/kinds = []/; /^shapes/d' examples/refstore-program.toml", 0);
-    let result = user_dir.json("faultline run examples/refstore-program.toml --duration 2s --rate 100", 0);
+    let result =
+        user_dir.json("faultline run examples/refstore-program.toml --seed 1 --duration 2s --rate 100", 0);
     assert!(result["cost"]["processes"].as_array().unwrap().iter().any(|it| it["process"] == "adapters"));
 }
 

@@ -57,8 +57,10 @@ fn retries_add_no_unknown_writes_to_a_key_during_an_outage() {
          [[faults.scripts]]\nname = 'outage'\nstart = '1s'\nsteps = [{{ at = '0s', until = '5s', fault.pause = 'all' }}]\n"
     );
     user_dir.write("plan.toml", &format!("{store}{rest}{ON_A_BUSY_MACHINE}"));
-    user_dir
-        .run("faultline run plan.toml --out run && faultline export run --to jsonl --out history.jsonl", 0);
+    user_dir.run(
+        "faultline run plan.toml --seed 1 --out run && faultline export run --to jsonl --out history.jsonl",
+        0,
+    );
     let mut unknown_writes = std::collections::BTreeMap::<String, Vec<i64>>::new();
     for op in user_dir.text("history.jsonl").lines().map(|line| line.parse::<serde_json::Value>().unwrap()) {
         if op["outcome"] == "unknown" && op["f"] != "get" {

@@ -13,10 +13,9 @@ const EVERY_MODEL: [Model; 6] =
     [Model::Register, Model::Register, Model::Swap, Model::Append, Model::Fifo, Model::AtLeastOnce];
 
 /// Each kind of fault in turn, under load, half of them on top of a random directed partition.
-/// `REFSTORE_SEED` repeats a schedule.
+/// `REFSTORE_SEED` draws another schedule.
 fn survives_faults(options: &[&str], may_damage: usize) {
-    let seed = std::env::var("REFSTORE_SEED").map_or_else(|_| rand::random(), |seed| seed.parse().unwrap());
-    println!("REFSTORE_SEED={seed}");
+    let seed = std::env::var("REFSTORE_SEED").map_or(1, |seed| seed.parse().unwrap());
     let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
     let mut cluster = Cluster::new(options);
     let load = Load::start(&cluster, &EVERY_MODEL);
@@ -77,7 +76,7 @@ fn a_wiped_node_does_not_help_elect_those_that_missed_a_write() {
 fn a_cluster_that_is_damaged_everywhere_does_not_start_again_empty() {
     let mut cluster = Cluster::new(&["--groups", "1"]);
     cluster.retry_until_ok(0, "SET k v");
-    let mut rng = rand::rng();
+    let mut rng = rand::rngs::StdRng::seed_from_u64(1);
     restart(&mut cluster, &ALL, |cluster, node| (0..20).for_each(|_| cluster.damage(node, &mut rng)));
     cluster.retry_until_ok(0, "PING");
     for _ in 0..2 {
