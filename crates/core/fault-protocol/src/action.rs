@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskFault, DiskFaultKind, Trigger};
+use crate::{Condition, DiskFault, DiskFaultKind, Trigger};
 
 /// Something done to a node. Each is followed by its own probe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +81,18 @@ pub enum Action {
     /// Confirmed once no request is held and a canary's succeed, whether or not the fault was in force.
     HealDiskFault(DiskFaultKind),
     Command(NodeCommand),
+}
+
+impl Action {
+    /// For an action whose effect shows only once the store has run, the condition that confirms it.
+    pub fn confirming_condition(&self) -> Option<Condition> {
+        match *self {
+            Action::SetClockRate { percent } => Some(Condition::ClockRate { percent }),
+            Action::SetCpuShare { percent: ..100 } => Some(Condition::CpuStarved),
+            Action::SetClock(clock) => Some(Condition::Clock(clock)),
+            _ => None,
+        }
+    }
 }
 
 /// An operator's command inside a node. Unlike the store, it sees `/shared`.

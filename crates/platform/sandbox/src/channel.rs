@@ -10,10 +10,11 @@ use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result};
 use nix::sys::socket::{ControlMessage, ControlMessageOwned, MsgFlags, recvmsg, sendmsg};
+pub use node_model::Observation;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Action, Condition, Evidence, NodeSpec, SandboxSpec};
+use crate::{Action, Condition, NodeSpec, SandboxSpec};
 
 const CHUNK: usize = 64 << 10;
 
@@ -40,13 +41,6 @@ pub enum Request {
 }
 
 pub type Reply<T> = Result<T, String>;
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Observation {
-    pub evidence: Evidence,
-    /// False if asking again a little later may confirm it.
-    pub settled: bool,
-}
 
 pub struct Channel(BufReader<Socket>);
 
@@ -157,11 +151,5 @@ impl Write for Chunks<'_> {
 impl AsFd for Channel {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.get_ref().stream.as_fd()
-    }
-}
-
-impl From<Evidence> for Observation {
-    fn from(evidence: Evidence) -> Observation {
-        Observation { evidence, settled: true }
     }
 }

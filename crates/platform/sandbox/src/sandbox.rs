@@ -16,17 +16,15 @@ use serde::de::DeserializeOwned;
 use crate::address::Endpoint;
 use crate::channel::{Observation, Request};
 use crate::health::{Cause, Monitor, Problem, Report};
-use crate::inside::exits::Exits;
+use crate::inside::exits::SavedExits;
 use crate::network::{Network, probe_hold, probe_rules};
 use crate::node::{Helpers, Interrupter, Node};
 use crate::{
-    Action, ClientId, Clock, Condition, Evidence, Exit, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
+    Action, ClientId, Condition, Evidence, Exit, Firing, MAX_NODES, NodeSpec, Peer, Rule, SandboxSpec,
     SharedFolder, Status, Traced, lock, wait,
 };
 
 const MAX_CLIENTS: u16 = 65_000;
-/// How long a running store is given to read its clock.
-const CLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A wait that its caller has abandoned holds a thread, and keeps the sandbox from being dropped.
 const MAX_FIRING_WAIT: Duration = Duration::from_secs(1);
 /// How long a killed node's processes may outlive its channel.
@@ -146,7 +144,7 @@ impl Sandbox {
     /// The last exits of a node's store, even if the node is gone.
     pub fn saved_exits(&self, node: NodeId) -> Result<Vec<Exit>> {
         ensure!(node.0 < self.spec.nodes, "there is no {node} in a run of {} nodes", self.spec.nodes);
-        Ok(Exits::saved_at(&self.spec.exits_file(node))?.recent())
+        Ok(SavedExits::at(&self.spec.exits_file(node))?.noted.recent(Instant::now()))
     }
 
     /// An error means that the node itself is lost, with its disk.
@@ -215,11 +213,9 @@ impl Sandbox {
     /// Acts on all the nodes at once, and returns each one's evidence in the same order.
     pub fn act(&self, nodes: &[NodeId], action: &Action) -> Result<Vec<Evidence>> {
         let observations = self.ask_all(nodes, &Request::Act(action.clone()))?;
-        match action {
-            &Action::SetClockRate { percent } => self.probe(nodes, Condition::ClockRate { percent }),
-            Action::SetCpuShare { percent: ..100 } => self.probe(nodes, Condition::CpuStarved),
-            Action::SetClock(clock) => self.probe(nodes, Condition::Clock(*clock)),
-            _ => Ok(observations.into_iter().map(|observation| observation.evidence).collect()),
+        match action.confirming_condition() {
+            Some(condition) => self.probe(nodes, condition),
+            None => Ok(observations.into_iter().map(|observation| observation.evidence).collect()),
         }
     }
 
@@ -228,12 +224,8 @@ impl Sandbox {
         if let Condition::Hold { id, state } = condition {
             return nodes.iter().map(|&node| probe_hold(&self.network, id, node, state)).collect();
         }
-        let limit = match condition {
-            Condition::Clock(Clock::Strobe { period, .. }) => CLOCK_READ_TIMEOUT.saturating_add(period),
-            _ => CLOCK_READ_TIMEOUT,
-        };
         let mut observations = Vec::new();
-        wait::within(limit, || {
+        wait::within(node_model::clocks::probe_timeout(condition), || {
             observations = self.ask_all(nodes, &Request::Probe(condition))?;
             Ok(observations.iter().all(|observation| observation.settled))
         })?;

@@ -3,7 +3,7 @@
 //! Only regular files and directories with plain relative paths are accepted, so no entry can lead a later one elsewhere.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
@@ -52,16 +52,6 @@ pub fn unpack_plain_entries(
     }
     // Each new entry changes its directory's time.
     made.iter().rev().try_for_each(|(path, attributes)| attributes.apply_to(path))
-}
-
-pub fn append_directories(archive: &mut tar::Builder<impl Write>, paths: &[PathBuf]) -> io::Result<()> {
-    paths.iter().try_for_each(|path| {
-        let mut header = tar::Header::new_gnu();
-        header.set_entry_type(EntryType::Directory);
-        header.set_mode(0o700);
-        header.set_size(0);
-        archive.append_data(&mut header, path.strip_prefix("/").unwrap_or(path), io::empty())
-    })
 }
 
 #[cfg(test)]

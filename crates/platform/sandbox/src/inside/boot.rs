@@ -93,12 +93,8 @@ impl Boot {
         Ok(marker.set(segments.lines().any(outlives_a_kill))?)
     }
 
-    /// Writes a random UUID, in the kernel's form.
     fn draw_id(&self) -> Result<()> {
-        let hex = format!("{:032x}", rand::random::<u128>());
-        let id =
-            format!("{}-{}-4{}-a{}-{}\n", &hex[..8], &hex[8..12], &hex[13..16], &hex[17..20], &hex[20..]);
-        Ok(self.id.write_all_at(id.as_bytes(), 0)?)
+        Ok(self.id.write_all_at(node_model::boot_id(rand::random()).as_bytes(), 0)?)
     }
 }
 

@@ -13,16 +13,15 @@ use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::{Pid, dup2_stderr, dup2_stdout, setpgid};
+use node_model::command::{keep_end, outcome};
 
 use super::processes::{Event, has_begun_to_exit};
 use super::root::{self, Root};
 use super::{launch, log};
-use crate::{Circumstance, Evidence, ExitStatus, Program, SHARED, SharedFolder};
+use crate::{Evidence, ExitStatus, Program, SHARED, SharedFolder};
 
 /// Where init sees the sandbox's folder, which holds the shared one.
 const SANDBOX_FOLDER: &str = "/.faultline/sandbox";
-/// How many bytes are kept of the end of the command's stdout, and of its stderr.
-const KEPT_BYTES: usize = 2048;
 /// The capacity of a pipe. Init reads no more at once, so a command that never stops printing can't hold it up.
 const PIPE_BYTES: u64 = 64 << 10;
 
@@ -125,17 +124,7 @@ impl SideCommand {
 
     /// Confirmed, with what the command printed, once it has exited with 0.
     pub fn outcome(&self) -> Evidence {
-        let [output, errors] = self.streams.each_ref().map(|stream| String::from_utf8_lossy(&stream.kept));
-        match &self.status {
-            None => {
-                Evidence::unconfirmed("the command is still running").with(Circumstance::CommandIsRunning)
-            }
-            Some(ExitStatus::Code(0)) => Evidence::confirmed(output.trim()),
-            Some(status) => {
-                let printed = [output.trim(), errors.trim()].join(" ");
-                Evidence::unconfirmed(format!("the command ended with {status}: {}", printed.trim()))
-            }
-        }
+        outcome(self.status.as_ref(), self.streams.each_ref().map(|stream| &stream.kept))
     }
 }
 
@@ -150,6 +139,6 @@ impl Tail {
         if pipe.take(PIPE_BYTES).read_to_end(&mut self.kept).is_ok_and(|read| (read as u64) < PIPE_BYTES) {
             self.pipe = None;
         }
-        self.kept.drain(..self.kept.len().saturating_sub(KEPT_BYTES));
+        keep_end(&mut self.kept);
     }
 }

@@ -3,7 +3,6 @@
 //! The disk is one file system, mounted where only init can see it. Each directory that the store can write is
 //! a bind mount of a directory on it, so a fault of the disk reaches the store's files wherever it keeps them.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Permissions};
 use std::io::ErrorKind::NotFound;
@@ -18,9 +17,10 @@ use anyhow::{Context, Result, bail, ensure};
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::mount::umount;
+use node_model::archive::{Candidate, write_newest};
+use node_model::paths::{place, placed};
 use serde::de::DeserializeOwned;
 
-use super::archive::append_directories;
 use super::ext4::{self, Ext4};
 use super::fuse::{Daemon, Fuse};
 use super::image::Switch;
@@ -33,7 +33,7 @@ use super::space::SpaceWatch;
 use super::{boot, image, log, saved_disk};
 use crate::daemon::protocol::{Command, SlowedSyncs};
 use crate::health::Report;
-use crate::{Beneath, CONFIG, Circumstance, DATA, Disk, DiskFault, DiskOperation, Evidence, NodeSpec, wait};
+use crate::{Beneath, Circumstance, DATA, Disk, DiskFault, DiskOperation, Evidence, NodeSpec, wait};
 
 /// The file name of a disk image in a persistent folder.
 const IMAGE: &str = "image";
@@ -522,18 +522,6 @@ fn unmount(target: &Path) -> Result<()> {
     Ok(())
 }
 
-fn placed(files: &BTreeMap<String, String>) -> Result<BTreeMap<PathBuf, String>> {
-    files.iter().map(|(name, text)| Ok((place(name)?, text.clone()))).collect()
-}
-
-pub fn place(name: &str) -> Result<PathBuf> {
-    let path = Path::new(name);
-    match path.strip_prefix(DATA) {
-        Ok(rest) => root::beneath(DATA, rest),
-        Err(_) => root::beneath(CONFIG, path.strip_prefix(CONFIG).unwrap_or(path)),
-    }
-}
-
 fn empty(directory: &Path) -> io::Result<()> {
     Beneath::open("/")?.directory(directory)?.empty()
 }
@@ -553,37 +541,16 @@ pub fn open_files() -> Result<impl Iterator<Item = File>> {
     Ok(files()?.into_iter().filter_map(move |path| root.read(path).ok()))
 }
 
-pub const TAR_BLOCK: u64 = 512;
-/// In the archive of a failed node's disk, the list of the files that did not fit.
-pub const OMITTED: &str = "OMITTED.txt";
-
 /// Archives as many of `files` as fit in `limit` bytes, the most recently written first. The store must not be
 /// running, or the archive would be of no one instant.
 pub fn write(files: Vec<PathBuf>, limit: u64, to: impl Write) -> Result<()> {
     let root = Beneath::open("/")?;
-    let stat = |path: PathBuf| root.read(&path)?.metadata().map(|metadata| (path, metadata));
-    let mut files = files.into_iter().map(stat).collect::<io::Result<Vec<_>>>()?;
-    files.sort_by_key(|(_, metadata)| Reverse(metadata.modified().ok()));
-
-    let (mut archive, mut room, mut omitted) = (tar::Builder::new(to), limit, String::new());
-    archive.sparse(false);
-    for (path, metadata) in files {
-        match room.checked_sub(TAR_BLOCK + metadata.len().next_multiple_of(TAR_BLOCK)) {
-            Some(left) => {
-                archive.append_file(path.strip_prefix("/")?, &mut root.read(&path)?)?;
-                room = left;
-            }
-            None => omitted += &format!("{} ({} bytes)\n", path.display(), metadata.len()),
-        }
-    }
-    let mut directories = root.empty_directories(Path::new(DATA))?;
-    directories.truncate((room / TAR_BLOCK) as usize);
-    append_directories(&mut archive, &directories)?;
-    if !omitted.is_empty() {
-        let mut header = tar::Header::new_gnu();
-        header.set_size(omitted.len() as u64);
-        header.set_mode(0o644);
-        archive.append_data(&mut header, OMITTED, omitted.as_bytes())?;
-    }
-    Ok(archive.into_inner()?.flush()?)
+    let stat = |path: PathBuf| {
+        let metadata = root.read(&path)?.metadata()?;
+        Ok(Candidate { path, bytes: metadata.len(), modified: metadata.modified()? })
+    };
+    let files = files.into_iter().map(stat).collect::<io::Result<Vec<_>>>()?;
+    write_newest(files, root.empty_directories(Path::new(DATA))?, limit, to, |archive, path| {
+        Ok(archive.append_file(path.strip_prefix("/")?, &mut root.read(path)?)?)
+    })
 }

@@ -13,9 +13,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use disk_model::BLOCK;
-use nix::errno::Errno;
 use nix::fcntl::{FallocateFlags, fallocate};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
+use node_model::canary;
 use rustix::fs::OFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -158,14 +158,7 @@ impl Fuse {
         let lost: String = self.daemon.ask(Command::RestorePower { seed })?;
         self.mount()?;
         bind()?;
-        let found = read_canary()?;
-        Ok(if found == self.synced.to_ne_bytes() {
-            Evidence::confirmed(format!(
-                "a synced canary survived and its unsynced overwrite is gone; {lost}"
-            ))
-        } else {
-            Evidence::unconfirmed("the canary does not hold what was last synced")
-        })
+        Ok(canary::confirm_power_loss(read_canary()? == self.synced.to_ne_bytes(), &lost))
     }
 
     /// Drops the pages whose sync failed. Linux marks them clean and may drop them at any time. Doing so once
@@ -181,36 +174,15 @@ impl Fuse {
 
     pub fn inject(&self, fault: DiskFault) -> Result<Evidence> {
         self.daemon.ask::<()>(Command::Inject(fault.clone()))?;
-        let (outcome, expected) = match fault {
-            DiskFault::Slow { latency } => {
-                return Ok(Evidence::confirmed(format!("each sync takes {latency:?} more")));
-            }
-            DiskFault::Error { operation, .. } => (probe(operation), Errno::EIO),
-            DiskFault::Full { free_bytes } => (probe_space(free_bytes.saturating_add(BLOCK)), Errno::ENOSPC),
-        };
-        Ok(match outcome {
-            Err(error) if error.raw_os_error() == Some(expected as i32) => {
-                Evidence::confirmed(format!("a canary's request got {expected:?}"))
-            }
-            other => Evidence::unconfirmed(format!("a canary's request got {other:?}, and not {expected:?}")),
-        })
+        Ok(canary::confirm_injection(&fault, try_canary))
     }
 
     pub fn heal(&self, kind: DiskFaultKind) -> Result<Evidence> {
         self.daemon.ask::<()>(Command::Heal(kind))?;
-        let outcome = match kind {
-            DiskFaultKind::Slow => Ok(()),
-            DiskFaultKind::Error => [DiskOperation::Write, DiskOperation::Sync, DiskOperation::Read]
-                .into_iter()
-                .try_for_each(probe),
-            DiskFaultKind::Full => probe_space(BLOCK),
-        };
-        Ok(match outcome {
-            Ok(()) => Evidence::confirmed("no request is held, and none fails"),
-            Err(_) if !self.daemon.ask::<bool>(Command::HasPower)? => {
-                Evidence::confirmed("the fault is removed, and a crash point has cut the disk's power")
-            }
-            Err(error) => Evidence::unconfirmed(format!("a canary's request failed: {error}")),
+        let healed = canary::confirm_heal(kind, try_canary);
+        Ok(match !healed.confirmed && !self.daemon.ask::<bool>(Command::HasPower)? {
+            true => Evidence::confirmed("the fault is removed, and a crash point has cut the disk's power"),
+            false => healed,
         })
     }
 
@@ -225,6 +197,13 @@ impl Fuse {
 
 fn own_file(name: &str) -> io::Result<File> {
     Beneath::open(DISK)?.create(name)
+}
+
+fn try_canary(request: canary::Request) -> io::Result<()> {
+    match request {
+        canary::Request::Perform(operation) => probe(operation),
+        canary::Request::Allocate(bytes) => probe_space(bytes),
+    }
 }
 
 /// Tries the operation on a block that the probe file already has, so that a full disk makes no difference.

@@ -20,16 +20,19 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::{dup2_stdin, setsid};
+use node_model::damage;
+use node_model::triggers::Triggers;
 use results::DeviationKind;
 use serde::Serialize;
 
 use super::boot::Boot;
 use super::clock::NodeClock;
 use super::command::{self, SideCommand};
+use super::damage::NodeFiles;
 use super::deviations::Scope;
 use super::disk::{self, NodeDisk};
 use super::exceptions::{Deliveries, NewProcesses};
-use super::exits::Exits;
+use super::exits::SavedExits;
 use super::fuse::Daemon;
 use super::installed::Installed;
 use super::mappings::Mappings;
@@ -41,18 +44,17 @@ use super::store::{Stage, Store};
 use super::throttle::Throttle;
 use super::tracer::Tracer;
 use super::traps::Traps;
-use super::triggers::Triggers;
 use super::unread_damage::UnreadDamage;
 use super::volatile_state::VolatileState;
-use super::{damage, deviations, launch, log, tracer};
+use super::{deviations, launch, log, tracer};
 use crate::channel::{Channel, InitConfig, Observation, Request};
 use crate::daemon::protocol::Command;
 use crate::events::{Hit, Traced};
 use crate::health::{Cause, Counters, Problem, Refusals, Report, count_failed_syncs};
 use crate::network::{self, HalfOpen, HeldPorts, Outage, Resetter};
 use crate::{
-    Action, Circumstance, Clock, Condition, Configuration, Disk, DiskFaultKind, Evidence, NodeCommand,
-    Reaction, State, Status,
+    Action, Clock, Condition, Configuration, Disk, DiskFaultKind, Evidence, NodeCommand, Reaction, State,
+    Status,
 };
 
 /// A waiter that is dropped early asks again.
@@ -120,7 +122,7 @@ impl Init {
         // The freezer clones a mount, which takes a mount namespace of our own.
         unshare(CloneFlags::CLONE_NEWNS)?;
         let freezer = Arc::new(Freezer::best());
-        let exits = Exits::saved_at(&sandbox.exits_file(node.id))?;
+        let exits = SavedExits::at(&sandbox.exits_file(node.id))?;
         // A node that died during an upgrade begins with the image that its disk has, and changes it at its next start.
         let (installed, next_image) =
             (node.persistent.as_deref().and_then(Installed::read), node.program.image_index());
@@ -378,7 +380,7 @@ impl Init {
 
     fn take_trace(&mut self) -> Result<Vec<Traced>> {
         let mut trace: Vec<Traced> = self.disk.ask_daemon(Command::TakeTrace)?;
-        trace.extend(self.triggers.take_trace());
+        trace.extend(self.triggers.take_trace(Instant::now()));
         trace.sort_by_key(|entry| std::cmp::Reverse(entry.age));
         Ok(trace)
     }
@@ -408,7 +410,7 @@ impl Init {
                     if self.held_ports.would_refuse_the_store() {
                         deviations::record(DeviationKind::SurvivingSocket, Scope::Node, Instant::now());
                     }
-                    self.triggers.observe_start();
+                    self.triggers.observe_start(Instant::now());
                 }
                 self.preparation.start(&mut self.store, &mut self.disk, &mut self.traps)
             }
@@ -437,15 +439,15 @@ impl Init {
                 }
                 Ok(wiped)
             }
-            Action::FlipBits { bits, files, seed } => self.while_dead(|disk, unread| {
-                damage::flip_bits(&damage::matching(disk.written()?, &files), bits, seed, unread)
+            Action::FlipBits { bits, files, seed } => self.while_dead(|disk, on_disk| {
+                damage::flip_bits(on_disk, &damage::matching(disk.written()?, &files), bits, seed)
             }),
-            Action::Truncate { bytes, files, seed } => self.while_dead(|disk, unread| {
-                damage::truncate(&damage::matching(disk.written()?, &files), bytes, seed, unread)
+            Action::Truncate { bytes, files, seed } => self.while_dead(|disk, on_disk| {
+                damage::truncate(on_disk, &damage::matching(disk.written()?, &files), bytes, seed)
             }),
-            Action::LoseWrite { is_misdirected, seed } => self.while_dead(|disk, unread| {
+            Action::LoseWrite { is_misdirected, seed } => self.while_dead(|disk, on_disk| {
                 let fuse = disk.fuse().context("only a FUSE disk can lose a write")?;
-                damage::lose_write(fuse.daemon.ask(Command::DrawLostWrite { is_misdirected, seed })?, unread)
+                on_disk.lose_write(fuse.daemon.ask(Command::DrawLostWrite { is_misdirected, seed })?)
             }),
             Action::SetCpuShare { percent } => {
                 self.throttle.set(percent)?;
@@ -569,10 +571,14 @@ impl Init {
 
     fn while_dead(
         &mut self,
-        damage: impl FnOnce(&mut NodeDisk, &mut UnreadDamage) -> Result<Evidence>,
+        damage: impl FnOnce(&mut NodeDisk, &mut NodeFiles) -> Result<Evidence>,
     ) -> Result<Evidence> {
         let dead = self.store.probe_dead()?;
-        if dead.confirmed { damage(&mut self.disk, &mut self.store.unread_damage) } else { Ok(dead) }
+        if dead.confirmed {
+            damage(&mut self.disk, &mut NodeFiles(&mut self.store.unread_damage))
+        } else {
+            Ok(dead)
+        }
     }
 
     fn probe(&mut self, condition: Condition) -> Result<Observation> {
@@ -617,17 +623,13 @@ impl Init {
         }
     }
 
-    /// A store that waits for a stalled sync may read no clock, like a paused one. As for that one, a heal needs no witness.
-    /// If the store has other threads, one of them is still worth waiting for. An injection always waits, as the sync may end.
     fn unless_stalled(&self, seen: Observation, is_heal: bool) -> Result<Observation> {
         let has_slowed_call = self.traps.next_slowed_sync().is_some();
         if seen.settled || !(has_slowed_call || self.disk.ask_daemon(Command::HoldsSlowedSync)?) {
             return Ok(seen);
         }
         let threads: usize = list_processes()?.iter().map(|process| process.threads.len()).sum();
-        let evidence = Evidence::new(is_heal, "the store has read no clock, and waits for its slow disk")
-            .with(Circumstance::WaitsForDisk);
-        Ok(Observation { evidence, settled: is_heal && threads == 1 })
+        Ok(node_model::clocks::while_stalled(is_heal, threads))
     }
 }
 

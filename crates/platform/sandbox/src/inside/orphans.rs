@@ -1,155 +1,62 @@
-//! Passes a request to stop on to the processes that outlive the store's first, such as a server behind `sh -c`.
-//!
-//! Only init's own children are sent SIGTERM, each once init has inherited it. So a server stops its workers in its own
-//! way. The server goes first, since it may need a helper, such as the reader of its output, until it has stopped.
-//!
-//! Many servers take a second SIGTERM for an order to exit at once. A wrapper that catches the signal may have passed it
-//! on, and init can't tell. So such a wrapper's server is first given all of its time to stop. If it still runs, it gets
-//! init's signal, and that time again. So do the rest, while any of them may be answering the signal, which the server
-//! too may have passed on.
+//! The node's processes, as [`node_model::orphans`] needs to see them to pass on a request to stop.
 
-use std::collections::BTreeMap;
 use std::fs;
-use std::iter::successors;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Result;
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::Pid;
+use node_model::orphans::Processes;
 use results::DeviationKind;
 
 use super::deviations::{self, Scope};
 use super::processes::{self, status_field};
-use crate::{ExitStatus, STOP_TIMEOUT};
 
-const INIT: Pid = Pid::from_raw(1);
+pub struct NodeProcesses;
 
-/// The SIGTERM to the store's first process.
-#[derive(Clone)]
-pub struct StopRequest {
-    at: Instant,
-    /// Whether that process, or another that init has signalled and that is not the server, has a handler for it.
-    may_be_passed_on: bool,
-    /// The processes that had a handler for it, with their programs. A handler may remove itself.
-    catchers: BTreeMap<Pid, Option<PathBuf>>,
-}
-
-impl StopRequest {
-    /// Call it before the signal is sent.
-    pub fn new(first_process: Pid) -> StopRequest {
-        let all = processes::numbered("/proc").unwrap_or_default().into_iter();
-        // The program is read first, since a shell's child has the shell's handler until it runs its own.
-        let catchers = all.map(|pid| (pid, program(pid))).filter(|&(pid, _)| catches_sigterm(pid)).collect();
-        StopRequest { at: Instant::now(), may_be_passed_on: catches_sigterm(first_process), catchers }
+impl Processes for NodeProcesses {
+    fn all(&self) -> Result<Vec<i32>> {
+        Ok(processes::numbered("/proc")?.into_iter().map(Pid::as_raw).collect())
     }
 
-    /// Whether the process may have had the signal and still run. A thread that calls `sigwait` has no handler.
-    fn may_be_answered_by(&self, pid: Pid) -> bool {
-        let threads = || processes::numbered(&format!("/proc/{pid}/task")).unwrap_or_default();
-        self.catchers.get(&pid) == Some(&program(pid))
-            || catches_sigterm(pid)
-            || threads().into_iter().any(|thread| has_sigterm_in("SigBlk", thread))
-    }
-}
-
-pub struct Orphans {
-    /// How the first process ended.
-    pub status: ExitStatus,
-    request: StopRequest,
-    /// When a process was last sent SIGTERM.
-    last_asked_at: Instant,
-    /// When the next turn comes, while a process is being given time to stop.
-    pub next_due: Option<Instant>,
-    /// With their programs, since a shell's child loses a signal that comes just before it runs its own.
-    signalled: BTreeMap<Pid, Option<PathBuf>>,
-    /// Whether init has signalled a server that may answer the signal, and so pass it on to the rest.
-    may_server_pass_on: bool,
-}
-
-impl Orphans {
-    pub fn new(status: ExitStatus, request: StopRequest) -> Orphans {
-        Orphans {
-            status,
-            last_asked_at: request.at,
-            request,
-            next_due: None,
-            signalled: BTreeMap::new(),
-            may_server_pass_on: false,
-        }
+    fn parent(&self, pid: i32) -> Option<i32> {
+        status_field(&processes::read(Pid::from_raw(pid), "status")?, "PPid")?.parse().ok()
     }
 
-    /// How long after the request the latest time to stop begins.
-    pub fn delay(&self) -> Duration {
-        self.next_due.unwrap_or(self.last_asked_at).duration_since(self.request.at)
+    /// A process shows no program once its first thread has ended.
+    fn program(&self, pid: i32) -> Option<PathBuf> {
+        fs::read_link(format!("/proc/{pid}/exe")).ok()
     }
 
-    pub fn are_reaped(&self) -> bool {
-        let peek = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT | WaitPidFlag::__WALL;
-        waitid(Id::All, peek) == Err(Errno::ECHILD)
+    fn catches_sigterm(&self, pid: i32) -> bool {
+        has_sigterm_in("SigCgt", Pid::from_raw(pid))
     }
 
-    /// Sends SIGTERM to those whose turn has come.
-    pub fn terminate(&mut self, server: Option<Pid>) -> Result<()> {
-        let grace_end = self.last_asked_at + STOP_TIMEOUT;
-        let may_be_passed_on = self.request.may_be_passed_on || (self.may_server_pass_on && server.is_none());
-        let is_early = may_be_passed_on && Instant::now() < grace_end;
-        self.next_due = (is_early && server.is_some()).then_some(grace_end);
-        if self.next_due.is_some() {
-            return Ok(());
-        }
-        let with_parent = |pid| {
-            Some((pid, Pid::from_raw(status_field(&processes::read(pid, "status")?, "PPid")?.parse().ok()?)))
-        };
-        let parents: BTreeMap<Pid, Pid> =
-            processes::numbered("/proc")?.into_iter().filter_map(with_parent).collect();
-        let ancestry: Vec<Pid> =
-            successors(server, |pid| parents.get(pid).copied()).take(parents.len()).collect();
-        let is_due = |pid: &Pid| parents[pid] == INIT && (server.is_none() || ancestry.contains(pid));
-        let due: Vec<Pid> = parents.keys().copied().filter(is_due).collect();
-        let may_be_stopping =
-            |pid: &Pid| !self.signalled.contains_key(pid) && self.request.may_be_answered_by(*pid);
-        if is_early && due.iter().any(may_be_stopping) {
-            self.next_due = Some(grace_end);
-            return Ok(());
-        }
-        for pid in due {
-            if self.note_signal(pid) {
-                self.last_asked_at = Instant::now();
-                if let Some(server) =
-                    server.filter(|it| self.request.may_be_passed_on && self.request.may_be_answered_by(*it))
-                {
-                    deviations::record(DeviationKind::SecondSigterm, Scope::Process(server), Instant::now());
-                }
-                self.request.may_be_passed_on |= Some(pid) != server && catches_sigterm(pid);
-                self.may_server_pass_on |= Some(pid) == server && self.request.may_be_answered_by(pid);
-                // Init has not reaped its child, so the id is still that child's.
-                kill(pid, Signal::SIGTERM)?;
-            }
-        }
-        Ok(())
+    fn blocks_sigterm(&self, pid: i32) -> bool {
+        let threads = processes::numbered(&format!("/proc/{pid}/task")).unwrap_or_default();
+        threads.into_iter().any(|thread| has_sigterm_in("SigBlk", thread))
     }
 
-    /// Returns whether the process has had no signal yet, or runs another program by now.
-    fn note_signal(&mut self, pid: Pid) -> bool {
-        let program = program(pid);
-        let is_new = self.signalled.get(&pid).is_none_or(|last| program.is_some() && *last != program);
-        if is_new {
-            self.signalled.insert(pid, program);
-        }
-        is_new
+    fn terminate(&mut self, pid: i32) -> Result<()> {
+        // Init has not reaped its child, so the id is still that child's.
+        Ok(kill(Pid::from_raw(pid), Signal::SIGTERM)?)
+    }
+
+    fn note_second_sigterm(&mut self, server: i32) {
+        deviations::record(
+            DeviationKind::SecondSigterm,
+            Scope::Process(Pid::from_raw(server)),
+            Instant::now(),
+        );
     }
 }
 
-/// A process shows no program once its first thread has ended.
-fn program(pid: Pid) -> Option<PathBuf> {
-    fs::read_link(format!("/proc/{pid}/exe")).ok()
-}
-
-fn catches_sigterm(pid: Pid) -> bool {
-    has_sigterm_in("SigCgt", pid)
+pub fn are_reaped() -> bool {
+    let peek = WaitPidFlag::WEXITED | WaitPidFlag::WNOHANG | WaitPidFlag::WNOWAIT | WaitPidFlag::__WALL;
+    waitid(Id::All, peek) == Err(Errno::ECHILD)
 }
 
 fn has_sigterm_in(field: &str, thread: Pid) -> bool {

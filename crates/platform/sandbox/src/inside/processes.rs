@@ -19,6 +19,7 @@ use nix::errno::Errno;
 use nix::sys::signal::Signal;
 use nix::time::{clock_getcpuclockid, clock_gettime};
 use nix::unistd::Pid;
+pub use node_model::processes::describe_names;
 
 use crate::ExitStatus;
 use crate::network::{SocketTable, States};
@@ -119,15 +120,6 @@ pub fn raw_status(pid: Pid) -> Option<i32> {
 /// Describes processes for evidence: "2 processes (etcd, sh)".
 pub fn describe<'a>(processes: impl IntoIterator<Item = &'a Process>) -> String {
     describe_names(processes.into_iter().map(|process| process.name.clone()).collect())
-}
-
-/// As [`describe`], for the processes with these `names`.
-pub fn describe_names(mut names: Vec<String>) -> String {
-    let count = names.len();
-    names.sort_unstable();
-    names.dedup();
-    names.truncate(4);
-    format!("{count} {} ({})", if count == 1 { "process" } else { "processes" }, names.join(", "))
 }
 
 /// A port on which something serves in the node's network namespace, whichever process it is.

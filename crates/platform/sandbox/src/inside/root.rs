@@ -8,7 +8,7 @@ use std::ffi::CString;
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, symlink};
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +20,7 @@ use nix::unistd::{chdir, pivot_root, sethostname};
 
 use super::image;
 use crate::{CONFIG, DATA, FILES, Host, Program, node_address};
+pub use node_model::paths::beneath;
 
 /// The directories that every program can write. The caller mounts something on each.
 pub const WRITABLE: [&str; 6] = [DATA, CONFIG, "/var", "/tmp", "/run", "/dev/shm"];
@@ -161,15 +162,6 @@ impl Root {
         }
         Ok(())
     }
-}
-
-/// Joins `directory` and `name`, unless `name` could lead out of `directory`.
-pub fn beneath(directory: &str, name: impl AsRef<Path>) -> Result<PathBuf> {
-    let name = name.as_ref();
-    let plain =
-        name.file_name().is_some() && name.components().all(|part| matches!(part, Component::Normal(_)));
-    ensure!(plain, "{name:?} is not a plain path under {directory}");
-    Ok(Path::new(directory).join(name))
 }
 
 pub fn bind(source: &Path, target: &Path) -> Result<()> {

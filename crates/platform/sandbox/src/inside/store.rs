@@ -16,19 +16,21 @@ use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::time::TimeValLike;
 use nix::unistd::Pid;
+use node_model::exits::Exits;
+use node_model::io_errors::IoErrors;
+use node_model::orphans::{Orphans, StopRequest};
 use results::{DeviationKind, EXIT_LOG_LINE, OutsideSignal, StoreProcess, exit_id};
 
 use super::command::{self, SideCommand};
 use super::core_dump::CoreDumps;
 use super::deviations::Scope;
 use super::exceptions::{Deliveries, Exceptions};
-use super::exits::Exits;
+use super::exits::SavedExits;
 use super::fuse::Daemon;
 use super::image::Switch;
-use super::io_errors::IoErrors;
 use super::limits::Limiter;
 use super::log::{self, Output};
-use super::orphans::{Orphans, StopRequest};
+use super::orphans::{self, NodeProcesses};
 use super::outside_signals::OutsideSignals;
 use super::pause::{Freezer, PauseBaseline, signal_all};
 use super::processes::{Event, dump_status, has_begun_to_exit};
@@ -72,7 +74,7 @@ pub struct Store {
     end_after_disk_kill: Option<Event>,
     /// Unused with a FUSE disk: see [`Self::dumps`].
     dumps: CoreDumps,
-    exits: Exits,
+    exits: SavedExits,
     own_restarts: u32,
     /// Whether a server has been found since the store was last started.
     has_had_server: bool,
@@ -103,7 +105,7 @@ enum RunState {
 impl Store {
     pub fn new(
         node: NodeSpec,
-        exits: Exits,
+        exits: SavedExits,
         freezer: Arc<Freezer>,
         daemon: Option<Rc<Daemon>>,
         deliveries: Option<Arc<Deliveries>>,
@@ -240,14 +242,16 @@ impl Store {
         let living: Duration =
             processes::list_processes()?.iter().map(|process| process.cpu() + process.children_cpu()).sum();
         let daemon_cpu = self.daemon.as_deref().map_or(Ok(Duration::ZERO), Daemon::cpu)?;
-        let (has_pending_exit, unplanned_exits) =
-            (self.exits.is_pending() || self.exceptions.due().is_some(), self.exits.count());
+        let (has_pending_exit, unplanned_exits) = (
+            self.exits.noted.is_pending(Instant::now()) || self.exceptions.due().is_some(),
+            self.exits.noted.count(Instant::now()),
+        );
         Ok(Status {
             state: if self.is_stopped_by_host()? { State::Paused } else { self.state() },
             unplanned_exits,
             own_restarts: self.own_restarts,
             log_error: log::error(),
-            recent_exits: self.exits.recent(),
+            recent_exits: self.exits.noted.recent(Instant::now()),
             has_pending_exit,
             is_terminating: self.stop_request.is_some() && self.is_alive(),
             stop_delay: self.orphans.as_ref().map_or(Duration::ZERO, Orphans::delay),
@@ -368,7 +372,7 @@ impl Store {
         if self.orphans.is_some() {
             return Ok(Evidence::confirmed("the store has been sent SIGTERM already"));
         }
-        self.stop_request = Some(StopRequest::new(pid));
+        self.stop_request = Some(StopRequest::new(&NodeProcesses, pid.as_raw(), Instant::now()));
         log::note("sent SIGTERM to the store");
         traps.signals.expect(libc::SIGTERM, &mut traps.tracer);
         kill(pid, Signal::SIGTERM)?;
@@ -423,7 +427,7 @@ impl Store {
         self.has_stopped = true;
         self.supervised.reset();
         deviations::forget_processes();
-        self.exits.settle();
+        self.exits.noted.settle();
         self.io_errors = IoErrors::default();
         self.output.drain();
         self.freezer.release()
@@ -441,7 +445,7 @@ impl Store {
         }
         // A daemon that has ended may have caused the exit.
         let Ok(exit) = self.exit(StoreProcess::Command, end.pid, status.clone()) else { return };
-        let id = exit_id(self.exits.note_end(exit));
+        let id = exit_id(self.exits.note(Exits::note_end, exit));
         self.output.copy_last_words();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, just before a kill {id}"));
     }
@@ -561,7 +565,7 @@ impl Store {
             return;
         }
         let mut watched = self.main_process().into_iter().chain(self.supervised.pid());
-        match self.exits.is_pending()
+        match self.exits.noted.is_pending(Instant::now())
             || watched.any(|pid| dump_status(pid).is_some() || has_begun_to_exit(pid))
         {
             true => self.exceptions.put_off(),
@@ -577,12 +581,12 @@ impl Store {
                 process: StoreProcess::Helper,
                 age,
                 uptime: self.booted_at.elapsed().saturating_sub(age),
-                io_error: self.io_errors.at_helpers_exit(delivered_ago),
+                io_error: self.io_errors.at_helpers_exit(delivered_ago, Instant::now()),
                 unread_damage: self.unread_damage.at_exit(age),
                 deviation: deviations::of_any(),
                 ..Exit::new(rand::random(), status.clone())
             };
-            let id = exit_id(self.exits.note_alone(exit));
+            let id = exit_id(self.exits.note(Exits::note_alone, exit));
             self.output.copy_last_words();
             log::note(format_args!("{EXIT_LOG_LINE}, with {status}, in a process beside its server {id}"));
         }
@@ -592,8 +596,12 @@ impl Store {
     pub fn stop_orphans(&mut self) -> Result<()> {
         let is_killed = self.is_killed_by_disk();
         let Some(orphans) = self.orphans.as_mut().filter(|_| !is_killed) else { return Ok(()) };
-        if !orphans.are_reaped() {
-            return orphans.terminate(self.supervised.pid());
+        if !orphans::are_reaped() {
+            return orphans.terminate(
+                &mut NodeProcesses,
+                self.supervised.pid().map(Pid::as_raw),
+                Instant::now(),
+            );
         }
         let status = orphans.status.clone();
         self.note_servers_exit()?;
@@ -636,7 +644,7 @@ impl Store {
         }
         self.daemon.iter().for_each(|daemon| daemon.kill.watch(self.supervised.pid()));
         // A socket that listened when the disk failed is not that of a server which was started in answer.
-        if let Some(daemon) = self.daemon.as_ref().filter(|_| self.io_errors.is_pending())
+        if let Some(daemon) = self.daemon.as_ref().filter(|_| self.io_errors.pending().is_some())
             && self.supervised.is_new(&daemon.kill.sockets_at_error())
         {
             self.io_errors
@@ -672,10 +680,10 @@ impl Store {
         let unread_damage = self.unread_damage.at_exit(age);
         let exit = Exit { age, uptime: exit.uptime.saturating_sub(age), unread_damage, ..exit };
         if status.is_orderly() && outside_signal != OutsideSignal::None {
-            self.exits.note_alone(exit);
+            self.exits.note(Exits::note_alone, exit);
             return Ok(());
         }
-        let id = exit_id(self.exits.note_supervised(exit));
+        let id = exit_id(self.exits.note(Exits::note_supervised, exit));
         self.output.copy_last_words();
         log::note(format_args!("{EXIT_LOG_LINE}, with {status}, under a supervisor or a wrapper {id}"));
         Ok(())
@@ -686,7 +694,7 @@ impl Store {
             && !self.is_killed_by_disk()
             && let Some(limit_bytes) = self.limiter.check()?
         {
-            self.exits.settle();
+            self.exits.noted.settle();
             self.end_unplanned(first_process, ExitStatus::OverMemory { limit_bytes })?;
         }
         Ok(())
@@ -699,7 +707,7 @@ impl Store {
 
     fn end_unplanned(&mut self, first_process: Pid, status: ExitStatus) -> Result<()> {
         let exit = self.exit(StoreProcess::Command, first_process, status.clone())?;
-        let id = exit_id(self.exits.note_end(exit));
+        let id = exit_id(self.exits.note(Exits::note_end, exit));
         self.stop()?;
         let how =
             format!("{status}{}", if self.stage == Stage::Init { " from its init command" } else { "" });
@@ -715,7 +723,7 @@ impl Store {
         Ok(Exit {
             process,
             uptime: self.booted_at.elapsed(),
-            io_error: self.io_errors.at_exit(delivered_ago),
+            io_error: self.io_errors.at_exit(delivered_ago, Instant::now()),
             was_terminating: self.stop_request.is_some(),
             outside_signal: self.outside_signals.at_exit(&status),
             is_self_inflicted: self.stop_request.is_none() && self.outside_signals.is_from_inside(&status),

@@ -4,9 +4,7 @@
 //! other sandboxes, and a relay for delays and holds. All rules live in the hub, out of the store's sight, and the host's
 //! own namespace gains nothing but the tunnel's UDP socket.
 
-mod assessment;
 mod echo;
-mod effect;
 mod firewall;
 mod heartbeat;
 mod held_ports;
@@ -30,6 +28,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use history::NodeId;
+use node_model::links as effect;
 
 use self::echo::Echo;
 use self::heartbeat::Heartbeats;

@@ -7,7 +7,7 @@ use anyhow::Result;
 use history::{NodeId, thousands};
 
 use super::echo::RulesChanged;
-use super::{Network, assessment, effect, sample, survey};
+use super::{Network, effect, sample, survey};
 use crate::address::Endpoint;
 use crate::{Evidence, Party, Rule, lock};
 
@@ -26,7 +26,7 @@ pub fn probe_rules(network: &Mutex<Network>, rules: &[Rule], lost: &BTreeSet<Nod
     let is_lost = |end: &Endpoint| matches!(end, Endpoint::Node(node) if lost.contains(node));
     paths.retain(|(here, there, _)| !is_lost(here) && !is_lost(there));
     let mut evidence = match survey::survey(&mut echo.lock_probes(), paths, rules) {
-        Ok(pairs) => assessment::assess(&pairs),
+        Ok(pairs) => node_model::survey::assess(&pairs),
         Err(RulesChanged) => Evidence::unconfirmed("the rules were changed during the probe"),
     };
     if !evidence.confirmed {

@@ -5,18 +5,16 @@
 //! burst is a train of large datagrams, which must hold that last one up.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::{Deref, DerefMut};
 use std::time::{Duration, Instant};
 
+use node_model::survey::{Pair as Measured, SAMPLES, samples_of_a_lossy_pair};
+
 use super::echo::{Leg, ProbeGuard, RulesChanged};
-use super::effect::LinkEffect;
 use super::sample::Path;
 use crate::Rule;
 use crate::address::Endpoint;
 
-const SAMPLES: u32 = 3;
-/// A lossy path is sent enough datagrams to lose this many on average, so that it loses none less than once
-/// in 10^8.
-const EXPECTED_LOSSES: f64 = 20.0;
 /// An open pair that dropped something is tried this many times in all, since a buffer may have been full.
 const TRIES: u32 = 3;
 
@@ -31,19 +29,9 @@ const RESEND_AFTER: Duration = Duration::from_millis(250);
 /// How often a datagram is resent: enough for a tunnel that is set up only when it is first used.
 const RESENDS: u32 = 60;
 
-/// One direction between two endpoints, and what the survey found there.
-pub struct Pair {
-    pub from: Endpoint,
-    pub to: Endpoint,
-    pub effect: LinkEffect,
-    /// The delay there and back that the rules call for.
-    pub delay: Duration,
-    /// How long the pair's train keeps its link busy. 0 if it has none.
-    pub train_time: Duration,
-    pub sent: u32,
-    pub arrived: u32,
-    /// The shortest round trip, or `None` if the far end did not answer even exempt datagrams.
-    pub round_trip: Option<Duration>,
+/// A pair, and how far its survey has got.
+struct Pair {
+    measured: Measured,
     /// `Outward` if `from` is in this sandbox, and otherwise `to` is.
     leg: Leg,
     samples: u32,
@@ -51,7 +39,11 @@ pub struct Pair {
 }
 
 /// A client that is removed meanwhile, as when its driver dies, is left out.
-pub fn survey(echo: &mut ProbeGuard, paths: Vec<Path>, rules: &[Rule]) -> Result<Vec<Pair>, RulesChanged> {
+pub fn survey(
+    echo: &mut ProbeGuard,
+    paths: Vec<Path>,
+    rules: &[Rule],
+) -> Result<Vec<Measured>, RulesChanged> {
     let mut pairs = Vec::from_iter(paths.into_iter().map(|path| Pair::new(path, rules)));
     share_out_lossy_samples(&mut pairs);
     add_trains(&mut pairs);
@@ -65,36 +57,27 @@ pub fn survey(echo: &mut ProbeGuard, paths: Vec<Path>, rules: &[Rule]) -> Result
     }
     send_all(echo, &mut pairs)?;
     pairs.retain(|pair| echo.has(pair.local_and_remote().0));
-    Ok(pairs)
+    Ok(pairs.into_iter().map(|pair| pair.measured).collect())
+}
+
+impl Deref for Pair {
+    type Target = Measured;
+
+    fn deref(&self) -> &Measured {
+        &self.measured
+    }
+}
+
+impl DerefMut for Pair {
+    fn deref_mut(&mut self) -> &mut Measured {
+        &mut self.measured
+    }
 }
 
 impl Pair {
     fn new((here, there, leg): Path, rules: &[Rule]) -> Pair {
         let (from, to) = if leg == Leg::Homeward { (there, here) } else { (here, there) };
-        let effect = LinkEffect::of(from, to, rules);
-        let delay = effect.total_delay() + LinkEffect::of(to, from, rules).total_delay();
-        let (train_time, sent, arrived, round_trip) = Default::default();
-        Pair {
-            from,
-            to,
-            effect,
-            delay,
-            train_time,
-            sent,
-            arrived,
-            round_trip,
-            leg,
-            samples: SAMPLES,
-            unsent: SAMPLES,
-        }
-    }
-
-    pub fn is_lossy(&self) -> bool {
-        !self.effect.is_silent() && self.effect.loss > 0.0
-    }
-
-    pub fn dropped_for_no_reason(&self) -> bool {
-        !self.effect.is_silent() && !self.is_lossy() && self.arrived < self.sent
+        Pair { measured: Measured::new(from, to, rules), leg, samples: SAMPLES, unsent: SAMPLES }
     }
 
     fn local_and_remote(&self) -> (Endpoint, Endpoint) {
@@ -113,10 +96,8 @@ impl Pair {
 }
 
 fn share_out_lossy_samples(pairs: &mut [Pair]) {
-    let losses_a_round: f64 = pairs.iter().filter(|pair| pair.is_lossy()).map(|pair| pair.effect.loss).sum();
-    for pair in pairs.iter_mut().filter(|pair| pair.is_lossy()) {
-        pair.unsent = SAMPLES.max((EXPECTED_LOSSES / losses_a_round).ceil() as u32);
-    }
+    let samples = samples_of_a_lossy_pair(pairs.iter().map(|pair| &pair.measured));
+    pairs.iter_mut().filter(|pair| pair.is_lossy()).for_each(|pair| pair.unsent = samples);
 }
 
 /// Gives a train to one open pair of each link of limited bandwidth.

@@ -8,9 +8,7 @@
 
 #[cfg(target_arch = "x86_64")]
 mod call_sites;
-mod drift;
 mod page;
-mod rate;
 #[cfg(target_arch = "x86_64")]
 mod rearm;
 #[cfg(target_arch = "x86_64")]
@@ -27,11 +25,12 @@ mod waits;
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
+use node_model::clocks::{self, Rate, Witnessed};
+use node_model::drift;
 
 pub use self::page::STATE as SHARED_PAGE;
 use self::page::{Clocks, Page};
-use self::rate::Rate;
 use self::trap::Trapper;
 use super::processes;
 use super::seccomp::Call;
@@ -39,10 +38,6 @@ use super::tracer::Tracer;
 use crate::channel::Observation;
 use crate::{Clock, ClockSpeed, Evidence, State};
 
-/// Keeps the shifted time after 1970, and its nanoseconds within 63 bits.
-const FURTHEST_MILLIS: i64 = 50 * 365 * 24 * 3_600_000;
-const SHORTEST_PERIOD: Duration = Duration::from_millis(1);
-const LONGEST_PERIOD: Duration = Duration::from_secs(60);
 /// The most that a pause is lengthened, for a timer that fired early during it.
 const LONGEST_CATCHING_UP: Duration = Duration::from_secs(5);
 
@@ -54,18 +49,12 @@ pub struct NodeClock {
     rate: Option<Rate>,
     next_jump: Option<Instant>,
     witnessed: Witnessed,
+    /// The generation of the page in which the store was last seen to read a clock.
+    witnessed_generation: u64,
     #[cfg(target_arch = "x86_64")]
     timers: unconverted::Timers,
     /// How many programs could not be given the shim since the clock was last set, and the last reason.
     escapes: Option<(u32, String)>,
-}
-
-/// How often the store has been observed reading the shifted time and the true time since the clock was set.
-#[derive(Default)]
-struct Witnessed {
-    shifted: u64,
-    true_time: u64,
-    generation: u64,
 }
 
 /// Which deadlines to move, and how far init may disturb the store for it.
@@ -97,6 +86,7 @@ impl NodeClock {
             rate: variable_rate.then(Rate::default),
             next_jump: None,
             witnessed: Witnessed::default(),
+            witnessed_generation: 0,
             #[cfg(target_arch = "x86_64")]
             timers: Default::default(),
             escapes: None,
@@ -170,23 +160,11 @@ impl NodeClock {
     }
 
     pub fn set(&mut self, setting: Clock, store: State, tracer: &mut Tracer) -> Result<()> {
-        let (millis, period) = match setting {
-            Clock::True => (0, None),
-            Clock::Offset { millis } => (millis, None),
-            Clock::Strobe { millis, period } => (millis, Some(period)),
-        };
-        ensure!(
-            (-FURTHEST_MILLIS..=FURTHEST_MILLIS).contains(&millis),
-            "a clock can be shifted by at most 50 years"
-        );
-        ensure!(millis != 0 || setting == Clock::True, "a clock offset must not be 0");
-        ensure!(
-            period.is_none_or(|period| (SHORTEST_PERIOD..=LONGEST_PERIOD).contains(&period)),
-            "a strobe's period must be from {SHORTEST_PERIOD:?} to {LONGEST_PERIOD:?}"
-        );
+        let (millis, period) = clocks::offset_and_period(setting)?;
         self.jump(nanos(millis), store, tracer);
         self.next_jump = period.map(|period| Instant::now() + period);
         (self.setting, self.witnessed, self.escapes) = (setting, Witnessed::default(), None);
+        self.witnessed_generation = 0;
         self.note_change();
         Ok(())
     }
@@ -200,26 +178,11 @@ impl NodeClock {
             return Ok(Evidence::unconfirmed(escape).into());
         }
         self.collect_witness();
-        let Witnessed { shifted, true_time, .. } = self.witnessed;
-        let all = format!("{} under the shim", processes::describe(&processes));
-        let seen = match expected {
-            Clock::True if true_time > 0 => "the store's own thread was given the true time".to_owned(),
-            Clock::True if store != State::Running => format!("the offset is gone, and {}", store.describe()),
-            Clock::Offset { millis } if shifted > 0 => {
-                format!("the store's own thread was given a time {millis:+} ms from the truth; {all}")
-            }
-            Clock::Strobe { millis, .. } if shifted > 0 && true_time > 0 => format!(
-                "the store's own threads saw {shifted} jumps of {millis:+} ms and {true_time} back; {all}"
-            ),
-            _ => {
-                let detail = format!("no thread has read a clock since it was set, and {}", store.describe());
-                return Ok(Observation {
-                    evidence: store.explaining(Evidence::unconfirmed(detail)),
-                    settled: store != State::Running,
-                });
-            }
-        };
-        Ok(Evidence::confirmed(seen).into())
+        Ok(self.witnessed.probe(
+            expected,
+            &store,
+            &format!("{} under the shim", processes::describe(&processes)),
+        ))
     }
 
     pub fn set_rate(&mut self, percent: i32, store: State, tracer: &mut Tracer) -> Result<()> {
@@ -235,7 +198,13 @@ impl NodeClock {
 
     pub fn probe_rate(&self, expected: i32, store: State) -> Result<Observation> {
         let rate = self.rate.as_ref().context("the node's clock rate was not made variable")?;
-        let observation = rate.probe(expected, &self.page, store);
+        let observation = rate.probe(
+            expected,
+            self.page.drift(),
+            |since| self.page.rate_witness(since),
+            self.page.holds_its_drift(),
+            store,
+        );
         if expected == 0 || !observation.evidence.confirmed {
             return Ok(observation);
         }
@@ -253,12 +222,9 @@ impl NodeClock {
     }
 
     fn collect_witness(&mut self) {
-        if let Some(generation) = self.page.witnessed().filter(|&seen| seen != self.witnessed.generation) {
-            self.witnessed.generation = generation;
-            match self.page.offset() {
-                0 => self.witnessed.true_time += 1,
-                _ => self.witnessed.shifted += 1,
-            }
+        if let Some(generation) = self.page.witnessed().filter(|&seen| seen != self.witnessed_generation) {
+            self.witnessed_generation = generation;
+            self.witnessed.note(self.page.offset() != 0);
         }
     }
 

@@ -19,6 +19,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::stat::{Mode, umask};
+use node_model::archive::{OMITTED, TAR_BLOCK};
+use node_model::paths::place;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 use tar::{Entry, EntryType, Header};
 
@@ -26,7 +28,6 @@ pub use self::contents::Contents;
 use self::extended_attributes::ExtendedAttribute;
 use self::merge::merge;
 use super::archive::plain_path;
-use super::disk::{OMITTED, TAR_BLOCK, place};
 use super::root::writable;
 use crate::Beneath;
 

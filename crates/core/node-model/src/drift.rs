@@ -27,8 +27,10 @@ impl Drift {
         if percent != 0 {
             return Drift { from: now, ahead, rate: rate_of(percent), span: i64::MAX };
         }
-        let would_crawl = ahead > 0 && self.rate.abs() > rate_of(crate::STEEPEST_SLEW_PERCENT.into());
-        let speed = if would_crawl { rate_of(crate::GENTLE_SLEW_PERCENT.into()) } else { self.rate.abs() };
+        let would_crawl =
+            ahead > 0 && self.rate.abs() > rate_of(fault_protocol::STEEPEST_SLEW_PERCENT.into());
+        let speed =
+            if would_crawl { rate_of(fault_protocol::GENTLE_SLEW_PERCENT.into()) } else { self.rate.abs() };
         let span = (i128::from(ahead.abs()) * ONE).checked_div(speed.into()).unwrap_or(0);
         Drift { from: now, ahead, rate: -ahead.signum() * speed, span: span as i64 }
     }

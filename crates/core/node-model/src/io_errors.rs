@@ -21,22 +21,23 @@ pub struct IoErrors {
 
 impl IoErrors {
     /// Notes what the disk says as a process ends, and returns what that process may have had.
-    pub fn at_exit(&mut self, delivered_ago: Option<Duration>) -> Option<IoError> {
-        if let at @ Some(_) = delivered_ago.map(|age| Instant::now() - age).or(self.held) {
+    pub fn at_exit(&mut self, delivered_ago: Option<Duration>, now: Instant) -> Option<IoError> {
+        if let at @ Some(_) = delivered_ago.map(|age| now - age).or(self.held) {
             *self = IoErrors { delivered: at, is_passed_on: false, held: None, last: at };
         }
-        self.delivered.map(|at| IoError { age: at.elapsed(), is_its_own: !self.is_passed_on })
+        self.delivered.map(|at| IoError { age: now - at, is_its_own: !self.is_passed_on })
     }
 
     /// As [`at_exit`](Self::at_exit), for a process that the server outlives.
-    pub fn at_helpers_exit(&mut self, delivered_ago: Option<Duration>) -> Option<IoError> {
-        self.held = delivered_ago.map(|age| Instant::now() - age).or(self.held);
+    pub fn at_helpers_exit(&mut self, delivered_ago: Option<Duration>, now: Instant) -> Option<IoError> {
+        self.held = delivered_ago.map(|age| now - age).or(self.held);
         self.last = self.held.or(self.last);
-        self.last.map(|at| IoError { age: at.elapsed(), is_its_own: true })
+        self.last.map(|at| IoError { age: now - at, is_its_own: true })
     }
 
-    pub fn is_pending(&self) -> bool {
-        self.delivered.is_some()
+    /// When the error was delivered that the next server may still have had.
+    pub fn pending(&self) -> Option<Instant> {
+        self.delivered
     }
 
     /// A server listens on a socket that was opened after the error.

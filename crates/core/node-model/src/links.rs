@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use crate::address::Endpoint;
-use crate::{Effect, HoldScope, MAX_NODES, Party, Rule, StandingLink};
+use fault_protocol::{Effect, Endpoint, HoldScope, MAX_NODES, Party, Rule, StandingLink};
 
 pub const MAX_RULES: usize = 256;
 const MIN_LOSS: f64 = 0.001;

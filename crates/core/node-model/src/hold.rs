@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use crate::Action;
+use fault_protocol::Action;
 
 /// An injection takes some milliseconds. After this long a hold would be a fault of its own.
 const LONGEST_HOLD: Duration = Duration::from_millis(500);

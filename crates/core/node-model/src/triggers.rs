@@ -5,14 +5,13 @@
 //! A kill is never put off, since a late one would not test the moment that it is reported for.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use results::events::{LOG_LINES, is_routine_line, may_announce_a_crash};
 
-use super::hold::Hold;
-use crate::Evidence;
-use crate::events::{
+use crate::hold::Hold;
+use fault_protocol::Evidence;
+use fault_protocol::events::{
     Firing, Hit, Reaction, START, Traced, Trigger, Watch, When, head_of, kind_of_line, matches,
 };
 
@@ -25,6 +24,8 @@ const DUMP_TIME: Duration = Duration::from_millis(200);
 pub struct Triggers {
     pub watch: Watch,
     pub hold: Hold,
+    /// What the times of the `watch` are counted from.
+    origin: Option<Instant>,
     hits: Vec<Hit>,
     last_fatal_line: Option<Instant>,
     was_last_line_routine: bool,
@@ -35,13 +36,21 @@ pub struct Triggers {
 
 impl Triggers {
     /// Matches an event that has already happened against the triggers.
-    fn observe(&mut self, kind: &str, whole: &str, event: &str, may_kill: impl Fn(&Trigger) -> bool) {
+    fn observe(
+        &mut self,
+        now: Instant,
+        kind: &str,
+        whole: &str,
+        event: &str,
+        may_kill: impl Fn(&Trigger) -> bool,
+    ) {
         let may_fire = |it: &Trigger| {
             !matches!(it.reaction, Reaction::Kill | Reaction::PowerLoss { .. } | Reaction::Hold)
                 || may_kill(it)
         };
+        let now = self.since_origin(now);
         for when in [When::Before, When::After] {
-            self.hits.extend(self.watch.observe_if(monotonic_now(), when, kind, whole, event, may_fire));
+            self.hits.extend(self.watch.observe_if(now, when, kind, whole, event, may_fire));
         }
     }
 
@@ -60,7 +69,7 @@ impl Triggers {
             let names_line = |pattern: &String| {
                 (matches(pattern, &kind) || matches(pattern, whole)) && !matches(pattern, LOG_LINES)
             };
-            self.observe(&kind, whole, head, |it| !may_be_crashing || it.any_of.iter().any(names_line));
+            self.observe(now, &kind, whole, head, |it| !may_be_crashing || it.any_of.iter().any(names_line));
         }
     }
 
@@ -73,13 +82,14 @@ impl Triggers {
         self.watch.disarm(id);
     }
 
-    pub fn observe_start(&mut self) {
+    pub fn observe_start(&mut self, now: Instant) {
         self.armed_since_start.clear();
-        self.observe(START, START, START, |_| true);
+        self.observe(now, START, START, START, |_| true);
     }
 
-    pub fn take_trace(&mut self) -> Vec<Traced> {
-        self.watch.take_trace(monotonic_now())
+    pub fn take_trace(&mut self, now: Instant) -> Vec<Traced> {
+        let now = self.since_origin(now);
+        self.watch.take_trace(now)
     }
 
     pub fn take_hits(&mut self) -> Vec<Hit> {
@@ -108,11 +118,10 @@ impl Triggers {
     pub fn firing(&self, id: u64) -> Option<&Firing> {
         self.firings.iter().find(|(fired, _)| *fired == id).map(|(_, firing)| firing)
     }
-}
 
-fn monotonic_now() -> Duration {
-    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-    ORIGIN.elapsed()
+    fn since_origin(&mut self, now: Instant) -> Duration {
+        now - *self.origin.get_or_insert(now)
+    }
 }
 
 #[cfg(test)]

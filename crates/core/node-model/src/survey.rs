@@ -2,12 +2,54 @@
 
 use std::time::Duration;
 
-use super::survey::Pair;
-use crate::Evidence;
+use fault_protocol::{Endpoint, Evidence, Rule};
 
+use crate::links::LinkEffect;
+
+/// How many datagrams a pair that loses none is sent.
+pub const SAMPLES: u32 = 3;
+/// A lossy path is sent enough datagrams to lose this many on average, so that it loses none less than once
+/// in 10^8.
+const EXPECTED_LOSSES: f64 = 20.0;
 const MAX_PAIRS_NAMED: usize = 8;
 /// By how many standard deviations the number of losses may differ from the expected one.
 const TOLERANCE: f64 = 7.0;
+
+/// One direction between two endpoints, and what the survey found there.
+pub struct Pair {
+    pub from: Endpoint,
+    pub to: Endpoint,
+    pub effect: LinkEffect,
+    /// The delay there and back that the rules call for.
+    pub delay: Duration,
+    /// How long the pair's train keeps its link busy. 0 if it has none.
+    pub train_time: Duration,
+    pub sent: u32,
+    pub arrived: u32,
+    /// The shortest round trip, or `None` if the far end did not answer even exempt datagrams.
+    pub round_trip: Option<Duration>,
+}
+
+impl Pair {
+    pub fn new(from: Endpoint, to: Endpoint, rules: &[Rule]) -> Pair {
+        let effect = LinkEffect::of(from, to, rules);
+        let delay = effect.total_delay() + LinkEffect::of(to, from, rules).total_delay();
+        Pair { from, to, effect, delay, train_time: Duration::ZERO, sent: 0, arrived: 0, round_trip: None }
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        !self.effect.is_silent() && self.effect.loss > 0.0
+    }
+
+    pub fn dropped_for_no_reason(&self) -> bool {
+        !self.effect.is_silent() && !self.is_lossy() && self.arrived < self.sent
+    }
+}
+
+pub fn samples_of_a_lossy_pair<'a>(all: impl Iterator<Item = &'a Pair>) -> u32 {
+    let losses_a_round: f64 = all.filter(|pair| pair.is_lossy()).map(|pair| pair.effect.loss).sum();
+    SAMPLES.max((EXPECTED_LOSSES / losses_a_round).ceil() as u32)
+}
 
 pub fn assess(pairs: &[Pair]) -> Evidence {
     let mismatches: Vec<String> = [
