@@ -9,12 +9,17 @@
 mod clients;
 mod cluster;
 mod machine_pool;
+mod network;
+mod node;
+mod nodes;
 mod pump;
 mod world;
 
 pub use clients::{Guest, Machine, Output, Process, Stdin};
 pub use cluster::{Cluster, ClusterSpec};
 pub use machine_pool::MachinePool;
+pub use node::NodeSpec;
+pub use nodes::supports;
 pub use sim_supervisor::{
     Config, Counters, DiskSpec, Exit, Failure, Launcher, MAX_DESCRIPTORS, Mount, PROGRAM, Simulation,
     TraceRecord, first_difference, pin_to_current_core,

@@ -38,7 +38,7 @@ impl MachinePool {
                 Some(free) => {
                     let index = machines[free].0.index();
                     self.cluster.with(|world| {
-                        world.simulation.lose_power(index, 0, false)?;
+                        world.simulation.lose_power(index, 0).map(drop)?;
                         world.simulation.wipe(index)
                     })?;
                     &mut machines[free]

@@ -1,21 +1,29 @@
 //! All that the handles share, and the delivery of the simulation's events.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use fault_protocol::{DATA, FILES, SYSTEM_PATH};
+use history::NodeId;
 use sim_supervisor::{Event, Failure, GuestSpec, Mount, NodeIndex, Role, Simulation, Timed};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::ClusterSpec;
 use crate::clients::Clients;
+use crate::node::Node;
 
 pub struct World {
     pub simulation: Simulation,
     pub clients: Clients,
+    pub nodes: BTreeMap<NodeId, Node>,
+    pub seed: u64,
+    pub logs: PathBuf,
+    /// The instant that stands for virtual time 0.
+    pub origin: std::time::Instant,
     /// What every machine sees of the shipped files.
     pub mounts: Vec<Mount>,
     pub failure: Option<(Duration, Failure)>,
@@ -28,7 +36,7 @@ pub struct World {
 }
 
 impl World {
-    pub fn new(simulation: Simulation, spec: ClusterSpec, _origin: Instant) -> Result<World> {
+    pub fn new(simulation: Simulation, spec: ClusterSpec, origin: Instant) -> Result<World> {
         let mut mounts = Vec::new();
         for (name, path) in spec.shipped {
             let host_path = path.to_str().with_context(|| format!("{} is not UTF-8", path.display()))?;
@@ -37,6 +45,10 @@ impl World {
         Ok(World {
             simulation,
             clients: Clients::default(),
+            nodes: BTreeMap::new(),
+            seed: spec.config.seed,
+            logs: spec.logs,
+            origin: origin.into_std(),
             mounts,
             failure: None,
             may_not_replay: false,
@@ -49,7 +61,7 @@ impl World {
 
     /// Nothing happens before this time, unless a task acts.
     pub fn idle_until(&self) -> Duration {
-        self.simulation.idle_until()
+        self.simulation.idle_until().min(self.next_alarm())
     }
 
     /// Brings the simulation up to tokio's time. That is ahead only by idle time, unless a task has advanced the clock.
@@ -61,8 +73,12 @@ impl World {
 
     /// Runs until the time or the next events, and delivers those.
     pub fn run_until(&mut self, time: Duration) {
-        let events = self.simulation.run_until(time).unwrap_or_default();
+        let alarm = self.next_alarm();
+        let events = self.simulation.run_until(time.min(alarm)).unwrap_or_default();
         events.into_iter().for_each(|timed| self.deliver(timed));
+        if alarm <= self.simulation.now() {
+            self.nodes.values_mut().for_each(|node| node.attend(&mut self.simulation, Node::run_due_tasks));
+        }
         self.settle();
     }
 
@@ -88,13 +104,27 @@ impl World {
         self.simulation.finish()
     }
 
+    /// When a node next has something to do by itself.
+    fn next_alarm(&self) -> Duration {
+        let alarm = self.nodes.values().filter_map(Node::next_alarm).min();
+        alarm.map_or(Duration::MAX, |alarm| alarm - self.origin)
+    }
+
     fn end(&mut self) {
         self.is_over = true;
         self.clients.close_outputs();
         self.changed.notify_waiters();
     }
 
-    fn deliver(&mut self, Timed { event, .. }: Timed) {
+    fn deliver(&mut self, Timed { time, event }: Timed) {
+        if let Some(node) = self.nodes.values_mut().find(|node| node.is_concerned_by(&event)) {
+            let firings = node.firings;
+            node.attend(&mut self.simulation, |node, simulation| node.handle(simulation, time, event));
+            if node.firings != firings {
+                self.changed.notify_waiters();
+            }
+            return;
+        }
         match event {
             Event::Output { guest, stream, bytes } => {
                 self.clients.deliver(&mut self.simulation, guest, stream, bytes)
@@ -104,7 +134,8 @@ impl World {
                 self.changed.notify_waiters();
             }
             Event::MayNotReplay { .. } => self.may_not_replay = true,
-            Event::TriggerFired { .. } | Event::IoError { .. } | Event::DiskTooSmall { .. } => {}
+            // The rest are of a client's disk, or of a store that its node has just killed.
+            _ => {}
         }
     }
 }

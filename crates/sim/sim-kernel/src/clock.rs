@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use node_model::drift::Drift;
+use sim_protocol::ClockReading;
+
 /// A length of time, or a time on one clock.
 pub type Nanos = u64;
 
@@ -29,43 +32,61 @@ pub struct Deadline {
 }
 
 pub struct Clocks {
-    /// The wall clock at true time 0.
-    wall_origin: Nanos,
-    /// The true time of the last change of rate, and the monotonic clock then.
-    anchor: (Nanos, Nanos),
-    /// The monotonic clock's rate, where 100 is correct.
-    percent: u64,
+    /// What a correct wall clock shows at true time 0.
+    start_time: Nanos,
+    wall_ahead: i64,
+    /// What is added to the drifting time to give the monotonic clock.
+    monotonic_origin: i64,
+    drift: Drift,
 }
 
 impl Clocks {
-    pub fn new(wall_origin: Nanos, uptime: Nanos) -> Clocks {
-        Clocks { wall_origin, anchor: (0, uptime), percent: 100 }
+    pub fn new(start_time: Nanos, uptime: Nanos) -> Clocks {
+        Clocks { start_time, wall_ahead: 0, monotonic_origin: uptime as i64, drift: Drift::default() }
     }
 
     pub fn read(&self, clock: Clock, now: Nanos) -> Nanos {
-        let elapsed = now - self.anchor.0;
         match clock {
-            Clock::Wall => self.wall_origin + now,
-            Clock::Monotonic => {
-                self.anchor.1 + elapsed / 100 * self.percent + elapsed % 100 * self.percent / 100
-            }
+            Clock::Wall => self.wall_origin() + now,
+            Clock::Monotonic => self.drift.reading(now as i64).saturating_add(self.monotonic_origin) as Nanos,
+        }
+    }
+
+    pub fn reading(&self, now: Nanos) -> ClockReading {
+        let ahead =
+            |clock, origin| (self.read(clock, now) as i64).wrapping_sub(origin).wrapping_sub(now as i64);
+        ClockReading {
+            at: Duration::from_nanos(now),
+            wall_ahead: ahead(Clock::Wall, self.start_time as i64),
+            monotonic_ahead: ahead(Clock::Monotonic, self.monotonic_origin),
         }
     }
 
     /// The first true time at which the clock shows the deadline, unless the clock is set before that.
-    pub fn true_time(&self, deadline: Deadline) -> Nanos {
-        let time = match deadline.clock {
-            Clock::Wall => deadline.time.saturating_sub(self.wall_origin).into(),
-            Clock::Monotonic => {
-                let ahead = u128::from(deadline.time.saturating_sub(self.anchor.1));
-                u128::from(self.anchor.0) + (ahead * 100).div_ceil(self.percent.into())
-            }
+    pub fn true_time(&self, Deadline { clock, time }: Deadline) -> Nanos {
+        let time = match clock {
+            Clock::Wall => time.saturating_sub(self.wall_origin()),
+            Clock::Monotonic if time >= NEVER => NEVER,
+            Clock::Monotonic => self.drift.reaches(time as i64 - self.monotonic_origin) as Nanos,
         };
-        time.min(NEVER.into()) as Nanos
+        time.min(NEVER)
     }
 
-    pub fn set(&mut self, now: Nanos, wall_origin: Nanos, percent: u64) {
-        *self = Clocks { wall_origin, anchor: (now, self.read(Clock::Monotonic, now)), percent };
+    pub fn set_offset(&mut self, millis: i64) {
+        self.wall_ahead = millis.saturating_mul(MILLISECOND as i64);
+    }
+
+    pub fn set_rate(&mut self, now: Nanos, percent: i32) {
+        self.drift = self.drift.changed(now as i64, percent);
+    }
+
+    /// Steps the monotonic clock, which only a node with no process may see.
+    pub fn reboot(&mut self, now: Nanos, uptime: Nanos) {
+        self.monotonic_origin = uptime as i64 - self.drift.reading(now as i64);
+    }
+
+    fn wall_origin(&self) -> Nanos {
+        self.start_time.saturating_add_signed(self.wall_ahead)
     }
 }
 
@@ -75,9 +96,9 @@ mod tests {
 
     #[test]
     fn a_deadline_is_due_at_its_true_time_and_not_before_at_any_rate() {
-        for percent in [10, 33, 100, 101, 190] {
+        for percent in [-90, -67, 0, 1, 90] {
             let mut clocks = Clocks::new(0, 5 * SECOND);
-            clocks.set(777, 0, percent);
+            clocks.set_rate(777, percent);
             for time in (6 * SECOND..).step_by(37).take(100) {
                 let due = clocks.true_time(Deadline { clock: Clock::Monotonic, time });
                 assert!(clocks.read(Clock::Monotonic, due) >= time);
@@ -89,8 +110,8 @@ mod tests {
     #[test]
     fn a_change_of_rate_does_not_step_the_monotonic_clock() {
         let mut clocks = Clocks::new(0, 0);
-        clocks.set(10 * SECOND, 0, 150);
-        clocks.set(20 * SECOND, 0, 50);
+        clocks.set_rate(10 * SECOND, 50);
+        clocks.set_rate(20 * SECOND, -50);
         assert_eq!(clocks.read(Clock::Monotonic, 22 * SECOND), 26 * SECOND);
     }
 }

@@ -1,11 +1,12 @@
 //! Carries out the supervisor's requests, and gathers what it is to be told.
 
+use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
 use fault_protocol::MAX_CLOCK_RATE_PERCENT;
 use sim_protocol::{
-    Answer, Command, Event, Exit, Failure, GuestId, GuestSpec, NodeIndex, NodeSpec, NodeState, Report,
-    Request, Role, Stream, Timed, WORK_PER_REPORT,
+    Answer, Command, Event, Exit, Failure, GuestId, GuestSpec, NodeIndex, NodeSpec, Report, Request, Role,
+    Stream, Timed, WORK_PER_REPORT,
 };
 
 use crate::Kernel;
@@ -23,6 +24,7 @@ const MAX_NAME_BYTES: usize = 64;
 pub struct Guest {
     pub node: NodeIndex,
     pub role: Role,
+    pub sees_shared_folder: bool,
     pub first_process: Pid,
     pub stdin: PipeId,
 }
@@ -34,7 +36,7 @@ pub struct Outbox {
     pub is_finished: bool,
     is_urgent: bool,
     answer: Option<Answer>,
-    events: Vec<Timed>,
+    pub events: Vec<Timed>,
     output_bytes: usize,
     work: u64,
     failure: Option<Failure>,
@@ -173,22 +175,44 @@ impl Kernel {
             }
             Command::Kill(node) => return Ok(Answer::Count(self.kill_node(node))),
             Command::SetPaused(node, is_paused) => self.set_paused(node, is_paused),
-            Command::PowerLoss { node, seed, is_silent } => {
-                if is_silent {
-                    self.forget_connections(node);
+            Command::Terminate(node, pid) => {
+                if self.live_processes(node).contains(&Pid(pid)) {
+                    self.signal_process(Pid(pid), SignalInfo::sent(libc::SIGTERM, libc::SI_USER, Pid(0)));
                 }
-                return Ok(Answer::Description(self.lose_power(node, seed)));
             }
+            Command::PowerLoss { node, seed } => return Ok(Answer::Evidence(self.lose_power(node, seed))),
+            Command::SetOutage(node, is_off) => self.set_outage(node, is_off),
+            Command::Damage { node, damage, seed } => {
+                return self
+                    .damage(node, damage, seed)
+                    .map(Answer::Evidence)
+                    .map_err(|error| error.to_string());
+            }
+            Command::Survey(pairs) => return self.survey(&pairs).map(Answer::Transits),
+            Command::CountHeld(node, hold) => return Ok(Answer::Held(self.count_held(node, hold))),
+            Command::TryCanary(node, request) => {
+                return Ok(Answer::Count(
+                    self.try_canary(node, request).map_or_else(|errno| errno as u64, |()| 0),
+                ));
+            }
+            Command::TakeIoError(node) => {
+                return Ok(Answer::Age(self.with_disk(node, |disk| disk.take_io_error())));
+            }
+            Command::ListFiles(node) => return Ok(Answer::Files(self.list_files(node))),
+            Command::ListProcesses(node) => return Ok(Answer::Processes(self.list_processes(node))),
             Command::Wipe(node) => self.wipe(node),
             Command::SetRules(rules) => self.set_rules(rules),
             Command::ResetConnections { node, of_nodes, of_clients } => {
                 return Ok(Answer::Count(self.reset_connections(node, of_nodes, of_clients)));
             }
-            Command::SetClock { node, offset_millis, rate_percent } => {
-                if rate_percent.unsigned_abs() > MAX_CLOCK_RATE_PERCENT {
+            Command::SetClockOffset(node, millis) => {
+                self.set_clocks(node, |clocks, _| clocks.set_offset(millis))
+            }
+            Command::SetClockRate(node, percent) => {
+                if percent.unsigned_abs() > MAX_CLOCK_RATE_PERCENT {
                     return Err(format!("a clock's rate can change by {MAX_CLOCK_RATE_PERCENT}% at most"));
                 }
-                self.set_clocks(node, offset_millis, rate_percent);
+                self.set_clocks(node, |clocks, now| clocks.set_rate(now, percent));
             }
             Command::InjectDiskFault(node, fault) => self.with_disk(node, |disk| disk.inject(fault)),
             Command::HealDiskFault(node, kind) => self.with_disk(node, |disk| disk.heal(kind)),
@@ -201,8 +225,10 @@ impl Kernel {
                     .map_err(|stop| describe(&format!("write {path}"), stop))?;
             }
             Command::ReadFile { node, path, offset } => {
-                let bytes = self.get_file(node, &path, offset);
-                return bytes.map(Answer::Bytes).map_err(|stop| describe(&format!("read {path}"), stop));
+                let bytes = self.get_file(node, path.as_bytes(), offset);
+                return bytes
+                    .map(Answer::Bytes)
+                    .map_err(|stop| describe(&format!("read {}", path.display()), stop));
             }
             Command::Arm { node, id, trigger } => {
                 self.with_disk(node, |disk| disk.node.watch.arm(id, trigger))
@@ -213,16 +239,7 @@ impl Kernel {
                 return Ok(Answer::FileEvents(self.with_disk(node, |disk| disk.node.watch.take_trace(now))));
             }
             Command::WatchLog(node, is_watched) => self.nodes[node].is_log_watched = is_watched,
-            Command::Inspect(node) => {
-                let (processes, listening_ports) =
-                    (self.live_processes(node).len() as u64, self.listening_ports(node));
-                return Ok(Answer::State(NodeState {
-                    processes,
-                    listening_ports,
-                    unacked_peers: self.unacked_peers(node),
-                    ..self.nodes[node].state
-                }));
-            }
+            Command::Inspect(node) => return Ok(Answer::State(self.inspect(node))),
         }
         Ok(Answer::Done)
     }
@@ -266,16 +283,20 @@ fn describe(action: &str, stop: Stop) -> String {
 fn node_of(command: &Command) -> Option<NodeIndex> {
     use Command::*;
     match *command {
-        AddNode(_) | Signal(..) | KillGuest(_) | SetRules(_) => None,
+        AddNode(_) | Signal(..) | KillGuest(_) | SetRules(_) | Survey(_) => None,
         Spawn(GuestSpec { node, .. })
         | Kill(node)
         | SetPaused(node, _)
         | PowerLoss { node, .. }
         | Wipe(node) => Some(node),
-        ResetConnections { node, .. } | SetClock { node, .. } | WatchLog(node, _) | Inspect(node) => {
-            Some(node)
-        }
+        ResetConnections { node, .. }
+        | SetClockOffset(node, _)
+        | SetClockRate(node, _)
+        | WatchLog(node, _)
+        | Inspect(node) => Some(node),
         InjectDiskFault(node, _) | HealDiskFault(node, _) | DiskFaultMet(node, _) | Flush(node) => Some(node),
+        Terminate(node, _) | SetOutage(node, _) | Damage { node, .. } | CountHeld(node, _) => Some(node),
+        TryCanary(node, _) | TakeIoError(node) | ListFiles(node) | ListProcesses(node) => Some(node),
         WriteFile { node, .. } | ReadFile { node, .. } => Some(node),
         Arm { node, .. } | Disarm(node, _) | TakeFileEvents(node) => Some(node),
     }

@@ -1,17 +1,21 @@
 //! A simulated computer, and the faults that act on all of its processes.
 
 use std::collections::BTreeSet;
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
+use std::time::Duration;
 
 use rand::Rng;
-use sim_protocol::{Exit, NodeIndex, NodeSpec, NodeState};
+use sim_protocol::{Event, Exit, NodeIndex, NodeSpec, NodeState};
 
 use crate::Kernel;
-use crate::clock::{Clocks, MILLISECOND, SECOND, nanos};
+use crate::clock::{Clocks, Nanos, SECOND, nanos};
 use crate::files::FileId;
-use crate::fs::{Locks, Volumes};
+use crate::fs::{Locks, UnreadDamage, Volumes};
 use crate::net::Ports;
 use crate::process::Pid;
+
+/// No real machine starts a store at an uptime of 0, so a store may rightly take 0 for long ago.
+const UPTIME_AT_BOOT: Range<Nanos> = 30 * SECOND..60 * SECOND;
 
 pub struct Node {
     pub spec: NodeSpec,
@@ -24,6 +28,11 @@ pub struct Node {
     pub ports: Ports,
     pub timer_files: BTreeSet<FileId>,
     pub is_log_watched: bool,
+    pub is_off: bool,
+    pub boot_id: u128,
+    /// The live process that was the last to begin to listen on the store's port.
+    pub server: Option<Pid>,
+    pub unread_damage: UnreadDamage,
 }
 
 #[derive(Default)]
@@ -76,6 +85,10 @@ impl Kernel {
             ports: Ports::default(),
             timer_files: BTreeSet::new(),
             is_log_watched: false,
+            is_off: false,
+            boot_id: random.random(),
+            server: None,
+            unread_damage: UnreadDamage::default(),
             spec,
         });
         self.write_back(index);
@@ -96,6 +109,39 @@ impl Kernel {
         victims.len() as u64
     }
 
+    /// Ends all that a node has only until its machine restarts. The node must have no process.
+    pub(crate) fn reboot(&mut self, index: NodeIndex) {
+        let (node, random) = (&mut self.nodes[index], &mut self.random.nodes);
+        node.clocks.reboot(self.now, random.random_range(UPTIME_AT_BOOT));
+        node.boot_id = random.random();
+        self.empty_memory(index);
+    }
+
+    /// The current process has begun to listen on the port, or on any if that is `None`.
+    pub(crate) fn note_listener(&mut self, port: Option<u16>) {
+        let (pid, node) = (self.current.process, self.node_mut());
+        if port.is_some() && port == node.spec.port && node.server.replace(pid) != Some(pid) {
+            let (guest, started_at) = (self.process().guest, Duration::from_nanos(self.process().started_at));
+            self.emit(Event::NewServer { guest, started_at });
+        }
+    }
+
+    pub(crate) fn inspect(&self, index: NodeIndex) -> NodeState {
+        let (node, processes) = (&self.nodes[index], self.live_processes(index));
+        let mut threads = processes.iter().flat_map(|&pid| &self.processes[pid].threads);
+        let waits_for_sync =
+            threads.any(|&id| self.threads[id].call.as_ref().is_some_and(|call| call.sync.is_under_way()));
+        NodeState {
+            processes: processes.len() as u64,
+            listening_ports: self.listening_ports(index),
+            unacked_peers: self.unacked_peers(index),
+            waits_for_slow_disk: waits_for_sync && node.volumes.disk.is_slow(),
+            is_full_disk_unnoticed: node.volumes.disk.is_full_disk_unnoticed(),
+            read_damage_at: node.unread_damage.last_read.map(Duration::from_nanos),
+            ..node.state.clone()
+        }
+    }
+
     pub(crate) fn set_paused(&mut self, node: NodeIndex, is_paused: bool) {
         self.nodes[node].state.is_paused = is_paused;
         for pid in self.live_processes(node) {
@@ -103,10 +149,8 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn set_clocks(&mut self, node: NodeIndex, offset_millis: i64, rate_percent: i32) {
-        let offset = offset_millis.saturating_mul(MILLISECOND as i64);
-        let wall_origin = nanos(self.config.start_time).saturating_add_signed(offset);
-        self.nodes[node].clocks.set(self.now, wall_origin, (100 + rate_percent) as u64);
+    pub(crate) fn set_clocks(&mut self, node: NodeIndex, change: impl FnOnce(&mut Clocks, Nanos)) {
+        change(&mut self.nodes[node].clocks, self.now);
         // Each of these works out its true time again.
         for pid in self.live_processes(node) {
             for thread in self.processes[pid].threads.clone() {

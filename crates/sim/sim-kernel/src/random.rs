@@ -11,6 +11,7 @@ pub struct Streams {
     pub guests: Random,
     /// For what a new node is given.
     pub nodes: Random,
+    pub surveys: Random,
 }
 
 impl Streams {
@@ -20,7 +21,13 @@ impl Streams {
             random.set_stream(number);
             random
         };
-        Streams { schedule: stream(0), network: stream(1), guests: stream(2), nodes: stream(3) }
+        Streams {
+            schedule: stream(0),
+            network: stream(1),
+            guests: stream(2),
+            nodes: stream(3),
+            surveys: stream(4),
+        }
     }
 }
 

@@ -17,6 +17,8 @@ pub enum Timer {
     Arrival(Box<Packet>),
     Retransmit(EndId),
     Idle(EndId),
+    /// With how often it is still to be repeated.
+    ResetHalfOpen(EndId, u8),
     SyncDue(NodeIndex),
     WriteBack(NodeIndex),
 }
@@ -64,6 +66,7 @@ impl Kernel {
             Timer::Arrival(packet) => self.receive_packet(*packet),
             Timer::Retransmit(end) => self.on_retransmit_timer(end),
             Timer::Idle(end) => self.on_idle_timer(end),
+            Timer::ResetHalfOpen(end, repeats) => self.reset_half_open(end, repeats),
             Timer::SyncDue(node) => self.finish_due_syncs(node),
             Timer::WriteBack(node) => self.write_back(node),
         }

@@ -1,13 +1,16 @@
 //! What the supervisor can do to a simulation. A command takes no virtual time, and a question changes nothing in the trace.
 
-use std::net::Ipv4Addr;
+use std::ffi::OsString;
 use std::time::Duration;
 
 use disk_model::FaultMet;
-use fault_protocol::{DiskFault, DiskFaultKind, Rule, Traced, Trigger};
+use fault_protocol::{DiskFault, DiskFaultKind, Evidence, Rule, Traced, Trigger};
+use node_model::canary;
 use serde::{Deserialize, Serialize};
 
-use crate::{GuestId, GuestSpec, NodeIndex, NodeSpec};
+use crate::{
+    FileEntry, GuestId, GuestSpec, HeldPackets, NodeIndex, NodeSpec, NodeState, ProcessEntry, Transit,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -32,34 +35,50 @@ pub enum Command {
     Kill(NodeIndex),
     /// A paused node runs no thread. Its kernel still accepts connections and acknowledges data.
     SetPaused(NodeIndex, bool),
-    /// Kills the node, and loses what the seed picks of its unsynced changes. If it is silent, its peers get no FIN or reset.
+    /// Sends SIGTERM to a process of the node.
+    Terminate(NodeIndex, u32),
+    /// Kills and reboots the node, and loses what the seed picks of its unsynced changes. Its peers get no FIN or reset.
     PowerLoss {
         node: NodeIndex,
         seed: u64,
-        is_silent: bool,
     },
-    /// Kills the node, and empties its disk.
+    /// During an outage a node answers no other node, and refuses clients. At its end the node resets what its peers still
+    /// take for connections: at once if a peer waits for it or is a client, and otherwise after 2 s.
+    SetOutage(NodeIndex, bool),
+    /// Kills and reboots the node, and empties its disk.
     Wipe(NodeIndex),
+    /// Damages the disk of a node that has no process.
+    Damage {
+        node: NodeIndex,
+        damage: Damage,
+        seed: u64,
+    },
     /// Replaces all of the network's rules.
     SetRules(Vec<Rule>),
+    /// Tries each pair of a sender and a receiver with so many datagrams, which disturb no other packet.
+    Survey(Vec<(NodeIndex, NodeIndex, u32)>),
+    /// What the hold with this id has done to the node's packets.
+    CountHeld(NodeIndex, u64),
     /// Resets the node's connections with those parties, and counts them.
     ResetConnections {
         node: NodeIndex,
         of_nodes: bool,
         of_clients: bool,
     },
-    /// Sets how far the wall clock is from true time, and how much faster the monotonic clock runs, within 90% either way.
-    SetClock {
-        node: NodeIndex,
-        offset_millis: i64,
-        rate_percent: i32,
-    },
+    /// Sets how many milliseconds the wall clock is from true time.
+    SetClockOffset(NodeIndex, i64),
+    /// Sets by what percentage the monotonic clock runs fast, within 90 either way. At 0 it slews until it is true.
+    SetClockRate(NodeIndex, i32),
     InjectDiskFault(NodeIndex, DiskFault),
     HealDiskFault(NodeIndex, DiskFaultKind),
     DiskFaultMet(NodeIndex, DiskFaultKind),
+    /// Makes a request on a file of the tester's own, and answers with its error number, or 0.
+    TryCanary(NodeIndex, canary::Request),
+    /// How long ago the store last had an injected `EIO`, if it has had one since this was last asked.
+    TakeIoError(NodeIndex),
     /// Makes all that is on the disk durable.
     Flush(NodeIndex),
-    /// Durably replaces a file under `/data`, `/config` or `/tmp`, and makes the folders above it.
+    /// Durably replaces a file that guests can write, and makes the folders above it.
     WriteFile {
         node: NodeIndex,
         path: String,
@@ -68,9 +87,11 @@ pub enum Command {
     /// Reads up to 1 MiB of such a file.
     ReadFile {
         node: NodeIndex,
-        path: String,
+        path: OsString,
         offset: u64,
     },
+    /// All that is on the node's disk, with each directory before what it holds.
+    ListFiles(NodeIndex),
     /// Arms a trigger on the node's file operations. Its reaction is carried out before the store has the operation's result.
     Arm {
         node: NodeIndex,
@@ -84,6 +105,15 @@ pub enum Command {
     /// Whether the simulation stops at each write to the log of the node's store, so that a trigger on a line can act at once.
     WatchLog(NodeIndex, bool),
     Inspect(NodeIndex),
+    ListProcesses(NodeIndex),
+}
+
+/// As the [`Action`](fault_protocol::Action) of the same name, where `files` are the paths to choose from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Damage {
+    FlipBits { bits: u32, files: Vec<OsString> },
+    Truncate { bytes: u64, files: Vec<OsString> },
+    LoseWrite { is_misdirected: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,26 +124,14 @@ pub enum Answer {
     Node(NodeIndex),
     Guest(GuestId),
     Count(u64),
-    /// What a power loss dropped.
-    Description(String),
+    Evidence(Evidence),
+    Age(Option<Duration>),
+    Transits(Vec<Transit>),
+    Held(HeldPackets),
+    Files(Vec<FileEntry>),
+    Processes(Vec<ProcessEntry>),
     Bytes(Vec<u8>),
     DiskFaultMet(Option<FaultMet>),
     FileEvents(Vec<Traced>),
     State(NodeState),
-}
-
-/// What a fault's effect is confirmed by. Each count is since the node was added.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeState {
-    pub processes: u64,
-    pub is_paused: bool,
-    pub listening_ports: Vec<u16>,
-    /// The far end of each connection, open or closed, that has sent what is not yet acknowledged.
-    pub unacked_peers: Vec<Ipv4Addr>,
-    pub calls: u64,
-    pub clock_reads: u64,
-    /// Of the packets that the node sent, those that a rule dropped, delayed or held.
-    pub packets_dropped: u64,
-    pub packets_delayed: u64,
-    pub packets_held: u64,
 }

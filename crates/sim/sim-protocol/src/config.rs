@@ -45,6 +45,8 @@ pub struct NodeSpec {
     pub address: Ipv4Addr,
     /// How the network's rules name the node.
     pub party: Party,
+    /// The port on which its store serves clients.
+    pub port: Option<u16>,
     /// Whether the node can reach only itself.
     pub is_offline: bool,
     /// How many processors guests are told of, from 1 to 64.
@@ -67,6 +69,7 @@ impl NodeSpec {
             name: name.to_owned(),
             address,
             party,
+            port: None,
             is_offline: false,
             cpus: 2,
             disk,
@@ -75,7 +78,7 @@ impl NodeSpec {
     }
 }
 
-/// The disk that holds `/data` and `/config`.
+/// The disk that holds `/data`, `/config`, `/var` and `/tmp`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DiskSpec {
     pub capacity: u64,
@@ -100,6 +103,8 @@ pub struct GuestSpec {
     pub env: BTreeMap<String, String>,
     pub directory: String,
     pub role: Role,
+    /// Whether it sees `/shared`, a folder that all nodes have in common and that no fault reaches.
+    pub sees_shared_folder: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +121,6 @@ impl GuestSpec {
         let command = command.into_iter().map(|word| word.to_string()).collect();
         let env = [("PATH", "/usr/local/bin:/usr/bin:/bin"), ("HOME", "/tmp")];
         let env = env.into_iter().map(|(name, value)| (name.to_owned(), value.to_owned())).collect();
-        GuestSpec { node, command, env, directory: "/data".to_owned(), role }
+        GuestSpec { node, command, env, directory: "/data".to_owned(), role, sees_shared_folder: false }
     }
 }

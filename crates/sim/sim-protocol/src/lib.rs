@@ -9,12 +9,16 @@
 mod command;
 mod config;
 mod framing;
+mod inspection;
 mod report;
 mod work;
 
-pub use command::{Answer, Command, NodeState, Request};
+pub use command::{Answer, Command, Damage, Request};
 pub use config::{Config, DiskSpec, GuestSpec, Mount, NodeSpec, Role};
 pub use framing::{MAX_MESSAGE_BYTES, read_message, write_message};
+pub use inspection::{
+    ClockReading, FileEntry, FileKind, HeldPackets, NodeState, ProcessEntry, SURVEY_BYTES, Transit,
+};
 pub use report::{Counters, Event, Exit, Failure, Report, Stream, Timed, TraceRecord};
 use serde::{Deserialize, Serialize};
 pub use work::{WORK_PER_REPORT, WorkBudget, WorkLimit};

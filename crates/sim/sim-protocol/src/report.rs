@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use fault_protocol::Evidence;
 use fault_protocol::events::Hit;
 use serde::{Deserialize, Serialize};
 
@@ -41,10 +42,24 @@ pub enum Event {
         guest: GuestId,
         exit: Exit,
     },
+    /// Another process of a store has ended: its server, or any other by a signal.
+    ChildExited {
+        guest: GuestId,
+        exit: Exit,
+        is_server: bool,
+    },
+    /// Another process than the last has begun to listen on its node's port.
+    NewServer {
+        guest: GuestId,
+        /// When that process was made.
+        started_at: Duration,
+    },
     /// A trigger has fired, and its reaction has been carried out. A hold is a pause, which the supervisor ends.
     TriggerFired {
         node: NodeIndex,
         hit: Hit,
+        /// If the reaction was a power loss, what that did.
+        loss: Option<Evidence>,
     },
     /// The store has been given an injected `EIO`. Of errors in quick succession, only some are reported.
     IoError {

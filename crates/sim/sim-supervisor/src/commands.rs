@@ -1,8 +1,15 @@
 //! What can be done to a simulation, and asked of it. [`Command`] describes each.
 
+use std::ffi::OsStr;
+use std::time::Duration;
+
 use disk_model::FaultMet;
-use fault_protocol::{DiskFault, DiskFaultKind, Rule, Traced, Trigger};
-use sim_protocol::{Answer, Command, GuestId, GuestSpec, NodeIndex, NodeSpec, NodeState};
+use fault_protocol::{DiskFault, DiskFaultKind, Evidence, Rule, Traced, Trigger};
+use node_model::canary;
+use sim_protocol::{
+    Answer, Command, Damage, FileEntry, GuestId, GuestSpec, HeldPackets, NodeIndex, NodeSpec, NodeState,
+    ProcessEntry, Transit,
+};
 
 use crate::{Error, Simulation};
 
@@ -61,9 +68,20 @@ impl Simulation {
         self.order(Command::SetPaused(node, false))
     }
 
-    /// Returns a description of what was lost.
-    pub fn lose_power(&mut self, node: NodeIndex, seed: u64, is_silent: bool) -> Result<String> {
-        ask!(self, Command::PowerLoss { node, seed, is_silent }, Description)
+    pub fn terminate(&mut self, node: NodeIndex, pid: u32) -> Result<()> {
+        self.order(Command::Terminate(node, pid))
+    }
+
+    pub fn lose_power(&mut self, node: NodeIndex, seed: u64) -> Result<Evidence> {
+        ask!(self, Command::PowerLoss { node, seed }, Evidence)
+    }
+
+    pub fn set_outage(&mut self, node: NodeIndex, is_off: bool) -> Result<()> {
+        self.order(Command::SetOutage(node, is_off))
+    }
+
+    pub fn damage(&mut self, node: NodeIndex, damage: Damage, seed: u64) -> Result<Evidence> {
+        ask!(self, Command::Damage { node, damage, seed }, Evidence)
     }
 
     pub fn wipe(&mut self, node: NodeIndex) -> Result<()> {
@@ -74,12 +92,29 @@ impl Simulation {
         self.order(Command::SetRules(rules))
     }
 
+    /// Returns one for each pair, in the same order.
+    pub fn survey(&mut self, pairs: Vec<(NodeIndex, NodeIndex, u32)>) -> Result<Vec<Transit>> {
+        let count = pairs.len();
+        self.ask(Command::Survey(pairs), |answer| match answer {
+            Answer::Transits(transits) if transits.len() == count => Some(transits),
+            _ => None,
+        })
+    }
+
+    pub fn count_held(&mut self, node: NodeIndex, hold: u64) -> Result<HeldPackets> {
+        ask!(self, Command::CountHeld(node, hold), Held)
+    }
+
     pub fn reset_connections(&mut self, node: NodeIndex, of_nodes: bool, of_clients: bool) -> Result<u64> {
         ask!(self, Command::ResetConnections { node, of_nodes, of_clients }, Count)
     }
 
-    pub fn set_clock(&mut self, node: NodeIndex, offset_millis: i64, rate_percent: i32) -> Result<()> {
-        self.order(Command::SetClock { node, offset_millis, rate_percent })
+    pub fn set_clock_offset(&mut self, node: NodeIndex, millis: i64) -> Result<()> {
+        self.order(Command::SetClockOffset(node, millis))
+    }
+
+    pub fn set_clock_rate(&mut self, node: NodeIndex, percent: i32) -> Result<()> {
+        self.order(Command::SetClockRate(node, percent))
     }
 
     pub fn inject_disk_fault(&mut self, node: NodeIndex, fault: DiskFault) -> Result<()> {
@@ -92,6 +127,23 @@ impl Simulation {
 
     pub fn disk_fault_met(&mut self, node: NodeIndex, kind: DiskFaultKind) -> Result<Option<FaultMet>> {
         ask!(self, Command::DiskFaultMet(node, kind), DiskFaultMet)
+    }
+
+    /// Returns the request's error number, or 0.
+    pub fn try_canary(&mut self, node: NodeIndex, request: canary::Request) -> Result<u64> {
+        ask!(self, Command::TryCanary(node, request), Count)
+    }
+
+    pub fn take_io_error(&mut self, node: NodeIndex) -> Result<Option<Duration>> {
+        ask!(self, Command::TakeIoError(node), Age)
+    }
+
+    pub fn list_files(&mut self, node: NodeIndex) -> Result<Vec<FileEntry>> {
+        ask!(self, Command::ListFiles(node), Files)
+    }
+
+    pub fn list_processes(&mut self, node: NodeIndex) -> Result<Vec<ProcessEntry>> {
+        ask!(self, Command::ListProcesses(node), Processes)
     }
 
     pub fn flush(&mut self, node: NodeIndex) -> Result<()> {
@@ -107,8 +159,8 @@ impl Simulation {
     }
 
     /// Up to 1 MiB from the offset, and nothing at the end of the file.
-    pub fn read_file(&mut self, node: NodeIndex, path: &str, offset: u64) -> Result<Vec<u8>> {
-        ask!(self, Command::ReadFile { node, path: path.to_owned(), offset }, Bytes)
+    pub fn read_file(&mut self, node: NodeIndex, path: impl AsRef<OsStr>, offset: u64) -> Result<Vec<u8>> {
+        ask!(self, Command::ReadFile { node, path: path.as_ref().to_owned(), offset }, Bytes)
     }
 
     pub fn arm(&mut self, node: NodeIndex, id: u64, trigger: Trigger) -> Result<()> {

@@ -13,8 +13,9 @@ mod simulator;
 
 pub use difference::{Difference, first_difference};
 pub use sim_protocol::{
-    Config, Counters, DiskSpec, Event, Exit, Failure, GuestId, GuestSpec, MAX_DESCRIPTORS, Mount, NodeIndex,
-    NodeSpec, NodeState, Role, Stream, Timed, TraceRecord, WorkLimit,
+    ClockReading, Config, Counters, Damage, DiskSpec, Event, Exit, Failure, FileEntry, FileKind, GuestId,
+    GuestSpec, HeldPackets, MAX_DESCRIPTORS, Mount, NodeIndex, NodeSpec, NodeState, ProcessEntry, Role,
+    SURVEY_BYTES, Stream, Timed, TraceRecord, Transit, WorkLimit,
 };
 pub use simulation::{Error, Simulation};
 pub use simulator::{Launcher, PROGRAM, pin_to_current_core};

@@ -191,9 +191,11 @@ impl Simulation {
     fn check(&self, report: &Report, until: Duration) -> Result<(), &'static str> {
         let times = report.events.iter().map(|timed| timed.time);
         let is_known = |timed: &Timed| match timed.event {
-            Event::Output { guest, .. } | Event::Exited { guest, .. } | Event::MayNotReplay { guest } => {
-                guest.0 < self.guests
-            }
+            Event::Output { guest, .. }
+            | Event::Exited { guest, .. }
+            | Event::ChildExited { guest, .. }
+            | Event::NewServer { guest, .. }
+            | Event::MayNotReplay { guest } => guest.0 < self.guests,
             Event::TriggerFired { node, .. } | Event::IoError { node } | Event::DiskTooSmall { node } => {
                 node.0 < self.nodes
             }

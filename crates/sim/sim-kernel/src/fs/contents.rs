@@ -186,11 +186,11 @@ impl Kernel {
             let walk = self.walk(viewer, &path.as_bytes()[..end], true)?;
             if walk.found.is_none() {
                 let Place::Disk(parent) = walk.parent else { return fail(EROFS) };
-                let (kind, fs) = (
-                    if end == path.len() { Kind::File } else { Kind::Directory },
+                let ((kind, mode), fs) = (
+                    if end == path.len() { (Kind::File, 0o700) } else { (Kind::Directory, 0o755) },
                     &mut self.disk_of(parent).fs,
                 );
-                fs.create(parent.ino, &walk.name, attributes(kind, 0o755, fs.image.storage.wall_time))?;
+                fs.create(parent.ino, &walk.name, attributes(kind, mode, fs.image.storage.wall_time))?;
                 fs.finish_sync(fs.begin_sync(parent.ino));
             }
         }
@@ -208,8 +208,8 @@ impl Kernel {
     }
 
     /// For the supervisor. It changes nothing, and so does not show what a running guest has only stored to a mapping.
-    pub(crate) fn get_file(&mut self, node: NodeIndex, path: &str, offset: u64) -> Outcome<Vec<u8>> {
-        match self.find(Viewer { node, process: None }, path.as_bytes())? {
+    pub(crate) fn get_file(&mut self, node: NodeIndex, path: &[u8], offset: u64) -> Outcome<Vec<u8>> {
+        match self.find(Viewer { node, process: None }, path)? {
             place if self.is_directory(&place) => fail(EISDIR),
             Place::Disk(inode) => {
                 Ok(self.fs_of(inode).read(inode.ino, offset.min(self.size_of(inode)), PIECE_BYTES))

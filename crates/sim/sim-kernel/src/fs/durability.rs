@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use disk_model::{Handle, Seq, SlowedSyncs};
+use fault_protocol::Evidence;
 use libc::*;
 use sim_protocol::NodeIndex;
 
@@ -33,6 +34,12 @@ pub enum SyncState {
     },
 }
 
+impl SyncState {
+    pub fn is_under_way(self) -> bool {
+        matches!(self, SyncState::Begun | SyncState::OfAll { .. })
+    }
+}
+
 impl Kernel {
     pub(crate) fn fsync(&mut self, fd: i32) -> Outcome {
         let file = self.file_of_call(fd)?;
@@ -50,7 +57,7 @@ impl Kernel {
     /// Saves only what was written before the call's first attempt.
     pub(crate) fn sync_inode(&mut self, inode: Inode, handle: Handle) -> Outcome {
         match self.call().sync {
-            _ if inode.volume == Volume::Scratch => return Ok(0),
+            _ if inode.volume != Volume::Disk => return Ok(0),
             SyncState::Answered(outcome) => return Ok(outcome.map(|()| 0)?),
             SyncState::NotBegun => {
                 self.save_mapped_stores(inode, 0..u64::MAX)?;
@@ -58,7 +65,7 @@ impl Kernel {
                 let (operation, thread) =
                     (self.operation(inode, verb, &[(inode.ino, None)]), self.current.thread);
                 self.call_mut().sync = SyncState::Begun;
-                if let Some(due) = self.disk_of(inode).sync(operation, inode.ino, handle, thread) {
+                if let Some(due) = self.disk_of(inode).sync(operation, inode.ino, handle, Some(thread)) {
                     self.timers.set(nanos(due), Timer::SyncDue(inode.node));
                 }
             }
@@ -105,7 +112,7 @@ impl Kernel {
 
     pub(crate) fn write_back(&mut self, node: NodeIndex) {
         let now = Duration::from_nanos(self.now);
-        [Volume::Disk, Volume::Scratch]
+        [Volume::Disk, Volume::Scratch, Volume::Shared]
             .into_iter()
             .for_each(|volume| self.volume(node, volume).write_back(now));
         self.timers.set(self.now + WRITE_BACK_INTERVAL, Timer::WriteBack(node));
@@ -132,19 +139,27 @@ impl Kernel {
         self.attend_to_disk(node);
     }
 
-    /// Returns what was dropped.
-    pub(crate) fn lose_power(&mut self, node: NodeIndex, seed: u64) -> String {
+    pub(crate) fn lose_power(&mut self, node: NodeIndex, seed: u64) -> Evidence {
+        // No store to a mapped page may fire a trigger, which could cut the power a second time.
+        self.prepare_disk_for_kill(node);
         let outcome = self.save_all_mapped_stores(node);
         self.end_if_failed("a power loss", outcome);
         self.volume(node, Volume::Disk).cut_power();
+        self.forget_connections(node);
         self.kill_node(node);
-        self.empty_volume(node, Volume::Scratch);
-        self.volume(node, Volume::Disk).restore_power(seed)
+        self.reboot(node);
+        super::canary::restore_power(self.volume(node, Volume::Disk), seed)
     }
 
     pub(crate) fn wipe(&mut self, node: NodeIndex) {
         self.kill_node(node);
+        self.reboot(node);
         self.empty_volume(node, Volume::Disk);
+        self.nodes[node].unread_damage = Default::default();
+    }
+
+    pub(crate) fn empty_memory(&mut self, node: NodeIndex) {
+        self.empty_volume(node, Volume::Scratch);
     }
 
     fn empty_volume(&mut self, node: NodeIndex, volume: Volume) {

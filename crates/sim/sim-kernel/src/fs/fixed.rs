@@ -5,9 +5,10 @@ use std::rc::Rc;
 
 use disk_model::ROOT;
 use sim_loader::Sites;
+use sim_protocol::NodeIndex;
 
 use super::volumes::MOUNTS;
-use super::{Inode, Place, Viewer, join};
+use super::{Inode, Place, Viewer, Volume, join};
 use crate::abi::Outcome;
 use crate::{HostEntry, Kernel};
 
@@ -82,6 +83,11 @@ impl Kernel {
     ) -> Option<Place> {
         let (path, node) = (join(directory, name), viewer.node);
         if let Some((_, volume, name)) = MOUNTS.into_iter().find(|mount| mount.0.as_bytes() == path) {
+            let guest = viewer.process.map(|pid| &self.guests[&self.processes[pid].guest]);
+            let node = match volume {
+                Volume::Shared => guest.filter(|guest| guest.sees_shared_folder).map(|_| NodeIndex(0))?,
+                _ => node,
+            };
             let ino = self.nodes[node].volumes.get(volume).fs.lookup(ROOT, name.as_bytes()).ok()?;
             return Some(Place::Disk(Inode { node, volume, ino }));
         }

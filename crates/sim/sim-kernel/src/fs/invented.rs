@@ -14,11 +14,11 @@ use crate::memory::{Backing, STACK_TOP};
 use crate::process::{MAX_DESCRIPTORS, MEMORY_BYTES, Pid, USER};
 use crate::{Kernel, cpu};
 
-const TREES: [&str; 5] = ["/proc", "/sys", "/dev", "/run", "/etc/localtime"];
+const TREES: [&str; 4] = ["/proc", "/sys", "/dev", "/etc/localtime"];
 /// What every process claims to have in memory.
 const RESIDENT_PAGES: u64 = 4096;
 
-const NODE_FILES: [&str; 25] = [
+const NODE_FILES: [&str; 26] = [
     "/dev/fd",
     "/dev/null",
     "/dev/random",
@@ -38,6 +38,7 @@ const NODE_FILES: [&str; 25] = [
     "/proc/meminfo",
     "/proc/self",
     "/proc/stat",
+    "/proc/sys/kernel/random/boot_id",
     "/proc/sys/net/core/somaxconn",
     "/proc/sys/vm/overcommit_memory",
     "/proc/uptime",
@@ -109,9 +110,9 @@ impl Kernel {
                 text(format!("cpu  0 0 0 {} 0 0 0 0 0 0\nbtime {boot}\n", uptime * 100))
             }
             "/proc/uptime" => text(format!("{uptime}.00 {uptime}.00\n")),
+            "/proc/sys/kernel/random/boot_id" => text(node_model::boot_id(node.boot_id)),
             "/proc/sys/net/core/somaxconn" => text("4096\n"),
             "/proc/sys/vm/overcommit_memory" => text("1\n"),
-            "/run" => Content::Directory(None),
             _ if NODE_FILES.contains(&path) => text(format!("0-{}\n", cpus - 1)),
             _ if NODE_FILES.iter().any(|file| entry_towards(path.as_bytes(), file.as_bytes()).is_some()) => {
                 Content::Directory(None)

@@ -1,10 +1,12 @@
 //! The files that guests see.
 //!
-//! `/data` and `/config` are on the node's disk, which is the same model as on the real engine. `/tmp` and `/dev/shm` are a
-//! second instance of it, with no faults. `/proc`, `/sys`, `/dev` and a few files of `/etc` are invented. All else is the
-//! host's, and can only be read.
+//! `/data`, `/config`, `/var` and `/tmp` are on the node's disk, which is the same model as on the real engine. `/run` and
+//! `/dev/shm` are a second instance of it, with no faults, and `/shared` is a third. `/proc`, `/sys`, `/dev` and a few files of
+//! `/etc` are invented. All else is the host's, and can only be read.
 
+mod canary;
 mod contents;
+mod damage;
 mod durability;
 mod fixed;
 mod invented;
@@ -20,6 +22,7 @@ use std::rc::Rc;
 use disk_model::{Handle, Ino};
 use sim_protocol::NodeIndex;
 
+pub use self::damage::UnreadDamage;
 pub use self::durability::SyncState;
 pub use self::fixed::HostFiles;
 pub use self::locks::Locks;
@@ -29,7 +32,10 @@ pub use self::volumes::Volumes;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Volume {
     Disk,
+    /// What a reboot empties.
     Scratch,
+    /// Only that of the first node is used, by all.
+    Shared,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use libc::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::fixed::Content;
-use super::{Place, Target, Volume};
+use super::{Place, Target};
 use crate::Kernel;
 use crate::abi::{Outcome, ensure, fail, time_words};
 use crate::clock::{Clock, nanos};
@@ -41,7 +41,7 @@ impl Kernel {
                     _ => (S_IFREG, inode.contents.size),
                 };
                 return Status {
-                    device: FIRST_DEVICE + if at.volume == Volume::Disk { 2 } else { 3 },
+                    device: FIRST_DEVICE + 2 + at.volume as u64,
                     number: at.ino,
                     mode: kind | u32::from(inode.attributes.mode),
                     size,

@@ -1,4 +1,4 @@
-//! A node's two instances of the disk model, and the triggers on its file operations.
+//! A node's instances of the disk model, and the triggers on its file operations.
 
 use std::time::Duration;
 
@@ -16,18 +16,22 @@ use crate::process::{Pid, USER};
 
 const SCRATCH_CAPACITY: u64 = 1 << 30;
 /// Where each directory in a volume's root is mounted.
-pub const MOUNTS: [(&str, Volume, &str); 4] = [
+pub const MOUNTS: [(&str, Volume, &str); 7] = [
     ("/data", Volume::Disk, "data"),
     ("/config", Volume::Disk, "config"),
-    ("/tmp", Volume::Scratch, "tmp"),
+    ("/var", Volume::Disk, "var"),
+    ("/tmp", Volume::Disk, "tmp"),
+    ("/run", Volume::Scratch, "run"),
     ("/dev/shm", Volume::Scratch, "shm"),
+    ("/shared", Volume::Shared, "shared"),
 ];
 
 pub type SimulatedDisk = Disk<Memory, Attendant>;
 
 pub struct Volumes {
     pub disk: SimulatedDisk,
-    pub scratch: SimulatedDisk,
+    scratch: SimulatedDisk,
+    shared: SimulatedDisk,
 }
 
 /// Notes what the disk asks of its node. The kernel acts on that before any thread runs again.
@@ -37,6 +41,8 @@ pub struct Attendant {
     pub watch: Watch,
     namer: Namer,
     news: Vec<News>,
+    /// The answer to the last sync of the tester's own.
+    pub canary_reply: Option<disk_model::Result<()>>,
 }
 
 enum News {
@@ -47,7 +53,8 @@ enum News {
 }
 
 impl disk_model::Node for Attendant {
-    type Reply = Pid;
+    /// The thread that waits, if it is a guest's sync.
+    type Reply = Option<Pid>;
 
     fn now(&self) -> Duration {
         self.now
@@ -73,8 +80,11 @@ impl disk_model::Node for Attendant {
         }
     }
 
-    fn reply(&mut self, thread: Pid, outcome: disk_model::Result<()>) {
-        self.news.push(News::Reply(thread, outcome));
+    fn reply(&mut self, thread: Option<Pid>, outcome: disk_model::Result<()>) {
+        match thread {
+            Some(thread) => self.news.push(News::Reply(thread, outcome)),
+            None => self.canary_reply = Some(outcome),
+        }
     }
 }
 
@@ -89,6 +99,9 @@ pub fn empty_file_system(spec: &DiskSpec, volume: Volume, time: Duration) -> Fil
         fs.create(ROOT, name.as_bytes(), attributes(Kind::Directory, 0o755, time))
             .expect("a disk has 1 MiB at least");
     }
+    if volume == Volume::Disk {
+        super::canary::plant(&mut fs, time);
+    }
     fs.sync_all(fs.last_seq());
     fs
 }
@@ -98,11 +111,23 @@ impl Volumes {
         let new = |volume| {
             Disk::new(empty_file_system(spec, volume, time), Attendant::default(), spec.sync_latency, seed)
         };
-        Volumes { disk: new(Volume::Disk), scratch: new(Volume::Scratch) }
+        Volumes { disk: new(Volume::Disk), scratch: new(Volume::Scratch), shared: new(Volume::Shared) }
     }
 
     pub fn get(&self, volume: Volume) -> &SimulatedDisk {
-        if volume == Volume::Disk { &self.disk } else { &self.scratch }
+        match volume {
+            Volume::Disk => &self.disk,
+            Volume::Scratch => &self.scratch,
+            Volume::Shared => &self.shared,
+        }
+    }
+
+    fn get_mut(&mut self, volume: Volume) -> &mut SimulatedDisk {
+        match volume {
+            Volume::Disk => &mut self.disk,
+            Volume::Scratch => &mut self.scratch,
+            Volume::Shared => &mut self.shared,
+        }
     }
 }
 
@@ -122,8 +147,7 @@ impl Kernel {
     /// The inode's volume, with its clocks brought up to date.
     pub(crate) fn disk_of(&mut self, inode: Inode) -> &mut SimulatedDisk {
         let node = &mut self.nodes[inode.node];
-        let disk =
-            if inode.volume == Volume::Disk { &mut node.volumes.disk } else { &mut node.volumes.scratch };
+        let disk = node.volumes.get_mut(inode.volume);
         disk.node.now = Duration::from_nanos(self.now);
         disk.fs.image.storage.wall_time = Duration::from_nanos(node.clocks.read(Clock::Wall, self.now));
         disk
@@ -150,7 +174,7 @@ impl Kernel {
         verb: &str,
         subjects: &[(Ino, Option<&[u8]>)],
     ) -> Operation {
-        if on.volume == Volume::Scratch {
+        if on.volume != Volume::Disk {
             return Operation::Init;
         }
         let disk = self.disk_of(on);
@@ -163,6 +187,7 @@ impl Kernel {
     }
 
     pub(crate) fn open_inode(&mut self, inode: Inode) -> Handle {
+        self.note_opening(inode);
         let disk = self.disk_of(inode);
         disk.fs.hold(inode.ino);
         disk.open()
@@ -205,11 +230,19 @@ impl Kernel {
                 }
             }
             News::Hit(hit) => {
-                let reaction = hit.reaction;
-                self.emit(sim_protocol::Event::TriggerFired { node, hit });
+                // The event comes before the exits that the reaction causes.
+                let (reaction, index) = (hit.reaction, self.outbox.events.len());
+                self.emit(sim_protocol::Event::TriggerFired { node, hit, loss: None });
                 match reaction {
                     Reaction::Kill => _ = self.kill_node(node),
-                    Reaction::PowerLoss { seed } => _ = self.lose_power(node, seed),
+                    Reaction::PowerLoss { seed } => {
+                        let evidence = self.lose_power(node, seed);
+                        if let sim_protocol::Event::TriggerFired { loss, .. } =
+                            &mut self.outbox.events[index].event
+                        {
+                            *loss = Some(evidence);
+                        }
+                    }
                     Reaction::Pause | Reaction::Hold => self.set_paused(node, true),
                     Reaction::Report => {}
                 }

@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
-use fault_protocol::{Effect, HoldScope, Rule};
+use fault_protocol::{Effect, HoldScope, Party, Rule};
 use rand::Rng;
-use sim_protocol::NodeIndex;
+use sim_protocol::{HeldPackets, NodeIndex, SURVEY_BYTES, Transit};
 
 use super::EndId;
 use super::udp::Datagram;
 use crate::Kernel;
 use crate::clock::{Nanos, nanos};
+use crate::random::Random;
 use crate::timers::Timer;
 
 /// The headers' share of a link's bandwidth.
@@ -26,6 +28,8 @@ pub enum Payload {
     /// With the end that it is for.
     Tcp(EndId, Segment),
     Udp(Datagram),
+    /// A survey's datagram.
+    Probe,
 }
 
 pub enum Segment {
@@ -56,8 +60,63 @@ pub struct Links {
     /// When the last packet arrives on each link. No later one overtakes it.
     last_arrival: BTreeMap<(NodeIndex, NodeIndex), Nanos>,
     /// When each standing link with a bandwidth is free again, by the first sender and receiver of its rule.
-    busy_until: BTreeMap<[Option<fault_protocol::Party>; 2], Nanos>,
+    busy_until: BTreeMap<[Option<Party>; 2], Nanos>,
     holds: BTreeMap<u64, Hold>,
+    /// What the last hold with each id has done to each sender's packets.
+    held: BTreeMap<(u64, NodeIndex), HeldPackets>,
+}
+
+/// What the rules do to a packet.
+enum Fate {
+    Dropped,
+    /// By the hold with this id.
+    Held(u64),
+    Sent,
+}
+
+impl Links {
+    fn rules_of(&self, [from, to]: [Party; 2]) -> impl Iterator<Item = &Rule> {
+        self.rules.iter().filter(move |rule| rule.covers(from, to))
+    }
+
+    fn fate(&mut self, parties: [Party; 2], packet: &Packet, random: &mut Random) -> Fate {
+        let is_lost = |rule: &Rule| match rule.effect {
+            Effect::Cut => true,
+            Effect::Loss(share) => random.random::<f64>() < share,
+            _ => false,
+        };
+        if self.rules_of(parties).any(is_lost) {
+            return Fate::Dropped;
+        }
+        let mut holds =
+            self.rules.iter().filter(|rule| rule.covers(parties[0], parties[1])).filter_map(Rule::hold);
+        let taker =
+            holds.find(|(id, scope)| self.holds.get_mut(id).is_some_and(|hold| hold.takes(*scope, packet)));
+        taker.map_or(Fate::Sent, |(id, _)| Fate::Held(id))
+    }
+
+    /// What faults add to a packet's time.
+    fn delay(&self, parties: [Party; 2]) -> Nanos {
+        let delay = |rule: &Rule| if let Effect::Delay(delay) = rule.effect { nanos(delay) } else { 0 };
+        self.rules_of(parties).map(delay).max().unwrap_or(0)
+    }
+}
+
+/// When a packet of this length has crossed its standing links, which it keeps busy.
+fn cross_standing_links(
+    rules: &[Rule],
+    busy_until: &mut BTreeMap<[Option<Party>; 2], Nanos>,
+    [from, to]: [Party; 2],
+    length: usize,
+    now: Nanos,
+) -> Nanos {
+    let cross = |rule: &Rule| {
+        let Effect::Standing(link) = rule.effect else { return now };
+        let free = busy_until.entry([rule.from.first().copied(), rule.to.first().copied()]).or_default();
+        *free = now.max(*free) + nanos(link.transmission_time(HEADER_BYTES + length));
+        *free + nanos(link.delay)
+    };
+    rules.iter().filter(|rule| rule.covers(from, to)).map(cross).max().unwrap_or(now)
 }
 
 struct Hold {
@@ -90,7 +149,7 @@ impl Packet {
             Payload::Tcp(_, Segment::Data(Data { bytes, .. })) | Payload::Udp(Datagram { bytes, .. }) => {
                 bytes.len()
             }
-            Payload::Tcp(..) => 0,
+            Payload::Tcp(..) | Payload::Probe => 0,
         }
     }
 }
@@ -100,69 +159,108 @@ impl Kernel {
         let (links, first_new_connection) = (&mut self.network.links, self.network.connections_begun);
         let mut ended = std::mem::take(&mut links.holds);
         for (id, _) in rules.iter().filter_map(Rule::hold) {
-            let new = || Hold { first_new_connection, chosen_connection: None, packets: Vec::new() };
+            let new = || {
+                links.held.retain(|(other, _), _| *other != id);
+                Hold { first_new_connection, chosen_connection: None, packets: Vec::new() }
+            };
             links.holds.entry(id).or_insert_with(|| ended.remove(&id).unwrap_or_else(new));
         }
         links.rules = rules;
-        ended.into_values().flat_map(|hold| hold.packets).for_each(|packet| self.transmit(packet));
+        for (id, hold) in ended {
+            for packet in hold.packets {
+                let (sender, arrival) = (packet.from, self.send_packet(packet));
+                let held = self.network.links.held.entry((id, sender)).or_default();
+                held.released += 1;
+                held.delivered_by = held.delivered_by.max(Duration::from_nanos(arrival.unwrap_or(0)));
+            }
+        }
+    }
+
+    pub(crate) fn count_held(&self, sender: NodeIndex, id: u64) -> HeldPackets {
+        let links = &self.network.links;
+        HeldPackets {
+            is_in_force: links.holds.contains_key(&id),
+            ..links.held.get(&(id, sender)).copied().unwrap_or_default()
+        }
+    }
+
+    /// Shows datagrams to the code that decides what becomes of the guests' packets.
+    pub(crate) fn survey(&mut self, pairs: &[(NodeIndex, NodeIndex, u32)]) -> Result<Vec<Transit>, String> {
+        let mut transits = Vec::new();
+        for &(from, to, count) in pairs {
+            if usize::from(from.max(to).0) >= self.nodes.len() {
+                return Err(format!("there is no node {}", from.max(to).0));
+            }
+            let (parties, links) =
+                ([from, to].map(|node| self.nodes[node].spec.party), &mut self.network.links);
+            let packet = Packet { from, to, payload: Payload::Probe };
+            let fates = (0..count).map(|_| links.fate(parties, &packet, &mut self.random.surveys));
+            let arrived = fates.filter(|fate| matches!(fate, Fate::Sent)).count() as u32;
+            let time = cross_standing_links(&links.rules, &mut BTreeMap::new(), parties, SURVEY_BYTES, 0)
+                + links.delay(parties);
+            transits
+                .push(Transit { arrived, time: Duration::from_nanos(time) + self.config.link_latency[0] });
+        }
+        Ok(transits)
     }
 
     pub(crate) fn receive_packet(&mut self, Packet { from, to, payload }: Packet) {
+        let is_from_client = self.nodes[from].spec.party == Party::Clients;
         match payload {
+            // How a client copes says nothing of the store. If it waited to connect, the fault would meet no load.
+            Payload::Tcp(end, segment @ Segment::Syn { .. }) if is_from_client => {
+                self.receive_segment(from, to, end, segment)
+            }
+            _ if self.nodes[to].is_off => {}
             Payload::Tcp(end, segment) => self.receive_segment(from, to, end, segment),
             Payload::Udp(datagram) => self.deliver_datagram(from, to, datagram),
+            Payload::Probe => {}
         }
     }
 
     pub(super) fn transmit(&mut self, packet: Packet) {
+        self.send_packet(packet);
+    }
+
+    /// Returns when the packet arrives, unless it is dropped or held.
+    fn send_packet(&mut self, packet: Packet) -> Option<Nanos> {
         self.counters.packets += 1;
         if packet.from == packet.to {
             self.timers.set(self.now, Timer::Arrival(Box::new(packet)));
-            return;
+            return Some(self.now);
         }
-        let (from, to) = (self.nodes[packet.from].spec.party, self.nodes[packet.to].spec.party);
-        let is_unplugged = [packet.from, packet.to].iter().any(|&node| self.nodes[node].spec.is_offline);
+        let [from, to] = [packet.from, packet.to].map(|node| &self.nodes[node].spec);
+        let (parties, is_unplugged) = ([from.party, to.party], from.is_offline || to.is_offline);
         let (links, random, state) =
             (&mut self.network.links, &mut self.random.network, &mut self.nodes[packet.from].state);
-        let rules = || links.rules.iter().filter(|rule| rule.covers(from, to));
-        let is_lost = |rule: &Rule| match rule.effect {
-            Effect::Cut => true,
-            Effect::Loss(share) => random.random::<f64>() < share,
-            _ => false,
-        };
-        if is_unplugged || rules().any(is_lost) {
-            state.packets_dropped += 1;
-            return;
-        }
-        let (mut delay, mut departure) = (0, self.now);
-        for rule in rules() {
-            match rule.effect {
-                Effect::Hold { id, scope } => {
-                    if let Some(hold) = links.holds.get_mut(&id)
-                        && hold.takes(scope, &packet)
-                    {
-                        state.packets_held += 1;
-                        return hold.packets.push(packet);
-                    }
-                }
-                Effect::Delay(extra) => delay = nanos(extra).max(delay),
-                Effect::Standing(link) => {
-                    let free = links
-                        .busy_until
-                        .entry([rule.from.first().copied(), rule.to.first().copied()])
-                        .or_default();
-                    *free =
-                        self.now.max(*free) + nanos(link.transmission_time(HEADER_BYTES + packet.length()));
-                    departure = departure.max(*free + nanos(link.delay));
-                }
-                Effect::Cut | Effect::Loss(_) => {}
+        match if is_unplugged { Fate::Dropped } else { links.fate(parties, &packet, random) } {
+            Fate::Dropped => {
+                state.packets_dropped += 1;
+                None
+            }
+            Fate::Held(id) => {
+                let held = links.held.entry((id, packet.from)).or_default();
+                held.packets += 1;
+                held.resets += u64::from(matches!(packet.payload, Payload::Tcp(_, Segment::Reset)));
+                links.holds.get_mut(&id)?.packets.push(packet);
+                None
+            }
+            Fate::Sent => {
+                let crossed = cross_standing_links(
+                    &links.rules,
+                    &mut links.busy_until,
+                    parties,
+                    packet.length(),
+                    self.now,
+                );
+                let [least, most] = self.config.link_latency.map(nanos);
+                let due = (crossed + links.delay(parties))
+                    .saturating_add(random.random_range(least..=most.max(least)));
+                let arrival = links.last_arrival.entry((packet.from, packet.to)).or_default();
+                *arrival = due.max(*arrival);
+                self.timers.set(*arrival, Timer::Arrival(Box::new(packet)));
+                Some(*arrival)
             }
         }
-        state.packets_delayed += u64::from(delay > 0);
-        let [least, most] = self.config.link_latency.map(nanos);
-        let arrival = links.last_arrival.entry((packet.from, packet.to)).or_default();
-        *arrival =
-            (departure + delay).saturating_add(random.random_range(least..=most.max(least))).max(*arrival);
-        self.timers.set(*arrival, Timer::Arrival(Box::new(packet)));
     }
 }

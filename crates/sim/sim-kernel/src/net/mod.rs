@@ -7,6 +7,7 @@ mod addresses;
 mod connection;
 mod link;
 mod options;
+mod outage;
 mod setup;
 mod streams;
 mod tcp;

@@ -86,6 +86,7 @@ impl Kernel {
                 }
                 self.socket_mut(file)?.state =
                     State::Listening { accepted: Default::default(), backlog: wanted };
+                self.note_listener(bound.map(|address| address.port()));
             }
             _ => return fail(EINVAL),
         }

@@ -88,6 +88,7 @@ impl Kernel {
             arguments: parent.arguments.clone(),
             pending: Vec::new(),
             alarm: Default::default(),
+            started_at: self.now,
             cpu_time: 0,
             ..*parent
         };

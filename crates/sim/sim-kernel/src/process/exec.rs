@@ -56,7 +56,16 @@ impl Kernel {
         let (program, arguments) = (self.path_of(&executable.image.place), executable.arguments.clone());
         let space = self.new_space(spec.node, executable)?;
         let (descriptors, stdin) = self.standard_streams(spec.node, guest);
-        self.guests.insert(guest, Guest { node: spec.node, role: spec.role, first_process: pid, stdin });
+        self.guests.insert(
+            guest,
+            Guest {
+                node: spec.node,
+                role: spec.role,
+                sees_shared_folder: spec.sees_shared_folder,
+                first_process: pid,
+                stdin,
+            },
+        );
         let process = Process {
             node: spec.node,
             guest,
@@ -75,6 +84,7 @@ impl Kernel {
             actions: signals::default_actions(),
             pending: Vec::new(),
             alarm: Default::default(),
+            started_at: self.now,
             cpu_time: 0,
             exit: None,
         };

@@ -60,8 +60,11 @@ impl Kernel {
                 }
             }
         }
+        let is_server = self.nodes[node].server.take_if(|server| *server == pid).is_some();
         if self.guests[&guest].first_process == pid {
             self.emit(Event::Exited { guest, exit });
+        } else if is_server || self.nodes[node].spec.port.is_some() && matches!(exit, Exit::Signal(_)) {
+            self.emit(Event::ChildExited { guest, exit, is_server });
         }
         let Some(parent) = self.processes[pid].parent else { return self.reap(pid) };
         if super::signals::discards_children(&self.processes[parent].actions) {

@@ -9,7 +9,10 @@ mod identity;
 mod signals;
 mod sleep;
 
-use sim_protocol::{Exit, GuestId, NodeIndex};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+
+use sim_protocol::{Exit, GuestId, NodeIndex, ProcessEntry};
 
 pub use self::exec::Executable;
 pub use self::futex::{FutexKey, Futexes};
@@ -53,6 +56,7 @@ pub struct Process {
     /// Signals that every thread blocked when they were sent.
     pending: Vec<SignalInfo>,
     alarm: sleep::Alarm,
+    pub started_at: Nanos,
     pub cpu_time: Nanos,
     /// Set once it has ended. It then stays until its parent waits for it.
     pub exit: Option<Exit>,
@@ -102,6 +106,24 @@ impl Kernel {
         self.nodes[process.node].processes.insert(pid);
         self.hold_place(&process.directory);
         self.processes.insert(pid, process);
+    }
+
+    pub(crate) fn list_processes(&self, node: NodeIndex) -> Vec<ProcessEntry> {
+        let entry = |pid: Pid| {
+            let process = &self.processes[pid];
+            let blocks = |&thread: &Pid| self.threads[thread].signals.mask & signals::bit(libc::SIGTERM) != 0;
+            ProcessEntry {
+                pid: pid.0,
+                parent: process.parent.map(|parent| parent.0),
+                guest: process.guest,
+                program: OsStr::from_bytes(&process.program).to_owned(),
+                threads: process.threads.len() as u32,
+                is_server: self.nodes[node].server == Some(pid),
+                catches_sigterm: process.actions[libc::SIGTERM as usize].has_handler(),
+                blocks_sigterm: process.threads.iter().any(blocks),
+            }
+        };
+        self.live_processes(node).into_iter().map(entry).collect()
     }
 
     /// A process of the current node. 0 means the current one.

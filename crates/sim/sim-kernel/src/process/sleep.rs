@@ -30,8 +30,10 @@ impl Kernel {
     }
 
     pub(crate) fn time_on(&mut self, id: i32) -> Outcome<Nanos> {
-        self.node_mut().state.clock_reads += 1;
-        Ok(self.clock_by_id(id)?.map_or(self.process().cpu_time, |clock| self.read_clock(clock)))
+        let Some(clock) = self.clock_by_id(id)? else { return Ok(self.process().cpu_time) };
+        let (now, node) = (self.now, self.node_mut());
+        node.state.last_clock_reading = Some(node.clocks.reading(now));
+        Ok(node.clocks.read(clock, now))
     }
 
     pub(crate) fn clock_gettime(&mut self, id: i32, address: u64) -> Outcome {

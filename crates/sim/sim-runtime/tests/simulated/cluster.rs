@@ -212,7 +212,11 @@ impl Cluster<'_> {
         self.load(seconds(2), per_second);
 
         for node in 0..nodes {
-            self.rig.simulation.lose_power(NodeIndex(node), self.random.random(), true).unwrap();
+            self.rig
+                .simulation
+                .lose_power(NodeIndex(node), self.random.random())
+                .map(|evidence| assert!(evidence.confirmed))
+                .unwrap();
         }
         self.servers = (0..nodes).map(|node| self.spawn_server(node)).collect();
         self.load(seconds(5), per_second);

@@ -19,7 +19,7 @@ fn after_power_losses(scene: &str, path: &str) -> Vec<String> {
         let mut rig = Rig::new(&Config::new(seed), [node]);
         rig.spawn(0, Role::Store, scene);
         rig.run_for(seconds(1));
-        rig.simulation.lose_power(NODE, seed, false).unwrap();
+        rig.simulation.lose_power(NODE, seed).map(|evidence| assert!(evidence.confirmed)).unwrap();
         String::from_utf8(rig.simulation.read_file(NODE, path, 0).unwrap()).unwrap()
     };
     Vec::from_iter(BTreeSet::from_iter((0..40).map(outcome)))
@@ -101,9 +101,9 @@ fn the_supervisors_files_are_durable_and_a_wipe_removes_them() {
     let programs = Programs::build(&[]);
     let mut rig = Rig::of(&programs, 1, 1);
     rig.simulation.write_file(NODE, "/config/deep/settings", b"a = 1").unwrap();
-    rig.simulation.write_file(NODE, "/tmp/note", b"gone").unwrap();
-    rig.simulation.lose_power(NODE, 1, false).unwrap();
-    assert_eq!(rig.run(0, "find /config /tmp -type f -exec cat {} ;"), "a = 1");
+    rig.simulation.write_file(NODE, "/dev/shm/note", b"gone").unwrap();
+    rig.simulation.lose_power(NODE, 1).map(|evidence| assert!(evidence.confirmed)).unwrap();
+    assert_eq!(rig.run(0, "find /config /dev/shm -type f -exec cat {} ;"), "a = 1");
     rig.simulation.wipe(NODE).unwrap();
     assert_eq!(rig.run(0, "ls -A /config"), "");
 }

@@ -8,6 +8,7 @@ mod hostile;
 mod limits;
 mod linux;
 mod network;
+mod nodes;
 mod rig;
 mod stores;
 mod supervisor;

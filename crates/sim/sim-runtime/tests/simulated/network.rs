@@ -129,14 +129,14 @@ fn a_kill_closes_connections_and_a_reset_resets_them() {
 #[test]
 fn only_a_write_or_a_keepalive_notices_a_silent_power_loss() {
     let mut echo = Echo::start(0, 0);
-    echo.rig.simulation.lose_power(SERVER, 1, true).unwrap();
+    echo.rig.simulation.lose_power(SERVER, 1).map(|evidence| assert!(evidence.confirmed)).unwrap();
     echo.send(0).expect(0, "still waiting");
 
     let mut echo = Echo::start(0, 0);
-    echo.rig.simulation.lose_power(SERVER, 1, true).unwrap();
+    echo.rig.simulation.lose_power(SERVER, 1).map(|evidence| assert!(evidence.confirmed)).unwrap();
     echo.send(10).expect(0, "Connection reset by peer");
 
     let mut echo = Echo::start(0, 15);
-    echo.rig.simulation.lose_power(SERVER, 1, true).unwrap();
+    echo.rig.simulation.lose_power(SERVER, 1).map(|evidence| assert!(evidence.confirmed)).unwrap();
     assert!(matches!(echo.send(0).outcome(), (..=150, outcome) if outcome == "Connection reset by peer"));
 }

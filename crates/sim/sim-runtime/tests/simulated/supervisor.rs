@@ -68,7 +68,8 @@ fn a_change_of_a_nodes_clock_moves_the_deadlines_on_that_clock_alone() {
         let [changed, other] =
             [0, 1].map(|node| rig.spawn(node, Role::Store, &format!("scenes sleep_on {clock} 100")));
         rig.run_for(seconds(10));
-        rig.simulation.set_clock(NODE, offset_millis, rate_percent).unwrap();
+        rig.simulation.set_clock_offset(NODE, offset_millis).unwrap();
+        rig.simulation.set_clock_rate(NODE, rate_percent).unwrap();
         let mut ends = [(expected, changed), (100, other)];
         ends.sort();
         for (time, guest) in ends {
@@ -89,7 +90,7 @@ fn a_bad_command_is_refused_with_its_cause_and_the_simulation_goes_on() {
         simulation.kill(NodeIndex(9)).unwrap_err(),
         simulation.kill_guest(GuestId(9)).unwrap_err(),
         simulation.add_node(programs.node(0)).unwrap_err(),
-        simulation.set_clock(NODE, 0, -100).unwrap_err(),
+        simulation.set_clock_rate(NODE, -100).unwrap_err(),
         simulation.write_file(NODE, "/usr/new", b"").unwrap_err(),
     ];
     let expected = [

@@ -122,6 +122,14 @@ static void sleep_on(void) {
     clock_nanosleep(number(2), TIMER_ABSTIME, &due, NULL);
 }
 
+// Every 10 ms it syncs one more byte, and prints the milliseconds on the wall clock and on the monotonic one.
+static void ticker(void) {
+    for (int fd = open("ticks", O_WRONLY | O_CREAT | O_APPEND, 0600);; usleep(10000)) {
+        if (write(fd, "x", 1) != 1 || fsync(fd)) dprintf(2, "fatal: %m\n"), exit(3);
+        dprintf(1, "tick %ld %ld\n", nanoseconds(CLOCK_REALTIME) / 1000000, nanoseconds(CLOCK_MONOTONIC) / 1000000);
+    }
+}
+
 static void call(void) { SHOW(syscall(number(2), number(3), number(4), number(5), number(6))); }
 static void cycle(void) { for (;;) asm volatile(""); }
 static void count(void) { for (volatile long turns = 0;; turns++) {} }
@@ -131,6 +139,6 @@ int main(int length, char **list) {
     arguments = list;
 #define SCENE(name) if (!strcmp(list[1], #name)) return name(), 0
     SCENE(lost_update); SCENE(write_during_sync); SCENE(mapped_stores); SCENE(save); SCENE(echo_server); SCENE(echo_client);
-    SCENE(sleep_on); SCENE(call); SCENE(cycle); SCENE(count); SCENE(busy_wait); SCENE(storm);
+    SCENE(sleep_on); SCENE(call); SCENE(cycle); SCENE(count); SCENE(busy_wait); SCENE(storm); SCENE(ticker);
     return 2;
 }
