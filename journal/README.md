@@ -125,6 +125,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Machines that are alive but faulty](sick-machines.md) | Only a machine's own checks take it out of service |
 | [Teams that attack each other](role-isolation.md) | Tester processes run without root, and the agent derives every path |
 | [Hunts on a fleet](dense-hunts.md) | Local runs on borrowed machines, any of which can coordinate |
+| [A load for each run](drawn-loads.md) | Bursts and idle stretches only add to what a pass needs |
 | [A hunt as a gate for CI](gate.md) | Fisher's exact test says when a failure is gone |
 
 ## Performance

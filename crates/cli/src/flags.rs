@@ -33,7 +33,7 @@ pub struct PlanFlags {
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub duration: Option<Duration>,
 
-    /// Operations offered each second, in place of the plan's. 0 means no limit.
+    /// Operations offered each second, in place of the plan's, and of those that a hunt draws. 0 means no limit.
     #[arg(long, value_name = "N")]
     rate: Option<u32>,
 

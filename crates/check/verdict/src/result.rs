@@ -349,7 +349,7 @@ impl LoadReport {
         let steps: Vec<u64> =
             counted.iter().flat_map(|it| series.between(it.from, it.until)).map(Point::total).collect();
         LoadReport {
-            median_ops_per_s: median_rate(&steps, series.step()),
+            median_ops_per_s: median_rate(&steps, series.step(), facts.plan.workload.idle_time()),
             offered_ops_per_s: facts.plan.workload.rate.into(),
             start: facts.load.map(|load| load.start),
             seconds: end.since(start).as_secs_f64(),
@@ -366,11 +366,14 @@ impl LoadReport {
 }
 
 /// The median rate over intervals of 1 s, or of one step if a step is longer.
-fn median_rate(steps: &[u64], step: Duration) -> u64 {
+fn median_rate(steps: &[u64], step: Duration, idle: Duration) -> u64 {
     let together = (1.0 / step.as_secs_f64()).round().max(1.0) as usize;
     let rate = |steps: &[u64]| steps.iter().sum::<u64>() as f64 / (step * steps.len() as u32).as_secs_f64();
     let mut rates: Vec<u64> = steps.chunks(together).map(|steps| rate(steps).round() as u64).collect();
     rates.sort_unstable();
+    // The plan's idle stretches are no part of its load.
+    let idle = idle.div_duration_f64(step * together as u32) as usize;
+    rates.drain(..rates.partition_point(|rate| *rate == 0).min(idle));
     rates.get(rates.len() / 2).copied().unwrap_or(0)
 }
 

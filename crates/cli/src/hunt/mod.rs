@@ -16,8 +16,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use hunt::{FailureRate, Fix, Settings};
-use plan::Plan;
+use hunt::{FailureRate, Fix, Rates, Settings};
+use plan::{Engine, Plan};
 
 use crate::ci::CiFlags;
 use crate::claim::{Claim, Purpose};
@@ -140,6 +140,11 @@ impl Arguments {
             first_seed: first.seed,
             time: self.time,
             load: self.plan.duration,
+            rates: match (self.plan.overrides().rate, first.engine) {
+                (Some(_), _) => Rates::Fixed,
+                (None, Engine::Real) => Rates::NearThePlans,
+                (None, Engine::Simulated) => Rates::Light,
+            },
             jobs,
             fail_fast: self.fail_fast || fix.is_some(),
             keep_all: self.keep_all,

@@ -43,7 +43,7 @@ impl View {
         let panel = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
         View {
             panel,
-            planned: plan.workload.duration,
+            planned: plan.workload.duration + plan.workload.idle_time(),
             recent: VecDeque::new(),
             printed: None,
             cannot_pass: None,

@@ -29,7 +29,7 @@ fn rate(sent: u64, offered: u64) -> String {
     match offered {
         0 => format!("{sent} op/s"),
         _ if sent > offered + offered / 10 => {
-            format!("{sent} op/s ({offered} offered, plus re-reads after faults)")
+            format!("{sent} op/s ({offered} offered, plus bursts and re-reads)")
         }
         _ => format!("{sent} op/s of {offered} offered"),
     }
@@ -137,6 +137,6 @@ mod tests {
     #[test]
     fn a_rate_above_the_offer_is_explained() {
         assert_eq!(rate(98, 100), "98 op/s of 100 offered");
-        assert_eq!(rate(328, 100), "328 op/s (100 offered, plus re-reads after faults)");
+        assert_eq!(rate(328, 100), "328 op/s (100 offered, plus bursts and re-reads)");
     }
 }

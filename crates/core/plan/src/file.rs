@@ -182,8 +182,10 @@ impl Overrides {
 
     fn apply(&self, plan: &mut Plan) {
         plan.workload.duration = self.duration.unwrap_or(plan.workload.duration);
-        plan.workload.rate = self.rate.unwrap_or(plan.workload.rate);
         plan.engine = self.engine.unwrap_or(plan.engine);
+        if let Some(rate) = self.rate {
+            plan.workload.fix_rate(rate);
+        }
         plan.convert_to_true_time(self.speed);
     }
 }

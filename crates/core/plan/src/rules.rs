@@ -44,6 +44,7 @@ pub(crate) fn check(plan: &Plan) -> Checked {
     adapter(plan)?;
     workload(plan)?;
     mix(plan)?;
+    crate::shaping::validate(plan)?;
     tester(plan)?;
     durations(plan)?;
     drawn_faults(plan)?;

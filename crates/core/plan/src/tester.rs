@@ -185,7 +185,7 @@ impl ClockError {
 impl Plan {
     /// The record's cost is per commit, so commits are made as rare as the workers' spare time allows.
     pub fn commit_interval(&self) -> Duration {
-        let turn = Duration::from_secs(self.workload.workers.into()).checked_div(self.workload.rate);
+        let turn = Duration::from_secs(self.workload.workers.into()).checked_div(self.workload.peak_rate());
         let affordable = turn.unwrap_or_default() / COMMITS_PER_TURN;
         let default = affordable.clamp(SHORTEST_COMMIT_INTERVAL, LONGEST_COMMIT_INTERVAL);
         self.tester.commit_interval.unwrap_or(default)
@@ -206,7 +206,7 @@ impl Plan {
 
     pub fn role_counts(&self) -> RoleCounts {
         let Plan { tester, workload, .. } = self;
-        let rate = if workload.rate == 0 { UNLIMITED_RATE } else { workload.rate.min(UNLIMITED_RATE) };
+        let rate = if workload.rate == 0 { UNLIMITED_RATE } else { workload.peak_rate().min(UNLIMITED_RATE) };
         let enough = |each: u32| rate.div_ceil(each);
         let drivers = tester.drivers.unwrap_or(enough(RATE_PER_DRIVER).max(2).min(workload.workers));
         let recorders =

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ValueSize;
 use crate::adapter::Revisions;
-use crate::{Adapter, Plan, PlanError};
+use crate::{Adapter, Plan, PlanError, Shaping};
 
 /// The allowance where a queue costs nothing until it is used: far more than any schedule of faults can use
 /// up.
@@ -46,6 +46,9 @@ pub struct Workload {
     pub leader_share: f64,
     /// Whether the load keeps changing shape, and sends some writes to extra keys that are rarely overwritten.
     pub vary: bool,
+    /// How the load varies. Without it, each run of a hunt draws its own load.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shape: Option<Shaping>,
     /// Whether a register's revisions are required and checked. By default this depends on the adapter.
     // On, replicas that hold the same values under different revisions are caught: etcd 3.5.5, which had passed, had a
     // witness after 10 s. Off for other adapters, since a store that does not promise the rules would be blamed. Turn
@@ -105,6 +108,7 @@ impl Default for Workload {
             distribution: Distribution::Zipf(0.99),
             leader_share: 0.3,
             vary: true,
+            shape: None,
             revisions: None,
             value_size: None,
             timeout: Duration::from_secs(1),

@@ -36,7 +36,7 @@ pub(crate) fn disk_needed(plan: &Plan, mode: Mode, hosts_nodes: bool) -> u64 {
     let Plan { workload, tester, .. } = plan;
     let payload =
         if tester.keep_payloads { workload.value_sizes().most.min(plan::ValueSize::LARGE) / 2 } else { 0 };
-    let operations = u64::from(workload.rate).saturating_mul(workload.duration.as_secs());
+    let operations = u64::from(workload.mean_rate()).saturating_mul(workload.duration.as_secs());
     let one_copy = operations.saturating_mul(bytes_per_operation(plan) + payload);
     match mode {
         Mode::Local => one_copy.saturating_mul(tester.copies.into()),

@@ -26,6 +26,7 @@ mod fail_fast;
 mod fallback;
 mod false_starts;
 mod final_reads;
+mod idle;
 mod incidents;
 mod last_retries;
 mod machine_polls;

@@ -91,7 +91,7 @@ impl Run {
         let (load, time) = (driver::Begin { since: start }, self.context.active_time());
         let (mut driven, mut first_due) = (time.stopwatch(), None);
         let longest_overrun = nemesis::schedule_timeout(plan) + ROLE_FAILOVER_TIMEOUT;
-        let (mut paced, mut failed) = (None, None);
+        let (mut paced, mut failed, mut last_burst) = (None, None, start);
         let mut undelivered = driver::Undelivered { oldest: None };
         let mut retired_queues = driver::RetiredQueues::default();
         let mut shares = shares::initial(plan).map(|shares| (shares, Instant::now()));
@@ -103,7 +103,8 @@ impl Run {
                 shares = Some((self.share_load(current).await, Instant::now()));
             }
             let uncounted = self.uncounted();
-            let end = start + plan.workload.duration + uncounted.min(plan.tester.max_extension);
+            let extension = self.state().idle_for + uncounted.min(plan.tester.max_extension);
+            let end = start + plan.workload.duration + extension;
             let now = match self.now() {
                 Some(now) if now.0 < end.0 => now,
                 _ => self.stamp().await?,
@@ -126,6 +127,10 @@ impl Run {
                 self.pace_drivers(is_paused).await;
             }
             let nemesis = nemesis.unwrap_or_default();
+            if let Some(until) = nemesis.burst_until.filter(|until| until.0 > now.0.max(last_burst.0)) {
+                last_burst = until;
+                self.roles.poll(RoleKind::Driver, &driver::Burst { until }, POLL_TIMEOUT).await;
+            }
             self.reports().note_nemesis(&nemesis);
             // Nothing after a gap is checked, so more load could not find a violation.
             ensure!(

@@ -58,6 +58,8 @@ pub(crate) struct State {
     pub drained_at: BTreeMap<u64, Time>,
     /// For how long settled reads and early drains have suspended the load.
     pub suspended_for: Duration,
+    /// The length of the idle stretches that have begun.
+    pub idle_for: Duration,
     /// Why the run is invalid. The first problem ends the load.
     pub problems: Vec<Problem>,
     pub hosts: Hosts,

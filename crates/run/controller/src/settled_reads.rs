@@ -51,12 +51,13 @@ impl Run {
         let drains = model.properties().redelivers;
         let settles =
             matches!(model.group(), Some(GroupModel::Eventual(_) | GroupModel::Ttl(_) | GroupModel::Log(_)));
-        if !drains && !settles {
+        if !drains && !settles && self.run_spec.plan.workload.shaping().idle.is_none() {
             return std::future::pending().await;
         }
         loop {
             // One lost message is enough for the verdict, so any others are left to the last drain.
-            let may_settle = failures < MAX_FAILURES && self.state().drained_at.is_empty();
+            let may_settle =
+                (drains || settles) && failures < MAX_FAILURES && self.state().drained_at.is_empty();
             // A driver suspects the loss of a message about a second before a checker does.
             let hold = nemesis::Hold { is_held: drains && may_settle && self.is_a_loss_suspected().await };
             tokio::join!(
@@ -66,6 +67,9 @@ impl Run {
             );
             self.reports().is_settling = false;
             let (what, outcome) = match drains {
+                _ if let Some(length) = self.due_idle_stretch().filter(|_| failures < MAX_FAILURES) => {
+                    ("an idle stretch was", self.stay_idle(length).await)
+                }
                 _ if !may_settle => continue,
                 true => ("a drain during the load was", self.drain_overdue_queues().await),
                 false => ("settled reads during the load were", self.read_suspect_groups().await),

@@ -41,8 +41,12 @@ impl Submission<'_> {
     pub async fn start(&self, tell: impl Fn(String)) -> Result<RunSpec> {
         let Submission { access, run, plan, on_failure, max_wait, .. } = *self;
         let wanted = machines_for(plan, Mode::Fleet);
-        let certificate_hours =
-            plan.workload.duration.saturating_add(CERTIFICATE_MARGIN).as_secs().div_ceil(3600);
+        let certificate_hours = plan
+            .workload
+            .duration
+            .saturating_add(plan.workload.idle_time() + CERTIFICATE_MARGIN)
+            .as_secs()
+            .div_ceil(3600);
         let needs = Needs { build: Some(self.build.into()), certificate_hours, ..needs(plan) };
         self.check_certificate()?;
         let members = Member::all(&access.store).await?;
@@ -85,7 +89,8 @@ impl Submission<'_> {
     /// The run's roles use the team's certificate until the run is archived.
     fn check_certificate(&self) -> Result<()> {
         let left = self.access.credentials.expiry()?.duration_since(SystemTime::now()).unwrap_or_default();
-        let needed = self.plan.workload.duration.saturating_add(CERTIFICATE_MARGIN);
+        let needed =
+            self.plan.workload.duration.saturating_add(self.plan.workload.idle_time() + CERTIFICATE_MARGIN);
         if left < needed {
             let [left, needed] = [left, needed].map(|time| time.as_secs() / 60);
             return Err(Unfit(format!(

@@ -41,9 +41,9 @@ pub use progress::{Counts, ErrorCount, Progress};
 pub use queues::drain::{Drained, Searched, redelivery_time};
 pub use reads::saved_keys::without_replaced_values;
 pub use requests::{
-    Begin, Close, Disturbances, Drain, HangUp, HasUnanswered, Owed, Pacing, Poll, Prepare, Prepared, Publish,
-    ReadFinally, ReadSettled, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares, Stop,
-    Suspend, Undelivered, UntriedWrites,
+    Begin, Burst, Close, Disturbances, Drain, HangUp, HasUnanswered, Owed, Pacing, Poll, Prepare, Prepared,
+    Publish, ReadFinally, ReadSettled, Reconnect, RetiredQueues, RetryUnserved, RetryWrites, Search, Shares,
+    Stop, Suspend, Undelivered, UntriedWrites,
 };
 pub use service::{serve, serve_on, serve_with};
 pub use settings::Settings;

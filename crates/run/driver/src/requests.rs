@@ -44,6 +44,12 @@ pub struct Pacing {
     pub is_paused: bool,
 }
 
+/// Raises the rate to the plan's `burst_rate` until then.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Burst {
+    pub until: Time,
+}
+
 /// What the next fault is waiting for, and no driver has seen succeed. The driver sends a request for each.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Owed(pub Vec<results::obligations::Obligation>);
@@ -180,6 +186,7 @@ pub struct Close;
 rpc::requests! {
     Prepare => Prepared, within LONG_CALL_TIMEOUT;
     Begin => RecentActivity;
+    Burst => ();
     Pacing => ();
     Owed => ();
     Shares => f64;

@@ -48,8 +48,11 @@ impl Settings {
     /// How many starts one driver may have recorded ahead. The spare room lets it catch up after a stall.
     pub(crate) fn max_ahead(plan: &Plan) -> u32 {
         let Plan { workload, .. } = plan;
-        let rate =
-            if workload.rate == 0 { workload.workers * UNLIMITED_RATE_PER_WORKER } else { workload.rate };
+        let rate = if workload.rate == 0 {
+            workload.workers * UNLIMITED_RATE_PER_WORKER
+        } else {
+            workload.peak_rate()
+        };
         let in_all = (2.0 * plan.record_ahead().as_secs_f64() * f64::from(rate)).ceil() as u32;
         in_all.min(MAX_AHEAD).div_ceil(plan.role_counts().drivers)
     }
@@ -92,6 +95,12 @@ impl Settings {
     pub(crate) fn rate(&self) -> Option<f64> {
         let rate = self.plan.workload.rate;
         (rate > 0).then(|| f64::from(rate) / f64::from(self.plan.role_counts().drivers))
+    }
+
+    /// The operations a second that a burst adds to the [rate](Self::rate).
+    pub(crate) fn added_by_bursts(&self) -> f64 {
+        let Plan { workload, .. } = &self.plan;
+        f64::from(workload.peak_rate() - workload.rate) / f64::from(self.plan.role_counts().drivers)
     }
 
     /// Latency probes a second.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use verdict::Verdict;
 
 use crate::ledger::{Attempt, UnderWay};
-use crate::{Finding, Hunt, RunName};
+use crate::{Finding, Hunt, Rates, RunName, draw_load};
 
 /// The load of each run, unless the plan's is shorter or the user says otherwise.
 const LONGEST_LOAD: Duration = Duration::from_secs(60);
@@ -132,6 +132,12 @@ impl Hunt {
         }
         self.ledger.first_seeds_at_speed +=
             u64::from(plan.store.is_at_speed() && plan.seed == self.first_true_seed());
+        if self.settings.fix.is_none() {
+            // A hunt's pass covers the plan's own rate, unless that is too heavy to simulate.
+            let owes_the_rate =
+                self.settings.rates == Rates::NearThePlans && plan.seed == self.first_true_seed();
+            draw_load(&mut plan, if owes_the_rate { Rates::Fixed } else { self.settings.rates });
+        }
         let order = match attempt.replay {
             Some(replay) => self.replay_order(number, plan, replay),
             None => self.search_order(number, plan, plans),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use plan::Plan;
 use serde::{Deserialize, Serialize};
 
-use crate::{FailureRate, Sightings};
+use crate::{FailureRate, Rates, Sightings};
 
 /// One cluster of the slowest store that we have tested completes an episode in less.
 const SLOWEST_EPISODE: Duration = Duration::from_secs(60);
@@ -18,6 +18,8 @@ pub struct Settings {
     pub time: Duration,
     /// The length of each run's load, if the user chose it.
     pub load: Option<Duration>,
+    #[serde(default)]
+    pub rates: Rates,
     /// The most runs at once, on all machines together.
     pub jobs: usize,
     pub fail_fast: bool,

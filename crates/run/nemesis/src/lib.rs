@@ -8,6 +8,7 @@
 //! `schedule`, `faults`, `executor`, `windows`, `wait_pace`, `observe`, `requests`, `supervise`, `journal`, `cluster`.
 
 mod batch;
+mod bursts;
 mod cluster;
 mod deadlines;
 mod executor;

@@ -97,6 +97,7 @@ impl Nemesis {
             has_given_up: self.executor.given_up.initialized(),
             failures: self.executor.failed_checks.added_to(self.executor.failures.summary()),
             is_load_paused: self.executor.windows.is_load_paused(),
+            burst_until: self.executor.bursts.until(self.executor.cluster.now().latest),
             stopped_waiting: self.executor.windows.stopped_waiting(),
         }
     }

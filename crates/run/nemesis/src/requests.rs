@@ -172,6 +172,8 @@ pub struct Progress {
     pub failures: FailureSummary,
     /// Whether the store is overdue, so that the drivers are to pause the load and probe.
     pub is_load_paused: bool,
+    /// When the latest burst of the load ends.
+    pub burst_until: Option<Time>,
     /// When the nemesis stopped waiting for the store to be ready or to serve, if it has.
     pub stopped_waiting: Option<Time>,
 }

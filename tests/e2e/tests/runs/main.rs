@@ -34,6 +34,7 @@ mod regions;
 mod roles;
 mod saved_disks;
 mod segments;
+mod shaped_loads;
 mod speed;
 mod store_failures;
 mod stores;

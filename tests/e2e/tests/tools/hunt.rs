@@ -51,6 +51,27 @@ fn a_hunt_of_a_correct_store_passes_and_reports_what_each_run_drew() {
 }
 
 #[test]
+fn each_run_saves_the_load_that_it_drew_and_a_given_rate_is_kept() {
+    let user_dir = user_dir();
+    let loads = |flags: &str, out: &str| {
+        user_dir.json(&format!("faultline hunt p.toml --for 1s --jobs 3 --keep-all {flags} --out {out}"), 0);
+        [1, 2, 3].map(|run| {
+            let plan: toml::Table =
+                user_dir.text(&format!("{out}/000{run}-seed-{run}/plan.toml")).parse().unwrap();
+            let load = &plan["workload"];
+            (
+                load["rate"].as_integer().unwrap(),
+                load["shape"].get("burst_rate").map(|it| it.as_integer().unwrap()),
+            )
+        })
+    };
+    let drawn = loads("", "drawn");
+    assert_eq!(drawn[0], (500, None));
+    assert!(drawn.iter().any(|&(rate, burst_rate)| rate <= 250 && burst_rate == Some(500)), "{drawn:?}");
+    assert_eq!(loads("--rate 300", "fixed"), [(300, None); 3]);
+}
+
+#[test]
 fn an_earlier_builds_failure_does_not_excuse_one_that_needs_none_of_its_faults() {
     let (user_dir, hunt) = (user_dir(), format!("faultline hunt p.toml {CORRUPTS} --for 1s --jobs 1"));
     let mut base = user_dir.json(&format!("{hunt} --out base"), 1);

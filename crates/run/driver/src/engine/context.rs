@@ -27,6 +27,7 @@ use crate::availability::successes::RecentSuccesses;
 use crate::availability::waits::Waits;
 use crate::engine::late_replies::LateReplies;
 use crate::engine::overdue_calls::{DetachableClient, OverdueCalls};
+use crate::engine::pace::Tempo;
 use crate::engine::reply_log::ReplyLog;
 use crate::engine::wait_time::WaitTime;
 use crate::health::exhaustion;
@@ -74,9 +75,16 @@ pub struct WorkerContext {
     pub saturation: Saturation,
     /// This driver's entry in the latest [`Shares`](crate::Shares).
     pub share: Mutex<f64>,
+    /// When the latest [`Burst`](crate::Burst) ends.
+    pub burst_until: Mutex<Option<Instant>>,
 }
 
 impl WorkerContext {
+    /// How fast the controller wants this driver's load now.
+    pub fn tempo(&self) -> Tempo {
+        Tempo { share: *self.share.lock(), burst_until: *self.burst_until.lock() }
+    }
+
     /// Call it every few milliseconds while the load runs.
     pub fn tick_probes(&self, now: Instant) {
         self.latency_probes.tick(now);

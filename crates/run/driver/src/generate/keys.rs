@@ -36,7 +36,7 @@ impl Keys {
         let mix = workload.mix();
         let mut turnover = 0.0;
         if mix.append > 0 {
-            let rate = f64::from(if workload.rate == 0 { UNLIMITED_RATE } else { workload.rate });
+            let rate = f64::from(if workload.rate == 0 { UNLIMITED_RATE } else { workload.mean_rate() });
             let appends = rate * f64::from(mix.append) / (f64::from(mix.append) + f64::from(mix.read));
             turnover = appends / total_weight(workload.keys, exponent) / f64::from(workload.list_length);
         }

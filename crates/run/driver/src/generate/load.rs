@@ -120,7 +120,7 @@ impl Load {
             has_reads: plan.workload.observes(),
             last_drawn: Default::default(),
             chases_left: CHASES_A_TICK,
-            pace: Pace::new(rate, workers, scoreboard.clone(), now),
+            pace: Pace::new(rate, workers, scoreboard.clone(), now).with_bursts(settings.added_by_bursts()),
             load_shapes: LoadShapes::of(plan),
             load_shape: LoadShape::PLAIN,
             since,
@@ -523,7 +523,7 @@ impl Source for Load {
     fn tick(&mut self, lanes: &Lanes, now: Instant) {
         self.read_clock();
         self.chases_left = CHASES_A_TICK;
-        self.pace.set_share(*self.worker_context.share.lock());
+        self.pace.set_tempo(self.worker_context.tempo());
         if !self.is_over(now) {
             self.advance_pace(now);
             self.worker_context.tick_probes(now);

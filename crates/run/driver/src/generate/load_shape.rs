@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use plan::Plan;
+use plan::{Plan, Shaping};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -15,6 +15,8 @@ const LENGTH: Duration = Duration::from_millis(1500);
 const RATE_A_HOT_KEY: u32 = 500;
 /// The share of periods whose writes come in bursts.
 const BURSTY: f64 = 0.2;
+/// While a backlog grows or shrinks, the other kind of operation must still be sent often enough to show that it is served.
+const BACKLOG_TILT: f64 = 0.75;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LoadShape {
@@ -24,25 +26,33 @@ pub struct LoadShape {
     pub write_once_share: f64,
     /// If set, each such period has all its writes first and all its reads after them.
     pub burst_period: Option<Duration>,
+    /// How far the mix leans towards writes, from -1 for as few as its mean allows to 1 for as many.
+    pub tilt: f64,
 }
 
 pub struct LoadShapes {
     /// `None` if the plan does not let the load vary.
     seed: Option<u64>,
     least_hot_keys: u64,
+    shaping: Shaping,
 }
 
 impl LoadShape {
     /// The load exactly as the plan gives it.
-    pub const PLAIN: LoadShape = LoadShape { hot_keys: None, write_once_share: 0.0, burst_period: None };
+    pub const PLAIN: LoadShape =
+        LoadShape { hot_keys: None, write_once_share: 0.0, burst_period: None, tilt: 0.0 };
     /// The keys that are least likely to have been written lately.
     pub const COLD: LoadShape = LoadShape { write_once_share: 1.0, ..LoadShape::PLAIN };
 }
 
 impl LoadShapes {
     pub fn of(plan: &Plan) -> LoadShapes {
-        let least_hot_keys = (plan.workload.rate / RATE_A_HOT_KEY).max(1).into();
-        LoadShapes { seed: plan.workload.vary.then_some(plan.seed), least_hot_keys }
+        let least_hot_keys = (plan.workload.peak_rate() / RATE_A_HOT_KEY).max(1).into();
+        LoadShapes {
+            seed: plan.workload.vary.then_some(plan.seed),
+            least_hot_keys,
+            shaping: plan.workload.shaping(),
+        }
     }
 
     /// The shape of the load `elapsed` after it began.
@@ -50,14 +60,20 @@ impl LoadShapes {
         let Some(seed) = self.seed else { return LoadShape::PLAIN };
         let number = (elapsed.as_millis() / LENGTH.as_millis()) as u64;
         let mut rng = SmallRng::seed_from_u64(seed.rotate_left(32) ^ number);
-        let (hot_keys, write_once_share) = match rng.random_range(0..4) {
-            0 => (Some(self.least_hot_keys << rng.random_range(0..3)), 0.25),
-            1 => (None, 0.8),
+        let Shaping { hot_share, cold_share, backlog, .. } = self.shaping;
+        let (hot_keys, write_once_share) = match f64::from(rng.random_range(0..100)) / 100.0 {
+            lot if lot < hot_share => (Some(self.least_hot_keys << rng.random_range(0..3)), 0.25),
+            lot if lot < hot_share + cold_share => (None, 0.8),
             _ => (None, 0.4),
         };
         let burst_period =
             rng.random_bool(BURSTY).then(|| Duration::from_millis(25 << rng.random_range(1..4)));
-        LoadShape { hot_keys, write_once_share, burst_period }
+        let tilt = match backlog.map(|length| elapsed.as_millis() / length.as_millis() % 2) {
+            None => 0.0,
+            Some(0) => BACKLOG_TILT,
+            Some(_) => -BACKLOG_TILT,
+        };
+        LoadShape { hot_keys, write_once_share, burst_period, tilt }
     }
 }
 
@@ -66,7 +82,24 @@ mod tests {
     use super::*;
 
     fn shapes(seed: Option<u64>) -> Vec<LoadShape> {
-        (0..80).map(|number| LoadShapes { seed, least_hot_keys: 4 }.at(LENGTH * number)).collect()
+        shaped(seed, Shaping::default())
+    }
+
+    fn shaped(seed: Option<u64>, shaping: Shaping) -> Vec<LoadShape> {
+        (0..80).map(|number| LoadShapes { seed, least_hot_keys: 4, shaping }.at(LENGTH * number)).collect()
+    }
+
+    #[test]
+    fn the_plan_gives_the_shares_of_hot_and_cold_periods_and_a_backlog_shrinks_as_fast_as_it_grew() {
+        let backlog = Some(LENGTH * 2);
+        let shapes =
+            shaped(Some(1), Shaping { hot_share: 0.8, cold_share: 0.0, backlog, ..Shaping::default() });
+        assert!((55..75).contains(&shapes.iter().filter(|shape| shape.hot_keys.is_some()).count()));
+        assert!(shapes.iter().all(|shape| shape.write_once_share < 0.5));
+        assert_eq!(
+            Vec::from_iter(shapes[..5].iter().map(|shape| shape.tilt)),
+            [0.75, 0.75, -0.75, -0.75, 0.75]
+        );
     }
 
     #[test]

@@ -6,6 +6,7 @@ use plan::Workload;
 use rand::Rng;
 
 use crate::engine::job::Intent;
+use crate::generate::load_shape::LoadShape;
 
 pub struct Mix {
     /// Each intent with its cumulative weight. The writes come first.
@@ -43,12 +44,13 @@ impl Mix {
     }
 
     /// With a `burst_period`, writes take their share of the time, and not of each moment's operations.
-    pub fn draw(&self, rng: &mut impl Rng, burst_period: Option<Duration>, elapsed: Duration) -> Intent {
-        let lots = match burst_period.map(|period| elapsed.div_duration_f64(period).fract()) {
+    pub fn draw(&self, rng: &mut impl Rng, shape: &LoadShape, elapsed: Duration) -> Intent {
+        let planned = self.write_weight as f64 / self.total_weight as f64;
+        let write_share = planned + shape.tilt * planned.min(1.0 - planned);
+        let phase = shape.burst_period.map(|period| elapsed.div_duration_f64(period).fract());
+        let lots = match phase.or_else(|| (shape.tilt != 0.0).then(|| rng.random())) {
             None => 0..self.total_weight,
-            Some(phase) if phase < self.write_weight as f64 / self.total_weight as f64 => {
-                0..self.write_weight
-            }
+            Some(phase) if phase < write_share => 0..self.write_weight,
             Some(_) => self.write_weight..self.total_weight,
         };
         let lot = rng.random_range(lots);

@@ -13,7 +13,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::availability::activity::{RecentActivity, placing};
 use crate::engine::context::WorkerContext;
-use crate::{Begin, Pacing, Prepare, Prepared, Progress, Settings, Shares, Stop, Suspend, Undelivered};
+use crate::{
+    Begin, Burst, Pacing, Prepare, Prepared, Progress, Settings, Shares, Stop, Suspend, Undelivered,
+};
 
 use super::Driver;
 
@@ -107,6 +109,14 @@ impl Driver {
         }
         pause.set(is_paused, Instant::now());
         self.paced.notify_one();
+        Ok(())
+    }
+
+    pub(super) async fn burst(self: Arc<Self>, Burst { until }: Burst) -> anyhow::Result<()> {
+        let WorkerContext { follower, burst_until, .. } = &*self.worker_context;
+        if follower.is_fresh() {
+            *burst_until.lock() = Some(Instant::now() + until.since(follower.now().middle()));
+        }
         Ok(())
     }
 

@@ -111,6 +111,7 @@ async fn serve_as_given(
         .on(Driver::prepare)
         .on(Driver::begin)
         .on(Driver::pace)
+        .on(Driver::burst)
         .on(Driver::take_share)
         .on(Driver::suspend)
         .on(Driver::poll)
@@ -280,6 +281,7 @@ impl Driver {
             flushing: Default::default(),
             saturation: Default::default(),
             share: 1.0.into(),
+            burst_until: None.into(),
         });
         let writer = Writer::open(context, settings.policy, settings.recorded_workers()?, clock).await?;
         let handles: Vec<_> = numbers.map(|number| writer.handle(number)).collect();

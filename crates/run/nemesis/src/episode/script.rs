@@ -22,8 +22,8 @@ use crate::episode::node_event::{Armed, Found, shard_change};
 use crate::episode::step::RunningStep;
 use crate::episode::tolerance::Losses;
 use crate::executor::{Executor, RunningEpisode, StepContext};
-use crate::journal;
 use crate::schedule::Turn;
+use crate::{bursts, journal};
 
 /// The pause between two queries for the leader is the wait so far, divided by this.
 const LEADER_POLL_SHARE: u32 = 100;
@@ -136,7 +136,32 @@ impl ScriptRun<'_> {
         let script = &self.turn.script;
         let steps = join_all(script.steps.iter().enumerate().map(|(index, step)| self.run_step(index, step)));
         let events = join_all(script.events.iter().map(|(name, event)| self.await_event(name, event)));
-        tokio::join!(steps, events);
+        tokio::select! {
+            biased;
+            () = self.offer_bursts() => {}
+            _ = async { tokio::join!(steps, events) } => {}
+        }
+    }
+
+    /// Lets the load burst just before each step begins or ends, and while the script waits for a write. Never returns.
+    async fn offer_bursts(&self) {
+        let (Executor { bursts, cluster, traffic, plan, .. }, script) = (self.executor, &self.turn.script);
+        let offer = async |cue: &Cue| {
+            self.wait_for(&Cue { delay: cue.delay.saturating_sub(bursts::LEAD), ..cue.clone() }).await;
+            let has_missed =
+                |name: &String| script.events[name].on.has_parties() && !self.found.lock().contains_key(name);
+            if !matches!(&cue.after, Anchor::Event(name) if has_missed(name))
+                && bursts.offer(cluster.now().latest)
+            {
+                traffic.hasten_poll();
+            }
+        };
+        if plan.workload.shaping().burst_rate.is_some() {
+            let writes = script.events.values().filter(|it| it.on == Occurrence::Write).map(|it| &it.from);
+            join_all(script.steps.iter().flat_map(|step| [&step.at, &step.until]).chain(writes).map(offer))
+                .await;
+        }
+        std::future::pending().await
     }
 
     async fn wait_for(&self, cue: &Cue) {

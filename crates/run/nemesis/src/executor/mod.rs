@@ -29,6 +29,7 @@ pub use self::operations::stop_timeout;
 use self::relay_lags::RelayLags;
 use self::running::RunningEpisodes;
 pub(crate) use self::running::{RunningEpisode, StepContext};
+use crate::bursts::Bursts;
 use crate::cluster::Cluster;
 use crate::cluster::network::Network;
 use crate::journal::Incidents;
@@ -77,6 +78,7 @@ pub(crate) struct Executor {
     /// Held while a command inside a node may change the shared folder.
     shared_folder: tokio::sync::Mutex<()>,
     pub suspension: Suspension,
+    pub bursts: Bursts,
     pub finishing: CancellationToken,
 }
 
@@ -132,6 +134,7 @@ impl Executor {
             windows: Windows::new(cluster.clone(), log.clone(), !episodes.is_empty()).await?,
             leaders,
             network: Network::of(&plan),
+            bursts: Bursts::of(&plan),
             open_checks: OpenChecks::of(log.read(0).await?),
             plan,
             store,

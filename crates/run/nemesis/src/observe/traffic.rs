@@ -113,6 +113,11 @@ impl Traffic {
         self.reports.subscribe()
     }
 
+    /// Has the controller poll the nemesis at once.
+    pub fn hasten_poll(&self) {
+        self.subscribed.notify_one();
+    }
+
     /// Whether the nemesis is waiting for a report, or begins to `within` that time.
     pub async fn is_awaited(&self, within: Duration) -> bool {
         self.reports.receiver_count() > 0 || timeout(within, self.subscribed.notified()).await.is_ok()

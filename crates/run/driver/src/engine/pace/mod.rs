@@ -13,14 +13,26 @@ const STALL: Duration = Duration::from_millis(50);
 /// How often dropped operations are attributed. Many commits long, and short enough to follow a fault.
 const PERIOD: Duration = Duration::from_millis(100);
 
+/// What the controller has last said of a driver's rate.
+#[derive(Clone, Copy)]
+pub struct Tempo {
+    /// See [`Shares`](crate::Shares).
+    pub share: f64,
+    pub burst_until: Option<Instant>,
+}
+
 /// Offers operations by the clock, however fast or slowly the store answers.
 pub struct Pace {
     /// Operations a second, or `None` for as many as the workers can do.
     rate: Option<f64>,
     workers: usize,
-    /// The time for which load has been offered, weighted by `share`.
+    /// The time for which load has been offered, weighted by the driver's share.
     elapsed: Duration,
-    share: f64,
+    tempo: Tempo,
+    /// What a burst adds to the rate.
+    burst_rate: f64,
+    /// The operations of a burst that are due. They are beyond the plan's rate, so none counts as offered or as missed.
+    extra: f64,
     advanced: Instant,
     offered: u64,
     due: u64,
@@ -64,7 +76,9 @@ impl Pace {
             rate,
             workers,
             elapsed: Duration::ZERO,
-            share: 1.0,
+            tempo: Tempo { share: 1.0, burst_until: None },
+            burst_rate: 0.0,
+            extra: 0.0,
             advanced: now,
             offered: 0,
             due: 0,
@@ -74,11 +88,21 @@ impl Pace {
         }
     }
 
+    /// A burst adds so many operations a second.
+    pub fn with_bursts(self, burst_rate: f64) -> Pace {
+        Pace { burst_rate, ..self }
+    }
+
     /// Offers the operations that are due by `now`, and drops those that overflow the backlog. `store_share` is the
     /// share of the workers' time since the last call in which the store held them up.
     pub fn advance(&mut self, now: Instant, store_share: impl FnOnce() -> f64) {
         let passed = now - std::mem::replace(&mut self.advanced, now);
-        self.elapsed += passed.mul_f64(self.share);
+        self.elapsed += passed.mul_f64(self.tempo.share);
+        self.extra = match self.tempo.burst_until {
+            Some(until) if now <= until => (self.extra + self.burst_rate * passed.as_secs_f64())
+                .min(1.0 + self.burst_rate * STALL.as_secs_f64()),
+            _ => 0.0,
+        };
         let (new, most) = match self.rate {
             Some(rate) => {
                 let over = |time: Duration| (time.as_secs_f64() * rate) as u64;
@@ -109,9 +133,8 @@ impl Pace {
         self.advanced = now;
     }
 
-    /// See [`Shares`](crate::Shares).
-    pub fn set_share(&mut self, share: f64) {
-        self.share = share;
+    pub fn set_tempo(&mut self, tempo: Tempo) {
+        self.tempo = tempo;
     }
 
     fn end_period(&mut self) -> u64 {
@@ -123,11 +146,14 @@ impl Pace {
     }
 
     pub fn is_due(&self) -> bool {
-        self.due > 0
+        self.due > 0 || self.extra >= 1.0
     }
 
     pub fn spend(&mut self) {
-        self.due = self.due.saturating_sub(1);
+        match self.due {
+            0 => self.extra = (self.extra - 1.0).max(0.0),
+            _ => self.due -= 1,
+        }
         self.period.sent += 1;
     }
 }

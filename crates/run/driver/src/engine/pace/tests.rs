@@ -30,11 +30,30 @@ fn a_new_share_changes_the_rate_from_then_on() {
     let (scoreboard, start) = (Scoreboard::default(), Instant::now());
     let mut pace = Pace::new(Some(1000.0), WORKERS, scoreboard.clone(), start);
     let offered = [(1, 1.0), (2, 1.5), (3, 0.5)].map(|(second, share)| {
-        pace.set_share(share);
+        pace.set_tempo(Tempo { share, burst_until: None });
         pace.advance(start + Duration::from_secs(second), || 0.0);
         scoreboard.progress(Waits::default()).counts.offered
     });
     assert_eq!(offered, [1000, 2500, 3000]);
+}
+
+#[test]
+fn a_burst_adds_to_the_rate_until_it_ends_and_is_never_owed() {
+    let sent_and_counted = |most_a_tick: u64| {
+        let (scoreboard, start, mut sent) = (Scoreboard::default(), Instant::now(), 0);
+        let mut pace = Pace::new(Some(200.0), WORKERS, scoreboard.clone(), start).with_bursts(800.0);
+        pace.set_tempo(Tempo { share: 1.0, burst_until: Some(start + Duration::from_secs(1)) });
+        for tick in 1..=400 {
+            pace.advance(start + Duration::from_millis(tick * 5), || 0.0);
+            for _ in 0..most_a_tick {
+                sent += u64::from(pace.is_due());
+                pace.spend();
+            }
+        }
+        let counts = scoreboard.progress(Waits::default()).counts;
+        [sent, counts.offered, counts.missed]
+    };
+    assert_eq!([100, 1].map(sent_and_counted), [[1200, 400, 0], [400, 400, 0]]);
 }
 
 #[test]

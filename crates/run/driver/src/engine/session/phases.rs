@@ -199,7 +199,8 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         self.shared.survey().await;
         stop.run_until_cancelled(self.shared.worker_context.follower.fresh()).await;
         let pace =
-            Pace::new(self.settings.rate(), self.idle.len(), self.shared.scoreboard.clone(), Instant::now());
+            Pace::new(self.settings.rate(), self.idle.len(), self.shared.scoreboard.clone(), Instant::now())
+                .with_bursts(self.settings.added_by_bursts());
         let turns = Turns::new(pace, ProbeRate::new(&self.settings.plan, self.idle.len()));
         let phase =
             Phase { load: Some((since, turns)), writes: Some(Kind::Write), over: stop, ..Phase::default() };
@@ -396,8 +397,8 @@ impl Shared {
                 self.worker_context.tick_probes(Instant::now());
                 let waited = self.awaiting_record.take_share(workers);
                 let is_able = self.worker_context.follower.is_fresh() && !self.worker_context.is_saturated();
-                let share = *self.worker_context.share.lock();
-                turns.tick(share, if is_able { waited } else { 1.0 }, is_paused.then(|| lanes.in_flight()));
+                let tempo = self.worker_context.tempo();
+                turns.tick(tempo, if is_able { waited } else { 1.0 }, is_paused.then(|| lanes.in_flight()));
                 // One turn lets a session end its step, and the next is for its retry.
                 while is_paused && self.worker_context.waits.lock().take_extra_probe() {
                     turns.release_one();

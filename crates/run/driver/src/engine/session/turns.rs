@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::availability::pause::ProbeRate;
-use crate::engine::pace::Pace;
+use crate::engine::pace::{Pace, Tempo};
 
 pub(super) struct Turns(Mutex<Queue>);
 
@@ -54,9 +54,9 @@ impl Turns {
     }
 
     /// Called every few milliseconds.
-    pub fn tick(&self, load_share: f64, tester_share: f64, probes_in_flight: Option<usize>) {
+    pub fn tick(&self, tempo: Tempo, tester_share: f64, probes_in_flight: Option<usize>) {
         let mut queue = self.0.lock();
-        queue.pace.set_share(load_share);
+        queue.pace.set_tempo(tempo);
         (queue.tester_share, queue.probes_in_flight) = (tester_share, probes_in_flight);
         queue.release();
     }

@@ -193,7 +193,7 @@ fn few_writes_go_unread_although_drivers_share_hot_keys_and_their_writes_race() 
     let (mut blind_writes, mut writes, mut unread, mut races) = (0, 0, 0, 0);
     for now in 0..OPERATIONS {
         let hot_keys = (now / 1500 % 4 == 0).then_some(2);
-        let load_shape = LoadShape { hot_keys, write_once_share: 0.4, burst_period: None };
+        let load_shape = LoadShape { hot_keys, write_once_share: 0.4, ..LoadShape::PLAIN };
         let generator = &mut generators[now as usize % 2];
         let Draw { key, intent, .. } = generator.draw(&load_shape, Duration::from_millis(now));
         generator.issued(key);
