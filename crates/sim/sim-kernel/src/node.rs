@@ -27,6 +27,7 @@ pub struct Node {
     pub locks: Locks,
     pub ports: Ports,
     pub timer_files: BTreeSet<FileId>,
+    pub signal_files: BTreeSet<FileId>,
     pub is_log_watched: bool,
     pub is_off: bool,
     pub boot_id: u128,
@@ -84,6 +85,7 @@ impl Kernel {
             locks: Locks::default(),
             ports: Ports::default(),
             timer_files: BTreeSet::new(),
+            signal_files: BTreeSet::new(),
             is_log_watched: false,
             is_off: false,
             boot_id: random.random(),
@@ -159,6 +161,7 @@ impl Kernel {
                 }
             }
             self.on_alarm(pid);
+            self.update_posix_timers(pid);
         }
         self.nodes[node].timer_files.clone().into_iter().for_each(|file| self.update_timer_file(file));
     }

@@ -13,6 +13,8 @@ use crate::process::Pid;
 pub enum Timer {
     Wake(Pid),
     Alarm(Pid),
+    /// With its id in that process.
+    Posix(Pid, i32),
     Expiry(FileId),
     Arrival(Box<Packet>),
     Retransmit(EndId),
@@ -62,6 +64,7 @@ impl Kernel {
         match timer {
             Timer::Wake(thread) => self.wake(thread),
             Timer::Alarm(process) => self.on_alarm(process),
+            Timer::Posix(process, id) => self.on_posix_timer(process, id),
             Timer::Expiry(file) => self.update_timer_file(file),
             Timer::Arrival(packet) => self.receive_packet(*packet),
             Timer::Retransmit(end) => self.on_retransmit_timer(end),

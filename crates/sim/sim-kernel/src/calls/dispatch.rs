@@ -30,6 +30,11 @@ impl Kernel {
             Sysno::alarm => self.alarm(a as u32),
             Sysno::setitimer => self.setitimer(ia, Some(b), c),
             Sysno::getitimer => self.setitimer(ia, None, b),
+            Sysno::timer_create => self.timer_create(ia, b, c),
+            Sysno::timer_settime => self.timer_settime(ia, ib, Some(c), d),
+            Sysno::timer_gettime => self.timer_settime(ia, 0, None, b),
+            Sysno::timer_getoverrun => self.timer_getoverrun(ia),
+            Sysno::timer_delete => self.timer_delete(ia),
 
             // Threads and processes.
             Sysno::futex => self.futex(arguments),
@@ -58,6 +63,8 @@ impl Kernel {
             Sysno::rt_sigsuspend => self.mask_signals_in_call(a, b).and_then(|()| self.wait(Restart::Never)),
             Sysno::pause => self.wait(Restart::Never),
             Sysno::sigaltstack => self.sigaltstack(a, b),
+            Sysno::signalfd => self.signalfd(ia, b, c, 0),
+            Sysno::signalfd4 => self.signalfd(ia, b, c, id),
             Sysno::kill => self.kill(ia, ib),
             Sysno::tkill => self.tgkill(None, ia, ib),
             Sysno::tgkill => self.tgkill(Some(ia), ib, ic),
@@ -176,6 +183,7 @@ impl Kernel {
             Sysno::open => self.openat(AT_FDCWD, a, ib, c as u32),
             Sysno::creat => self.openat(AT_FDCWD, a, O_CREAT | O_WRONLY | O_TRUNC, b as u32),
             Sysno::openat => self.openat(ia, b, ic, d as u32),
+            Sysno::memfd_create => self.memfd_create(a, ib),
             Sysno::lseek => self.lseek(ia, b as i64, ic),
             Sysno::getdents64 => self.getdents(ia, b, c as u32),
             Sysno::stat => self.stat(follow(a), b),

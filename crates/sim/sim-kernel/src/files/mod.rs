@@ -55,6 +55,8 @@ pub enum Kind {
     Socket(Socket),
     Event(counters::EventCounter),
     Timer(counters::TimerFile),
+    /// A `signalfd`, with its set.
+    Signals(u64),
     Epoll(epoll::Epoll),
 }
 
@@ -84,6 +86,10 @@ impl Kernel {
         if self.files[id].references > 0 {
             return;
         }
+        // A `connect` waits for room in a listener that it does not hold.
+        if matches!(self.files[id].kind, Kind::Socket(_)) {
+            self.notify(id, 0);
+        }
         let Some(file) = self.files.remove(id) else { return };
         file.watchers.iter().for_each(|&(epoll, fd)| self.forget_interest(epoll, (fd, id)));
         match file.kind {
@@ -94,6 +100,7 @@ impl Kernel {
                 self.timers.cancel(&mut timer.timer);
                 self.nodes[file.node].timer_files.remove(&id);
             }
+            Kind::Signals(_) => _ = self.nodes[file.node].signal_files.remove(&id),
             Kind::Epoll(epoll) => self.close_epoll(id, epoll),
             Kind::Output(..) | Kind::Event(_) => {}
         }
@@ -107,6 +114,7 @@ impl Kernel {
             Kind::Socket(socket) => self.socket_readiness(socket),
             Kind::Event(counter) => counter.readiness(),
             Kind::Timer(timer) => events_if(timer.expirations > 0, READABLE),
+            &Kind::Signals(set) => self.signal_file_readiness(set),
             Kind::Epoll(epoll) => events_if(self.has_ready_interest(epoll), READABLE),
         }
     }
@@ -126,7 +134,7 @@ impl Kernel {
         }
     }
 
-    fn wake_at_next_event(&mut self, id: FileId) {
+    pub(crate) fn wake_at_next_event(&mut self, id: FileId) {
         let waiters = &mut self.files[id].waiters;
         if !waiters.contains(&self.current.thread) {
             waiters.push(self.current.thread);

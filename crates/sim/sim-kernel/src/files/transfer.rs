@@ -44,6 +44,7 @@ impl Kernel {
             Kind::Pipe(ends) => self.read_pipe(&transfer, ends),
             Kind::Socket(_) => self.receive(&transfer),
             Kind::Event(_) | Kind::Timer(_) => self.read_counter(&transfer),
+            Kind::Signals(set) => self.read_signals(&transfer, set),
             Kind::Output(..) | Kind::Epoll(_) => fail(EINVAL),
         }
     }
@@ -57,7 +58,7 @@ impl Kernel {
             Kind::Socket(_) => self.send(&transfer),
             Kind::Output(guest, stream) => self.write_output(&transfer, guest, stream),
             Kind::Event(_) => self.add_to_counter(&transfer),
-            Kind::Timer(_) | Kind::Epoll(_) => fail(EINVAL),
+            Kind::Timer(_) | Kind::Signals(_) | Kind::Epoll(_) => fail(EINVAL),
         }
     }
 

@@ -46,7 +46,8 @@ const NODE_FILES: [&str; 26] = [
     "/sys/devices/system/cpu/possible",
     "/sys/devices/system/cpu/present",
 ];
-const PROCESS_FILES: [&str; 8] = ["cmdline", "exe", "fd", "limits", "maps", "stat", "statm", "status"];
+const PROCESS_FILES: [&str; 9] =
+    ["cmdline", "comm", "exe", "fd", "limits", "maps", "stat", "statm", "status"];
 
 pub fn is_invented(path: &[u8]) -> bool {
     let is_within = |tree: &str| tree.as_bytes() == path || entry_towards(tree.as_bytes(), path).is_some();
@@ -66,8 +67,9 @@ impl Kernel {
     pub(super) fn invented_paths(&self) -> Vec<String> {
         let Pid(pid) = self.current.process;
         let descriptors = self.process().descriptors.numbers().map(|fd| format!("/proc/{pid}/fd/{fd}"));
-        let of_process = PROCESS_FILES.map(|name| format!("/proc/{pid}/{name}"));
-        NODE_FILES.map(str::to_owned).into_iter().chain(of_process).chain(descriptors).collect()
+        let of_process = |Pid(pid): &Pid| PROCESS_FILES.map(|name| format!("/proc/{pid}/{name}"));
+        let of_processes = self.node().processes.iter().flat_map(of_process);
+        NODE_FILES.map(str::to_owned).into_iter().chain(of_processes).chain(descriptors).collect()
     }
 
     pub(super) fn invented(&self, viewer: Viewer, path: &[u8]) -> Option<Content> {
@@ -130,7 +132,8 @@ impl Kernel {
         let process = self.processes.get(pid).filter(|process| process.exit.is_none())?;
         let (Pid(id), parent, threads) =
             (pid, process.parent.map_or(1, |parent| parent.0), process.threads.len());
-        let program = String::from_utf8_lossy(process.program.rsplit(|&byte| byte == b'/').next()?);
+        let program = self.threads[*process.threads.first()?].name.split(|&byte| byte == 0).next()?;
+        let program = String::from_utf8_lossy(program);
         let (ticks, bytes) = (process.cpu_time / (10 * MILLISECOND), RESIDENT_PAGES << 12);
         Some(match name {
             "" | "fd" => Content::Directory(None),
@@ -138,6 +141,7 @@ impl Kernel {
             "cmdline" => Content::Text(
                 process.arguments.iter().flat_map(|word| word.iter().copied().chain([0])).collect(),
             ),
+            "comm" => text(format!("{program}\n")),
             "limits" => text(format!(
                 "Limit                     Soft Limit           Hard Limit           Units\n\
                  Max open files            {MAX_DESCRIPTORS:<21}{MAX_DESCRIPTORS:<21}files\n"
@@ -152,8 +156,10 @@ impl Kernel {
             )),
             "statm" => text(format!("{RESIDENT_PAGES} {RESIDENT_PAGES} 0 0 0 0 0\n")),
             "status" => text(format!(
-                "Name:\t{program}\nState:\tR (running)\nPid:\t{id}\nPPid:\t{parent}\nVmRSS:\t{} kB\nThreads:\t{threads}\n",
-                bytes >> 10
+                "Name:\t{program}\nState:\tR (running)\nTgid:\t{id}\nPid:\t{id}\nPPid:\t{parent}\n\
+                 Uid:{ids}\nGid:{ids}\nVmRSS:\t{} kB\nThreads:\t{threads}\n",
+                bytes >> 10,
+                ids = format!("\t{USER}").repeat(4)
             )),
             _ => {
                 let fd = name.strip_prefix("fd/")?.parse().ok()?;

@@ -14,6 +14,7 @@ mod locks;
 mod names;
 mod open;
 mod paths;
+mod special;
 mod status;
 mod volumes;
 
@@ -29,7 +30,7 @@ pub use self::locks::Locks;
 pub use self::paths::{Target, Viewer, join};
 pub use self::volumes::Volumes;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Volume {
     Disk,
     /// What a reboot empties.
@@ -38,7 +39,7 @@ pub enum Volume {
     Shared,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Inode {
     pub node: NodeIndex,
     pub volume: Volume,

@@ -55,6 +55,7 @@ impl Kernel {
         let (is_directory, writes) = (self.is_directory(place), flags & (O_ACCMODE | O_TRUNC) != O_RDONLY);
         ensure(is_directory || flags & O_DIRECTORY == 0, ENOTDIR)?;
         ensure(flags & O_PATH != 0 || self.link_target(place).is_none(), ELOOP)?;
+        ensure(flags & O_PATH != 0 || self.status_of(place).mode & S_IFMT != S_IFSOCK, ENXIO)?;
         ensure(!is_directory || !writes && flags & O_CREAT == 0, EISDIR)?;
         ensure(
             !writes || !matches!(place.content(), Some(Content::HostFile { .. } | Content::Text(_))),

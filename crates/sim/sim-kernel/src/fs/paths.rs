@@ -161,7 +161,10 @@ impl Kernel {
 
     /// The path that a call gives by a directory's descriptor and an address, made absolute.
     pub(super) fn absolute_path(&self, directory: i32, address: u64) -> Outcome<Vec<u8>> {
-        let path = self.read_path(address)?;
+        self.make_absolute(directory, self.read_path(address)?)
+    }
+
+    pub(super) fn make_absolute(&self, directory: i32, path: Vec<u8>) -> Outcome<Vec<u8>> {
         ensure(!path.is_empty(), ENOENT)?;
         if path.starts_with(b"/") {
             return Ok(path);

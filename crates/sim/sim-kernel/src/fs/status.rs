@@ -38,6 +38,7 @@ impl Kernel {
                 let (kind, size) = match &inode.attributes.kind {
                     Kind::Directory => (S_IFDIR, BLOCK),
                     Kind::Symlink(target) => (S_IFLNK, target.len() as u64),
+                    Kind::Socket => (S_IFSOCK, 0),
                     _ => (S_IFREG, inode.contents.size),
                 };
                 return Status {

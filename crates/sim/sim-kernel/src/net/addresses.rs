@@ -50,19 +50,23 @@ impl Kernel {
         Ok(SocketAddrV4::new(Ipv4Addr::new(a, b, c, d), u16::from_be_bytes([high, low])))
     }
 
-    /// `None` is the address of a Unix socket that has no name.
     pub(super) fn write_address(
         &mut self,
-        value: Option<SocketAddrV4>,
+        value: SocketAddrV4,
         address: u64,
         length_address: u64,
     ) -> Outcome<()> {
-        let bytes = match value {
-            Some(value) => {
-                [&[AF_INET as u8, 0][..], &value.port().to_be_bytes(), &value.ip().octets(), &[0; 8]].concat()
-            }
-            None => vec![AF_UNIX as u8, 0],
-        };
+        let bytes =
+            [&[AF_INET as u8, 0][..], &value.port().to_be_bytes(), &value.ip().octets(), &[0; 8]].concat();
+        self.write_raw_address(&bytes, address, length_address)
+    }
+
+    pub(super) fn write_raw_address(
+        &mut self,
+        bytes: &[u8],
+        address: u64,
+        length_address: u64,
+    ) -> Outcome<()> {
         let room = self.read_u32(length_address)?;
         ensure(room as i32 >= 0, EINVAL)?;
         self.write_bytes(address, &bytes[..bytes.len().min(room as usize)])?;

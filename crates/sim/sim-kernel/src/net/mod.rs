@@ -1,4 +1,4 @@
-//! TCP and UDP over IPv4 between nodes, and pairs of Unix sockets.
+//! TCP and UDP over IPv4 between nodes, and Unix stream sockets.
 //!
 //! Rules act on single packets, as on the real engine. So a cut loses acknowledgements too, and a heal is noticed only at the
 //! next retransmission.
@@ -12,6 +12,7 @@ mod setup;
 mod streams;
 mod tcp;
 mod udp;
+mod unix;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -21,7 +22,7 @@ use sim_protocol::NodeIndex;
 pub use self::addresses::Ports;
 pub use self::connection::EndId;
 pub use self::link::Packet;
-use crate::files::PipeEnds;
+use crate::files::{FileId, PipeEnds};
 
 #[derive(Default)]
 pub struct Network {
@@ -29,11 +30,13 @@ pub struct Network {
     links: link::Links,
     ends: BTreeMap<EndId, connection::End>,
     connections_begun: u64,
+    unix_names: BTreeMap<unix::Key, FileId>,
 }
 
 pub struct Socket {
     state: State,
     is_unix: bool,
+    unix: unix::Unix,
     /// The address that it has in its node's [`Ports`].
     bound: Option<SocketAddrV4>,
     options: options::Options,
@@ -49,6 +52,11 @@ enum State {
     Connected {
         end: EndId,
         is_reported: bool,
+    },
+    /// With the sockets that `accept` will return.
+    UnixListening {
+        waiting: VecDeque<FileId>,
+        backlog: usize,
     },
     Paired(PipeEnds),
     Udp(udp::Mailbox),

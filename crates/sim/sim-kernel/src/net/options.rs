@@ -146,7 +146,7 @@ impl Kernel {
 
     pub(crate) fn getsockopt(&mut self, fd: i32, name: Name, address: u64, length_address: u64) -> Outcome {
         let file = self.file_of_call(fd)?;
-        let Socket { state, is_unix, options, .. } = self.socket_in(file)?;
+        let Socket { state, is_unix, unix, options, .. } = self.socket_in(file)?;
         ensure(!is_unix || name.0 == SOL_SOCKET, EOPNOTSUPP)?;
         let number = |value: i32| value.to_le_bytes().to_vec();
         let bytes = match (name, describe(name), state) {
@@ -165,7 +165,10 @@ impl Kernel {
             ((SOL_SOCKET, SO_TYPE), ..) => number(SOCK_STREAM),
             ((SOL_SOCKET, SO_DOMAIN), ..) => number(if *is_unix { AF_UNIX } else { AF_INET }),
             ((SOL_SOCKET, SO_PROTOCOL), ..) => number(if *is_unix { 0 } else { IPPROTO_TCP }),
-            ((SOL_SOCKET, SO_ACCEPTCONN), ..) => number(matches!(state, State::Listening { .. }).into()),
+            ((SOL_SOCKET, SO_ACCEPTCONN), ..) => {
+                number(matches!(state, State::Listening { .. } | State::UnixListening { .. }).into())
+            }
+            ((SOL_SOCKET, SO_PEERCRED), ..) => unix.peer_credentials(),
             (_, Some((Shape::Timeout, _)), _) => {
                 time_words(options.get(name), MICROSECOND).map(u64::to_le_bytes).concat()
             }

@@ -15,11 +15,10 @@ use crate::files::{ALL_EVENTS, FileId, Kind, PipeEnds};
 
 const TYPE_FLAGS: i32 = SOCK_NONBLOCK | SOCK_CLOEXEC;
 const MAX_BACKLOG: u32 = 4096;
-const UNIX_BUFFER: usize = 208 << 10;
 
 impl Socket {
-    fn new(state: State, is_unix: bool) -> Socket {
-        Socket { state, is_unix, bound: None, options: Default::default() }
+    pub(super) fn new(state: State, is_unix: bool) -> Socket {
+        Socket { state, is_unix, unix: Default::default(), bound: None, options: Default::default() }
     }
 }
 
@@ -35,7 +34,8 @@ impl Kernel {
     pub(crate) fn socket(&mut self, domain: i32, kind: i32, protocol: i32) -> Outcome {
         match (domain, kind & !TYPE_FLAGS, protocol) {
             (AF_INET, SOCK_STREAM, 0 | IPPROTO_TCP) | (AF_UNIX, SOCK_STREAM | SOCK_DGRAM, 0) => {
-                let socket = Socket::new(State::Unconnected, domain == AF_UNIX);
+                let mut socket = Socket::new(State::Unconnected, domain == AF_UNIX);
+                socket.unix.is_datagram = kind & !TYPE_FLAGS == SOCK_DGRAM;
                 self.install_new(Kind::Socket(socket), kind & TYPE_FLAGS | O_RDWR)
             }
             (AF_INET, SOCK_DGRAM, 0 | IPPROTO_UDP) => {
@@ -54,22 +54,14 @@ impl Kernel {
         if kind & !TYPE_FLAGS != SOCK_STREAM {
             return unsupported("a pair of sockets that is not a stream");
         }
-        let [first, second] = [(); 2].map(|()| self.new_pipe(UNIX_BUFFER));
-        let files = [(first, second), (second, first)].map(|(input, output)| {
-            let socket =
-                Socket::new(State::Paired(PipeEnds { input: Some(input), output: Some(output) }), true);
-            let file = self.new_file(self.current.node, Kind::Socket(socket), kind & SOCK_NONBLOCK | O_RDWR);
-            (self.pipes[input].reader, self.pipes[output].writer) = (Some(file), Some(file));
-            file
-        });
+        let files = self.new_socket_pair(kind & SOCK_NONBLOCK);
         self.install_pair(files, kind & SOCK_CLOEXEC != 0, address)
     }
 
     pub(crate) fn bind(&mut self, fd: i32, address: u64, length: u32) -> Outcome {
         let file = self.file_of_call(fd)?;
         if self.socket_in(file)?.is_unix {
-            // A length of 2 asks for any name, which nothing can then learn or send to.
-            return if length == 2 { Ok(0) } else { unsupported("Unix sockets that have a name") };
+            return self.bind_unix(file, address, length);
         }
         self.bind_to(file, self.read_address(address, length)?).map(|()| 0)
     }
@@ -77,9 +69,10 @@ impl Kernel {
     pub(crate) fn listen(&mut self, fd: i32, backlog: i32) -> Outcome {
         let (file, wanted) = (self.file_of_call(fd)?, (backlog as u32).min(MAX_BACKLOG) as usize);
         match self.socket_mut(file)? {
+            Socket { is_unix: true, .. } => return self.listen_unix(file, wanted),
             Socket { state: State::Udp(_), .. } => return fail(EOPNOTSUPP),
             Socket { state: State::Listening { backlog, .. }, .. } => *backlog = wanted,
-            &mut Socket { state: State::Unconnected, is_unix: false, bound, .. } => {
+            &mut Socket { state: State::Unconnected, bound, .. } => {
                 match bound {
                     Some(address) => self.check_address_is_free(file, address)?,
                     None => self.bind_to(file, ANY)?,
@@ -97,6 +90,14 @@ impl Kernel {
         let listener = self.file_of_call(fd)?;
         ensure(flags & !TYPE_FLAGS == 0, EINVAL)
             .and(ensure(!self.socket_in(listener)?.is_udp(), EOPNOTSUPP))?;
+        if self.socket_in(listener)?.is_unix {
+            let (fd, peer) = self.accept_unix(listener, flags)?;
+            return if address == 0 {
+                Ok(fd)
+            } else {
+                self.write_raw_address(&peer, address, length_address).map(|()| fd)
+            };
+        }
         let State::Listening { accepted, .. } = &mut self.socket_mut(listener)?.state else {
             return fail(EINVAL);
         };
@@ -110,7 +111,7 @@ impl Kernel {
             Socket { options, ..Socket::new(State::Connected { end: id, is_reported: true }, false) };
         let fd = self.install_new(Kind::Socket(socket), flags | O_RDWR)?;
         if address != 0 {
-            self.write_address(Some(peer), address, length_address)?;
+            self.write_address(peer, address, length_address)?;
         }
         Ok(fd)
     }
@@ -121,8 +122,7 @@ impl Kernel {
             Socket { state: State::Connected { end, is_reported: false }, .. } => {
                 (end, self.call().progress > 0)
             }
-            // No Unix socket has a name, so there is none to reach.
-            Socket { state: State::Unconnected, is_unix: true, .. } => return fail(ENOENT),
+            Socket { is_unix: true, .. } => return self.connect_unix(file, address, length),
             Socket { state: State::Unconnected, .. } => {
                 (self.send_syn(file, self.read_address(address, length)?)?, true)
             }
@@ -171,15 +171,19 @@ impl Kernel {
     ) -> Outcome {
         let socket = self.socket_in(self.file_of_call(fd)?)?;
         let name = match socket.state {
-            State::Paired(_) => None,
-            State::Udp(Mailbox { route: Some(route), .. }) => Some(route[usize::from(of_peer)]),
+            _ if socket.is_unix && (!of_peer || matches!(socket.state, State::Paired(_))) => {
+                return self
+                    .write_raw_address(&socket.unix.address(of_peer), address, length_address)
+                    .map(|()| 0);
+            }
+            State::Udp(Mailbox { route: Some(route), .. }) => route[usize::from(of_peer)],
             State::Connected { end, .. } => {
                 let end = &self.network.ends[&end];
                 ensure(!of_peer || end.phase == Phase::Established, ENOTCONN)?;
-                Some(if of_peer { end.peer } else { end.local })
+                if of_peer { end.peer } else { end.local }
             }
             _ if of_peer => return fail(ENOTCONN),
-            _ => (!socket.is_unix).then(|| socket.bound.unwrap_or(ANY)),
+            _ => socket.bound.unwrap_or(ANY),
         };
         self.write_address(name, address, length_address).map(|()| 0)
     }
@@ -191,11 +195,14 @@ impl Kernel {
         match *state {
             State::Unconnected => return fail(ENOTCONN),
             State::Udp(_) => return self.shut_udp(file, reads, writes),
+            State::UnixListening { .. } if reads => {
+                return unsupported("shutting a Unix socket that listens");
+            }
             State::Listening { .. } if reads => {
                 let listening = std::mem::replace(state, State::Unconnected);
                 self.leave_state(listening);
             }
-            State::Listening { .. } => {}
+            State::Listening { .. } | State::UnixListening { .. } => {}
             // Shutting the input stops the peer's writes, and leaves what it has written.
             State::Paired(ends) => {
                 for output in [ends.input.filter(|_| reads), ends.output.filter(|_| writes)] {
@@ -222,6 +229,7 @@ impl Kernel {
         if let Some(address) = socket.bound {
             self.nodes[node].ports.release(address.port(), file);
         }
+        self.release_unix_name(socket.unix);
         self.leave_state(socket.state);
     }
 
@@ -234,6 +242,7 @@ impl Kernel {
                     self.abort(id, 0);
                 }
             }
+            State::UnixListening { waiting, .. } => self.refuse_unix(waiting),
             State::Connected { end, .. } => self.disown(end),
             State::Paired(ends) => {
                 let has_unread_input = self.unread_in_pipe(ends) > 0;

@@ -19,6 +19,7 @@ impl Kernel {
             State::Unconnected => WRITABLE | HANGUP,
             State::Udp(mailbox) => mailbox.readiness(),
             State::Listening { accepted, .. } => events_if(!accepted.is_empty(), READABLE),
+            State::UnixListening { waiting, .. } => events_if(!waiting.is_empty(), READABLE),
             State::Connected { end, .. } => self.network.ends[end].readiness(),
             &State::Paired(ends) => {
                 let (is_input_shut, is_output_shut) = self.shut_directions(ends);
@@ -35,7 +36,7 @@ impl Kernel {
         match socket.state {
             State::Unconnected => Ok(0),
             State::Udp(ref mailbox) => Ok(mailbox.next_length()),
-            State::Listening { .. } => fail(EINVAL),
+            State::Listening { .. } | State::UnixListening { .. } => fail(EINVAL),
             State::Connected { end, .. } => Ok(self.network.ends[&end].incoming.len()),
             State::Paired(ends) => Ok(self.unread_in_pipe(ends)),
         }
@@ -78,7 +79,7 @@ impl Kernel {
         };
         match sender {
             _ if from.0 == 0 => {}
-            Some(_) => self.write_address(sender, from.0, from.1)?,
+            Some(sender) => self.write_address(sender, from.0, from.1)?,
             None => self.write_u32(from.1, 0)?,
         }
         Ok((if flags & MSG_TRUNC != 0 { length } else { length.min(room) } as u64, length > room))
@@ -108,8 +109,8 @@ impl Kernel {
             }
             Socket { state: State::Paired(ends), .. } => self.write_pipe(transfer, ends),
             Socket { state: State::Udp(_), .. } => self.send_datagram(transfer, None),
-            // No Unix socket has a name, so there is none to send to.
-            Socket { is_unix: true, .. } => fail(ENOENT),
+            // No datagram socket has a name, so there is none to send to.
+            Socket { is_unix: true, ref unix, .. } => fail(if unix.is_datagram { ENOENT } else { ENOTCONN }),
             _ => self.broken_pipe(transfer.flags & MSG_NOSIGNAL == 0),
         }
     }

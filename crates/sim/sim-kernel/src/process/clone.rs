@@ -89,6 +89,7 @@ impl Kernel {
             pending: Vec::new(),
             alarm: Default::default(),
             started_at: self.now,
+            posix_timers: Default::default(),
             cpu_time: 0,
             ..*parent
         };

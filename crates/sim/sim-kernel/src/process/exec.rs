@@ -85,6 +85,7 @@ impl Kernel {
             pending: Vec::new(),
             alarm: Default::default(),
             started_at: self.now,
+            posix_timers: Default::default(),
             cpu_time: 0,
             exit: None,
         };
@@ -104,6 +105,7 @@ impl Kernel {
         let mask = self.thread().signals.mask;
         self.process().threads.clone().into_iter().for_each(|thread| self.remove_thread(thread));
         self.close_on_exec();
+        self.delete_posix_timers(pid);
         let process = self.process_mut();
         (process.program, process.arguments) = (program, arguments);
         signals::reset_handlers(&mut process.actions);

@@ -49,6 +49,7 @@ impl Kernel {
             (process.node, process.guest, process.space, process.directory.clone());
         process.threads.clone().into_iter().for_each(|thread| self.remove_thread(thread));
         self.leave_space(space);
+        self.delete_posix_timers(pid);
         self.close_all_descriptors(pid);
         self.release_place(&directory);
         self.release_vfork_caller(pid);

@@ -6,6 +6,8 @@ mod exit;
 mod frames;
 mod futex;
 mod identity;
+mod posix_timers;
+mod signal_files;
 mod signals;
 mod sleep;
 
@@ -57,6 +59,7 @@ pub struct Process {
     pending: Vec<SignalInfo>,
     alarm: sleep::Alarm,
     pub started_at: Nanos,
+    posix_timers: posix_timers::PosixTimers,
     pub cpu_time: Nanos,
     /// Set once it has ended. It then stays until its parent waits for it.
     pub exit: Option<Exit>,
@@ -76,7 +79,7 @@ pub struct Thread {
     pub id_to_store: Option<u64>,
     /// The futex that is cleared when it exits, or 0.
     id_to_clear: u64,
-    name: [u8; 16],
+    pub name: [u8; 16],
     signals: signals::ThreadSignals,
 }
 

@@ -111,7 +111,10 @@ impl ThreadSignals {
 }
 
 fn enqueue(pending: &mut Vec<SignalInfo>, info: SignalInfo) {
-    if info.signal >= FIRST_QUEUED_SIGNAL || pending.iter().all(|other| other.signal != info.signal) {
+    if info.signal >= FIRST_QUEUED_SIGNAL
+        || info.timer().is_some()
+        || pending.iter().all(|other| other.signal != info.signal)
+    {
         pending.push(info);
     }
 }
@@ -128,7 +131,10 @@ impl Kernel {
         };
         match process.threads.iter().copied().find(takes_it) {
             Some(thread) => self.signal_thread(thread, info),
-            None => enqueue(&mut self.processes[pid].pending, info),
+            None => {
+                enqueue(&mut self.processes[pid].pending, info);
+                self.notify_signal_files(pid);
+            }
         }
     }
 
@@ -142,10 +148,25 @@ impl Kernel {
             if thread.call.is_some() {
                 self.wake(id);
             }
+            self.notify_signal_files(pid);
         }
     }
 
-    fn pending_signals(&self) -> u64 {
+    /// Among the signals of the process and of each of its threads.
+    pub(super) fn find_pending(
+        &mut self,
+        pid: Pid,
+        is_it: impl Fn(&SignalInfo) -> bool,
+    ) -> Option<&mut SignalInfo> {
+        let has_it = |thread: &Pid| self.threads[*thread].signals.pending.iter().any(&is_it);
+        let list = match self.processes[pid].threads.iter().copied().find(has_it) {
+            Some(thread) => &mut self.threads[thread].signals.pending,
+            None => &mut self.processes[pid].pending,
+        };
+        list.iter_mut().find(|info| is_it(info))
+    }
+
+    pub(super) fn pending_signals(&self) -> u64 {
         self.thread()
             .signals
             .pending
@@ -159,15 +180,16 @@ impl Kernel {
     }
 
     /// Takes the pending signal of the set that has the lowest number.
-    fn take_signal(&mut self, set: u64) -> Option<SignalInfo> {
+    pub(super) fn take_signal(&mut self, set: u64) -> Option<SignalInfo> {
         let signal = (self.pending_signals() & set).trailing_zeros() as i32 + 1;
         let lists = [
             &mut self.threads[self.current.thread].signals.pending,
             &mut self.processes[self.current.process].pending,
         ];
-        lists.into_iter().find_map(|list| {
+        let taken = lists.into_iter().find_map(|list| {
             list.iter().position(|info| info.signal == signal).map(|index| list.remove(index))
-        })
+        });
+        taken.inspect(|&info| self.note_taken_signal(info))
     }
 
     /// Whether a call that the next signal interrupts is to be made again.

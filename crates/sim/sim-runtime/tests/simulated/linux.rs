@@ -49,6 +49,16 @@ fn udp() {
 }
 
 #[test]
+fn unix_sockets_with_a_name_and_memory_files() {
+    behaves_as_on_linux("unix", "", &[]);
+}
+
+#[test]
+fn posix_timers_signal_files_and_the_list_of_processes() {
+    behaves_as_on_linux("timers", "", &[]);
+}
+
+#[test]
 fn signals() {
     behaves_as_on_linux("signals", "", &[]);
 }
@@ -85,7 +95,7 @@ fn random_calls_on_memory() {
 
 #[test]
 fn these_programs_make_every_call_that_is_emulated() {
-    let scripts = ["tcp", "udp", "signals", "processes", "assorted"];
+    let scripts = ["tcp", "udp", "unix", "timers", "signals", "processes", "assorted"];
     let random = ["random_files", "random_descriptors", "random_memory"];
     let (programs, mut made) = (Programs::build(&[&scripts[..], &random].concat()), BTreeSet::new());
     for (name, arguments) in

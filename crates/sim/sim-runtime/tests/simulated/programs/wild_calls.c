@@ -14,11 +14,13 @@ static const int calls[] = {
     SYS_statfs, SYS_fstatfs, SYS_mlock, SYS_sync, SYS_syncfs, SYS_time, SYS_sched_getaffinity, SYS_getdents64, SYS_clock_gettime,
     SYS_clock_getres, SYS_epoll_wait, SYS_epoll_ctl, SYS_newfstatat, SYS_utimensat, SYS_fallocate, SYS_timerfd_create,
     SYS_timerfd_gettime, SYS_eventfd2, SYS_epoll_create1, SYS_getrandom, SYS_getcpu, SYS_munmap, SYS_execve,
+    SYS_timer_create, SYS_timer_gettime, SYS_timer_getoverrun, SYS_timer_delete, SYS_signalfd4,
 };
 // These have flags, of which most values end a simulation.
 static const int calls_with_flags[] = {
     SYS_open, SYS_openat, SYS_ioctl, SYS_fcntl, SYS_futex, SYS_sendto, SYS_recvfrom, SYS_sendmsg, SYS_recvmsg, SYS_setsockopt,
     SYS_getsockopt, SYS_timerfd_settime, SYS_clock_nanosleep, SYS_mprotect, SYS_mremap, SYS_madvise, SYS_sigaltstack,
+    SYS_timer_settime, SYS_memfd_create,
 };
 enum { ARENA_BYTES = 1 << 16 };
 static char *const arena = (char *)0x100000000000;
