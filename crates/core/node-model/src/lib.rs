@@ -21,6 +21,7 @@ mod observation;
 pub mod orphans;
 pub mod paths;
 pub mod processes;
+pub mod saved_disk;
 pub mod survey;
 pub mod triggers;
 

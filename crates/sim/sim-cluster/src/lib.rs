@@ -18,7 +18,7 @@ mod world;
 pub use clients::{Guest, Machine, Output, Process, Stdin};
 pub use cluster::{Cluster, ClusterSpec};
 pub use machine_pool::MachinePool;
-pub use node::NodeSpec;
+pub use node::{NodeSpec, UNPACKER};
 pub use nodes::supports;
 pub use sim_supervisor::{
     Config, Counters, DiskSpec, Exit, Failure, Launcher, MAX_DESCRIPTORS, Mount, PROGRAM, Simulation,

@@ -109,6 +109,12 @@ impl Cluster {
         self.at_node(node, |node, simulation| node.disk.snapshot(simulation, limit, to))
     }
 
+    /// Writes a tar archive of a stopped node's whole disk, for [`UNPACK_DISK`](fault_protocol::UNPACK_DISK). Fails if that
+    /// exceeds `limit` bytes.
+    pub fn save_disk(&self, node: NodeId, limit: u64, to: impl Write) -> Result<()> {
+        self.at_node(node, |node, simulation| node.disk.save_whole(simulation, limit, to))
+    }
+
     fn at_node<T>(&self, id: NodeId, act: impl FnOnce(&mut Node, &mut Simulation) -> Result<T>) -> Result<T> {
         self.with(|world| {
             world.simulation.failure().cloned().map_or(Ok(()), Err)?;

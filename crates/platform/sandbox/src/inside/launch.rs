@@ -104,6 +104,8 @@ pub fn exec(program: &Program, error_pipe: Option<RawFd>) -> Result<Infallible> 
     let (name, arguments) = program.command.split_first().context("the command is empty")?;
     SigSet::empty().thread_set_mask()?;
     if name == UNPACK_DISK {
+        // This closes the error pipe too, which tells init that the command has begun.
+        close_descriptors_but(None)?;
         return super::saved_disk::unpack_and_exit(arguments);
     }
     let (_, max_files) = getrlimit(Resource::RLIMIT_NOFILE)?;

@@ -89,6 +89,9 @@ pub struct NodeArguments {
     /// Confine an adapter program instead
     #[arg(long)]
     adapter: bool,
+    /// In a simulated node, unpack this saved disk instead, around the rendered files that are named after it
+    #[arg(long, num_args = 1.., allow_hyphen_values = true)]
+    unpack_disk: Vec<String>,
 }
 
 /// The body of `faultline node`. Call it before any thread starts.
@@ -96,6 +99,9 @@ pub fn node_main(arguments: NodeArguments) -> ExitCode {
     let outcome = match arguments {
         NodeArguments { adapter: true, .. } => adapter::run(),
         NodeArguments { disk_of: Some(_), .. } => crate::daemon::run().map(|()| ExitCode::SUCCESS),
+        NodeArguments { unpack_disk, .. } if !unpack_disk.is_empty() => {
+            saved_disk::unpack_and_exit(&unpack_disk).map(|never| match never {})
+        }
         _ => init::run().map(|()| ExitCode::SUCCESS),
     };
     outcome.unwrap_or_else(|error| {

@@ -12,13 +12,12 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use node_model::saved_disk::DAMAGE_LIST;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
 use crate::{Beneath, CONFIG};
 
-/// In [`CONFIG`] of a saved disk, the list of its damaged files. A disk that may have any other damage has no list.
-const SAVED_LIST: &str = ".faultline-unread-damage";
 const MAX_LIST_BYTES: u64 = 1 << 20;
 
 pub struct UnreadDamage {
@@ -86,7 +85,7 @@ impl UnreadDamage {
     pub fn write_list(&self) -> Result<()> {
         if self.last_read.is_none() && !self.files.is_empty() {
             let list = serde_json::to_vec(&Vec::from_iter(self.files.keys()))?;
-            Beneath::open(CONFIG)?.create(SAVED_LIST)?.write_all(&list)?;
+            Beneath::open(CONFIG)?.create(DAMAGE_LIST)?.write_all(&list)?;
         }
         Ok(())
     }
@@ -95,8 +94,8 @@ impl UnreadDamage {
     pub fn take_list(&mut self) {
         let take = || -> Result<Vec<PathBuf>> {
             let (folder, mut list) = (Beneath::open(CONFIG)?, Vec::new());
-            folder.read(SAVED_LIST)?.take(MAX_LIST_BYTES).read_to_end(&mut list)?;
-            folder.remove(SAVED_LIST.as_ref())?;
+            folder.read(DAMAGE_LIST)?.take(MAX_LIST_BYTES).read_to_end(&mut list)?;
+            folder.remove(DAMAGE_LIST.as_ref())?;
             Ok(serde_json::from_slice(&list)?)
         };
         match take() {

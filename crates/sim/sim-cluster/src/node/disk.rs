@@ -1,23 +1,20 @@
-//! A node's disk: its rendered files, its faults, and copies of it.
+//! A node's disk: its rendered files and its faults.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::io::{self, Read, Write};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
-use fault_protocol::{DATA, DiskFault, DiskFaultKind, Evidence};
-use node_model::archive::{Candidate, write_newest};
+use fault_protocol::{DiskFault, DiskFaultKind, Evidence};
 use node_model::paths::{place, placed};
 use node_model::{canary, damage};
 use sim_supervisor::{FileEntry, FileKind, NodeIndex, Simulation};
 
-/// A guest can give a file any time. No archive can hold a later one than this.
-const LATEST_TIME: Duration = Duration::from_secs(1 << 40);
-
 pub struct Disk {
-    node: NodeIndex,
+    pub(super) node: NodeIndex,
+    /// The text that each file on the disk was rendered with.
+    pub(super) installed: BTreeMap<PathBuf, String>,
     /// What the next wipe renders.
     rendered: BTreeMap<PathBuf, String>,
     /// Those of the files that are written again at the next start.
@@ -26,7 +23,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn new(node: NodeIndex) -> Disk {
-        Disk { node, rendered: BTreeMap::new(), outdated: BTreeSet::new() }
+        Disk { node, installed: BTreeMap::new(), rendered: BTreeMap::new(), outdated: BTreeSet::new() }
     }
 
     pub fn configure(&mut self, rendered: &BTreeMap<String, String>, outdated: &[String]) -> Result<()> {
@@ -35,6 +32,7 @@ impl Disk {
     }
 
     pub fn render(&mut self, simulation: &mut Simulation) -> Result<()> {
+        self.installed.clear();
         self.outdated = self.rendered.keys().cloned().collect();
         self.rewrite_outdated(simulation)
     }
@@ -42,6 +40,7 @@ impl Disk {
     pub fn rewrite_outdated(&mut self, simulation: &mut Simulation) -> Result<()> {
         for (path, text) in self.rendered.iter().filter(|(path, _)| self.outdated.contains(*path)) {
             simulation.write_file(self.node, &path.to_string_lossy(), text.as_bytes())?;
+            self.installed.insert(path.clone(), text.clone());
         }
         self.outdated.clear();
         Ok(())
@@ -54,7 +53,7 @@ impl Disk {
         Ok(named.into_iter().map(PathBuf::into_os_string).collect())
     }
 
-    fn is_stores_file(&self, entry: &FileEntry) -> bool {
+    pub(super) fn is_stores_file(&self, entry: &FileEntry) -> bool {
         matches!(entry.kind, FileKind::Regular { .. }) && !self.rendered.contains_key(Path::new(&entry.path))
     }
 
@@ -85,78 +84,5 @@ impl Disk {
             0 => Ok(()),
             errno => Err(io::Error::from_raw_os_error(errno as i32)),
         }
-    }
-
-    pub fn snapshot(&self, simulation: &mut Simulation, limit: u64, to: impl Write) -> Result<()> {
-        let entries = simulation.list_files(self.node)?;
-        let entries = BTreeMap::from_iter(entries.iter().map(|entry| (Path::new(&entry.path), entry)));
-        let parents = BTreeSet::from_iter(entries.keys().filter_map(|path| path.parent()));
-        let is_empty = |path: &Path| entries[path].kind == FileKind::Directory && !parents.contains(path);
-        let directories = entries
-            .keys()
-            .filter(|path| path.parent().is_some_and(|it| it.starts_with(DATA)) && is_empty(path));
-        let candidate = |entry: &&FileEntry| {
-            let modified = UNIX_EPOCH + entry.modified.min(LATEST_TIME);
-            self.is_stores_file(entry).then(|| Candidate {
-                path: entry.path.clone().into(),
-                bytes: size(entry),
-                modified,
-            })
-        };
-        let files = entries.values().filter_map(candidate).collect();
-        write_newest(files, directories.map(PathBuf::from).collect(), limit, to, |archive, path| {
-            let contents = Contents::of(simulation, self.node, entries[path]);
-            Ok(archive.append_data(&mut header(entries[path]), path.strip_prefix("/")?, contents)?)
-        })
-    }
-}
-
-fn size(entry: &FileEntry) -> u64 {
-    if let FileKind::Regular { bytes, .. } = entry.kind { bytes } else { 0 }
-}
-
-fn header(entry: &FileEntry) -> tar::Header {
-    let mut header = tar::Header::new_gnu();
-    header.set_entry_type(match entry.kind {
-        FileKind::Regular { .. } => tar::EntryType::Regular,
-        FileKind::Directory => tar::EntryType::Directory,
-        FileKind::Symlink(_) => tar::EntryType::Symlink,
-    });
-    header.set_mode(entry.mode.into());
-    header.set_mtime(entry.modified.min(LATEST_TIME).as_secs());
-    header.set_size(size(entry));
-    header
-}
-
-/// Reads exactly as many bytes of a file as its entry says that it has.
-struct Contents<'a> {
-    simulation: &'a mut Simulation,
-    node: NodeIndex,
-    entry: &'a FileEntry,
-    /// Where the `piece` ends in the file.
-    offset: u64,
-    piece: io::Cursor<Vec<u8>>,
-}
-
-impl<'a> Contents<'a> {
-    fn of(simulation: &'a mut Simulation, node: NodeIndex, entry: &'a FileEntry) -> impl Read {
-        Contents { simulation, node, entry, offset: 0, piece: io::Cursor::default() }.take(size(entry))
-    }
-}
-
-impl Read for Contents<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.piece.position() == self.piece.get_ref().len() as u64 {
-            let piece = self
-                .simulation
-                .read_file(self.node, &self.entry.path, self.offset)
-                .map_err(io::Error::other)?;
-            if piece.is_empty() {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            self.offset += piece.len() as u64;
-            self.piece = io::Cursor::new(piece);
-        }
-        self.piece.read(buffer)
     }
 }

@@ -25,6 +25,8 @@ pub struct ExitLog {
     pub own_restarts: u32,
     /// When the node was made, or last lost power.
     pub booted_at: Instant,
+    /// When the disk was filled from a saved one, which may have had any damage.
+    pub unpacked_at: Option<Duration>,
     io_errors: IoErrors,
     /// Whether a process has listened on the store's port since the store was started.
     has_had_server: bool,
@@ -51,6 +53,7 @@ impl ExitLog {
             noted,
             own_restarts: 0,
             booted_at,
+            unpacked_at: None,
             io_errors,
             has_had_server: false,
             unreported,
@@ -162,7 +165,7 @@ impl Node {
     ) -> Result<Exit> {
         let (now, since_start) = (self.now(simulation), simulation.now());
         let delivered_ago = simulation.take_io_error(self.index)?.map(|age| age.min(since_start));
-        let read_damage_at = simulation.inspect(self.index)?.read_damage_at;
+        let read_damage_at = simulation.inspect(self.index)?.read_damage_at.max(self.exits.unpacked_at);
         let was_terminating = self.store.is_terminating();
         Ok(Exit {
             process,

@@ -3,6 +3,7 @@
 //! The node is part of the supervisor, and acts on its machine through commands that take no virtual time. So a fault and its
 //! probe are at one instant, and the store never runs between an event and the reaction to it.
 
+mod archives;
 mod clocks;
 mod connections;
 mod disk;
@@ -38,6 +39,7 @@ use self::exits::{ExitLog, exit_status};
 use self::log_file::LogFile;
 use self::operator::SideCommand;
 use self::store::Store;
+pub use self::store::UNPACKER;
 use self::throttle::Throttle;
 use crate::world::World;
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use fault_protocol::{Circumstance, Configuration, Evidence, ExitStatus, State};
+use fault_protocol::{Circumstance, Configuration, Evidence, ExitStatus, FILES, State, UNPACK_DISK};
 use node_model::orphans::{self, Orphans, StopRequest};
 use node_model::processes::describe_names;
 use results::DeviationKind;
@@ -21,9 +21,13 @@ use crate::world::guest_spec;
 /// How often the processes that have outlived a stopping store's first are looked at.
 const ORPHAN_INTERVAL: Duration = Duration::from_millis(5);
 
+/// The shipped file that unpacks a saved disk, as a guest. It is the `faultline` program.
+pub const UNPACKER: &str = ".faultline";
+
 #[derive(Default)]
 pub struct Store {
     init: Vec<String>,
+    unpacks_a_disk: bool,
     command: Vec<String>,
     env: BTreeMap<String, String>,
     /// A restore or a repair, which takes the place of `init` until it has succeeded.
@@ -116,9 +120,13 @@ impl Store {
 
 impl Node {
     pub(super) fn configure(&mut self, configuration: Configuration) -> Result<()> {
-        let Configuration { init, command, env, rendered, outdated, image } = configuration;
+        let Configuration { mut init, command, env, rendered, outdated, image } = configuration;
         ensure!(image.is_none(), "a simulated node can't run an image; use the real engine");
         self.disk.configure(&rendered, &outdated)?;
+        self.store.unpacks_a_disk = init.first().is_some_and(|name| name == UNPACK_DISK);
+        if self.store.unpacks_a_disk {
+            init.splice(..1, [format!("{FILES}/{UNPACKER}"), "node".to_owned(), "--unpack-disk".to_owned()]);
+        }
         (self.store.init, self.store.command, self.store.env) = (init, command, env);
         Ok(())
     }
@@ -207,6 +215,7 @@ impl Node {
             return Ok(dead);
         }
         (self.store.prelude, self.store.preparation) = (None, Preparation::Due);
+        self.exits.unpacked_at = None;
         self.disk.wipe(simulation)
     }
 
@@ -272,6 +281,9 @@ impl Node {
     fn finish_preparation(&mut self, simulation: &mut Simulation, has_failed: bool) -> Result<()> {
         self.stop(simulation)?;
         simulation.flush(self.index)?;
+        if self.store.unpacks_a_disk && self.store.prelude.is_none() {
+            self.exits.unpacked_at = Some(simulation.now());
+        }
         (self.store.prelude, self.store.preparation) = (None, Preparation::Done);
         if let Err(error) = self.launch(simulation) {
             self.note(format_args!("{error:#}"));

@@ -10,7 +10,6 @@ mod merge;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
 use std::convert::Infallible;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
@@ -19,8 +18,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::stat::{Mode, umask};
-use node_model::archive::{OMITTED, TAR_BLOCK};
+use node_model::archive::OMITTED;
 use node_model::paths::place;
+use node_model::saved_disk::{Packer, REMOVED, RENDERED, SPARSE, SavedFile};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
 use tar::{Entry, EntryType, Header};
 
@@ -31,14 +31,8 @@ use super::archive::plain_path;
 use super::root::writable;
 use crate::Beneath;
 
-/// The pax record of a file that has holes. Other readers of tar ignore a comment.
-const SPARSE: (&str, &str) = ("comment", "sparse");
 /// The pax record of a directory that takes the place of the later image's.
 const WHOLE: (&str, &str) = ("comment", "whole");
-/// The pax record of an empty entry that stands for what the store has removed: a rendered file, or part of its image.
-const REMOVED: (&str, &str) = ("comment", "removed");
-/// In a pax comment, this comes before the text that a file was rendered with, as a JSON string.
-const RENDERED: &str = "rendered ";
 /// In a pax comment, this comes before one of [`Contents::seeds`].
 const SEED: &str = "seed ";
 /// In a pax comment, this comes before one of [`Contents::removed_if_same`].
@@ -51,85 +45,46 @@ const HOLE_BYTES: u64 = 64 << 10;
 
 /// Archives the `contents` of `root`. Fails if they exceed `limit` bytes.
 pub fn pack(root: &Beneath, contents: &Contents, limit: u64, to: impl Write) -> Result<()> {
-    let (mut archive, mut room) = (tar::Builder::new(to), limit);
-    let mut first_names = HashMap::new();
-    let as_comment = |text: &String| format!("{RENDERED}{}", serde_json::json!(text));
+    let (mut packer, rendered) =
+        (Packer::new(to, limit), |path| contents.rendered.get(path).map(String::as_str));
     let removed = contents.rendered.keys().filter(|path| root.inspect(path).is_err());
     for path in removed.chain(&contents.removed).chain(contents.removed_if_same.keys()) {
-        let rendered = contents.rendered.get(path).map(as_comment);
         let if_same = contents.removed_if_same.get(path).map(|sum| format!("{IF_SAME}{sum}"));
-        let records = rendered.iter().chain(&if_same).map(|text| ("comment", text.as_str())).chain([REMOVED]);
-        archive.append_pax_extensions(records.map(|(key, value)| (key, value.as_bytes())))?;
-        let mut header = Header::new_gnu();
-        header.set_mode(0);
-        header.set_size(0);
-        archive.append_data(&mut header, path.strip_prefix("/")?, io::empty())?;
+        packer.append_removed(path, rendered(path), if_same)?;
     }
     for path in &contents.paths {
-        let (name, metadata) = (path.strip_prefix("/")?, root.inspect(path)?.metadata()?);
-        let first_name = *first_names.entry((metadata.dev(), metadata.ino())).or_insert(name);
-        let size = if metadata.is_file() && first_name == name { metadata.len() } else { 0 };
-        room = room.checked_sub(size + name.as_os_str().len() as u64 + 3 * TAR_BLOCK).with_context(|| {
-            format!("the node's files exceed the {} MiB that can be saved; write less data", limit >> 20)
-        })?;
+        let metadata = root.inspect(path)?.metadata()?;
         if metadata.file_type().is_socket() {
             continue;
         }
-        let modified = format!("{}.{:09}", metadata.mtime(), metadata.mtime_nsec());
-        let sparse = (metadata.blocks() * 512 < size).then_some(SPARSE);
-        let whole = contents.data_directories.contains(path).then_some(WHOLE);
-        let rendered = contents.rendered.get(path).map(as_comment);
-        let seed = contents.seeds.get(path).map(|sum| format!("{SEED}{sum}"));
-        let extended = extended_attributes::read(root, path)?;
-        let extended = (first_name == name && !extended.is_empty())
-            .then(|| format!("{EXTENDED}{}", serde_json::json!(extended)));
+        let (inode, extended) = ((metadata.dev(), metadata.ino()), extended_attributes::read(root, path)?);
         let comments = [
-            extended.as_deref().map(|text| ("comment", text)),
-            sparse,
-            whole,
-            seed.as_deref().map(|text| ("comment", text)),
-            rendered.as_deref().map(|text| ("comment", text)),
+            (!packer.has(inode) && !extended.is_empty())
+                .then(|| format!("{EXTENDED}{}", serde_json::json!(extended))),
+            contents.data_directories.contains(path).then(|| WHOLE.1.to_owned()),
+            contents.seeds.get(path).map(|sum| format!("{SEED}{sum}")),
         ];
-        let records = [("mtime", modified.as_str())].into_iter().chain(comments.into_iter().flatten());
-        archive.append_pax_extensions(records.map(|(key, value)| (key, value.as_bytes())))?;
-
         let mut header = Header::new_gnu();
         header.set_metadata(&metadata);
-        header.set_size(size);
-        if first_name != name {
-            header.set_entry_type(EntryType::Link);
-            archive.append_link(&mut header, name, first_name)?;
-        } else if metadata.is_symlink() {
-            append_symlink(&mut archive, header, name, &root.read_link(path)?)?;
-        } else if metadata.is_file() {
-            archive.append_data(&mut header, name, root.read(path)?)?;
-        } else {
-            archive.append_data(&mut header, name, io::empty())?;
-        }
+        let file = SavedFile {
+            header,
+            inode,
+            modified: (metadata.mtime(), metadata.mtime_nsec()),
+            has_holes: metadata.blocks() * 512 < metadata.len(),
+            link_target: metadata.is_symlink().then(|| root.read_link(path)).transpose()?,
+            rendered: rendered(path),
+            comments: comments.into_iter().flatten().collect(),
+        };
+        packer.append(path, file, || root.read(path))?;
     }
-    Ok(archive.into_inner()?.flush()?)
+    packer.finish()
 }
 
-/// The library would tidy a short `target`, and a store may keep any text in one, as a lock does its owner's name.
-fn append_symlink(
-    archive: &mut tar::Builder<impl Write>,
-    mut header: Header,
-    name: &Path,
-    target: &Path,
-) -> io::Result<()> {
-    match header.set_link_name_literal(target.as_os_str().as_encoded_bytes()) {
-        Ok(()) => archive.append_data(&mut header, name, io::empty()),
-        Err(_) => archive.append_link(&mut header, name, target),
-    }
-}
-
-/// The built-in command [`UNPACK_DISK`](crate::UNPACK_DISK). Call it in a fork that has dropped its privileges. An image
+/// The built-in command [`UNPACK_DISK`](crate::UNPACK_DISK). Call it in a node, with no privilege. An image
 /// need not have `tar` or `zstd`.
 pub fn unpack_and_exit(arguments: &[String]) -> Result<Infallible> {
     let (archive, names) = arguments.split_first().context("the command names no saved disk")?;
     let rendered = names.iter().map(|name| place(name)).collect::<Result<Vec<_>>>()?;
-    // This closes the error pipe too, which tells init that the command has begun.
-    super::launch::close_descriptors_but(None)?;
     // An archive need not list its directories, and some stores refuse one that others can read.
     umask(Mode::S_IRWXG | Mode::S_IRWXO);
     let is_on_disk = |path: &Path| writable().any(|directory| path.starts_with(directory));

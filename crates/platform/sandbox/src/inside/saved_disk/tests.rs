@@ -102,7 +102,7 @@ fn a_mangled_archive_is_unpacked_or_refused_without_a_panic() {
     let (mut rng, mut refused) = (rand::rngs::StdRng::seed_from_u64(1), 0);
     for _ in 0..3000 {
         let mut mangled = archive.clone();
-        for block in mangled.chunks_mut(TAR_BLOCK as usize) {
+        for block in mangled.chunks_mut(node_model::archive::TAR_BLOCK as usize) {
             let is_header = block[257..].starts_with(b"ustar");
             if rng.random_bool(0.2) {
                 // No `/` is drawn, so no link leads out of the test's folder.

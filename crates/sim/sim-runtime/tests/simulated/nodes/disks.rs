@@ -117,3 +117,34 @@ async fn a_snapshot_has_the_newest_files_that_fit_and_names_the_rest() {
     );
     assert_eq!(nodes.status().state, State::Running);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_starts_from_the_disk_that_another_has_saved() {
+    let rendered =
+        |text: &str| ["kept", "edited", "removed"].map(|name| (name.to_owned(), text.to_owned())).into();
+    let script = "mkdir -m 750 deep; seq 300000 > deep/file; ln deep/file hard; ln -s 'n1:7' /var/lock; truncate -s 1M sparse
+        echo state >> /config/edited; rm /config/removed; exec sleep 100";
+    let init = [fault_protocol::UNPACK_DISK, "/files/saved/n1.tar.zst", "kept", "edited", "removed"]
+        .map(String::from)
+        .into();
+    let nodes = Nodes::new([
+        Configuration { rendered: rendered("a = 1\n"), ..running(script) },
+        Configuration { init, rendered: rendered("a = 1\n"), ..running("exec sleep 100") },
+    ]);
+    nodes.confirm(Action::Start).await;
+    sleep(millis(1000)).await;
+    let list = "stat -c '%N %a %h %s %b %.9Y' deep deep/file hard sparse /var/lock /config/edited; cksum hard /config/*";
+    let before = nodes.run(N1, list).await;
+    assert!(before.confirmed && nodes.cluster.save_disk(N1, 1 << 30, Vec::new()).is_err(), "{before:?}");
+
+    nodes.confirm(Action::Kill).await;
+    assert!(
+        format!("{:#}", nodes.cluster.save_disk(N1, 1 << 20, Vec::new()).unwrap_err())
+            .contains("exceed the 1 MiB")
+    );
+    let file = std::fs::File::create(nodes.logs.path().join("n1.tar.zst")).unwrap();
+    nodes.cluster.save_disk(N1, 1 << 30, zstd::Encoder::new(file, 1).unwrap().auto_finish()).unwrap();
+    nodes.cluster.act(&[N2], &Action::Start).await.unwrap();
+    sleep(millis(1000)).await;
+    assert_eq!(nodes.run(N2, list).await, before);
+}

@@ -46,7 +46,11 @@ impl Nodes {
     /// A node for each configuration, with its store not yet started.
     fn new(configurations: impl IntoIterator<Item = Configuration>) -> Nodes {
         let (programs, logs) = (Programs::build(&["scenes"]), tempfile::tempdir().unwrap());
-        let shipped = [("scenes".to_owned(), programs.path("scenes").canonicalize().unwrap())].into();
+        let fixture = std::path::Path::new(SIMULATOR).with_file_name("sandbox-fixture");
+        let shipped =
+            [("scenes", programs.path("scenes")), ("saved", logs.path().into()), (UNPACKER, fixture)];
+        let shipped =
+            shipped.map(|(name, path)| (name.to_owned(), path.canonicalize().unwrap_or(path))).into();
         let spec = ClusterSpec { config: Config::new(1), shipped, logs: logs.path().into() };
         let cluster = Cluster::start(Launcher::new(SIMULATOR), spec).unwrap();
         for (id, configuration) in (0..).map(NodeId).zip(configurations) {
