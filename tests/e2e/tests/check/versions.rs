@@ -56,10 +56,10 @@ fn a_pass_of_version_1_or_2_is_read_whole_and_lacks_only_the_last_crashes() {
 }
 
 #[test]
-fn a_pass_of_version_4_or_5_still_passes() {
-    open("4", 0);
-    open("5", 0);
-    open("5-faults", 0);
+fn a_pass_of_version_4_or_later_still_passes() {
+    for name in ["4", "5", "5-faults", "6-log", "6-transaction"] {
+        open(name, 0);
+    }
 }
 
 #[test]
