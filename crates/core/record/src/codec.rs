@@ -2,7 +2,8 @@
 //!
 //! An entry is a tag and then variable-length integers. Space is saved by omitting what can be inferred
 //! (sequence numbers, written values, whole timestamps) and not by a compressor, which would find little in a
-//! frame of five operations and would cost more than the rest of the decoding.
+//! frame of five operations and would cost more than the rest of the decoding. Only the calls and replies of group models
+//! are long enough to be [packed](crate::packing).
 
 use std::sync::Arc;
 
@@ -44,6 +45,9 @@ pub mod tag {
     pub const OVERDUE: u8 = 21;
     pub const LATE: u8 = 22;
     pub const UNSENT: u8 = 23;
+    /// Since version 7, as is [`PACKED_REPLY`]. They replace [`GROUP_CALL`] and [`GROUP_REPLY`] wherever they can.
+    pub const PACKED_CALL: u8 = 24;
+    pub const PACKED_REPLY: u8 = 25;
 
     /// On a start: a final read, or part of a drain.
     pub const FINAL: u8 = 0x20;

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use clock::Local;
 use history::{Call, Found, NodeId, OpId, Reply, Value};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Input, LIST_SLOTS, MAX_SHARED, TICK_NS, tag};
+use crate::packing::{Packing, Part};
 use crate::{Answer, Checkpoint, Entry, Finish, Frame, Malformed, Start};
 
 /// Reads consecutive frames of one stream, from any that opens a chunk.
@@ -17,6 +19,7 @@ pub struct Decoder {
     started: Vec<u64>,
     last_tick: i64,
     lists: Vec<Arc<[Value]>>,
+    packing: Packing,
 }
 
 impl Decoder {
@@ -32,8 +35,10 @@ impl Decoder {
             let tag = input.byte()?;
             // A call in each arm lets an inlined visitor take the fields as they are, with no entry built.
             match tag & tag::KIND {
-                tag::READ..=tag::GROUP_CALL => visit(self.start(tag, input)?)?,
-                tag::FAILED..=tag::REFUSED_FINDING | tag::GROUP_REPLY => visit(self.finish(tag, input)?)?,
+                tag::READ..=tag::GROUP_CALL | tag::PACKED_CALL => visit(self.start(tag, input)?)?,
+                tag::FAILED..=tag::REFUSED_FINDING | tag::GROUP_REPLY | tag::PACKED_REPLY => {
+                    visit(self.finish(tag, input)?)?
+                }
                 _ => visit(self.other(tag, input)?)?,
             }
         }
@@ -64,6 +69,7 @@ impl Decoder {
             tag::APPEND => Call::Append(written(input)?),
             tag::ENQUEUE => Call::Enqueue(written(input)?),
             tag::DEQUEUE => Call::Dequeue,
+            tag::PACKED_CALL => Call::Group(self.packed(worker, Part::Call { group: key }, input)?),
             _ => Call::Group(input.serialized()?),
         };
         let (is_final, at_home) = (tag & tag::FINAL != 0, tag & tag::HOME != 0);
@@ -83,6 +89,7 @@ impl Decoder {
             tag::SAW => Answer::Ok(Reply::Saw(input.value()?)),
             tag::LIST => Answer::Ok(Reply::List(self.list(input)?)),
             tag::GROUP_REPLY => Answer::Ok(Reply::Group(input.serialized()?)),
+            tag::PACKED_REPLY => Answer::Ok(Reply::Group(self.packed(worker, Part::Reply, input)?)),
             tag::SWAPPED => Answer::Ok(Reply::Swapped),
             tag::REFUSED => Answer::Ok(Reply::Refused(Found::Untold)),
             _ => Answer::Ok(Reply::Refused(input.value()?.map_or(Found::Null, Found::Value))),
@@ -109,6 +116,16 @@ impl Decoder {
             tag::CLOSE => Ok(Entry::Close { issued: input.unsigned()? }),
             _ => Err(Malformed("an entry is of no known kind")),
         }
+    }
+
+    #[inline(never)]
+    fn packed<T: DeserializeOwned>(
+        &mut self,
+        worker: usize,
+        part: Part,
+        input: &mut Input,
+    ) -> Result<T, Malformed> {
+        Input(&self.packing.unpack(worker, part, input)?).serialized()
     }
 
     fn list(&mut self, input: &mut Input) -> Result<Arc<[Value]>, Malformed> {

@@ -8,6 +8,7 @@ use history::{Call, Found, OpId, Reply, Value};
 
 use crate::codec::{LIST_SLOTS, MAX_SHARED, Output, TICK_NS, tag};
 use crate::frame::HEADER_BYTES;
+use crate::packing::{Integers, Packing, Part};
 use crate::{Answer, Finish, Frame, FrameNo, MAX_FRAME_BYTES, Position, Start, Stream};
 
 /// A new chunk begins once the last has this much: about 200,000 operations, which is what finding
@@ -25,6 +26,7 @@ pub struct Encoder {
     last_exchange: Option<Exchange>,
     last_tick: i64,
     lists: Vec<Arc<[Value]>>,
+    packing: Packing,
     open: Output,
     next: Position,
     chunk_bytes: usize,
@@ -63,6 +65,7 @@ impl Encoder {
             last_exchange: None,
             last_tick: 0,
             lists: Vec::new(),
+            packing: Packing::default(),
             open: Output::default(),
             next: Position::default(),
             chunk_bytes,
@@ -92,6 +95,7 @@ impl Encoder {
     pub fn start(&mut self, worker: i64, start: &Start) -> OpId {
         assert!(self.last_exchange.is_some(), "nothing can be timed before the first exchange");
         let (id, index) = (self.next_id(worker), self.index(worker));
+        let integers = if let Call::Group(call) = &start.call { Integers::of(call) } else { None };
         let (kind, written) = match &start.call {
             Call::Read => (tag::READ, None),
             Call::Write(value) => (tag::WRITE, Some(value)),
@@ -100,6 +104,7 @@ impl Encoder {
             Call::Append(value) => (tag::APPEND, Some(value)),
             Call::Enqueue(value) => (tag::ENQUEUE, Some(value)),
             Call::Dequeue => (tag::DEQUEUE, None),
+            Call::Group(_) if integers.is_some() => (tag::PACKED_CALL, None),
             Call::Group(_) => (tag::GROUP_CALL, None),
         };
         let explicit = written.filter(|&value| *value != Value::Int(id.value()));
@@ -109,9 +114,12 @@ impl Encoder {
         self.open.unsigned(index as u64);
         self.open.unsigned(start.key);
         self.open.unsigned(start.node.0.into());
-        match &start.call {
-            Call::Cas { expect, .. } => self.open.value(expect.as_ref()),
-            Call::Group(call) => self.open.serialized(call),
+        match (&start.call, integers) {
+            (_, Some(call)) => {
+                self.packing.pack(index, Part::Call { group: start.key }, &call, &mut self.open)
+            }
+            (Call::Cas { expect, .. }, None) => self.open.value(expect.as_ref()),
+            (Call::Group(call), None) => self.open.serialized(call),
             _ => {}
         }
         if explicit.is_some() {
@@ -159,8 +167,10 @@ impl Encoder {
         let received = (finish.received.0 + TICK_NS - 1).div_euclid(TICK_NS).max(sent);
 
         let revisions = finish.revisions.as_deref().filter(|_| matches!(finish.answer, Answer::Ok(_)));
+        let integers =
+            if let Answer::Ok(Reply::Group(reply)) = &finish.answer { Integers::of(reply) } else { None };
         self.entry(
-            kind_of(&finish.answer)
+            (if integers.is_some() { tag::PACKED_REPLY } else { kind_of(&finish.answer) })
                 | flag(tag::REVISIONS, revisions.is_some())
                 | flag(tag::PAYLOAD, !payload.is_empty()),
         );
@@ -168,8 +178,10 @@ impl Encoder {
         self.open.signed(received - self.last_tick);
         self.open.unsigned(received.abs_diff(sent));
         self.last_tick = received;
-        if let Answer::Ok(reply) = &finish.answer {
-            self.reply(key, reply);
+        match (&finish.answer, integers) {
+            (_, Some(reply)) => self.packing.pack(index, Part::Reply, &reply, &mut self.open),
+            (Answer::Ok(reply), None) => self.reply(key, reply),
+            (Answer::Failed | Answer::Unknown, None) => {}
         }
         if let Some(revisions) = revisions {
             self.open.serialized(revisions);
@@ -228,6 +240,7 @@ impl Encoder {
         self.left_in_chunk = self.chunk_bytes;
         self.last_tick = 0;
         self.lists.clear();
+        self.packing = Packing::default();
 
         self.open.byte(tag::CHECKPOINT);
         self.open.unsigned(self.first_worker as u64);

@@ -23,6 +23,7 @@ mod folder;
 mod frame;
 mod manifest;
 mod margin;
+mod packing;
 mod prefix;
 mod redeliveries;
 mod reply_size;

@@ -15,8 +15,8 @@ use crate::{Position, Stream, StreamId};
 
 /// The version of the whole record. 2 added the calls and replies of group models, and revisions. 3 added the run's id,
 /// and closures without a time. 4 added what a refused `cas` of `weak-reads` found. 5 added event streams and late replies. 6
-/// added the controller's events, and the stream of a gap. Every earlier one is still read.
-pub const VERSION: u32 = 6;
+/// added the controller's events, and the stream of a gap. 7 packs the calls and replies of group models. Every earlier one is still read.
+pub const VERSION: u32 = 7;
 const COPIES: [&str; 2] = ["manifest.json", "manifest.spare.json"];
 const MAX_BYTES: u64 = 64 << 20;
 
@@ -169,14 +169,14 @@ mod tests {
         manifest.save(folder.path()).unwrap();
         let path = folder.path().join(COPIES[0]);
         let text = fs::read_to_string(&path).unwrap();
-        fs::write(&path, text.replace(r#""format": 6"#, &format!(r#""format": {format}"#))).unwrap();
+        fs::write(&path, text.replace(r#""format": 7"#, &format!(r#""format": {format}"#))).unwrap();
         Manifest::load_copy(File::open(&path).unwrap())
     }
 
     /// An earlier build would judge a run without the events that it does not know.
     #[test]
-    fn a_record_is_saved_as_version_6_and_only_a_later_one_is_refused() {
-        assert_eq!([5, 6, 7].map(|format| reload(&Manifest::default(), format).is_ok()), [true, true, false]);
+    fn a_record_is_saved_as_version_7_and_only_a_later_one_is_refused() {
+        assert_eq!([6, 7, 8].map(|format| reload(&Manifest::default(), format).is_ok()), [true, true, false]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use clock::{Exchange, Local};
-use history::{Call, Found, NodeId, OpId, Outcome, Reply, Skew, Time, Value};
+use history::{Call, Found, NodeId, OpId, Outcome, Reply, Skew, Time, Value, log, set};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use record::{
@@ -101,7 +101,7 @@ pub fn read(folder: &Path) -> (Reading, BTreeMap<OpId, Timed>) {
 fn operation(rng: &mut ChaCha8Rng, id: OpId) -> (Start, Answer) {
     let written = if rng.random_ratio(9, 10) { id.value().into() } else { value(rng) };
     let seen = rng.random_bool(0.9).then(|| value(rng));
-    let (call, reply) = match rng.random_range(0..10) {
+    let (call, reply) = match rng.random_range(0..13) {
         0 => (Call::Read, Reply::Saw(seen)),
         1 => (Call::Write(written), Reply::Done),
         2 => (Call::Delete, Reply::Done),
@@ -114,6 +114,17 @@ fn operation(rng: &mut ChaCha8Rng, id: OpId) -> (Start, Answer) {
         6 => (Call::Append(written), Reply::Done),
         7 => (Call::Enqueue(written), Reply::Done),
         8 => (Call::Dequeue, Reply::Saw(seen)),
+        9 | 10 => {
+            let messages = (0..rng.random_range(0..9)).map(|at| (at, Value::Int(at as i64 + (7 << 32))));
+            let poll = log::Poll { partition: 0, from: 0, replica: None, is_final: false };
+            let messages = messages.chain(seen.map(|seen| (rng.random(), seen))).collect();
+            (log::Call::Poll(poll).into(), log::Reply::Polled { messages }.into())
+        }
+        // The bytes of this text are no integers, so it is not packed.
+        11 => (
+            set::Call::Add { value: "ééééééé".into() }.into(),
+            set::Reply::Values(vec![written, "ééééééé".into()]).into(),
+        ),
         _ => (Call::Read, Reply::List((0..rng.random_range(0..9)).map(Value::Int).chain(seen).collect())),
     };
     let answer = match rng.random_range(0..10) {
