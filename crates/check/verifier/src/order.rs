@@ -9,7 +9,7 @@ use crate::{Rejection, confirm_revisions, group, state};
 
 /// Proof that the verifier found one key's history legal.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Certified(OpSetDigest);
+pub struct Certified(pub(crate) OpSetDigest);
 
 impl Certified {
     /// The digest of the operations that were certified. A [`Replay`] can't know what it was never given, so whoever
@@ -50,13 +50,13 @@ pub fn confirm_order(history: KeyHistory, order: &[u32]) -> Result<Certified, Re
 /// It does not look at revisions, which are for [`confirm_revisions`]. Each step consumes it, so that it can't be used after a rejection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replay {
-    state: State,
+    pub(crate) state: State,
     /// The latest start of anything placed. What ended before this can't be placed any more.
-    floor: Time,
+    pub(crate) floor: Time,
     /// The digest of all operations that were placed or left out. A replay that is read from a checkpoint began with a state
-    /// that nothing verified, so it counts an operation that no record has, and can be part of no pass.
+    /// that nothing verified, so it counts an operation that no record has, and can be part of no pass unless it is [unsealed](crate::Sealer).
     #[serde(skip, default = "unverified")]
-    op_set_digest: OpSetDigest,
+    pub(crate) op_set_digest: OpSetDigest,
 }
 
 fn unverified() -> OpSetDigest {

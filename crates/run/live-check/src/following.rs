@@ -9,7 +9,7 @@ use std::time::Duration;
 use analysis::streaming::{Suspect, checkpoint};
 use anyhow::{Context, Result};
 use clock_sync::Follower;
-use history::Moment;
+use history::{Moment, Time};
 use record::Summary;
 use recorder::{Batch, Place, Tail};
 use tokio::sync::{MappedMutexGuard, MutexGuard, mpsc};
@@ -59,6 +59,19 @@ impl Checker {
             all.resumed.as_mut().or(all.whole.as_mut())
         });
         leading.ok().context("the checker has already concluded")
+    }
+
+    /// A reading that knows every key, once the leading one has got as far as `as_of`. A checkpoint leaves out what was on
+    /// disk, so this may have to wait for the whole reading.
+    pub(crate) async fn complete_reading(&self, as_of: Time) -> Result<MappedMutexGuard<'_, Reading>> {
+        let leading = self.reading().await?;
+        if !leading.shard.is_partial() {
+            return Ok(leading);
+        }
+        drop(leading);
+        self.whole_watermark.subscribe().wait_for(|watermark| *watermark >= as_of.exact()).await?;
+        let whole = MutexGuard::try_map(self.readings.lock().await, |all| all.whole.as_mut());
+        whole.ok().context("the checker has already concluded")
     }
 
     /// Follows the record until the whole reading has caught up.

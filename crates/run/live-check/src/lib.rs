@@ -402,12 +402,7 @@ impl Checker {
 
     async fn unread(self: Arc<Self>, Unread { healed, as_of, from }: Unread) -> Result<Vec<u64>> {
         self.read_up_to(as_of).await?;
-        let mut keys = self.reading().await?.shard.unread(healed, from);
-        if keys.len() > MAX_UNREAD_PER_REPLY {
-            keys.select_nth_unstable(MAX_UNREAD_PER_REPLY);
-            keys.truncate(MAX_UNREAD_PER_REPLY);
-        }
-        Ok(keys)
+        Ok(self.complete_reading(as_of).await?.shard.unread(healed, from, MAX_UNREAD_PER_REPLY)?)
     }
 
     async fn undelivered(self: Arc<Self>, Undelivered { as_of }: Undelivered) -> Result<BTreeMap<u64, u64>> {
@@ -417,7 +412,7 @@ impl Checker {
 
     async fn used_queues(self: Arc<Self>, UsedQueues { as_of }: UsedQueues) -> Result<Vec<u64>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
-        Ok(self.reading().await?.shard.used_queues())
+        Ok(self.complete_reading(as_of).await?.shard.used_queues()?)
     }
 
     async fn overdue(self: Arc<Self>, Overdue { as_of }: Overdue) -> Result<Vec<u64>> {

@@ -7,9 +7,10 @@
 //! A group that stays in use for long is also checked early, each time its age has grown by half, so that a violation
 //! need not wait for it to retire. An early check can find a violation, but never a pass.
 
+mod eviction;
+
 use std::collections::BTreeSet;
 use std::io::{self, Write};
-use std::path::Path;
 
 use history::evidence::{self, Evidence};
 use history::{Anomaly, Call, Counts, KeyHistory, Moment, Op, Time};
@@ -19,11 +20,13 @@ use serde::{Deserialize, Serialize};
 use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 use verifier::Certified;
 
+use self::eviction::{EvictedGroups, GroupBounds};
 use crate::KeyVerdict;
 use crate::streaming::arrivals::{Due, Frontier};
 use crate::streaming::recheck::{BEHIND_A_GAP, Suspect, UnresolvedKey, violation_before};
+use crate::streaming::shard::lowest;
 use crate::streaming::spill::{Counted, Piece, Spill};
-use crate::streaming::{checkpoint, nanos};
+use crate::streaming::{Scratch, checkpoint, nanos};
 
 /// The age in nanoseconds at which a group is first checked early. Most groups have retired by then.
 const FIRST_EARLY_CHECK: i128 = 2_000_000_000;
@@ -33,6 +36,10 @@ const UNPACKING_FACTOR: u64 = 3;
 pub struct GroupShard<W> {
     check_config: CheckConfig,
     groups: FxHashMap<u64, Group>,
+    evicted: EvictedGroups,
+    named: GroupBounds,
+    /// The groups that the checkpoint from which this was restored may have left out.
+    left_out: GroupBounds,
     /// Groups that have had a final read, by when it ended.
     retiring: BTreeSet<(Moment, u64)>,
     /// When each open group is next checked early, and when its first operation began.
@@ -79,24 +86,31 @@ enum State {
 }
 
 impl<W: Write> GroupShard<W> {
-    pub fn new(check_config: CheckConfig, evidence: W, spill: &Path) -> GroupShard<W> {
+    pub fn new(check_config: CheckConfig, evidence: W, scratch: &Scratch) -> GroupShard<W> {
         let (groups, retiring, early_checks, counted, replaced) = Default::default();
         GroupShard {
             check_config,
             groups,
+            evicted: EvictedGroups::new(scratch),
+            named: GroupBounds::default(),
+            left_out: GroupBounds::default(),
             retiring,
             early_checks,
             watermark: Moment::BEGINNING,
             counted,
             replaced,
             first_expiry: Moment::NEVER,
-            spill: Spill::new(spill.to_owned()),
+            spill: Spill::new(scratch.clone()),
             evidence: evidence::Writer::new(evidence),
         }
     }
 
     pub fn save(&self, out: &mut Vec<u8>) {
         checkpoint::put(out, &(&self.groups, &self.retiring, &self.early_checks, &self.watermark));
+        checkpoint::put(
+            out,
+            &(&self.named, if self.evicted.is_empty() { &self.left_out } else { &self.named }),
+        );
         // The spill stays behind, so only a group that is wholly in memory can be checked any further.
         let in_memory = self.groups.iter().filter_map(|(key, group)| match (&group.state, group.spilled) {
             (State::Open(ops), None) => Some((key, ops)),
@@ -107,10 +121,15 @@ impl<W: Write> GroupShard<W> {
 
     pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
         (self.groups, self.retiring, self.early_checks, self.watermark) = checkpoint::take(bytes)?;
+        (self.named, self.left_out) = checkpoint::take(bytes)?;
         for (key, ops) in checkpoint::take::<Vec<(u64, Vec<Op>)>>(bytes)? {
             self.groups.entry(key).and_modify(|group| group.state = State::Open(ops));
         }
         Ok(())
+    }
+
+    pub fn is_partial(&self) -> bool {
+        !self.left_out.is_empty()
     }
 
     /// Returns the groups that were found to be violated.
@@ -119,8 +138,9 @@ impl<W: Write> GroupShard<W> {
         frontier: Frontier,
         due: impl Iterator<Item = Due<'a>>,
     ) -> io::Result<Vec<Suspect>> {
-        let mut reopened = Vec::new();
-        due.for_each(|due| self.add(due.timed, &mut reopened));
+        let (due, mut reopened) = (Vec::from_iter(due), Vec::new());
+        self.recall(due.iter().map(|due| due.key))?;
+        due.into_iter().for_each(|due| self.add(due.timed, &mut reopened));
         self.watermark = self.watermark.max(frontier.watermark.min(frontier.gap));
         let later = self.retiring.split_off(&(self.watermark, 0));
         let mut complete: Vec<u64> =
@@ -128,12 +148,17 @@ impl<W: Write> GroupShard<W> {
         if self.watermark == Moment::NEVER {
             complete = self.groups.keys().copied().collect();
         }
+        self.recall(complete.iter().copied())?;
         let decided = complete.into_iter().filter_map(|key| self.decide(key).transpose());
         let mut suspects = decided.collect::<io::Result<Vec<_>>>()?;
+        if self.watermark == Moment::NEVER {
+            self.visit_reopened(|shard, key| shard.decide(key).map(|suspect| suspects.extend(suspect)))?;
+        }
         reopened.into_iter().try_for_each(|key| self.spill_reopened(key))?;
         let later = self.early_checks.split_off(&(self.watermark, 0, Moment::BEGINNING));
         let due = std::mem::replace(&mut self.early_checks, later);
         suspects.extend(due.into_iter().filter_map(|(_, key, began)| self.check_early(key, began)));
+        self.keep_to_budget()?;
         Ok(suspects)
     }
 
@@ -141,7 +166,9 @@ impl<W: Write> GroupShard<W> {
     fn add(&mut self, Timed { key, op, is_final, .. }: &Timed, reopened: &mut Vec<u64>) {
         let group = self.groups.entry(*key).or_insert_with(|| {
             self.early_checks.insert((Moment(op.earliest().0 + FIRST_EARLY_CHECK), *key, op.earliest()));
-            Group::new()
+            let may_have_a_past = self.left_out.may_have(*key);
+            self.named.insert(*key);
+            Group::new(if may_have_a_past { State::Unresolved } else { State::Open(Vec::new()) })
         });
         group.note(op, *is_final);
         match &mut group.state {
@@ -244,21 +271,19 @@ impl<W: Write> GroupShard<W> {
         Ok(suspect)
     }
 
-    /// The groups that lack a final read which began after their last acknowledged write and after `healed`.
-    pub fn unread(&self, healed: Option<Time>) -> impl Iterator<Item = u64> {
-        self.groups.iter().filter(move |(_, group)| group.is_unread(healed)).map(|(&key, _)| key)
+    /// The first groups from the one numbered `from` that lack a final read which began after their last acknowledged write and
+    /// after `healed`, up to `limit` of them, in no order.
+    pub fn unread(&self, healed: Option<Time>, from: u64, limit: usize) -> io::Result<Vec<u64>> {
+        let mut keys = self.evicted.find(from, limit, |group| group.is_unread(healed))?;
+        let in_memory = self.groups.iter().filter(|(key, group)| **key >= from && group.is_unread(healed));
+        keys.extend(in_memory.map(|(&key, _)| key));
+        Ok(lowest(keys, limit))
     }
 
     /// Counts the groups that were not violated, after the last [`advance`](Self::advance). Returns the others.
     pub fn conclude(mut self, questions: &Questions) -> io::Result<(Analysis, Vec<UnresolvedKey>)> {
         self.evidence.flush()?;
-        // A violation stands whether or not the read that could rename it was answered.
-        let is_owed =
-            |group: &&Group| group.last_final_read.is_none() || !matches!(group.state, State::Violated(_));
-        let unread =
-            self.groups.values().filter(is_owed).filter(|group| group.is_unread(questions.healed)).count()
-                as u64;
-        let mut analysis = Analysis { unread, ..Analysis::none(&self.check_config, questions) };
+        let mut analysis = Analysis::none(&self.check_config, questions);
         // Values also expire while the final reads wait, and a pass needs one that did so before.
         let expired_late = questions.healed.is_some_and(|healed| healed.exact() < self.first_expiry);
         let is_kept = |(name, _): &(&str, u64)| !(expired_late && *name == history::ttl::READS_AFTER_EXPIRY);
@@ -269,7 +294,11 @@ impl<W: Write> GroupShard<W> {
         analysis.writes.unobserved = self.counted.unobserved - self.replaced.unobserved;
         analysis.writes.excused = analysis.counts.get(Counts::EXCUSED_WRITES);
         let mut others = Vec::new();
-        for (key, Group { state, operations, bytes, last_final_read, .. }) in self.groups {
+        let mut enter = |key, group: Group| {
+            // A violation stands whether or not the read that could rename it was answered.
+            let is_owed = group.last_final_read.is_none() || !matches!(group.state, State::Violated(_));
+            analysis.unread += u64::from(is_owed && group.is_unread(questions.healed));
+            let Group { state, operations, bytes, last_final_read, .. } = group;
             let has_final_read = last_final_read.is_some();
             let unknown = |reason: &str| UnknownKey { key: key_name(key), reason: reason.into() };
             match state {
@@ -290,15 +319,17 @@ impl<W: Write> GroupShard<W> {
                     });
                 }
             }
-        }
+        };
+        self.groups.into_iter().for_each(|(key, group)| enter(key, group));
+        self.evicted.drain(enter)?;
         Ok((analysis, others))
     }
 }
 
 impl Group {
-    fn new() -> Group {
+    fn new(state: State) -> Group {
         Group {
-            state: State::Open(Vec::new()),
+            state,
             operations: 0,
             bytes: 0,
             spilled: None,
@@ -374,7 +405,7 @@ mod tests {
             payloads: Default::default(),
             duration: Duration::ZERO,
         };
-        GroupShard::new(check_config, io::sink(), &std::env::temp_dir())
+        GroupShard::new(check_config, io::sink(), &Scratch::default())
     }
 
     /// An operation of a lock that takes no time. A read is a final read.
@@ -418,7 +449,7 @@ mod tests {
             let mut shard = written_lock();
             take(&mut shard, &lock_read(30, Some(2)));
             assert!(matches!(shard.groups[&7].state, State::Passed(_)));
-            assert_eq!(shard.unread(healed).count(), 1);
+            assert_eq!(shard.unread(healed, 0, 9).unwrap().len(), 1);
 
             take(&mut shard, &Timed { is_final: false, ..lock_read(60, resource) });
             assert!(matches!(&shard.groups[&7].state, State::Open(ops) if ops.is_empty()));
@@ -445,10 +476,10 @@ mod tests {
             let mut shard = shard(set::Settings::default().into());
             take(&mut shard, &set_op(0, set::Call::Add { value: 7.into() }, set::Reply::Done));
             assert_eq!(take(&mut shard, &set_op(1, set::Call::Read, set::Reply::Values(vec![]))), 1);
-            assert_eq!(shard.unread(healed).count(), 1);
+            assert_eq!(shard.unread(healed, 0, 9).unwrap().len(), 1);
             if let Some(values) = last_read {
                 assert_eq!(take(&mut shard, &set_op(60, set::Call::Read, set::Reply::Values(values))), 1);
-                assert_eq!(shard.unread(healed).count(), 0);
+                assert_eq!(shard.unread(healed, 0, 9).unwrap().len(), 0);
             }
             shard.advance(Frontier { watermark: Moment::NEVER, gap: Moment::NEVER }, [].into_iter()).unwrap();
             let (analysis, _) = shard.conclude(&Questions { healed, ..Questions::default() }).unwrap();
@@ -460,7 +491,7 @@ mod tests {
     fn lost_in_the_end(mut shard: GroupShard<io::Sink>, empty_read: &Timed, last_read: &Timed) -> u64 {
         let healed = Some(Time(50 * SECOND));
         assert_eq!(take(&mut shard, empty_read), 1);
-        assert_eq!(shard.unread(healed).count(), 1);
+        assert_eq!(shard.unread(healed, 0, 9).unwrap().len(), 1);
         take(&mut shard, last_read);
         shard.advance(Frontier { watermark: Moment::NEVER, gap: Moment::NEVER }, [].into_iter()).unwrap();
         shard.conclude(&Questions { healed, ..Questions::default() }).unwrap().0.writes.lost
@@ -555,9 +586,9 @@ mod tests {
         let mut read = lock_read(21, None);
         read.op.skew = Skew(2_000_000_000);
         take(&mut shard, &read);
-        assert_eq!(shard.unread(healed).count(), 1);
+        assert_eq!(shard.unread(healed, 0, 9).unwrap().len(), 1);
         take(&mut shard, &lock_read(30, Some(2)));
-        assert_eq!(shard.unread(healed).count(), 0);
+        assert_eq!(shard.unread(healed, 0, 9).unwrap().len(), 0);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What a shard keeps for each of its keys.
+//! What a shard keeps for each of its keys that is in memory.
 //!
 //! There are millions, nearly all idle, so a key is 64 bytes with nothing on the heap, and each visit to a cold one
 //! is a cache miss. A map from key to state takes those misses one at a time, and spent 43% of a check on them. Here
@@ -17,6 +17,9 @@ use crate::streaming::{Share, checkpoint, nanos};
 
 /// A run numbers its keys from 0, so those below this are found by their place in an array.
 const DENSE_KEYS: u64 = 1 << 24;
+/// With the map's empty entries, and the allocator's overhead.
+const SPARSE_ENTRY_BYTES: usize = 40;
+const BOXED_STATE_BYTES: usize = 48;
 
 pub(crate) struct Keys {
     model: Model,
@@ -26,6 +29,12 @@ pub(crate) struct Keys {
     /// By number.
     sparse: FxHashMap<u64, Slot>,
     states: Vec<Key>,
+    /// The slots of keys that were removed.
+    free: Vec<Slot>,
+    /// Counts the calls of [`least_recently_used`](Self::least_recently_used), and wraps around.
+    epoch: u8,
+    /// Whether a key that is not here may have had operations, so that its order can't be followed.
+    pub lacks_some: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +52,8 @@ pub(crate) struct Key {
     last_event: i64,
     /// Whether that moment belongs to the final read.
     is_read_back: bool,
+    /// The [`Keys::epoch`] of its last use.
+    last_used: u8,
 }
 
 const _: () = assert!(size_of::<Key>() <= 64);
@@ -53,24 +64,81 @@ impl Slot {
 
 impl Keys {
     pub fn new(model: Model, share: Share) -> Keys {
-        Keys { model, share, dense: Vec::new(), sparse: FxHashMap::default(), states: Vec::new() }
+        let (dense, sparse, states, free) = Default::default();
+        Keys { model, share, dense, sparse, states, free, epoch: 0, lacks_some: false }
     }
 
+    /// A key that is not here is taken to be new.
     #[inline]
     pub fn get(&mut self, number: u64) -> &mut Key {
         let Slot(slot) = match self.find(number) {
             Slot::VACANT => self.admit(number),
             slot => slot,
         };
-        &mut self.states[slot as usize]
+        let key = &mut self.states[slot as usize];
+        key.last_used = self.epoch;
+        key
+    }
+
+    /// Removes and returns them all.
+    pub fn take(&mut self) -> Keys {
+        std::mem::replace(self, Keys::new(self.model, self.share))
+    }
+
+    pub fn has(&self, number: u64) -> bool {
+        self.find(number) != Slot::VACANT
+    }
+
+    /// The key must not be here.
+    pub fn insert(&mut self, number: u64, key: Key) {
+        *self.get(number) = Key { last_used: self.epoch, ..key };
+    }
+
+    /// The key must be here.
+    pub fn remove(&mut self, number: u64) -> Key {
+        let slot = match number {
+            ..DENSE_KEYS => {
+                std::mem::replace(&mut self.dense[self.share.place_of(number) as usize], Slot::VACANT)
+            }
+            _ => self.sparse.remove(&number).unwrap_or(Slot::VACANT),
+        };
+        self.free.push(slot);
+        std::mem::replace(&mut self.states[slot.0 as usize], Key::new(self.model, None))
+    }
+
+    /// About how many bytes the keys take. The state of a list or a queue is on the heap.
+    pub fn footprint(&self) -> usize {
+        let heap = if self.model.properties().overwrites { 0 } else { BOXED_STATE_BYTES };
+        (self.states.len() - self.free.len()) * (size_of::<Key>() + heap)
+            + self.sparse.len() * SPARSE_ENTRY_BYTES
+    }
+
+    /// One in `share` of the keys, and at least one if there is any, in ascending order. Among keys of one age the
+    /// higher numbers are taken, which are the colder.
+    pub fn least_recently_used(&mut self, share: usize) -> Vec<u64> {
+        let age = |key: &Key| self.epoch.wrapping_sub(key.last_used);
+        let mut by_age = [0; 1 << u8::BITS];
+        self.iter().for_each(|(_, key)| by_age[usize::from(age(key))] += 1);
+        let (mut wanted, mut youngest) = (by_age.iter().sum::<usize>().div_ceil(share), u8::MAX);
+        while by_age[usize::from(youngest)] < wanted {
+            wanted -= by_age[usize::from(youngest)];
+            youngest -= 1;
+        }
+        let mut spared = by_age[usize::from(youngest)] - wanted;
+        let mut is_spared = || spared.checked_sub(1).map(|fewer| spared = fewer).is_some();
+        let old = self.iter().filter(|(_, key)| age(key) > youngest || age(key) == youngest && !is_spared());
+        let mut numbers = Vec::from_iter(old.map(|(number, _)| number));
+        numbers.sort_unstable();
+        self.epoch = self.epoch.wrapping_add(1);
+        numbers
     }
 
     pub fn save(&self, out: &mut Vec<u8>) {
-        checkpoint::put(out, &(&self.dense, &self.sparse, &self.states));
+        checkpoint::put(out, &(&self.dense, &self.sparse, &self.states, &self.free, self.epoch));
     }
 
     pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
-        (self.dense, self.sparse, self.states) = checkpoint::take(bytes)?;
+        (self.dense, self.sparse, self.states, self.free, self.epoch) = checkpoint::take(bytes)?;
         Ok(())
     }
 
@@ -99,8 +167,14 @@ impl Keys {
     }
 
     fn admit(&mut self, number: u64) -> Slot {
-        let slot = Slot(self.states.len().try_into().expect("memory runs out long before the slots do"));
-        self.states.push(Key::new(self.model));
+        let key = Key::new(self.model, KeyOrder::new(self.model).filter(|_| !self.lacks_some));
+        let slot = self.free.pop().unwrap_or_else(|| {
+            Slot(self.states.len().try_into().expect("memory runs out long before the slots do"))
+        });
+        match self.states.get_mut(slot.0 as usize) {
+            Some(vacant) => *vacant = key,
+            None => self.states.push(key),
+        }
         if number < DENSE_KEYS {
             let place = self.share.place_of(number) as usize;
             self.dense.resize(self.dense.len().max(place + 1), Slot::VACANT);
@@ -119,14 +193,15 @@ impl Keys {
 }
 
 impl Key {
-    fn new(model: Model) -> Key {
+    fn new(model: Model, order: Option<KeyOrder>) -> Key {
         Key {
-            order: KeyOrder::new(model),
+            order,
             operations: 0,
             has_evidence: false,
             is_drained: model.properties().needs_drain,
             last_event: i64::MIN,
             is_read_back: false,
+            last_used: 0,
         }
     }
 

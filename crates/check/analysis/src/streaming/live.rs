@@ -21,10 +21,8 @@ pub enum LiveCheck<W> {
 impl<W: Write> LiveCheck<W> {
     pub fn new(check_config: CheckConfig, share: Share, evidence: W, scratch: &Scratch) -> LiveCheck<W> {
         match check_config.model.group() {
-            None => LiveCheck::InPieces(Box::new(Shard::new(check_config, share, evidence))),
-            Some(_) => {
-                LiveCheck::AtRetirement(Box::new(GroupShard::new(check_config, evidence, scratch.folder())))
-            }
+            None => LiveCheck::InPieces(Box::new(Shard::new(check_config, share, evidence, scratch))),
+            Some(_) => LiveCheck::AtRetirement(Box::new(GroupShard::new(check_config, evidence, scratch))),
         }
     }
 
@@ -44,6 +42,15 @@ impl<W: Write> LiveCheck<W> {
         }
     }
 
+    /// Whether this was restored from a checkpoint that left out what was on disk. If so, it can still find violations,
+    /// but can't list keys.
+    pub fn is_partial(&self) -> bool {
+        match self {
+            LiveCheck::InPieces(shard) => shard.is_partial(),
+            LiveCheck::AtRetirement(shard) => shard.is_partial(),
+        }
+    }
+
     /// Takes in the operations that are `due` at `frontier`. Returns the keys that now need a recheck.
     pub fn advance<'a>(
         &mut self,
@@ -57,18 +64,18 @@ impl<W: Write> LiveCheck<W> {
     }
 
     /// Every queue that an operation has named. No queue model is a group model.
-    pub fn used_queues(&self) -> Vec<u64> {
+    pub fn used_queues(&self) -> io::Result<Vec<u64>> {
         match self {
-            LiveCheck::InPieces(shard) => shard.used_keys().collect(),
-            LiveCheck::AtRetirement(_) => Vec::new(),
+            LiveCheck::InPieces(shard) => shard.used_keys(0, usize::MAX),
+            LiveCheck::AtRetirement(_) => Ok(Vec::new()),
         }
     }
 
-    /// The keys, from the one numbered `from`, that lack a final read.
-    pub fn unread(&self, healed: Time, from: u64) -> Vec<u64> {
+    /// The first keys from the one numbered `from` that lack a final read, up to `limit` of them, in no order.
+    pub fn unread(&self, healed: Time, from: u64, limit: usize) -> io::Result<Vec<u64>> {
         match self {
-            LiveCheck::InPieces(shard) => shard.unread(Some(healed)).filter(|&key| key >= from).collect(),
-            LiveCheck::AtRetirement(shard) => shard.unread(Some(healed)).filter(|&key| key >= from).collect(),
+            LiveCheck::InPieces(shard) => shard.unread(Some(healed), from, limit),
+            LiveCheck::AtRetirement(shard) => shard.unread(Some(healed), from, limit),
         }
     }
 

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::KeyVerdict;
 
+/// One packed operation, and its entry in the map.
+const BYTES_A_KEY: usize = 128;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Revisions {
     /// For each key, the operations that a later one may conflict with, packed.
@@ -48,6 +51,20 @@ impl Revisions {
         self.recent
             .insert(key, postcard::to_stdvec(&self.window).expect("any operation can be packed")[..].into());
         None
+    }
+
+    /// About how many bytes this takes.
+    pub fn footprint(&self) -> usize {
+        self.recent.len() * BYTES_A_KEY
+    }
+
+    /// Gives up what is kept for `key`, until it is [inserted](Self::insert) again.
+    pub fn remove(&mut self, key: u64) -> Option<Box<[u8]>> {
+        self.recent.remove(&key)
+    }
+
+    pub fn insert(&mut self, key: u64, recent: Option<Box<[u8]>>) {
+        self.recent.extend(recent.map(|recent| (key, recent)));
     }
 
     /// The keys that can't pass, even with a legal order.

@@ -1,5 +1,7 @@
 //! One share of the keys, taken a round at a time: whatever began between two watermarks.
 
+mod eviction;
+
 use std::io::{self, Write};
 
 use history::{Moment, Time, Value, evidence};
@@ -7,15 +9,16 @@ use record::{Timed, key_name};
 use rustc_hash::FxHashSet;
 use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 
+use self::eviction::EvictedKeys;
 use crate::streaming::arrivals::{Due, Frontier};
 use crate::streaming::deliveries::UnexplainedDeliveries;
-use crate::streaming::follow::{Shared, Stuck};
-use crate::streaming::keys::Keys;
+use crate::streaming::follow::{Halt, KeyOrder, Pending, Shared};
+use crate::streaming::keys::{Key, Keys};
 use crate::streaming::later_ops::LaterOpsByKey;
 use crate::streaming::messages::Messages;
 use crate::streaming::recheck::{BEHIND_A_GAP, Suspect, UnresolvedKey};
 use crate::streaming::revisions::Revisions;
-use crate::streaming::{Share, checkpoint, nanos};
+use crate::streaming::{Scratch, Share, checkpoint, nanos};
 
 const WARMED_AT_ONCE: usize = 64;
 const WORTH_A_RADIX_SORT: usize = 256;
@@ -23,6 +26,7 @@ const WORTH_A_RADIX_SORT: usize = 256;
 pub struct Shard<W> {
     check_config: CheckConfig,
     keys: Keys,
+    evicted: EvictedKeys,
     /// Keys to look at when the watermark next moves, even if nothing arrives for them.
     waiting: Vec<u64>,
     shared: Shared,
@@ -34,13 +38,16 @@ pub struct Shard<W> {
 }
 
 impl<W: Write> Shard<W> {
-    pub fn new(check_config: CheckConfig, share: Share, evidence: W) -> Shard<W> {
-        let (keys, shared) =
-            (Keys::new(check_config.model, share), Shared::new(check_config.model, check_config.limits()));
+    pub fn new(check_config: CheckConfig, share: Share, evidence: W, scratch: &Scratch) -> Shard<W> {
+        let (keys, shared) = (
+            Keys::new(check_config.model, share),
+            Shared::new(check_config.model, check_config.limits(), scratch),
+        );
         let (waiting, later_ops, messages, deliveries, revisions) = Default::default();
         Shard {
             check_config,
             keys,
+            evicted: EvictedKeys::new(scratch),
             waiting,
             shared,
             later_ops,
@@ -54,14 +61,22 @@ impl<W: Write> Shard<W> {
     pub fn save(&self, out: &mut Vec<u8>) {
         self.keys.save(out);
         self.shared.save(out);
-        checkpoint::put(out, &(&self.waiting, &self.messages, &self.revisions));
+        checkpoint::put(
+            out,
+            &(&self.waiting, &self.messages, &self.revisions, self.is_partial() || !self.evicted.is_empty()),
+        );
     }
 
     pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
         self.keys.restore(bytes)?;
         self.shared.restore(bytes)?;
-        (self.waiting, self.messages, self.revisions) = checkpoint::take(bytes)?;
+        (self.waiting, self.messages, self.revisions, self.keys.lacks_some) = checkpoint::take(bytes)?;
         Ok(())
+    }
+
+    /// Whether this was restored from a checkpoint that left keys out.
+    pub fn is_partial(&self) -> bool {
+        self.keys.lacks_some
     }
 
     /// Names the pending writes that some operation is known to see.
@@ -77,9 +92,11 @@ impl<W: Write> Shard<W> {
         frontier: Frontier,
         due: impl Iterator<Item = Due<'a>>,
     ) -> io::Result<Vec<Suspect>> {
+        let was_unfinished = self.shared.watermark < Moment::NEVER;
         let waiting = self.move_to(frontier.watermark.min(frontier.gap));
-        let due = self.sort(due, frontier.gap);
+        let due = self.sort(due, frontier.gap)?;
         let by_key: Vec<&[Due]> = due.chunk_by(|one, next| one.key == next.key).collect();
+        self.recall(by_key.iter().map(|due| due[0].key).chain(waiting.iter().copied()))?;
         let mut suspects = Vec::new();
         for some_keys in by_key.chunks(WARMED_AT_ONCE) {
             self.keys.warm(some_keys.iter().map(|due| due[0].key));
@@ -92,11 +109,18 @@ impl<W: Write> Shard<W> {
             self.follow(key, &[], &mut suspects)?;
         }
         let since = self.shared.watermark;
+        if was_unfinished && since == Moment::NEVER {
+            let is_open = |key: &Key| key.order.as_ref().is_some_and(KeyOrder::is_open);
+            self.visit_evicted(is_open, |shard, key| shard.follow(key, &[], &mut suspects))?;
+        }
         self.messages.advance(since);
-        suspects.extend(self.deliveries.take_before(since).into_iter().map(|key| {
+        let unexplained = self.deliveries.take_before(since);
+        self.recall(unexplained.iter().copied())?;
+        suspects.extend(unexplained.into_iter().map(|key| {
             let operations = self.keys.get(key).operations;
             Suspect { key, operations, since, stuck_window: None, violation: None }
         }));
+        self.keep_to_budget()?;
         Ok(suspects)
     }
 
@@ -107,16 +131,18 @@ impl<W: Write> Shard<W> {
         }
         self.shared.watermark = watermark;
         let waiting = std::mem::take(&mut self.waiting);
-        if watermark == Moment::NEVER { self.shared.open.keys().copied().collect() } else { waiting }
+        if watermark == Moment::NEVER { self.shared.open.keys().collect() } else { waiting }
     }
 
     /// Sorts by key, and then by start. Operations that began after `gap` are only counted.
-    fn sort<'a>(&mut self, due: impl Iterator<Item = Due<'a>>, gap: Moment) -> Vec<Due<'a>> {
-        let (mut sorted, gap) = (Vec::new(), nanos(gap));
+    fn sort<'a>(&mut self, due: impl Iterator<Item = Due<'a>>, gap: Moment) -> io::Result<Vec<Due<'a>>> {
+        let (mut sorted, mut behind_the_gap, gap) = (Vec::new(), Vec::new(), nanos(gap));
         due.for_each(|due| match due.earliest < gap {
             true => sorted.push(due),
-            false => self.keys.get(due.key).note(due.timed),
+            false => behind_the_gap.push(due),
         });
+        self.recall(behind_the_gap.iter().map(|due| due.key))?;
+        behind_the_gap.into_iter().for_each(|due| self.keys.get(due.key).note(due.timed));
         radsort::sort_by_key(&mut sorted, |due| due.key);
         for of_one_key in sorted.chunk_by_mut(|one, next| one.key == next.key) {
             match of_one_key.len() {
@@ -124,7 +150,7 @@ impl<W: Write> Shard<W> {
                 _ => radsort::sort_by_key(of_one_key, |due| due.earliest),
             }
         }
-        sorted
+        Ok(sorted)
     }
 
     fn follow(&mut self, number: u64, due: &[Due], suspects: &mut Vec<Suspect>) -> io::Result<()> {
@@ -143,8 +169,16 @@ impl<W: Write> Shard<W> {
         };
 
         self.shared.placed.clear();
-        if let Err(Stuck(stuck_window)) = order.extend(number, due, &mut self.shared) {
+        if let Err(halt) = order.extend(number, due, &mut self.shared) {
+            let stuck_window = match halt {
+                Halt::Stuck(stuck_window) => stuck_window,
+                Halt::Disk(error) => return Err(error),
+            };
             key.order = None;
+            // The whole reading, which has every pending operation, gets here as soon as a recheck could.
+            if stuck_window.is_none() && self.shared.pending.lacks_old {
+                return Ok(());
+            }
             if let Some(stuck_window) = &stuck_window {
                 self.later_ops.open(number, stuck_window, ops);
             }
@@ -179,57 +213,90 @@ impl<W: Write> Shard<W> {
         Ok(())
     }
 
-    pub fn used_keys(&self) -> impl Iterator<Item = u64> {
-        self.keys.iter().map(|(number, _)| number)
+    /// The first keys from the one numbered `from` that an operation has named, up to `limit` of them, in no order.
+    pub fn used_keys(&self, from: u64, limit: usize) -> io::Result<Vec<u64>> {
+        Ok(lowest(self.find(from, limit, |_| true)?, limit))
     }
 
-    /// The keys that lack a final read, of those that any operation named.
+    /// As [`used_keys`](Self::used_keys), for those that lack a final read.
     /// The drain reads every queue, so a FIFO queue is listed only if no answer of "empty" follows its last enqueue.
-    pub fn unread(&self, healed: Option<Time>) -> impl Iterator<Item = u64> {
-        let keys = self.keys.iter().filter(move |(_, key)| key.is_unread(healed));
-        keys.map(|(number, _)| number).chain(self.messages.unread())
+    pub fn unread(&self, healed: Option<Time>, from: u64, limit: usize) -> io::Result<Vec<u64>> {
+        let mut keys = self.find(from, limit, |key| key.is_unread(healed))?;
+        keys.extend(self.messages.unread().filter(|&key| key >= from));
+        Ok(lowest(keys, limit))
+    }
+
+    /// Has at least the first `limit` wanted keys from the one numbered `from`.
+    fn find(&self, from: u64, limit: usize, is_wanted: impl Fn(&Key) -> bool) -> io::Result<Vec<u64>> {
+        let mut keys = self.evicted.find(from, limit, &is_wanted)?;
+        keys.extend(
+            self.keys
+                .iter()
+                .filter(|(number, key)| *number >= from && is_wanted(key))
+                .map(|(number, _)| number),
+        );
+        Ok(keys)
     }
 
     /// Counts the keys that were followed to the end, after the last [`advance`](Self::advance). Returns
     /// the others too.
     pub fn conclude(mut self, questions: &Questions) -> io::Result<(Analysis, Vec<UnresolvedKey>)> {
         self.evidence.flush()?;
-        for (number, op) in std::mem::take(&mut self.shared.pending).into_remaining() {
-            self.keys.get(number).order.take_if(|order| order.leave_out(&op).is_err());
-        }
-        for number in self.revisions.into_rejected() {
+        std::mem::replace(&mut self.shared.pending, Pending::new(&Scratch::default())).into_remaining(
+            |ops| {
+                self.recall(ops.iter().map(|(number, _)| *number))?;
+                for (number, op) in ops {
+                    self.keys.get(*number).order.take_if(|order| order.leave_out(op).is_err());
+                }
+                self.keep_to_budget()
+            },
+        )?;
+        for number in std::mem::take(&mut self.revisions).into_rejected() {
+            self.recall([number].into_iter())?;
             self.keys.get(number).order = None;
         }
         let mut analysis = Analysis::none(&self.check_config, questions);
-        self.messages.conclude(questions, &mut analysis);
+        std::mem::take(&mut self.messages).conclude(questions, &mut analysis);
         let mut others = Vec::new();
-        for (number, key) in self.keys.iter() {
+        self.drain_keys(|shard, number, key| {
             analysis.unread += u64::from(key.is_unread(questions.healed));
-            match &key.order {
-                Some(order)
-                    if self.shared.watermark < Moment::NEVER && !order.is_behind(number, &self.shared) =>
-                {
-                    analysis.writes += order.writes(number, &self.shared);
-                    analysis.tally.skip(UnknownKey { key: key_name(number), reason: BEHIND_A_GAP.into() });
-                }
-                order => match order.as_ref().and_then(|order| Some((order.finish()?, order))) {
-                    Some((proof, order)) => {
-                        analysis.writes += order.writes(number, &self.shared);
-                        analysis.tally.pass(proof)
-                    }
-                    None => others.push(UnresolvedKey {
-                        key: number,
-                        operations: key.operations,
-                        has_final_read: key.has_final_read(),
-                        fits: self.check_config.fits(key.operations),
-                        is_violated: false,
-                        later_ops: self.later_ops.take(number, self.shared.watermark),
-                    }),
-                },
-            }
-        }
+            others.extend(shard.enter(number, key, &mut analysis));
+        })?;
         Ok((analysis, others))
     }
+
+    /// Returns the key if the recheck must decide it.
+    fn enter(&mut self, number: u64, key: &Key, analysis: &mut Analysis) -> Option<UnresolvedKey> {
+        if let Some(order) = &key.order {
+            if self.shared.watermark < Moment::NEVER && !order.is_behind(number, &self.shared) {
+                analysis.writes += order.writes(number, &self.shared);
+                analysis.tally.skip(UnknownKey { key: key_name(number), reason: BEHIND_A_GAP.into() });
+                return None;
+            }
+            if let Some(proof) = order.finish() {
+                analysis.writes += order.writes(number, &self.shared);
+                analysis.tally.pass(proof);
+                return None;
+            }
+        }
+        Some(UnresolvedKey {
+            key: number,
+            operations: key.operations,
+            has_final_read: key.has_final_read(),
+            fits: self.check_config.fits(key.operations),
+            is_violated: false,
+            later_ops: self.later_ops.take(number, self.shared.watermark),
+        })
+    }
+}
+
+/// The lowest `limit` of the `keys`, in no order.
+pub(crate) fn lowest(mut keys: Vec<u64>, limit: usize) -> Vec<u64> {
+    if keys.len() > limit {
+        keys.select_nth_unstable(limit);
+        keys.truncate(limit);
+    }
+    keys
 }
 
 /// Brings these operations into the cache, as [`Keys::warm`] does their keys.

@@ -1,4 +1,4 @@
-//! The operations of key groups that are not in use, in a temporary file.
+//! The operations of key groups that are not in use, compressed in a temporary file.
 //!
 //! A night has millions of retired groups, and each is read again after the last heal. A group is checked whole, so
 //! its operations must be kept until then. Each piece names the one before it, so a group needs only one position in
@@ -7,13 +7,20 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 
 use history::{Counts, Op};
 use serde::{Deserialize, Serialize};
+use zstd::bulk::Compressor;
+
+use crate::streaming::Scratch;
+
+/// Most of a group is the same values, read again and again. Higher levels gain little more.
+const COMPRESSION_LEVEL: i32 = 1;
 
 pub struct Spill {
-    folder: PathBuf,
+    scratch: Scratch,
+    /// Made when it is first needed.
+    compressor: Option<Compressor<'static>>,
     file: Option<File>,
     length: u64,
 }
@@ -35,8 +42,8 @@ pub struct Counted {
 }
 
 impl Spill {
-    pub fn new(folder: PathBuf) -> Spill {
-        Spill { folder, file: None, length: 0 }
+    pub fn new(scratch: Scratch) -> Spill {
+        Spill { scratch, compressor: None, file: None, length: 0 }
     }
 
     /// Adds `ops` to the group whose latest piece is `earlier`. `counted` is given if the group has just been checked.
@@ -47,15 +54,12 @@ impl Spill {
         counted: Option<&Counted>,
     ) -> io::Result<Piece> {
         let bytes = postcard::to_stdvec(&(earlier, ops, counted)).map_err(io::Error::other)?;
+        let compressor = self.compressor.take().map_or_else(|| Compressor::new(COMPRESSION_LEVEL), Ok)?;
+        let bytes = self.compressor.insert(compressor).compress(&bytes)?;
         let length = bytes.len().try_into().map_err(io::Error::other)?;
         let piece = Piece { start: self.length, length, checksum: crc32fast::hash(&bytes) };
-        self.file().and_then(|file| file.write_all_at(&bytes, piece.start)).map_err(|error| {
-            let folder = self.folder.display();
-            io::Error::new(
-                error.kind(),
-                format!("can't keep retired key groups in {folder} ({error}); make room there"),
-            )
-        })?;
+        let written = self.file().and_then(|file| file.write_all_at(&bytes, piece.start));
+        written.map_err(|error| self.scratch.explain(error))?;
         self.length += u64::from(length);
         Ok(piece)
     }
@@ -67,13 +71,10 @@ impl Spill {
             let mut bytes = vec![0; length as usize];
             self.file()?.read_exact_at(&mut bytes, start)?;
             if crc32fast::hash(&bytes) != checksum {
-                let folder = self.folder.display();
-                return Err(io::Error::other(format!(
-                    "a temporary file in {folder} was damaged; check that disk"
-                )));
+                return Err(self.scratch.explain("it was damaged"));
             }
             let (earlier, ops, counted): (_, Vec<Op>, Option<Counted>) =
-                postcard::from_bytes(&bytes).map_err(io::Error::other)?;
+                postcard::from_bytes(&zstd::decode_all(&bytes[..])?).map_err(io::Error::other)?;
             pieces.push(ops);
             (next, latest) = (earlier, latest.or(counted));
         }
@@ -81,7 +82,7 @@ impl Spill {
     }
 
     fn file(&mut self) -> io::Result<&File> {
-        let file = self.file.take().map_or_else(|| tempfile::tempfile_in(&self.folder), Ok)?;
+        let file = self.file.take().map_or_else(|| tempfile::tempfile_in(self.scratch.folder()), Ok)?;
         Ok(self.file.insert(file))
     }
 }
@@ -92,7 +93,7 @@ mod tests {
 
     #[test]
     fn no_flipped_bit_is_loaded() {
-        let mut spill = Spill::new(std::env::temp_dir());
+        let mut spill = Spill::new(Scratch::default());
         let first = spill.append(None, &[], None).unwrap();
         let last = spill.append(Some(first), &[], Some(&Counted { lost: 3, ..Counted::default() })).unwrap();
         for bit in 0..8 * spill.length {

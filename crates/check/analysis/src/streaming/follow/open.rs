@@ -5,10 +5,13 @@
 //! a long backlog again in every round would take quadratic time, so that waits until the backlog has grown.
 
 use history::{Model, Moment, Op, Reply};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 /// Up to this many open operations are checked again whenever another arrives.
 const SHORT: usize = 64;
+/// What an entry of the map takes, with its share of the empty ones and the allocator's overhead.
+const BYTES_AN_ENTRY: usize = 96;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum OpenOps {
@@ -21,7 +24,47 @@ pub(crate) enum OpenOps {
     },
 }
 
+/// The open operations of each key that has any.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct OpenOpsByKey {
+    by_key: FxHashMap<u64, OpenOps>,
+    footprint: usize,
+}
+
+impl OpenOpsByKey {
+    pub fn get(&self, key: u64) -> Option<&OpenOps> {
+        self.by_key.get(&key)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = u64> {
+        self.by_key.keys().copied()
+    }
+
+    /// The key must have none.
+    pub fn insert(&mut self, key: u64, open: OpenOps) {
+        self.footprint += open.footprint();
+        self.by_key.insert(key, open);
+    }
+
+    pub fn remove(&mut self, key: u64) -> Option<OpenOps> {
+        self.by_key.remove(&key).inspect(|open| self.footprint -= open.footprint())
+    }
+
+    /// About how many bytes they take.
+    pub fn footprint(&self) -> usize {
+        self.footprint
+    }
+}
+
 impl OpenOps {
+    fn footprint(&self) -> usize {
+        let heap = match self {
+            OpenOps::Loose(ops) => size_of_val(&ops[..]),
+            OpenOps::Packed { bytes, .. } => bytes.len(),
+        };
+        heap + BYTES_AN_ENTRY
+    }
+
     /// Keeps `ops`, which have just been checked as far as `watermark`.
     pub fn new(model: Model, ops: Vec<Op>, watermark: Moment) -> OpenOps {
         let loose = OpenOps::Loose(ops);

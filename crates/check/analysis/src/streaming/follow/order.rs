@@ -1,5 +1,6 @@
 //! One key's order, as far as the verifier has replayed it, and the operations that are yet to be placed.
 
+use std::io;
 use std::panic::{self, AssertUnwindSafe};
 
 use checker::CheckResult;
@@ -7,15 +8,16 @@ use history::{Call, KeyHistory, Model, Moment, Op, OpId, Outcome, Reply, Value};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use verdict::Writes;
-use verifier::{Certified, Replay};
+use verifier::{Certified, Replay, Seal, Sealer};
 
+use self::Halt::Stuck;
 use super::Pending;
 use super::cut::cut;
-use super::open::OpenOps;
+use super::open::{OpenOps, OpenOpsByKey};
 use super::window::{Origin, Window, needs};
 use crate::streaming::arrivals::Due;
 use crate::streaming::overwrites::Overwrites;
-use crate::streaming::{checkpoint, nanos};
+use crate::streaming::{Scratch, checkpoint, nanos};
 
 /// A run has millions of keys, nearly all idle, so what only some keys need is in [`Shared`].
 #[derive(Serialize, Deserialize)]
@@ -31,6 +33,8 @@ pub(crate) struct KeyOrder {
 const NOTHING_PLACED: i64 = -1;
 /// A hot key's arrivals are taken this many at a time, so that its window stays in the cache.
 const SLICE: usize = 512;
+/// What an entry of a map of counts takes, with its share of the empty ones.
+const BYTES_AN_ENTRY: usize = 40;
 
 /// What the keys of one shard have in common.
 pub(crate) struct Shared {
@@ -38,7 +42,7 @@ pub(crate) struct Shared {
     pub limits: checker::Limits,
     pub watermark: Moment,
     /// The `ok` operations that have not been placed, for each key that has any.
-    pub open: FxHashMap<u64, OpenOps>,
+    pub open: OpenOpsByKey,
     pub pending: Pending,
     deletes: FxHashMap<u64, Deletes>,
     /// Each key's part of [`Writes::excused`].
@@ -56,8 +60,26 @@ struct Deletes {
     until: i64,
 }
 
-/// No order was found. The cause may be a bug in the store, an earlier cut, or a time or memory limit.
-pub(crate) struct Stuck(pub Option<StuckWindow>);
+/// One key's entries of [`Shared`], while the key is on disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OwnPart {
+    open: Option<OpenOps>,
+    deletes: Option<Deletes>,
+    excused: Option<u64>,
+}
+
+/// Why a key's order was not extended.
+pub(crate) enum Halt {
+    /// No order was found. The cause may be a bug in the store, an earlier cut, or a time or memory limit.
+    Stuck(Option<StuckWindow>),
+    Disk(io::Error),
+}
+
+impl From<io::Error> for Halt {
+    fn from(error: io::Error) -> Halt {
+        Halt::Disk(error)
+    }
+}
 
 /// The window in which a register got stuck. It usually holds most of a witness.
 pub(crate) struct StuckWindow {
@@ -69,16 +91,18 @@ pub(crate) struct StuckWindow {
     /// can't explain.
     pub wanted: Vec<OpId>,
     pub deletes_until: Moment,
+    /// Whether the cause may be a pending operation that a checkpoint left out.
+    pub may_lack_pending: bool,
 }
 
 impl Shared {
-    pub fn new(model: Model, limits: checker::Limits) -> Shared {
+    pub fn new(model: Model, limits: checker::Limits, scratch: &Scratch) -> Shared {
         Shared {
             model,
             limits,
             watermark: Moment::BEGINNING,
-            open: FxHashMap::default(),
-            pending: Pending::default(),
+            open: OpenOpsByKey::default(),
+            pending: Pending::new(scratch),
             deletes: FxHashMap::default(),
             excused: FxHashMap::default(),
             placed: Vec::new(),
@@ -86,12 +110,32 @@ impl Shared {
     }
 
     pub fn save(&self, out: &mut Vec<u8>) {
-        checkpoint::put(out, &(&self.watermark, &self.open, &self.pending, &self.deletes));
+        checkpoint::put(out, &(&self.watermark, &self.open, &self.deletes));
+        self.pending.save(out);
     }
 
     pub fn restore(&mut self, bytes: &mut &[u8]) -> checkpoint::Result<()> {
-        (self.watermark, self.open, self.pending, self.deletes) = checkpoint::take(bytes)?;
-        Ok(())
+        (self.watermark, self.open, self.deletes) = checkpoint::take(bytes)?;
+        self.pending.restore(bytes)
+    }
+
+    /// About how many bytes the keys' [`OwnPart`]s take.
+    pub fn footprint(&self) -> usize {
+        self.open.footprint() + BYTES_AN_ENTRY * (self.deletes.len() + self.excused.len())
+    }
+
+    pub fn remove(&mut self, key: u64) -> OwnPart {
+        OwnPart {
+            open: self.open.remove(key),
+            deletes: self.deletes.remove(&key),
+            excused: self.excused.remove(&key),
+        }
+    }
+
+    pub fn insert(&mut self, key: u64, OwnPart { open, deletes, excused }: OwnPart) {
+        open.into_iter().for_each(|open| self.open.insert(key, open));
+        self.deletes.extend(deletes.map(|deletes| (key, deletes)));
+        self.excused.extend(excused.map(|excused| (key, excused)));
     }
 
     fn note_delete(&mut self, key: u64, delete: &Op) -> &mut Deletes {
@@ -113,7 +157,7 @@ impl KeyOrder {
     }
 
     /// Takes in the key's operations that began since the last watermark and before this one, by start.
-    pub fn extend(&mut self, key: u64, mut due: &[Due], shared: &mut Shared) -> Result<(), Stuck> {
+    pub fn extend(&mut self, key: u64, mut due: &[Due], shared: &mut Shared) -> Result<(), Halt> {
         // The operations are sorted by start, so the start of any one is a watermark for this key.
         while let Some((slice, rest @ [next, ..])) = due.split_at_checked(SLICE) {
             self.extend_to(next.timed.op.earliest().min(shared.watermark), key, slice, shared)?;
@@ -128,9 +172,9 @@ impl KeyOrder {
         key: u64,
         due: &[Due],
         shared: &mut Shared,
-    ) -> Result<(), Stuck> {
+    ) -> Result<(), Halt> {
         let ops = due.iter().map(|due| &due.timed.op);
-        let carried = self.is_open.then(|| shared.open.remove(&key)).flatten();
+        let carried = self.is_open.then(|| shared.open.remove(key)).flatten();
         for op in ops.clone().filter(|op| !op.is_ok()) {
             if matches!(op.outcome, Outcome::Failed) || !shared.pending.add(key, op) {
                 self.leave_out(op)?;
@@ -164,23 +208,35 @@ impl KeyOrder {
     }
 
     /// Tells the verifier that `op` never took effect.
-    pub fn leave_out(&mut self, op: &Op) -> Result<(), Stuck> {
+    pub fn leave_out(&mut self, op: &Op) -> Result<(), Halt> {
         self.replay = self.replay.clone().leave_out(op).map_err(|_| Stuck(None))?;
         Ok(())
     }
 
     /// Whether a later watermark may settle more, even if no operation comes with it.
     pub fn is_waiting(&self, key: u64, shared: &Shared) -> bool {
-        self.is_open && shared.open[&key].is_waiting(shared.watermark)
+        self.is_open && shared.open.get(key).is_some_and(|open| open.is_waiting(shared.watermark))
     }
 
     /// Whether operations from before the watermark may be unchecked.
     pub fn is_behind(&self, key: u64, shared: &Shared) -> bool {
-        self.is_open && shared.open[&key].is_behind()
+        self.is_open && shared.open.get(key).is_some_and(OpenOps::is_behind)
     }
 
     pub fn writes(&self, key: u64, shared: &Shared) -> Writes {
         self.overwrites.writes(shared.excused.get(&key).copied().unwrap_or(0))
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn seal(&self, sealer: &Sealer) -> Seal {
+        sealer.seal_replay(&self.replay)
+    }
+
+    pub fn unseal(&mut self, sealer: &Sealer, seal: Seal) {
+        sealer.unseal_replay(&mut self.replay, seal);
     }
 
     pub fn finish(&self) -> Option<Certified> {
@@ -217,7 +273,7 @@ impl KeyOrder {
         open: &[&Op],
         watermark: Moment,
         shared: &mut Shared,
-    ) -> Result<Vec<Op>, Stuck> {
+    ) -> Result<Vec<Op>, Halt> {
         let (window, order) = self.find_order(key, open, watermark, shared)?;
         let mut open: Vec<Option<&Op>> = open.iter().copied().map(Some).collect();
         let mut replay = self.replay.clone();
@@ -228,7 +284,7 @@ impl KeyOrder {
                 Origin::Past => continue,
                 Origin::Open(at) => open[at].take(),
                 Origin::Pending => {
-                    taken = shared.pending.take(key, &window.ops[index as usize]);
+                    taken = shared.pending.take(key, &window.ops[index as usize])?;
                     taken.as_ref()
                 }
                 Origin::Unsettled => None,
@@ -249,7 +305,7 @@ impl KeyOrder {
         open: &[&Op],
         watermark: Moment,
         shared: &Shared,
-    ) -> Result<(Window, Vec<u32>), Stuck> {
+    ) -> Result<(Window, Vec<u32>), Halt> {
         let Shared { model, limits, pending, .. } = shared;
         let check = |window: &mut Window| {
             window.start_from(*model, self.replay.contents(&window.ops));
@@ -259,9 +315,15 @@ impl KeyOrder {
         };
         let mut window = Window::new(key, open, pending, watermark);
         let mut check_result = check(&mut window)?;
+        if matches!(check_result, CheckResult::Illegal { .. })
+            && pending.has_old_writes()
+            && window.add_old_writes(key, pending)?
+        {
+            check_result = check(&mut window)?;
+        }
         for takes_reserved in [false, true].into_iter().take(1 + usize::from(!pending.reserved.is_empty())) {
             if matches!(check_result, CheckResult::Illegal { .. })
-                && window.widen(key, pending, takes_reserved)
+                && window.widen(key, pending, takes_reserved)?
             {
                 check_result = check(&mut window)?;
             }
@@ -303,7 +365,14 @@ impl KeyOrder {
         wanted.retain(|&id| window.iter().all(|op| op.id != id));
         let deletes_until = Moment(deletes.map_or(i64::MIN, |deletes| deletes.until).into());
         let witness_began = witness.last().map_or(watermark, Op::earliest);
-        StuckWindow { watermark, window, witness_began, wanted, deletes_until }
+        StuckWindow {
+            watermark,
+            window,
+            witness_began,
+            wanted,
+            deletes_until,
+            may_lack_pending: shared.pending.lacks_old,
+        }
     }
 
     #[inline(always)]

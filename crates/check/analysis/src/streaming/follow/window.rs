@@ -1,5 +1,7 @@
 //! The part of a key's history that the checker is given while the key is still in use.
 
+use std::io;
+
 use history::{Call, Found, Model, Moment, Op, OpId, Outcome, Reply, Skew, Time, Value};
 use rustc_hash::FxHashSet;
 
@@ -53,7 +55,7 @@ pub(crate) fn needs(op: &Op) -> &[Value] {
 }
 
 impl Window {
-    /// The window of the `open` operations and the pending writes that they saw.
+    /// The window of the `open` operations and the recent pending writes that they saw.
     pub fn new(key: u64, open: &[&Op], pending: &Pending, watermark: Moment) -> Window {
         let (ops, origins) = (Vec::with_capacity(open.len() + 1), Vec::with_capacity(open.len() + 1));
         let mut window = Window { ops, origins, horizon: watermark, added_pending: FxHashSet::default() };
@@ -70,7 +72,8 @@ impl Window {
         while let Some(op) = window.ops.get(next) {
             // Most operations saw the write just before them, which saves a lookup in a large table.
             let unexplained = needs(op).iter().filter(|&value| latest.as_ref() != Some(value));
-            let writes: Vec<Op> = unexplained.filter_map(|value| pending.write_of(key, value)).collect();
+            let writes: Vec<Op> =
+                unexplained.filter_map(|value| pending.recent_write_of(key, value)).collect();
             latest = checker::written(op).cloned().or(latest);
             window.add_pending(writes);
             next += 1;
@@ -78,19 +81,30 @@ impl Window {
         window
     }
 
+    /// Adds the pending writes, of any age, of the values that nothing in the window wrote. Returns whether there were any.
+    pub fn add_old_writes(&mut self, key: u64, pending: &Pending) -> io::Result<bool> {
+        let mut known: FxHashSet<Value> = self.ops.iter().filter_map(checker::written).cloned().collect();
+        let (before, mut next) = (self.ops.len(), 0);
+        while let Some(op) = self.ops.get(next) {
+            let unexplained = needs(op).iter().filter(|&value| known.insert(value.clone()));
+            let writes = unexplained.filter_map(|value| pending.write_of(key, value).transpose());
+            self.add_pending(writes.collect::<io::Result<Vec<Op>>>()?);
+            next += 1;
+        }
+        Ok(self.ops.len() > before)
+    }
+
     /// Adds as many pending operations as could have taken effect unobserved: to empty a register, to take from a
     /// queue, or to make a swap fail. Returns whether there were any.
-    pub fn widen(&mut self, key: u64, pending: &Pending, takes_reserved: bool) -> bool {
+    pub fn widen(&mut self, key: u64, pending: &Pending, takes_reserved: bool) -> io::Result<bool> {
         let before = self.ops.len();
         let refusals =
             self.ops.iter().filter(|op| op.reply() == Some(&Reply::Refused(Found::Untold))).count();
-        self.add_pending(pending.removals(key).iter().take(before).cloned());
+        self.add_pending(pending.removals(key, before)?);
         if refusals > 0 {
-            let mut writes: Vec<Op> = pending.writes(key, takes_reserved).collect();
-            writes.sort_by_key(|op| (matches!(op.call, Call::Cas { .. }), op.earliest()));
-            self.add_pending(writes.into_iter().take(refusals + before));
+            self.add_pending(pending.writes(key, takes_reserved, refusals + before)?);
         }
-        self.ops.len() > before
+        Ok(self.ops.len() > before)
     }
 
     /// The window with one pending delete fewer than `order` uses, if that uses any. The oldest are kept.

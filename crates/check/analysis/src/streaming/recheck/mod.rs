@@ -104,6 +104,7 @@ impl Recheck {
         for (index, Suspect { key, operations, since, stuck_window, violation }) in
             suspects.into_iter().enumerate()
         {
+            let is_doubtful = stuck_window.as_ref().is_some_and(|window| window.may_lack_pending);
             if self.check_config.fits(operations) || self.check_config.model.properties().redelivers {
                 self.not_widened.insert(key);
             }
@@ -115,7 +116,7 @@ impl Recheck {
                     excerpt::find_violation(key, stuck_window, &self.check_config.limits(), record)?
             {
                 self.add_violation(key, key_verdict);
-            } else if self.check_config.fits(operations) {
+            } else if self.check_config.fits(operations) && !is_doubtful {
                 self.unread.insert(key, since);
             }
         }

@@ -12,10 +12,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use verdict::{Analysis, CheckConfig, Questions};
 
 use super::Lookup;
-use crate::streaming::Share;
 use crate::streaming::arrivals::{Arrivals, Batch, Frontier};
 use crate::streaming::follow::needs;
 use crate::streaming::shard::Shard;
+use crate::streaming::{Scratch, Share};
 
 /// How many operations are read before they are followed.
 const ROUND: usize = 4096;
@@ -36,7 +36,7 @@ pub(super) fn certify(
         keys.iter().try_for_each(|&key| writer.write(key, &evidence::Evidence::Afresh))?;
         writer.flush()?;
     }
-    let mut shard = Shard::new(*check_config, Share { index: 0, of: 1 }, evidence);
+    let mut shard = Shard::new(*check_config, Share { index: 0, of: 1 }, evidence, &Scratch::default());
     shard.reserve(pending_writes_that_are_seen(&keys, record)?);
 
     let (mut arrivals, mut round) = (Arrivals::default(), Vec::new());

@@ -73,10 +73,17 @@ fn config(model: Model) -> CheckConfig {
 /// Takes `ops` through a shard and a recheck as a long run would, and verifies the evidence against all of them.
 /// Those that began after `gap` are said to be incomplete.
 fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
+    follow_within(&Scratch::default(), model, ops, gap)
+}
+
+fn follow_within(scratch: &Scratch, model: Model, ops: &[Op], gap: Moment) -> Followed {
     let check_config = config(model);
     let (bucket, mut evidence) = (Bucket { ops, scans: Cell::new(0) }, Vec::new());
-    let (mut shard, mut recheck, mut max_held) =
-        (Shard::new(check_config, Share { index: 1, of: 3 }, &mut evidence), Recheck::new(check_config), 0);
+    let (mut shard, mut recheck, mut max_held) = (
+        Shard::new(check_config, Share { index: 1, of: 3 }, &mut evidence, scratch),
+        Recheck::new(check_config),
+        0,
+    );
     let (mut arrivals, mut taken) = (Arrivals::default(), 0);
     let mut advance = |ops: &[&Op], watermark| {
         arrivals.add(Batch::new(1).fill(|batch| batch.extend(ops.iter().rev().map(|op| timed(op)))));
@@ -85,7 +92,7 @@ fn follow(model: Model, ops: &[Op], gap: Moment) -> Followed {
         recheck.open(shard.advance(frontier, due).unwrap(), &bucket).unwrap();
         arrivals.pass(frontier);
         let early = arrivals.due(0, Frontier { watermark: Moment::NEVER, gap }).count();
-        max_held = max_held.max(early + shard.shared.open.get(&KEY).map_or(0, |open| open.len()));
+        max_held = max_held.max(early + shard.shared.open.get(KEY).map_or(0, |open| open.len()));
     };
 
     let mut by_start: Vec<&Op> = ops.iter().collect();
@@ -198,6 +205,30 @@ fn following_and_checking_whole_give_the_same_verdicts() {
         }
     }
     assert!(verdicts.iter().all(|&count| count > 400), "both verdicts must be common: {verdicts:?}");
+}
+
+/// With no memory, the key and its pending operations go to disk after every round.
+#[test]
+fn a_key_that_is_kept_on_disk_gets_the_same_verdict_with_no_more_readings_of_the_record() {
+    let mut verdicts = [0, 0];
+    for model in [Model::Register, Model::Append, Model::FifoQueue] {
+        for seed in 0..150 {
+            let mut ops = Recipe { unknown: 0.1, ..troubled(model, 300, seed) }.generate();
+            if seed % 3 == 0 {
+                swap_an_answer(&mut ops, seed);
+            }
+            let gap = if seed % 5 == 0 { ops[250].earliest() } else { Moment::NEVER };
+            let [in_memory, on_disk] = [Scratch::DEFAULT_MEMORY, 0]
+                .map(|memory| follow_within(&Scratch::new(&std::env::temp_dir(), memory), model, &ops, gap));
+            assert_eq!(
+                (on_disk.keys, on_disk.scans),
+                (in_memory.keys, in_memory.scans),
+                "{model}, seed {seed}"
+            );
+            verdicts[on_disk.keys.violated as usize] += 1;
+        }
+    }
+    assert!(verdicts.iter().all(|&count| count > 40), "both verdicts must be common: {verdicts:?}");
 }
 
 /// A long backlog is packed, and is checked only now and then. Every other history has a gap in its second half.
@@ -325,6 +356,7 @@ fn an_excerpt_proves_nothing_where_a_dropped_delete_could_explain_it() {
     let violated_keys = |deletes_until| {
         let wanted = vec![ops[0].id];
         let stuck_window = crate::streaming::follow::StuckWindow {
+            may_lack_pending: false,
             watermark: Moment::NEVER,
             window: ops[1..].to_vec(),
             witness_began: ops[1].earliest(),
@@ -441,7 +473,7 @@ fn an_at_least_once_queue_is_violated_as_soon_as_an_unexplained_delivery_has_end
         let ops = [op(0, Call::Enqueue(Value::Int(0)), enqueued), delivery(1, delivered)];
         let (check_config, bucket) =
             (config(Model::AtLeastOnceQueue), Bucket { ops: &ops, scans: Cell::new(0) });
-        let mut shard = Shard::new(check_config, Share { index: 1, of: 3 }, io::sink());
+        let mut shard = Shard::new(check_config, Share { index: 1, of: 3 }, io::sink(), &Scratch::default());
         let mut recheck = Recheck::new(check_config);
         let all = ops.each_ref().map(timed);
         for (watermark, arrived, expected) in [(20, &all[..], None), (60, &[], kind), (70, &[], kind)] {
@@ -467,7 +499,8 @@ fn the_counts_of_a_violated_registers_writes_do_not_depend_on_its_rounds() {
         ops.sort_by_key(Op::earliest);
         let writes = |round: usize| {
             let (check_config, bucket) = (config(model), Bucket { ops: &ops, scans: Cell::new(0) });
-            let mut shard = Shard::new(check_config, Share { index: 1, of: 3 }, std::io::sink());
+            let mut shard =
+                Shard::new(check_config, Share { index: 1, of: 3 }, io::sink(), &Scratch::default());
             let (mut arrivals, mut recheck) = (Arrivals::default(), Recheck::new(check_config));
             arrivals.add(Batch::new(1).fill(|batch| batch.extend(ops.iter().map(timed))));
             for watermark in ops.iter().step_by(round).map(Op::earliest).chain([Moment::NEVER]) {
