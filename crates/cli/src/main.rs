@@ -25,6 +25,7 @@ mod init;
 mod output;
 mod reference;
 mod render;
+mod replay;
 mod report;
 mod role;
 mod run;
@@ -40,7 +41,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-use coordination::RoleKind;
+use coordination::{RoleKind, RunId};
+use verdict::RunDir;
 
 use crate::output::Output;
 
@@ -66,6 +68,8 @@ enum Command {
     Hunt(hunt::Arguments),
     /// Reduce a failed run to a small plan that fails the same way.
     Shrink(shrink::Arguments),
+    /// Make a simulated run again, and say whether it was identical.
+    Replay(replay::Arguments),
     /// Check a history that is already recorded, or a run again.
     Check(check::Arguments),
     /// Explain a result on one page, or list a folder of results.
@@ -129,6 +133,9 @@ enum Command {
     /// Make a hunt's runs on one machine of a fleet. Agents start this.
     #[command(hide = true)]
     Hunter(hunt::fleet::hunter::Arguments),
+    /// Make one simulated run. The commands above start this.
+    #[command(hide = true, name = simulated_run::SUBCOMMAND)]
+    Supervisor { run: RunId, folder: PathBuf },
 }
 
 fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
@@ -136,6 +143,7 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Run(arguments) => run::run(arguments, output),
         Command::Hunt(arguments) => hunt::run(arguments, output),
         Command::Shrink(arguments) => shrink::run(arguments, output),
+        Command::Replay(arguments) => replay::run(arguments, output),
         Command::Check(arguments) => check::run(arguments, output),
         Command::Report(arguments) => report::run(arguments, output),
         Command::Compare(arguments) => compare::run(arguments, output),
@@ -158,6 +166,9 @@ fn dispatch(command: Command, output: Output) -> anyhow::Result<ExitCode> {
         Command::Nemesis(_) => role::run(RoleKind::Nemesis),
         Command::Clock(_) => role::run(RoleKind::Clock),
         Command::Hunter(_) => hunt::fleet::hunter::run(),
+        Command::Supervisor { run, folder } => {
+            simulated_run::supervise(run, RunDir::at(folder)).map(|()| ExitCode::SUCCESS)
+        }
     }
 }
 

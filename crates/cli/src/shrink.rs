@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use controller::OnFailure;
 use history::count;
-use plan::Plan;
+use plan::{Engine, Overrides, Plan};
 use record::Record;
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -27,7 +27,7 @@ use verdict::{Failure, RunDir, RunResult, Verdict};
 use self::plan_file::{HEADER, Heading};
 use crate::claim::require_utf8;
 use crate::exit::usage;
-use crate::flags::{self, ModeFlags};
+use crate::flags::{self, EngineFlag, ModeFlags};
 use crate::folder::publish;
 use crate::output::{Output, say};
 use crate::run::{Event, Finished, Fleet, Group};
@@ -49,13 +49,16 @@ pub struct Arguments {
     #[arg(long = "for", value_name = "TIME", default_value = "10m", value_parser = flags::duration)]
     time: Duration,
 
-    /// How many runs go on at once [default: one for every two cores, or as many as the fleet has room for].
+    /// How many runs go on at once [default: one for every two cores, for each core in simulation, or as many as the fleet has room for].
     #[arg(long, value_name = "N")]
     jobs: Option<NonZero<usize>>,
 
     /// Accept only this one of the run's failures [default: any that has the verdict of its first new one].
     #[arg(long, value_name = "SIGNATURE")]
     signature: Option<String>,
+
+    #[command(flatten)]
+    engine: EngineFlag,
 
     #[command(flatten)]
     mode: ModeFlags,
@@ -70,6 +73,8 @@ pub struct Request<'a> {
     pub time: Duration,
     pub jobs: Option<NonZero<usize>>,
     pub fleet: Option<Fleet>,
+    /// `None` for that of the run.
+    pub engine: Option<Engine>,
 }
 
 /// The result of shrinking.
@@ -110,9 +115,9 @@ struct OtherFailure {
 }
 
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
-    let Arguments { run, out, time, jobs, signature, mode } = &arguments;
+    let Arguments { run, out, time, jobs, signature, engine, mode } = &arguments;
     let (out, signatures, fleet) = (out.as_deref(), signature.as_slice(), mode.access()?);
-    let request = Request { run, out, signatures, time: *time, jobs: *jobs, fleet };
+    let request = Request { run, out, signatures, time: *time, jobs: *jobs, fleet, engine: engine.engine };
     let shrunk =
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(shrink(request))?;
     output.print(&shrunk, || shrunk.render())?;
@@ -126,7 +131,8 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
     let (facts, result) = (original.facts().map_err(unreadable)?, original.result().map_err(unreadable)?);
     let signatures = signatures(&result, request.signatures)?;
     let text = original.plan_text().map_err(unreadable)?;
-    let plan = Plan::load_text(&text, &original.plan(), &Default::default()).map_err(usage)?;
+    let overrides = Overrides { engine: request.engine, ..Overrides::default() };
+    let plan = Plan::load_text(&text, &original.plan(), &overrides).map_err(usage)?;
 
     let out = request.out.map_or_else(|| request.run.join(DEFAULT_FILE), Path::to_owned);
     require_utf8(&out)?;

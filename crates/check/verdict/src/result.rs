@@ -185,6 +185,9 @@ pub struct Timing {
 pub struct CostReport {
     /// The CPU time of every process but the store's, by the operating system's count.
     pub tester_cpu_s: f64,
+    /// The CPU time of every process, the store's included. Only a simulated run measures it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub total_cpu_s: Option<f64>,
     /// The sum of every process's own peak.
     pub peak_memory_bytes: u64,
     pub processes: Vec<ProcessCost>,
@@ -413,8 +416,10 @@ impl CostReport {
             peak_memory_bytes: usage.peak_memory_bytes,
         };
         let processes: Vec<ProcessCost> = facts.usage.iter().map(cost).collect();
+        let tester_cpu_s = processes.iter().map(|process| process.cpu_s).sum();
         CostReport {
-            tester_cpu_s: processes.iter().map(|process| process.cpu_s).sum(),
+            tester_cpu_s,
+            total_cpu_s: facts.simulation.as_ref().map(|it| tester_cpu_s + it.guests_cpu.as_secs_f64()),
             peak_memory_bytes: processes.iter().map(|process| process.peak_memory_bytes).sum(),
             processes,
         }

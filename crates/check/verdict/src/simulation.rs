@@ -3,6 +3,8 @@
 //! The rules are the same, and a violation stands. But a small mistake of the emulator looks like a crash or a hang of the
 //! store. So a store failure is only a lead, which rules out a pass, until a control has cleared the emulator.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Facts, Lead, Reason, RunResult, Verdict};
@@ -14,6 +16,8 @@ pub struct SimulationFacts {
     pub trace: String,
     /// Whether a guest generated code on a processor that can't trap `cpuid`.
     pub may_not_replay: bool,
+    /// The CPU time of the simulator, which includes that of the store and its clients.
+    pub guests_cpu: Duration,
     /// Whether a replay of the run's failure was identical. `None` if none was made.
     pub is_repeatable: Option<bool>,
     /// The verdict of the same plan and seed with no faults, if that was run.

@@ -159,8 +159,16 @@ impl LocalHunt<'_> {
 async fn shrink_each(ended: &mut Ended, Request { arguments, corpus, .. }: &mut Request<'_>, time: Duration) {
     for (name, signatures) in ended.ledger.tally.runs_with_new_failures() {
         let (run, signatures) = (&ended.folder_of(name), &signatures);
-        match shrink(shrink::Request { run, out: None, signatures, time, jobs: arguments.jobs, fleet: None })
-            .await
+        match shrink(shrink::Request {
+            run,
+            out: None,
+            signatures,
+            time,
+            jobs: arguments.jobs,
+            fleet: None,
+            engine: None,
+        })
+        .await
         {
             Ok(shrunk) => {
                 arguments.add_to_corpus(corpus, name.seed, &shrunk);
@@ -176,7 +184,13 @@ async fn shrink_each(ended: &mut Ended, Request { arguments, corpus, .. }: &mut 
 /// Deletes a run's large files, and leaves the result, the plans and the report.
 fn prune(folder: PathBuf) {
     let run = RunDir::at(folder);
-    for bulk in [run.record(), run.evidence(), run.logs(), run.folder().join(results::SAVED_DISKS)] {
+    for bulk in [
+        run.record(),
+        run.evidence(),
+        run.logs(),
+        run.folder().join(results::SAVED_DISKS),
+        run.folder().join(simulated_run::FOLDER),
+    ] {
         std::fs::remove_dir_all(bulk).ok();
     }
 }

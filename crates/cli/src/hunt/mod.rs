@@ -26,7 +26,7 @@ use crate::exit::usage;
 use crate::flags::{self, ModeFlags, PlanFlags};
 use crate::folder;
 use crate::output::Output;
-use crate::run::{Fleet, Metrics};
+use crate::run::{Fleet, Metrics, require_engine};
 use crate::shrink::plan_file::Heading;
 
 pub use self::result::HuntResult;
@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(long = "for", value_name = "TIME", default_value = "10m", value_parser = flags::duration)]
     time: Duration,
 
-    /// How many runs go on at once [default: one for every two cores, or as many as your share of the fleet carries].
+    /// How many runs go on at once [default: one for every two cores, for each core in simulation, or as many as your share of the fleet carries].
     #[arg(long, value_name = "N")]
     jobs: Option<NonZero<usize>>,
 
@@ -106,6 +106,7 @@ struct Request<'a> {
 pub fn run(arguments: Arguments, output: Output) -> Result<ExitCode> {
     let first = arguments.plan.load()?;
     let (fleet, metrics) = (arguments.mode.access()?, arguments.plan.serve_metrics()?);
+    require_engine(&first, fleet.as_ref())?;
     let corpus = arguments.plan.corpus.as_deref().map(Corpus::open).transpose()?.unwrap_or_default();
     let folder =
         arguments.plan.out.clone().unwrap_or_else(|| folder::new_under_runs(&format!("{}-hunt", first.name)));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,7 +12,7 @@ use coordination::{CORES_PER_RUN, Machine, RunId};
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use plan::Plan;
+use plan::{Engine, Plan};
 use results::Status;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -20,7 +21,8 @@ use verdict::{RunDir, RunResult};
 
 use super::Fleet;
 use super::interrupts::Interrupts;
-use super::runner::{Options, Runner};
+use super::runner::{Options, Runner, require_engine};
+use super::simulated::Examined;
 use crate::exit::usage;
 
 /// After this many runs in a row that never began their load, the next would not either.
@@ -33,6 +35,7 @@ pub struct Group<T> {
     jobs: usize,
     interrupts: Interrupts,
     false_starts: u32,
+    examined: Rc<Examined>,
     running: BTreeMap<RunId, Running<T>>,
     results: FuturesUnordered<LocalBoxFuture<'static, (RunId, Result<RunResult>)>>,
 }
@@ -66,12 +69,19 @@ pub enum Event<T> {
     Tick,
 }
 
+/// How many runs this machine has cores for.
+pub fn runs_at_once(engine: Engine) -> Result<usize> {
+    let cores = std::thread::available_parallelism()?.get();
+    Ok(if engine.is_simulated() { cores } else { cores.div_ceil(CORES_PER_RUN) })
+}
+
 impl<T> Group<T> {
     /// By default there are as many `jobs` as runs of `plan` fit on the fleet, or on this machine.
     pub async fn new(fleet: Option<Fleet>, jobs: Option<NonZero<usize>>, plan: &Plan) -> Result<Group<T>> {
+        require_engine(plan, fleet.as_ref())?;
         let jobs = match (jobs, &fleet) {
             (Some(jobs), _) => jobs.get(),
-            (None, None) => std::thread::available_parallelism()?.get().div_ceil(CORES_PER_RUN),
+            (None, None) => runs_at_once(plan.engine)?,
             (None, Some(fleet)) => {
                 let machines =
                     fleet.access.by_any_agent().await.map_err(usage)?.store.values(&Machine::ALL).await?;
@@ -83,8 +93,8 @@ impl<T> Group<T> {
 
     pub fn with_jobs(fleet: Option<Fleet>, jobs: usize) -> Result<Group<T>> {
         let mode = if fleet.is_some() { Mode::Fleet } else { Mode::Local };
-        let (interrupts, (running, results)) = (Interrupts::catch(mode, None)?, Default::default());
-        Ok(Group { fleet, jobs, interrupts, false_starts: 0, running, results })
+        let (interrupts, (examined, running, results)) = (Interrupts::catch(mode, None)?, Default::default());
+        Ok(Group { fleet, jobs, interrupts, false_starts: 0, examined, running, results })
     }
 
     pub fn jobs(&self) -> usize {
@@ -125,7 +135,9 @@ impl<T> Group<T> {
         make: impl AsyncFnOnce(&RunId, Options, &RunDir) -> Result<RunResult> + 'static,
     ) {
         let ((progress, status), cancel) = (watch::channel(Status::default()), CancellationToken::new());
-        let options = Options { on_failure, metrics: None, progress: Some(progress), cancel: cancel.clone() };
+        let examined = self.examined.clone();
+        let options =
+            Options { on_failure, metrics: None, progress: Some(progress), cancel: cancel.clone(), examined };
         let (id, run_dir) = (RunId::random(), RunDir::at(&folder));
         self.running.insert(id.clone(), Running { tag, folder, status, cancel, failed_at: None });
         let run = async move {

@@ -14,6 +14,7 @@ mod retrieval;
 mod runner;
 mod salvage;
 mod silence;
+pub mod simulated;
 mod view;
 mod watch;
 
@@ -24,7 +25,7 @@ use controller::OnFailure;
 use coordination::RunId;
 use verdict::RunDir;
 
-use self::runner::{Options, Runner};
+use self::runner::Runner;
 use crate::ci::{CiFlags, Outcome};
 use crate::claim::{Claim, Purpose};
 use crate::flags::{FetchFlags, FleetFlags, ModeFlags, PlanFlags};
@@ -32,12 +33,13 @@ use crate::folder::new_under_runs;
 use crate::output::Output;
 use crate::summary::announce;
 
-pub use self::group::{Event, Finished, Group, Running};
+pub use self::group::{Event, Finished, Group, Running, runs_at_once};
 pub use self::interrupts::Interrupts;
 pub use self::local::{PrivateAgent, run_on};
 pub use self::metrics::{Metrics, add_failures};
 pub use self::remote::{Fleet, fetch_ended};
 pub use self::retrieval::Retrieved;
+pub use self::runner::{Options, require_engine};
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -1,17 +1,18 @@
 //! One run from start to end, locally or on a fleet.
 
 use std::path::PathBuf;
+use std::rc::Rc;
 
 use controller::{OnFailure, Unfit};
 use coordination::RunId;
-use plan::Plan;
+use plan::{Engine, Plan};
 use results::Status;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 use verdict::{RunDir, RunResult};
 
-use super::{Fleet, Metrics, local, remote};
+use super::{Fleet, Metrics, local, remote, simulated};
 use crate::corpus::Corpus;
 use crate::exit::usage;
 use crate::output::say;
@@ -26,7 +27,7 @@ pub struct Runner {
 
 impl Runner {
     pub async fn run(&self, plan: Plan, id: &RunId, run_dir: &RunDir) -> anyhow::Result<RunResult> {
-        anyhow::ensure!(plan.engine.is_real(), "the simulated engine is not connected yet");
+        require_engine(&plan, self.fleet.as_ref())?;
         let mut corpus = self.corpus.as_deref().map(Corpus::open).transpose()?;
         let mut plan = with_images(plan).await?;
         if let Some(corpus) = &corpus {
@@ -43,6 +44,7 @@ impl Runner {
         let store = plan.store.clone();
         let result = match &self.fleet {
             Some(fleet) => remote::run(fleet, plan, id, &self.options, run_dir).await,
+            None if plan.engine.is_simulated() => simulated::run(plan, id, &self.options, run_dir).await,
             None => local::run(plan, id, &self.options, run_dir).await,
         };
         if let Some(error) = result.is_ok().then(|| store.link_shipped(run_dir.folder()).err()).flatten() {
@@ -50,6 +52,15 @@ impl Runner {
         }
         corpus.iter_mut().filter(|_| result.is_ok()).for_each(|corpus| corpus.add_run(run_dir));
         result.map_err(|error| if error.is::<Unfit>() { usage(error) } else { error })
+    }
+}
+
+/// Refuses a plan whose engine is not to be had.
+pub fn require_engine(plan: &Plan, fleet: Option<&Fleet>) -> anyhow::Result<()> {
+    match (plan.engine, fleet) {
+        (Engine::Real, _) => Ok(()),
+        (Engine::Simulated, None) => simulated_run::installed_programs().map(drop).map_err(usage),
+        (Engine::Simulated, Some(_)) => Err(usage("a fleet makes no simulated runs; leave out --fleet")),
     }
 }
 
@@ -66,6 +77,8 @@ pub struct Options {
     pub progress: Option<watch::Sender<Status>>,
     /// Cancels the run, as a first interrupt does.
     pub cancel: CancellationToken,
+    /// Shared by the simulated runs of one command.
+    pub examined: Rc<simulated::Examined>,
 }
 
 impl Options {

@@ -22,8 +22,9 @@ use tokio_util::sync::CancellationToken;
 use self::table::Table;
 use self::trial::{Runner, Subject, Trial};
 use crate::exit;
+use crate::flags::EngineFlag;
 use crate::output::{Output, say};
-use crate::run::Interrupts;
+use crate::run::{Interrupts, runs_at_once};
 
 const REFSTORE: &str = "faultline-refstore";
 
@@ -38,10 +39,12 @@ pub struct Arguments {
     /// The first of those seeds.
     #[arg(long, value_name = "N", default_value_t = 1)]
     first_seed: u32,
+    #[command(flatten)]
+    engine: EngineFlag,
     /// Print the bugs' names, one a line.
     #[arg(long)]
     list: bool,
-    /// How many runs go on at once [default: one for every two cores].
+    /// How many runs go on at once [default: one for every two cores, or for each core in simulation].
     #[arg(long, value_name = "N")]
     jobs: Option<NonZero<usize>>,
     /// Where to keep the runs that go wrong [default: a temporary folder].
@@ -58,10 +61,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let subjects = choose(&bugs, &arguments.bug)?;
-    let runner = Runner::new(faultline, arguments.out.as_deref())?;
+    let engine = arguments.engine.engine.unwrap_or_default();
+    let runner = Runner::new(faultline, engine, arguments.out.as_deref())?;
     let seeds = (0..arguments.seeds.get()).map(|nth| u64::from(arguments.first_seed) + u64::from(nth));
-    let cores = std::thread::available_parallelism()?.get();
-    let jobs = arguments.jobs.map_or(cores.div_ceil(coordination::CORES_PER_RUN), NonZero::get);
+    let jobs = arguments.jobs.map_or(runs_at_once(engine)?, NonZero::get);
 
     let wanted = subjects.iter().flat_map(|subject| seeds.clone().map(move |seed| (subject, seed)));
     let interrupted = CancellationToken::new();

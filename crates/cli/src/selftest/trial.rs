@@ -9,7 +9,7 @@ use anyhow::Context;
 use history::{GroupModel, Model};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use plan::FaultKind;
+use plan::{Engine, FaultKind};
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
@@ -62,6 +62,7 @@ pub fn plan_name(subject: &Subject) -> String {
 
 pub struct Runner {
     faultline: PathBuf,
+    engine: Engine,
     folder: PathBuf,
 }
 
@@ -106,14 +107,14 @@ struct Timing {
 }
 
 impl Runner {
-    pub fn new(faultline: PathBuf, out: Option<&Path>) -> anyhow::Result<Runner> {
+    pub fn new(faultline: PathBuf, engine: Engine, out: Option<&Path>) -> anyhow::Result<Runner> {
         let parent = out.map_or_else(std::env::temp_dir, Path::to_owned);
         let unusable =
             |error| exit::usage(format!("can't write in {} ({error}); give --out", parent.display()));
         fs::create_dir_all(&parent).map_err(unusable)?;
         let folder =
             tempfile::Builder::new().prefix("faultline-selftest-").tempdir_in(&parent).map_err(unusable)?;
-        Ok(Runner { faultline, folder: folder.keep() })
+        Ok(Runner { faultline, engine, folder: folder.keep() })
     }
 
     /// Returns `None` if it is `interrupted`, once the run has ended.
@@ -130,7 +131,7 @@ impl Runner {
         fs::write(&plan, text)?;
 
         let mut run = Command::new(&self.faultline);
-        run.args(["run", "--json", "--fail-fast"]).arg(&plan);
+        run.args(["run", "--json", "--fail-fast"]).arg(&plan).arg(format!("--engine={}", self.engine));
         run.arg(format!("--seed={seed}")).arg(format!("--var=bug={}", subject.bug));
         run.args(variables(subject).iter().map(|(name, value)| format!("--var={name}={value}")));
         run.arg("--out").arg(folder.join("run")).kill_on_drop(true);

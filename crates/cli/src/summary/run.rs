@@ -62,6 +62,10 @@ fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, Stri
     rows.extend(result.failures.iter().map(|failure| ("failure", failure.label())));
     let leads = result.leads.iter().map(|lead| &lead.failure);
     rows.extend(leads.map(|lead| ("lead", format!("{}: {}", lead.label(), lead.example))));
+    rows.extend(result.trace.iter().map(|trace| match result.repeatable {
+        Some(true) => ("trace", format!("{trace}, which a replay has repeated")),
+        _ => ("trace", trace.clone()),
+    }));
     rows.push(("seed", result.run.seed.to_string()));
     rows.extend(result.run.describe_vars().map(|vars| ("variables", vars)));
     rows.extend(folder.map(|folder| ("folder", folder.display().to_string())));

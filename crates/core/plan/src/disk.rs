@@ -37,9 +37,11 @@ impl Persistence {
 }
 
 impl Plan {
-    /// `None` if nothing in the plan needs more than a directory of the host's.
+    /// `None` if nothing in the plan needs more than a directory of the host's, which a simulation does not have.
     pub fn persistence(&self) -> Option<Persistence> {
-        let needs_disk = self.needs_fuse() || self.faults.planned_kinds().contains(&FaultKind::PowerLoss);
+        let needs_disk = self.engine.is_simulated()
+            || self.needs_fuse()
+            || self.faults.planned_kinds().contains(&FaultKind::PowerLoss);
         self.store.persistence.or(needs_disk.then_some(Persistence::Journal))
     }
 

@@ -79,6 +79,11 @@ pub(crate) fn validate(plan: &Plan) -> Checked {
         "store.start_from",
         "the simulated engine can't start from saved disks; {ADVICE}"
     );
+    require!(
+        !plan.tester.save_disks,
+        "tester.save_disks",
+        "the simulated engine can't save whole disks; {ADVICE}"
+    );
     Ok(())
 }
 

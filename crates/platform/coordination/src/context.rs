@@ -52,11 +52,7 @@ pub struct Assignment {
 
 impl Assignment {
     /// For a role that is a task of this process. It has no folder and no settings.
-    pub(crate) fn without_agent(
-        kind: RoleKind,
-        name: RoleName,
-        credentials: Credentials,
-    ) -> anyhow::Result<Self> {
+    pub fn without_agent(kind: RoleKind, name: RoleName, credentials: Credentials) -> anyhow::Result<Self> {
         Ok(Assignment {
             run: "rehearsal".parse()?,
             kind,

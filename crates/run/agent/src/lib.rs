@@ -24,8 +24,7 @@ pub mod serving {
     pub use crate::request::{
         Act, Admit, AwaitFiring, CheckHealth, Connect, Cost, DateLogs, Describe, DescribeFor,
         DescribeSimulation, ForRun, Install, ListFiles, MeasureDisk, Probe, ProbeNetwork, Processes,
-        SaveDisk, SaveFinalDisk, SavedExits, SetNetwork, Start, StatusOf, Statuses, Stop, SurvivingStateOf,
-        TakeTrace,
+        SaveDisk, SetNetwork, Start, StatusOf, Statuses, Stop, SurvivingStateOf, TakeTrace,
     };
     pub use crate::server::disks::{Extent, save_archive};
     pub use crate::server::fence::Fences;

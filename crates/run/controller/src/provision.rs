@@ -26,7 +26,7 @@ const NODES_AT_ONCE: usize = 32;
 /// A plan that these machines can't carry out. The message says what to do about it.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct Unfit(pub(crate) String);
+pub struct Unfit(pub String);
 
 /// How many machines a run must claim.
 pub fn machines_for(plan: &Plan, mode: Mode) -> usize {

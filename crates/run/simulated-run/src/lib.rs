@@ -1,0 +1,28 @@
+//! Takes a plan to its verdict on the simulated engine.
+//!
+//! A simulated run is a local run with another agent. That agent answers the same requests from a simulation, and starts each
+//! role as a task where the real one starts a process. So the controller, nemesis, drivers, recorders, checker and clock
+//! are the ones that ship, and none of them is written twice.
+//!
+//! All of those share one thread of one process, the *supervisor*, whose clock is paused and whose random numbers follow
+//! from the plan's seed. It takes nothing from outside but its [`Inputs`], so the same inputs give the same run. The user's
+//! command starts it as a [`SupervisorProcess`], and only watches.
+
+mod agent;
+mod cores;
+mod difference;
+mod inputs;
+mod process;
+mod roles;
+mod simulator;
+mod supervisor;
+mod trace_log;
+
+pub use difference::{Difference, first_difference};
+pub use inputs::{Inputs, Pinned};
+pub use process::{SUBCOMMAND, SupervisorProcess};
+pub use simulator::installed_programs;
+pub use supervisor::supervise;
+
+/// The part of a run's folder that a replay needs.
+pub const FOLDER: &str = "simulation";
