@@ -140,6 +140,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [The adapter libraries' CPU](adapter-libraries-speed.md) | Keep threads, and add an asyncio form with the same logic |
 | [Separate machines](real-machines.md) | More drivers and a shorter timeout, after five fixes |
 | [Trials of a fleet](fleet-trials.md) | The nightly plan on one-core machines, alone and 24 at once |
+| [Where the nightly plan's time goes](where-the-time-goes.md) | No long tail: packets fill the machines, and under faults the workers limit the rate |
 | [A billion operations](high-volume.md) | Larger batches in the store, and a smaller index in the recorder |
 
 ## The simulated engine
