@@ -100,7 +100,7 @@ audit-programs:
 
 # Needs cargo-fuzz.
 FUZZ_SECONDS = 300
-fuzz: fuzz-jsonl fuzz-edn fuzz-frames fuzz-relay fuzz-wire fuzz-request fuzz-attribution fuzz-elf fuzz-report
+fuzz: fuzz-jsonl fuzz-edn fuzz-frames fuzz-relay fuzz-wire fuzz-request fuzz-attribution fuzz-elf fuzz-report fuzz-code_map
 fuzz-%:
 	mkdir -p fuzz/corpus/$*
 	cargo fuzz run --sanitizer none $* fuzz/corpus/$* fuzz/seeds/$* -- -max_total_time=$(FUZZ_SECONDS) -timeout=10
