@@ -73,6 +73,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Running the driver on a paused clock](driver-seams.md) | Simulate below the clock's follower and the record's writer, and not in their place |
 | [Evidence for restores, latency and takeovers](earned-restores.md) | Make the load produce what a pass needs, and judge it from the record |
 | [Membership changes and other operator actions](operator-actions.md) | Treat each as a fault with a probe and a heal |
+| [Seeing which of a store's code never ran](code-coverage.md) | Uprobes on the run's own copy, removed from each process by writing its memory |
 
 ## Injecting faults
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -10,6 +11,7 @@ use plan::{Engine, Overrides, Plan};
 use report::summary::Endpoint;
 use rpc::Credentials;
 
+use crate::code_coverage::Meter;
 use crate::exit;
 use crate::output::say;
 use crate::run::{Fleet, Metrics};
@@ -54,6 +56,12 @@ pub struct PlanFlags {
     #[arg(long, value_name = "DIR")]
     pub corpus: Option<PathBuf>,
 
+    /// Measure which functions and blocks of the shipped programs run. It needs root.
+    // On, the report names the code that the plan never exercises. Off because it needs root and BPF, and each start of a
+    // node takes up to half a second longer. Turn it on while widening a plan. See journal/code-coverage.md.
+    #[arg(long, conflicts_with = "fleet")]
+    code_coverage: bool,
+
     /// Serve Prometheus metrics at this address while the command lasts.
     // On, a dashboard shows a run's failures before it ends; no gain was measured. Off because the port has no
     // authentication. Turn it on for a long run or hunt, at an address that only Prometheus can reach. See
@@ -76,6 +84,10 @@ impl PlanFlags {
 
     pub fn load(&self) -> anyhow::Result<Plan> {
         Plan::load(&self.file, &self.overrides()).map_err(exit::usage)
+    }
+
+    pub fn meter(&self) -> Option<Arc<Meter>> {
+        self.code_coverage.then(|| Meter::new(self.corpus.clone()))
     }
 
     pub fn serve_metrics(&self) -> anyhow::Result<Option<Metrics>> {

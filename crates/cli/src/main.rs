@@ -11,6 +11,7 @@ mod agent_metrics;
 mod check;
 mod ci;
 mod claim;
+mod code_coverage;
 mod compare;
 mod conform;
 mod corpus;

@@ -12,6 +12,7 @@ pub mod causes;
 mod checks;
 mod circumstances;
 mod clock_jumps;
+mod code_coverage;
 mod coverage;
 mod decision;
 mod earlier_latency;
@@ -41,6 +42,7 @@ pub use availability::{Availability, Latencies, LiveQuestions, abandoned_writes,
 pub use checker::{LOSS_UNDECIDED, ToleratedAnomalies};
 pub use checks::failed_check;
 pub use circumstances::Circumstances;
+pub use code_coverage::CodeCoverage;
 pub use coverage::exceeds_allowance;
 pub use decision::{KeyCounts, Reason, RunVerdict, Tally, UnknownKey, Verdict, Violation};
 pub use facts::{Event, Facts, Load};

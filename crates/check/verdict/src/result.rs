@@ -54,6 +54,8 @@ pub struct RunResult {
     pub kinds_left_out: BTreeMap<FaultKind, String>,
     #[serde(default)]
     pub coverage: Coverage,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code_coverage: Option<crate::CodeCoverage>,
     /// Whether there are reasons against a pass, and each is a shortfall, such as a saturated machine causes.
     #[serde(default)]
     pub only_lacks_coverage: bool,
@@ -267,6 +269,7 @@ impl RunResult {
                 Duration::try_from_secs_f64(load.seconds - load.uncounted_s).unwrap_or_default(),
             )
             .after(&facts.plan.faults.prior),
+            code_coverage: None,
             only_lacks_coverage: false,
             unplanned: facts.unplanned(),
             incidents: facts.incidents().to_vec(),

@@ -220,6 +220,11 @@ impl RunDir {
     pub fn save_result(&self, result: &RunResult, analysis: &Analysis) -> Result<()> {
         self.sync_evidence()?;
         self.write(SERIES, &serde_json::to_vec(&analysis.series)?)?;
+        self.replace_result(result)
+    }
+
+    /// For a result that has been saved, and has since gained something that no verdict depends on.
+    pub fn replace_result(&self, result: &RunResult) -> Result<()> {
         self.write(crate::RESULT_FILE, &json(result)?)
     }
 

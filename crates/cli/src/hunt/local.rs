@@ -35,7 +35,8 @@ struct LocalHunt<'a> {
 }
 
 pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
-    let group = Group::new(None, request.arguments.jobs, &request.first).await?;
+    let mut group = Group::new(None, request.arguments.jobs, &request.first).await?;
+    group.code_coverage = request.arguments.plan.meter();
     request.require_time_to_confirm(group.jobs())?;
     let Request { arguments, first, folder, settings, metrics, .. } = &mut request;
     settings.min_episodes = arguments.min_episodes(settings, first, group.jobs());
@@ -54,7 +55,7 @@ pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
     local.hunt.capacity = local.group.jobs();
     local.search().await;
 
-    let LocalHunt { mut request, hunt, progress, members, filing, first_error, .. } = local;
+    let LocalHunt { mut request, hunt, progress, members, filing, first_error, group, .. } = local;
     drop(progress);
     filing.join_all().await;
     first_error.filter(|_| members.is_empty()).map_or(Ok(()), Err)?;
@@ -68,6 +69,7 @@ pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
         members,
         shrunk: BTreeMap::new(),
         transitions: request.corpus.covered().clone(),
+        code_coverage: group.code_coverage.and_then(|meter| meter.save_total(request.folder)),
     };
     if let Some(time) = request.arguments.shrink.filter(|_| ended.ledger.tally.problems.is_empty()) {
         ended.save();

@@ -121,6 +121,7 @@ fn figures(result: &HuntResult, tally: &Tally) -> Vec<(&'static str, String)> {
         (count(result.jobs as u64, "cluster"), count(result.machines as u64, "machine"));
     let figures = [
         ("build", result.build.clone()),
+        ("code", result.code_coverage.map(|code| format!("{code}; see {}", report::html::CODE_COVERAGE))),
         ("against", result.against.as_ref().map(|build| format!("{build}: {changes}"))),
         ("fix", result.confirmation.as_ref().map(describe_fix)),
         ("runs", Some(describe_runs(tally))),

@@ -40,6 +40,7 @@ pub struct Ended {
     /// By the number of the run that was shrunk.
     pub shrunk: BTreeMap<u64, Shrunk>,
     pub transitions: AllRuns,
+    pub code_coverage: Option<verdict::CodeCoverage>,
 }
 
 /// The result of a hunt.
@@ -84,6 +85,9 @@ pub struct HuntResult {
     /// Why the hunt ended early or tested too little, and the runs that reached no verdict.
     pub problems: Vec<String>,
     pub coverage: Coverage,
+    /// Over all the runs.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub code_coverage: Option<verdict::CodeCoverage>,
     /// The store's transitions, and the faults that met each step, over all the runs of the corpus.
     pub transitions: AllRuns,
     /// The kinds of fault that every run left out, each with a reason.
@@ -242,6 +246,7 @@ impl Ended {
             problems,
             coverage: tally.coverage.clone(),
             transitions: self.transitions.clone(),
+            code_coverage: self.code_coverage,
             kinds_left_out: tally.kinds_left_out.clone(),
             jobs: tally.most_runs,
             machines: tally.most_machines,

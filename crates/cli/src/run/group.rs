@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,6 +24,7 @@ use super::Fleet;
 use super::interrupts::Interrupts;
 use super::runner::{Options, Runner, require_engine};
 use super::simulated::Examined;
+use crate::code_coverage::Meter;
 use crate::exit::usage;
 
 /// After this many runs in a row that never began their load, the next would not either.
@@ -31,6 +33,8 @@ const TICK: Duration = Duration::from_millis(100);
 
 /// A set of concurrent runs. `T` is a tag that is returned to the caller when a run finishes.
 pub struct Group<T> {
+    /// Measures the runs that are started from now on.
+    pub code_coverage: Option<Arc<Meter>>,
     fleet: Option<Fleet>,
     jobs: usize,
     interrupts: Interrupts,
@@ -94,7 +98,16 @@ impl<T> Group<T> {
     pub fn with_jobs(fleet: Option<Fleet>, jobs: usize) -> Result<Group<T>> {
         let mode = if fleet.is_some() { Mode::Fleet } else { Mode::Local };
         let (interrupts, (examined, running, results)) = (Interrupts::catch(mode, None)?, Default::default());
-        Ok(Group { fleet, jobs, interrupts, false_starts: 0, examined, running, results })
+        Ok(Group {
+            code_coverage: None,
+            fleet,
+            jobs,
+            interrupts,
+            false_starts: 0,
+            examined,
+            running,
+            results,
+        })
     }
 
     pub fn jobs(&self) -> usize {
@@ -135,9 +148,15 @@ impl<T> Group<T> {
         make: impl AsyncFnOnce(&RunId, Options, &RunDir) -> Result<RunResult> + 'static,
     ) {
         let ((progress, status), cancel) = (watch::channel(Status::default()), CancellationToken::new());
-        let examined = self.examined.clone();
-        let options =
-            Options { on_failure, metrics: None, progress: Some(progress), cancel: cancel.clone(), examined };
+        let (examined, code_coverage) = (self.examined.clone(), self.code_coverage.clone());
+        let options = Options {
+            on_failure,
+            metrics: None,
+            progress: Some(progress),
+            cancel: cancel.clone(),
+            examined,
+            code_coverage,
+        };
         let (id, run_dir) = (RunId::random(), RunDir::at(&folder));
         self.running.insert(id.clone(), Running { tag, folder, status, cancel, failed_at: None });
         let run = async move {

@@ -39,8 +39,22 @@ impl PrivateAgent for Local {
 }
 
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
-    let start = async { Local::start(&std::env::current_exe()?, run_dir.folder()).await };
-    run_on(start, plan, id, options, run_dir).await
+    let mut measurement = None;
+    let start = async {
+        let agent = Local::start(&std::env::current_exe()?, run_dir.folder()).await?;
+        if let Some(meter) = &options.code_coverage {
+            match meter.begin(&plan, id, &agent).await {
+                Ok(begun) => measurement = Some((meter, begun)),
+                Err(error) => return agent.stop().await.and(Err(error)),
+            }
+        }
+        Ok(agent)
+    };
+    let mut result = run_on(start, plan.clone(), id, options, run_dir).await?;
+    if let Some((meter, measurement)) = measurement {
+        meter.end(measurement, &mut result, run_dir).await;
+    }
+    Ok(result)
 }
 
 pub async fn run_on(

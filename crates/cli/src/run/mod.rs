@@ -93,7 +93,12 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<ExitCode> {
     let runner = Runner {
         fleet,
         corpus: flags.corpus.clone(),
-        options: Options { on_failure, metrics: flags.serve_metrics()?, ..Options::default() },
+        options: Options {
+            on_failure,
+            code_coverage: flags.meter(),
+            metrics: flags.serve_metrics()?,
+            ..Options::default()
+        },
     };
     let folder = flags.out.unwrap_or_else(|| new_under_runs(&plan.name));
     let _claim = Claim::of(&folder, Purpose::Runs)?;

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use controller::{OnFailure, Unfit};
 use coordination::RunId;
@@ -13,6 +14,7 @@ use tracing::warn;
 use verdict::{RunDir, RunResult};
 
 use super::{Fleet, Metrics, local, remote, simulated};
+use crate::code_coverage::Meter;
 use crate::corpus::Corpus;
 use crate::exit::usage;
 use crate::output::say;
@@ -44,6 +46,9 @@ impl Runner {
         let store = plan.store.clone();
         let result = match &self.fleet {
             Some(fleet) => remote::run(fleet, plan, id, &self.options, run_dir).await,
+            None if plan.engine.is_simulated() && self.options.code_coverage.is_some() => {
+                Err(usage("--code-coverage measures only real runs; give --engine real"))
+            }
             None if plan.engine.is_simulated() => simulated::run(plan, id, &self.options, run_dir).await,
             None => local::run(plan, id, &self.options, run_dir).await,
         };
@@ -79,6 +84,7 @@ pub struct Options {
     pub cancel: CancellationToken,
     /// Shared by the simulated runs of one command.
     pub examined: Rc<simulated::Examined>,
+    pub code_coverage: Option<Arc<Meter>>,
 }
 
 impl Options {

@@ -48,6 +48,7 @@ fn details(result: &RunResult, folder: Option<&Path>) -> Vec<(&'static str, Stri
         rows.push(("record", format!("{} issued, {} recorded", record.issued, record.recorded)));
         rows.push(("faults", faults(result)));
         rows.extend((!result.faults.is_empty()).then(|| ("coverage", result.coverage.summary())));
+        rows.extend(result.code_coverage.map(|code| ("code", code.to_string())));
         rows.push(("clocks", format!("within {}", Skew(clock.max_skew_ns))));
     }
     rows.extend(result.deliveries.map(|taken| ("allowed", taken.to_string())));

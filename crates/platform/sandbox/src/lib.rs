@@ -20,6 +20,7 @@ mod busy_meter;
 mod capabilities;
 mod capacity;
 mod channel;
+mod code_probes;
 mod daemon;
 mod exit_codes;
 pub mod health;
@@ -49,6 +50,7 @@ pub use capabilities::{
     Ability, Capabilities, capabilities, capabilities_for, check_socket_removal, check_traps,
 };
 pub use capacity::ClusterSize;
+pub use code_probes::CodeProbes;
 pub use disk_model::{Eviction, Persistence, Survival};
 pub use exit_codes::ExitCodes;
 pub use fault_protocol::*;

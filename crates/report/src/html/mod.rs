@@ -19,6 +19,7 @@ use crate::html::source::Source;
 mod case;
 mod charts;
 mod chronology;
+mod code_coverage;
 mod damage;
 mod drawings;
 mod failures;
@@ -41,6 +42,7 @@ mod transitions;
 mod trends;
 mod words;
 
+pub use code_coverage::{CODE_COVERAGE, write_code_coverage};
 pub(crate) use hunt::write_hunt;
 pub use index::{FOR_CHECK, FOR_RUNS, MARKER, MAX_MARKER_BYTES, note_not_run, write_index};
 

@@ -19,6 +19,7 @@ use tokio::process::{Child, ChildStdin, Command};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use crate::server::cache::Cache;
 use crate::{Config, Folders, server};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
@@ -99,6 +100,12 @@ impl Local {
         };
         let access = Access::new(location.clone(), authority.issue(&Identity::Team("local".parse()?))?)?;
         Ok(Self { access, location, agent, lifeline, folders: handover.folders() })
+    }
+
+    /// The run's own copies of what it ships. Its nodes run the very file that is [put](Cache::put) there beforehand.
+    pub fn cache(&self) -> anyhow::Result<Cache> {
+        let team = self.access.credentials.team()?;
+        Ok(Cache { folder: self.folders.cache(&team), team })
     }
 
     /// Returns if the agent dies, which takes the whole run with it. Safe to cancel.

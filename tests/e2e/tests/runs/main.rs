@@ -8,6 +8,7 @@
 
 mod checks;
 mod clocks;
+mod code_coverage;
 mod disk_faults;
 mod disks;
 mod drains;

@@ -263,6 +263,7 @@ impl Follower<'_> {
             members: members.into_iter().flatten().collect(),
             shrunk,
             transitions: access.run(id)?.value(&TRANSITIONS).await.ok().flatten().unwrap_or_default(),
+            code_coverage: None,
         })
     }
 }

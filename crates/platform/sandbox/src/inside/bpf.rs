@@ -1,4 +1,4 @@
-//! Just enough BPF to count at a raw tracepoint.
+//! Just enough BPF to count at a raw tracepoint, or at probes in a program.
 //!
 //! A program is a few steps that pass one value on, in register 0. The verifier refuses any that could harm the kernel.
 
@@ -24,6 +24,8 @@ pub enum Instruction<'a> {
     SkipUnless(i32, usize),
     /// Adds 1 to the counter that the value points to.
     Increment,
+    /// The value becomes the counter that it points to.
+    Read,
 }
 
 /// Those of a map take the value as the key.
@@ -43,6 +45,10 @@ pub enum Helper<'a> {
     IsInCgroup(u64),
     /// Gives the host's id of the current task's process.
     ProcessId,
+    /// Gives the index of the probe that was hit, among those of [`attach_to_file`].
+    ProbeIndex,
+    /// Adds the value to a [queue](Map::queue), unless that is full.
+    Push(&'a Map),
 }
 
 pub struct Map(OwnedFd);
@@ -52,6 +58,8 @@ const MAP_LOOKUP_ELEM: u32 = 1;
 const MAP_UPDATE_ELEM: u32 = 2;
 const PROG_LOAD: u32 = 5;
 const RAW_TRACEPOINT_OPEN: u32 = 17;
+const MAP_LOOKUP_AND_DELETE_ELEM: u32 = 21;
+const LINK_CREATE: u32 = 28;
 
 impl Map {
     /// Holds up to `capacity` keys of 64 bits.
@@ -72,6 +80,20 @@ impl Map {
         const ARRAY: u32 = 2;
         // SAFETY: as above.
         unsafe { open(MAP_CREATE, &[pair(ARRAY, 4), pair(8, count)]).map(Map) }
+    }
+
+    pub fn queue(capacity: u32) -> nix::Result<Map> {
+        const QUEUE: u32 = 22;
+        // SAFETY: as above.
+        unsafe { open(MAP_CREATE, &[pair(QUEUE, 0), pair(8, capacity)]).map(Map) }
+    }
+
+    /// The oldest value of a queue.
+    pub fn pop(&self) -> Option<u64> {
+        let mut value = 0_u64;
+        let attributes = [self.0.as_raw_fd() as u64, 0, &raw mut value as u64];
+        // SAFETY: no map's value has over 8 bytes.
+        unsafe { call(MAP_LOOKUP_AND_DELETE_ELEM, &attributes) }.ok().map(|_| value)
     }
 
     /// 0 if there is no such counter.
@@ -101,6 +123,23 @@ pub fn attach(tracepoint: &CStr, program: &[Instruction]) -> nix::Result<OwnedFd
     unsafe {
         let program = open(PROG_LOAD, &[header, code.as_ptr() as u64, c"Apache-2.0".as_ptr() as u64])?;
         open(RAW_TRACEPOINT_OPEN, &[tracepoint.as_ptr() as u64, program.as_raw_fd() as u64])
+    }
+}
+
+/// Runs `program` whenever any process is about to run the instruction at one of these `offsets` of the file, until the
+/// descriptor is closed. It needs Linux 6.6.
+pub fn attach_to_file(path: &CStr, offsets: &[u64], program: &[Instruction]) -> nix::Result<OwnedFd> {
+    const KPROBE: u32 = 2;
+    const UPROBE_MULTI: u32 = 48;
+    let (code, indexes) = (assemble(program), Vec::from_iter(0..offsets.len() as u64));
+    let (header, licence) = (pair(KPROBE, code.len() as u32), c"Apache-2.0".as_ptr() as u64);
+    // SAFETY: the kernel reads that many words of code, two strings, and as many offsets and indexes as it is told.
+    unsafe {
+        let program =
+            open(PROG_LOAD, &[header, code.as_ptr() as u64, licence, 0, 0, 0, 0, 0, pair(0, UPROBE_MULTI)])?;
+        let link = [program.as_raw_fd() as u64, UPROBE_MULTI.into(), path.as_ptr() as u64];
+        let probes = [offsets.as_ptr() as u64, 0, indexes.as_ptr() as u64, offsets.len() as u64];
+        open(LINK_CREATE, &[&link[..], &probes].concat())
     }
 }
 
@@ -156,6 +195,7 @@ fn assemble(program: &[Instruction]) -> Vec<u64> {
             }
             Instruction::SkipUnless(value, count) => jump(JUMP_UNLESS, value, count),
             Instruction::Increment => vec![word(SET, 1, 0, 0, 1), word(ATOMIC_ADD, 0, 1, 0, 0)],
+            Instruction::Read => vec![word(LOAD, 0, 0, 0, 0)],
         });
     }
     parts.push(vec![word(COPY, ARGUMENTS, 1, 0, 0)]);
@@ -185,6 +225,8 @@ impl Helper<'_> {
             }
             Helper::IsInCgroup(id) => [call(80), subtract(id)].concat(),
             Helper::ProcessId => [call(14), vec![word(SHIFT_RIGHT, 0, 0, 0, 32)]].concat(),
+            Helper::ProbeIndex => [vec![word(COPY, 1, ARGUMENTS, 0, 0)], call(174)].concat(),
+            Helper::Push(map) => [entry(map), set(3, 0), call(87)].concat(),
         }
     }
 }

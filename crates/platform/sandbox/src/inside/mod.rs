@@ -7,7 +7,7 @@ mod adapter;
 mod alerts;
 mod archive;
 mod boot;
-mod bpf;
+pub(crate) mod bpf;
 mod cgroup;
 mod clock;
 mod command;

@@ -41,6 +41,15 @@ impl Cache {
         bundle.0.values().filter(|hash| hash_of(self.path(hash)).ok() != Some(**hash)).copied().collect()
     }
 
+    /// Adds a file as an upload would, and returns its path.
+    pub fn put(&self, content: &[u8]) -> anyhow::Result<PathBuf> {
+        let path = self.path(&blake3::hash(content));
+        fs::create_dir_all(&self.folder)?;
+        fs::write(&path, content)?;
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o555))?;
+        Ok(path)
+    }
+
     pub async fn fetch(&self, dialer: &Dialer, hash: Hash, sources: &[Machine]) -> anyhow::Result<()> {
         let mut last_error = anyhow!("none of the named machines has the file");
         for source in sources {

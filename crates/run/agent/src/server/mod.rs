@@ -2,7 +2,7 @@
 
 mod archive_guard;
 mod archive_store;
-mod cache;
+pub(crate) mod cache;
 mod config;
 pub(crate) mod disks;
 mod driver_crashes;

@@ -1,0 +1,191 @@
+//! `--code-coverage`: probes the programs that a plan ships during its runs, and saves what they reached.
+//!
+//! The command does all of it, beside the run. The result is saved before its coverage is added, so no verdict depends on it.
+
+use std::collections::hash_map::{Entry, HashMap};
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use agent::Local;
+use anyhow::{Context, Result, ensure};
+use clock::Clock;
+use clock_sync::Follower;
+use code_coverage::{CodeMap, Coverage, Reach, SavedCoverage, Tally, is_elf};
+use coordination::RunId;
+use history::{Draft, Time};
+use parking_lot::Mutex;
+use plan::Plan;
+use sandbox::CodeProbes;
+use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::warn;
+use verdict::{CodeCoverage, RunDir, RunResult};
+
+use crate::exit::usage;
+
+const LCOV: &str = "coverage.lcov";
+const OF_CORPUS: &str = "code-coverage.json";
+
+/// Measures all the runs of one command.
+#[derive(Default)]
+pub struct Meter {
+    corpus: Option<PathBuf>,
+    /// By the hash of the program, since a large one takes a second to map.
+    maps: Mutex<HashMap<blake3::Hash, Arc<CodeMap>>>,
+    total: Mutex<Coverage>,
+}
+
+/// One run's probes.
+pub struct Measurement {
+    programs: Vec<(Program, CodeProbes)>,
+    /// A moment of this machine's, and the run's time then.
+    time_sample: Arc<OnceLock<(Instant, Time)>>,
+    _sampling: AbortOnDropHandle<()>,
+}
+
+struct Program {
+    name: String,
+    hash: blake3::Hash,
+    map: Arc<CodeMap>,
+}
+
+impl Meter {
+    pub fn new(corpus: Option<PathBuf>) -> Arc<Meter> {
+        Arc::new(Meter { corpus, ..Meter::default() })
+    }
+
+    /// Call it before the run is given to its `agent`.
+    pub async fn begin(self: &Arc<Self>, plan: &Plan, id: &RunId, agent: &Local) -> Result<Measurement> {
+        let (meter, paths, cache) = (self.clone(), programs_of(plan).map_err(usage)?, agent.cache()?);
+        let probe = move |(name, path): (String, PathBuf)| {
+            let bytes = fs::read(&path)?;
+            let hash = blake3::hash(&bytes);
+            let map = meter.map_of(hash, &bytes)?;
+            let probes =
+                CodeProbes::attach(&cache.put(&bytes)?, map.blocks.iter().map(|it| it.probe).collect())?;
+            anyhow::Ok((Program { name, hash, map }, probes))
+        };
+        let explained = move |program: (String, PathBuf)| {
+            let name = program.0.clone();
+            probe(program).map_err(|error| usage(format!("--code-coverage can't measure {name}: {error:#}")))
+        };
+        let programs =
+            spawn_blocking(move || paths.into_iter().map(explained).collect::<Result<_>>()).await??;
+
+        let (store, dialer) = (agent.access.run(id)?, &agent.access.dialer);
+        let follower = Follower::of_run(&store, dialer, Clock::default(), Duration::ZERO)?;
+        let time_sample = Arc::<OnceLock<_>>::default();
+        let sample = time_sample.clone();
+        let _sampling = AbortOnDropHandle::new(tokio::spawn(async move {
+            follower.fresh().await;
+            sample.get_or_init(|| (Instant::now(), follower.now().middle()));
+        }));
+        Ok(Measurement { programs, time_sample, _sampling })
+    }
+
+    fn map_of(&self, hash: blake3::Hash, program: &[u8]) -> Result<Arc<CodeMap>> {
+        Ok(match self.maps.lock().entry(hash) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => new.insert(Arc::new(CodeMap::of(program)?)).clone(),
+        })
+    }
+
+    /// Adds what the run reached to its saved `result`, its folder and the corpus. A failure here does not change the verdict.
+    pub async fn end(self: &Arc<Self>, measurement: Measurement, result: &mut RunResult, run_dir: &RunDir) {
+        let faults = result.faults.iter().chain(&result.faults_not_reached).chain(&result.faults_not_counted);
+        let first_fault = faults.filter_map(|fault| Some(fault.window?.from)).min_by_key(|time| time.0);
+        let (meter, folder) = (self.clone(), run_dir.folder().to_owned());
+        let save = move || {
+            let coverage = measurement.finish(first_fault);
+            meter.total.lock().add(&coverage);
+            if let Some(Err(error)) =
+                meter.corpus.as_deref().map(|corpus| add_to_corpus(coverage.clone(), corpus))
+            {
+                warn!("the corpus's code coverage was left as it was: {error:#}");
+            }
+            save(&coverage, &folder)
+        };
+        let amend = async {
+            result.code_coverage = Some(spawn_blocking(save).await??);
+            run_dir.replace_result(result)
+        };
+        if let Err(error) = amend.await {
+            warn!("the run's code coverage was not saved: {error:#}");
+        }
+    }
+
+    /// Saves the sum of the runs so far in `folder`.
+    pub fn save_total(&self, folder: &Path) -> Option<CodeCoverage> {
+        save(&self.total.lock(), folder)
+            .inspect_err(|error| warn!("code coverage was not saved: {error:#}"))
+            .ok()
+    }
+}
+
+impl Measurement {
+    fn finish(self, first_fault: Option<Time>) -> Coverage {
+        let faults_began =
+            first_fault.zip(self.time_sample.get()).map(|(fault, &(at, time))| at + fault.since(time));
+        let reach = |first_hit: Option<Instant>| match first_hit {
+            None => Reach::Never,
+            Some(hit) if faults_began.is_some_and(|began| hit >= began) => Reach::AfterFaults,
+            Some(_) => Reach::WithoutFaults,
+        };
+        let mut coverage = Coverage::default();
+        for (Program { name, hash, map }, probes) in self.programs {
+            let blocks = probes.finish().into_iter().map(reach).collect();
+            coverage.add(&Coverage::of_program(&name, &hash.to_string(), map, blocks));
+        }
+        coverage
+    }
+}
+
+/// The native programs that the plan ships by name, but for its adapter.
+fn programs_of(plan: &Plan) -> Result<Vec<(String, PathBuf)>> {
+    let is_adapter = |name: &str| {
+        matches!(&plan.store.adapter, plan::Adapter::Program { command, .. }
+            if command.first().is_some_and(|program| Path::new(program).ends_with(name)))
+    };
+    let is_native = |path: &Path| {
+        let mut start = [0; 4];
+        File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok() && is_elf(&start)
+    };
+    let is_library = |name: &str| name.split('.').skip(1).any(|extension| extension == "so");
+    let shipped = plan.store.shipped().into_iter();
+    let programs = Vec::from_iter(
+        shipped.filter(|(name, path)| !is_adapter(name) && !is_library(name) && is_native(path)),
+    );
+    ensure!(
+        !programs.is_empty(),
+        "--code-coverage measures the native programs in store.ship, and this plan has none; add the store's program there"
+    );
+    Ok(programs)
+}
+
+fn save(coverage: &Coverage, folder: &Path) -> Result<CodeCoverage> {
+    verdict::write_derived(folder, LCOV, &coverage.to_lcov())?;
+    report::html::write_code_coverage(coverage, folder)?;
+    let (functions, blocks) = Tally::of(&Vec::from_iter(coverage.functions()));
+    Ok(CodeCoverage {
+        functions: functions.total,
+        reached: functions.reached,
+        reached_only_after_faults: functions.after_faults,
+        blocks: blocks.total,
+        blocks_reached: blocks.reached,
+    })
+}
+
+fn add_to_corpus(mut coverage: Coverage, corpus: &Path) -> Result<()> {
+    let lock = File::open(corpus)?;
+    lock.lock()?;
+    let mut saved: SavedCoverage = match history::read_in(corpus, OF_CORPUS) {
+        Err(error) if error.kind() == ErrorKind::NotFound => SavedCoverage::default(),
+        bytes => serde_json::from_slice(&bytes?).with_context(|| format!("can't read its {OF_CORPUS}"))?,
+    };
+    coverage.exchange_with(&mut saved);
+    Draft::replace(&corpus.join(OF_CORPUS), &serde_json::to_vec(&saved)?)?;
+    save(&coverage, corpus).map(drop)
+}
