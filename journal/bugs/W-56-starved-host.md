@@ -1,10 +1,8 @@
 # W-56 A store that its host starved of CPU time was blamed
 
-Status: open.
+Status: fixed.
 
 A review of the design found it. Starvation is measured, and as root so are a directory's full disk and failed syncs, however brief. [Some failures can't be seen](../exits-and-hosts.md#what-no-tester-can-decide).
-
-**Left open:** a network failure of under 3 s, as `known_bug_w_56_a_network_failure_between_two_heartbeats_is_noticed` shows. Faster heartbeats would only move the line. Comparing the frames that each end of a tunnel has sent and received would find every loss, and has not been tried.
 
 Each agent times a thread that sleeps for 100 ms (`sandbox/src/health/cpu.rs`). If 20 sleeps in a row end over 5 ms late on average, the host is short of CPU time. That withdraws missed limits and failed checks, and no crash or violation.
 A sleep counts for 25 ms at most, so one freeze is no shortage.
@@ -43,3 +41,20 @@ A store that writes to `/dev/full` has its failures withdrawn.
 
 Only ext4 counts its errors, so elsewhere a brief one went unseen. The same tracepoint now counts the syncs of a directory's node that fail with `EIO`. Reads are left out, since a terminal or `/proc` gives that error to a healthy store.
 The test is `as_root_a_directory_whose_host_failed_one_sync_reports_that`.
+
+## A network failure between two heartbeats
+
+Heartbeats go out once a second, and an outage was three of them missed. A shorter one could make a correct store miss a tight limit.
+
+| Option | Assessment |
+| --- | --- |
+| Compare the frames that each end of a tunnel has sent and received | Offloads split and merge frames, so only small ones can be counted. Worse, a count does not measure an outage: TCP stalls, and loses a frame or two for each connection. Any lost frame would have to count, and on a real network that would withdraw every store failure. Not built |
+| The clients' and nodes' counts of TCP timeouts | A store causes those too, as with a full backlog of connections, and would excuse itself. Not built |
+| **Numbered beacons between machines, 20 a second** | Chosen (`sandbox/src/network/beacons.rs`). Three lost of 20 are an outage. They pass no fault's rule, and a gap in the numbers does not depend on when either side runs |
+
+We had thought that faster heartbeats would only move the line. But the line now has a reason: TCP retransmits after 200 ms at the earliest, so a shorter outage costs a connection no more than one stray loss, which every store must bear.
+Such an outage withdraws missed limits and failed checks, and no crash or violation.
+
+The test is `as_root_a_network_failure_between_two_heartbeats_is_noticed_and_a_partition_is_not`, over a link between two machines. It replaces one that took a node's own link down for a single frame, on one machine. No host's failure does that, and one lost frame is deliberately no excuse.
+
+Cost: each machine of a run sends and receives 20 small frames a second for each other machine, and wakes 20 times. That was not measured.

@@ -166,6 +166,7 @@ fn effects(cause: Cause, has_nodes: bool) -> &'static [Effect] {
     match cause {
         Cause::HiddenServer => &[],
         Cause::NodeDiskLow | Cause::CpuShortage => &[Effect::Silence, Effect::Degradation],
+        Cause::BriefOutage => &[Effect::Silence],
         _ if !has_nodes => &[Effect::Silence],
         _ if cause.may_drop_data() => &[Effect::Silence, Effect::Crash, Effect::DataLoss],
         _ => &[Effect::Silence, Effect::Crash],

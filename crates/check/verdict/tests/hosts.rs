@@ -99,6 +99,7 @@ fn a_crash_is_the_stores_unless_a_host_could_have_caused_it() {
         (unhealthy("m1", Cause::Log, 10), false, "a log that lacks lines"),
         (unhealthy("m1", Cause::Network, 480), false, "an outage just before"),
         (unhealthy("m1", Cause::Network, 10), true, "an outage long before"),
+        (unhealthy("m1", Cause::BriefOutage, 499), true, "an outage that only delayed messages"),
         (unhealthy("m1", Cause::Deviation, 10), false, "a deadline that may be an hour late"),
     ] {
         let result = crash_of_n1(facts, 500);

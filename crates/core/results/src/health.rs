@@ -30,6 +30,8 @@ pub enum Cause {
     HiddenServer,
     /// Threads that were ready to run had to wait long for a processor.
     CpuShortage,
+    /// The network between two machines failed, for too short a time to count as `Network`.
+    BriefOutage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +71,12 @@ impl Cause {
     pub fn is_transient(self) -> bool {
         matches!(
             self,
-            Cause::NodeDiskLow | Cause::LowMemory | Cause::DiskStall | Cause::Network | Cause::CpuShortage
+            Cause::NodeDiskLow
+                | Cause::LowMemory
+                | Cause::DiskStall
+                | Cause::Network
+                | Cause::CpuShortage
+                | Cause::BriefOutage
         )
     }
 }
@@ -102,6 +109,7 @@ impl fmt::Display for Problem {
             Cause::Log => write!(f, "could not write the log of {node}"),
             Cause::NodeLost => write!(f, "lost the init process of {node}"),
             Cause::Network => write!(f, "had a network failure"),
+            Cause::BriefOutage => write!(f, "had a brief network failure"),
             Cause::Deviation => write!(f, "exposed {node} to behaviour that Linux rules out"),
             Cause::HiddenServer => write!(f, "could not watch the server of {node} for a crash"),
         }?;

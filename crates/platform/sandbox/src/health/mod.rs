@@ -9,7 +9,7 @@
 //! | Out-of-memory kills and available memory | [`Monitor`] |
 //! | How late threads get a processor | [`Monitor`] |
 //! | A node's own disk, its backing file and its log | The node's init |
-//! | The run's private network | Heartbeats between its endpoints |
+//! | The run's private network | Heartbeats between its endpoints, and beacons between its machines |
 //!
 //! Nothing here decides a verdict. It records what was wrong, and when.
 

@@ -47,8 +47,8 @@ impl Links {
         Ok(Links(Netlink::open(SockProtocol::NetlinkRoute)?))
     }
 
-    pub fn add_bridge(&mut self, name: &str) -> Result<()> {
-        self.add(named(name), "bridge", Attributes::new())
+    pub fn add_bridge(&mut self, name: &str, mac: [u8; 6]) -> Result<()> {
+        self.add(named(name).bytes(IFLA_ADDRESS, &mac), "bridge", Attributes::new())
     }
 
     /// Adds a veth pair from this namespace to `far_name` in another.

@@ -4,6 +4,7 @@
 //! other sandboxes, and a relay for delays and holds. All rules live in the hub, out of the store's sight, and the host's
 //! own namespace gains nothing but the tunnel's UDP socket.
 
+mod beacons;
 mod echo;
 mod firewall;
 mod heartbeat;
@@ -13,6 +14,7 @@ mod links;
 mod netlink;
 mod nftables;
 mod outage;
+mod packet_socket;
 mod probe;
 mod relay;
 mod reset;
@@ -30,6 +32,7 @@ use anyhow::{Context, Result, ensure};
 use history::NodeId;
 use node_model::links as effect;
 
+use self::beacons::Beacons;
 use self::echo::Echo;
 use self::heartbeat::Heartbeats;
 use self::links::{Inventory, Link, Links, Route};
@@ -69,6 +72,8 @@ pub struct Network {
     relay: Option<(Link, Relay)>,
     echo: Arc<Echo>,
     heartbeats: Heartbeats,
+    /// Started with the tunnel.
+    beacons: Option<Beacons>,
     members: BTreeMap<Endpoint, Member>,
     rules: Vec<Rule>,
     /// The nftables generation after the last change of rules, if there are any rules.
@@ -95,7 +100,7 @@ impl Network {
     pub fn create(nodes: u16, overlay: Option<Overlay>) -> Result<Network> {
         let hub = NetworkNamespace::new()?;
         let (mut links, nftables) = hub.within(|| Ok((Links::open()?, Nftables::open()?)))?;
-        links.add_bridge(BRIDGE)?;
+        links.add_bridge(BRIDGE, beacons::BRIDGE_ADDRESS)?;
         let bridge = links.bring_up(BRIDGE)?;
         let mut network = Network {
             nodes,
@@ -108,6 +113,7 @@ impl Network {
             relay: None,
             echo: Arc::new(Echo::start()?),
             heartbeats: Heartbeats::default(),
+            beacons: None,
             members: BTreeMap::new(),
             rules: Vec::new(),
             generation: None,
@@ -175,6 +181,9 @@ impl Network {
         inside.await_carrier(INTERFACE)?;
 
         self.echo.add(endpoint, socket)?;
+        if let (Endpoint::Node(_), Some(beacons)) = (endpoint, &self.beacons) {
+            beacons.note_node();
+        }
         let born_with = links.names()?;
         let member = Member { namespace: namespace.clone(), port, inside, interface, links, born_with };
         self.members.insert(endpoint, member);
@@ -239,9 +248,10 @@ impl Network {
         committed
     }
 
-    /// Sends one round of heartbeats, and logs the outages that earlier rounds have shown.
+    /// Sends one round of heartbeats, and logs the outages that earlier rounds and the beacons have shown.
     pub fn check_health(&mut self, log: &mut ProblemLog) {
         self.heartbeats.round(&self.echo, &self.endpoints(), self.nodes, &self.rules, log);
+        self.beacons.iter().for_each(|beacons| beacons.report(log));
     }
 
     fn endpoints(&self) -> Vec<Endpoint> {
@@ -260,6 +270,8 @@ impl Network {
         let tunnel = self.links.bring_up(TUNNEL)?;
         self.nftables.commit_for_good(tunnel_tag::rules(tunnel, overlay))?;
         self.tunnel = Some(self.plug_in(TUNNEL)?);
+        let (bridge, tag) = (self.bridge, tunnel_tag::of(overlay));
+        self.beacons = Some(self.hub.within(|| Beacons::start(bridge, tunnel, tag))?);
         Ok(())
     }
 

@@ -14,12 +14,15 @@ use crate::address::MAC_PREFIX;
 
 const SOURCE: Field = Field::Ethernet(6);
 
-/// Tags the frames that leave by the `tunnel`, and drops those that arrive by it without the tag.
-pub fn rules(tunnel: Link, overlay: Overlay) -> Transaction {
+pub fn of(overlay: Overlay) -> [u8; 3] {
     let [.., first, second, third, _, _, _] = overlay.id.to_be_bytes();
     // A bridge drops a frame whose source is a group's address.
-    let tag = [first & !1, second, third];
-    let mut transaction = Transaction::default();
+    [first & !1, second, third]
+}
+
+/// Tags the frames that leave by the `tunnel`, and drops those that arrive by it without the tag.
+pub fn rules(tunnel: Link, overlay: Overlay) -> Transaction {
+    let (tag, mut transaction) = (of(overlay), Transaction::default());
     let (arrivals, departures) = transaction.port_chains();
     let (arriving, leaving) = (Steps::all().arriving_by_link(tunnel), Steps::all().leaving_by_link(tunnel));
     transaction.rule(&arrivals, arriving.clone().bytes_are(SOURCE, &tag).write(SOURCE, &MAC_PREFIX).accept());

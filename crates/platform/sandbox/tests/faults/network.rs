@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, SocketAddrV4, TcpListener, TcpStream, UdpSocket};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -373,14 +374,47 @@ fn a_node_that_broadcasts_while_the_first_rule_is_set_stays_reachable() {
     }
 }
 
+/// Each machine is a new namespace. The link between them loses three beacons, which is 150 ms of them.
 #[test]
-fn known_bug_w_56_a_network_failure_between_two_heartbeats_is_noticed() {
-    let (rig, monitor) = (Rig::running(2, script(IDLE)), sandbox::health::Monitor::start(&[]).unwrap());
-    let set_links =
-        |state| within(&rig.network_of(N2), || shell(&format!("ip link set group default {state}")));
-    set_links("down");
-    socket_in(&rig.network_of(N1)).send_to(b"lost", (node_address(N2), 9)).unwrap();
-    set_links("up");
-    rig.sandbox.check_health(&monitor);
-    assert!(monitor.check().iter().any(|report| report.problem.cause == sandbox::health::Cause::Network));
+fn as_root_a_network_failure_between_two_heartbeats_is_noticed_and_a_partition_is_not() {
+    let [(a, first), (b, _)] = [N1, N2].map(|id| {
+        nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNET).unwrap();
+        let rig = Rig::empty(2, Some(Overlay { id: 0x1234_5678_9abc, port: 4000 }));
+        rig.sandbox.add_node(NodeSpec { id, ..script(IDLE) }).unwrap();
+        (rig, fs::File::open("/proc/thread-self/ns/net").unwrap())
+    });
+    let first = format!("/proc/{}/fd/{}", std::process::id(), first.as_raw_fd());
+    shell(&format!(
+        "ip link add two up type veth peer name one netns {first}; ip address add 10.0.0.2/24 dev two
+        nsenter --net={first} sh -ec 'ip address add 10.0.0.1/24 dev one; ip link set one up'"
+    ));
+    for (rig, host, node) in [(&a, 2, N2), (&b, 1, N1)] {
+        let tunnel = SocketAddrV4::new(Ipv4Addr::new(10, 0, 0, host), 4000);
+        rig.sandbox.connect(&[Peer { tunnel, nodes: vec![node], clients: Vec::new() }]).unwrap();
+    }
+    let treat_beacons = |count: u32, rule: &str| {
+        let beacons = "udp dport 4000 @th,224,16 0x88b5";
+        shell(&format!(
+            "nft 'table inet t {{ chain c {{ type filter hook input priority 0; {beacons} {rule}; }}; }}'
+            until (( $(nft list ruleset | grep -Po 'packets \\K\\d+') >= {count} )); do (( SECONDS < 60 )); sleep 0.01; done
+            nft flush ruleset"
+        ));
+    };
+    let monitor = sandbox::health::Monitor::start(&[]).unwrap();
+    let has_outage = || {
+        b.sandbox.check_health(&monitor);
+        monitor.check().iter().any(|report| report.problem.cause == sandbox::health::Cause::BriefOutage)
+    };
+
+    treat_beacons(1, "counter");
+    for rules in [Vec::new(), split(&[N1], &[N2]), Vec::new()] {
+        enforce(&[&a, &b], &rules);
+        treat_beacons(6, "counter");
+    }
+    assert!(!has_outage());
+    treat_beacons(3, "numgen inc mod 1000000 lt 3 counter drop");
+    assert!((0..600).any(|_| {
+        treat_beacons(1, "counter");
+        has_outage()
+    }));
 }

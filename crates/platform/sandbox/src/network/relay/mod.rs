@@ -21,19 +21,19 @@ use anyhow::{Context, Result};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
-use nix::sys::socket::{self, AddressFamily, MsgFlags, SockFlag, SockType, setsockopt, sockopt};
+use nix::sys::socket::{self, MsgFlags};
 
 use self::frame::Frame;
 pub use self::hold::HeldCounts;
 use self::queues::Queues;
 use super::links::Link;
+use super::packet_socket;
 use super::worker::Worker;
 use crate::address::Endpoint;
 use crate::{Rule, lock};
 
 /// Frames read before looking again at what is due.
 const BURST: usize = 64;
-const SOCKET_BUFFER: usize = 16 << 20;
 /// How much later than this one another machine may get a heal.
 const HEAL_LAG: Duration = Duration::from_millis(15);
 
@@ -141,28 +141,11 @@ impl Shared {
 
 fn open_socket(link: Link) -> nix::Result<OwnedFd> {
     const PACKET_VNET_HDR: i32 = 15;
-    // With no protocol, the socket gets nothing until it is bound.
-    let socket = socket::socket(AddressFamily::Packet, SockType::Raw, SockFlag::SOCK_CLOEXEC, None)?;
-    // Only root may exceed the host's limits.
-    setsockopt(&socket, sockopt::RcvBufForce, &SOCKET_BUFFER)
-        .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER))?;
-    setsockopt(&socket, sockopt::SndBufForce, &SOCKET_BUFFER)
-        .or_else(|_| setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER))?;
-    let address = libc::sockaddr_ll {
-        sll_family: libc::AF_PACKET as u16,
-        sll_protocol: (libc::ETH_P_ALL as u16).to_be(),
-        sll_ifindex: link.0 as i32,
-        sll_hatype: 0,
-        sll_pkttype: 0,
-        sll_halen: 0,
-        sll_addr: [0; 8],
-    };
+    let socket = packet_socket::open(link, libc::ETH_P_ALL as u16)?;
     let (fd, on) = (socket.as_raw_fd(), 1i32);
     // SAFETY: the kernel reads one integer, which outlives the call.
     Errno::result(unsafe {
         libc::setsockopt(fd, libc::SOL_PACKET, PACKET_VNET_HDR, (&raw const on).cast(), 4)
     })?;
-    // SAFETY: the kernel reads one `sockaddr_ll`, which outlives the call.
-    Errno::result(unsafe { libc::bind(fd, (&raw const address).cast(), size_of_val(&address) as u32) })?;
     Ok(socket)
 }
