@@ -9,4 +9,6 @@ We first called this unfixable. A machine that is destroyed during a correct run
 
 - **Fix.** The ledger lists each machine that was lost or preempted with a run. A hunt that would pass is `incomplete` until the concluding command has had each one's kept runs. Only the agent that hosted the run can answer, since a restarted one may have an older disk.
 - **Tests.** `a_hunt_is_incomplete_until_a_lost_machine_has_handed_in_its_runs`, and two hunts on a fleet that lose an agent and a hunter.
-- **Cost.** A gate that loses a machine for good must be run again. Machines are listed by name, so one whose agent restarted at any time during the hunt stays missing if it is also preempted with a run.
+- **Cost.** A gate that loses a machine for good must be run again.
+
+Machines were first listed by name. So one whose agent had restarted at any time during the hunt stayed missing if it was later preempted with a run. The ledger now names each incarnation of an agent.

@@ -1,6 +1,6 @@
 //! `hunt.json`, and the other files that a hunt leaves beside its runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -15,6 +15,7 @@ use serde::Serialize;
 use tracing::warn;
 use verdict::{Failure, Verdict};
 
+use super::fleet::machine_of;
 use super::overview;
 use crate::ci::{CiFlags, Outcome};
 use crate::folder::note_not_run;
@@ -235,7 +236,9 @@ impl Ended {
             lost: tally.lost,
             starved: tally.starved,
             preempted: tally.preempted,
-            missing_machines: tally.unheard.iter().cloned().collect(),
+            missing_machines: Vec::from_iter(BTreeSet::from_iter(
+                tally.unheard.iter().map(|agent| machine_of(agent).to_owned()),
+            )),
             episodes: tally.coverage.episodes,
             min_episodes: self.settings.min_episodes,
             findings,

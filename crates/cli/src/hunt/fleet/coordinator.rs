@@ -111,21 +111,24 @@ impl HuntCoordinator<'_> {
         self.machines.release().await
     }
 
-    fn answer(&mut self, Report { machine, slots, was_preempted, runs, mut lessons, .. }: Report) -> Answer {
+    fn answer(
+        &mut self,
+        Report { machine, agent, slots, was_preempted, runs, mut lessons, .. }: Report,
+    ) -> Answer {
         let Hunter { spec, clock, .. } = self.hunter;
         if was_preempted {
-            self.hunt.lose(machine.as_str(), &Loss::Preempted);
+            self.hunt.lose(&agent, &Loss::Preempted);
         }
-        let directives = self.hunt.receive(machine.as_str(), runs);
+        let directives = self.hunt.receive(&agent, runs);
         let counted =
             directives.iter().filter(|(_, directive)| matches!(directive, Directive::Counted { .. }));
         for lesson in counted.filter_map(|(number, _)| lessons.remove(number)) {
             self.corpus.add(lesson);
             self.unsaved_since.get_or_insert_with(Instant::now);
         }
-        let slots = if self.machines.has(&machine) { slots } else { 0 };
+        let slots = if self.machines.has(&machine, &agent) { slots } else { 0 };
         let plans = Plans(|seed| spec.plan(seed), &self.corpus);
-        Answer { directives, orders: self.hunt.assign(clock.now(), machine.as_str(), slots, &plans) }
+        Answer { directives, orders: self.hunt.assign(clock.now(), &agent, slots, &plans) }
     }
 
     async fn save_corpus(&mut self) -> Result<()> {

@@ -235,6 +235,7 @@ impl<'a> Worker<'a> {
         self.reported_failures = self.failed_runs();
         let waiting = self.ended.iter().chain(&self.saving).map(|(number, state)| (*number, state.clone()));
         Report {
+            agent: super::agent_id(&self.hunter.assignment.machine),
             machine: self.hunter.assignment.machine.name.clone(),
             sequence: self.sequence,
             slots: if Instant::now() < self.back_off.0 { 0 } else { self.slots },

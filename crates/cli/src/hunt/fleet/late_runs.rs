@@ -19,7 +19,7 @@ use verdict::attribution::JudgedExit;
 use verdict::{Facts, RunDir, RunResult};
 
 use super::follow::Follower;
-use super::{HEARD, MACHINES, id_of_run};
+use super::{HEARD, MACHINES, agent_id, id_of_run};
 use crate::run::Retrieved;
 
 const ASKED_AT_ONCE: usize = 64;
@@ -29,7 +29,7 @@ const BUCKET_READERS_TRIED: usize = 2;
 impl Follower<'_> {
     /// `folder` is where the runs are examined.
     pub(super) async fn add_late_runs(&self, ledger: Ledger, folder: &Path) -> Result<Ledger> {
-        let RunsOnFleet { mut numbers, former_members, unheard } =
+        let RunsOnFleet { mut numbers, former_members, answered } =
             runs_on_fleet(self.access, self.id, &ledger.runs_given_up()).await?;
         numbers.retain(|number| ledger.tally.kept.iter().all(|kept| kept.name.number != *number));
         let mut hunt = Hunt::new(self.spec.settings.clone(), ledger);
@@ -41,18 +41,18 @@ impl Follower<'_> {
                 ));
             }
         }
-        self.note_heard(&mut hunt, &unheard).await?;
+        self.note_heard(&mut hunt, &answered).await?;
         Ok(hunt.ledger().clone())
     }
 
     /// Clears the machines that have answered now, or did when the hunt was last concluded.
-    async fn note_heard(&self, hunt: &mut Hunt, unheard: &BTreeSet<String>) -> Result<()> {
+    async fn note_heard(&self, hunt: &mut Hunt, answered: &BTreeSet<String>) -> Result<()> {
         let (store, tally) = (self.access.run(self.id)?, &hunt.ledger().tally);
         if tally.unheard.is_empty() {
             return Ok(());
         }
         let mut heard = store.value(&HEARD).await?.unwrap_or_default();
-        heard.extend(tally.unheard.difference(unheard).cloned());
+        heard.extend(tally.unheard.intersection(answered).cloned());
         // Otherwise a machine may have the only copy of something that rules out a pass.
         if tally.unarchived.is_empty() && tally.problems.is_empty() {
             store.put(&HEARD, &heard).await?;
@@ -141,9 +141,8 @@ pub(super) struct RunsOnFleet {
     pub numbers: BTreeSet<u64>,
     /// The machines that answered although they are not in the fleet.
     former_members: Vec<Machine>,
-    /// The machines that had a hunter under an agent that did not answer. A later agent may have an older disk, or an
-    /// empty one, so its answer does not show that no run failed.
-    unheard: BTreeSet<String>,
+    /// The [`agent_id`] of each machine that answered.
+    answered: BTreeSet<String>,
 }
 
 /// A machine that still has any of the runs that were `given_up` hands them in first.
@@ -155,7 +154,7 @@ pub(super) async fn runs_on_fleet(
     let members = access.machines().await?;
     let borrowed = if given_up.is_empty() { Vec::new() } else { access.run(hunt)?.values(&MACHINES).await? };
     // TCP backs off during a cut, so a machine may be back for as long as it was away before it rejoins the fleet.
-    let mut former_members = borrowed.clone();
+    let mut former_members = borrowed;
     former_members.retain(|machine| members.iter().all(|member| member.name != machine.name));
     let ask = async |machine| {
         let agent = Agent::new(access, hunt, machine);
@@ -181,7 +180,6 @@ pub(super) async fn runs_on_fleet(
     }
     let has_answered = |machine: &Machine| agents.iter().any(|agent| agent.machine() == machine);
     former_members.retain(has_answered);
-    let unheard =
-        borrowed.iter().filter(|machine| !has_answered(machine)).map(|it| it.name.to_string()).collect();
-    Ok(RunsOnFleet { numbers, former_members, unheard })
+    let answered = agents.iter().map(|agent| agent_id(agent.machine())).collect();
+    Ok(RunsOnFleet { numbers, former_members, answered })
 }

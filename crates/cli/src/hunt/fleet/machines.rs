@@ -12,8 +12,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use tracing::warn;
 
-use super::Report;
 use super::hunter::Hunter;
+use super::{Report, agent_id, machine_of};
 
 /// Asking for a share reads every machine's health. A machine that a run or another hunt takes does not wait for this.
 const SHARE_INTERVAL: Duration = Duration::from_secs(5);
@@ -65,8 +65,8 @@ impl<'a> Machines<'a> {
         Ok(Machines { borrower: Some(borrower), ..machines })
     }
 
-    pub fn has(&self, name: &MachineName) -> bool {
-        self.share.contains_key(name)
+    pub fn has(&self, name: &MachineName, agent: &str) -> bool {
+        self.share.get(name).is_some_and(|it| agent_id(&it.machine) == agent)
     }
 
     /// Notes that the report's hunter is alive. Returns false if a later report of its has overtaken this one.
@@ -151,7 +151,10 @@ impl<'a> Machines<'a> {
         let mut surplus =
             self.share.values().map(|it| it.machine.clusters()).sum::<usize>().saturating_sub(clusters);
         let mut returned = BTreeSet::new();
-        for (name, it) in self.share.iter().filter(|(name, _)| *name != own && !busy.contains(name.as_str()))
+        for (name, it) in self
+            .share
+            .iter()
+            .filter(|(name, it)| *name != own && !busy.contains(agent_id(&it.machine).as_str()))
         {
             if it.machine.clusters() <= surplus && self.share.len() - returned.len() > 2 {
                 surplus -= it.machine.clusters();
@@ -183,10 +186,13 @@ impl<'a> Machines<'a> {
             );
         }
         hunt.capacity = self.share.values().map(|it| it.machine.clusters()).sum();
-        let names = hunt.machines().into_iter().flat_map(str::parse::<MachineName>);
-        for name in Vec::from_iter(names.filter(|name| !self.share.contains_key(name))) {
-            let lost = || Loss::Lost(format!("machine {name} left the fleet, or failed its checks"));
-            hunt.lose(name.as_str(), &if others.contains(&name) { Loss::Preempted } else { lost() });
+        for agent in Vec::from_iter(hunt.machines().into_iter().map(str::to_owned)) {
+            let Ok(name) = machine_of(&agent).parse::<MachineName>() else { continue };
+            if !self.has(&name, &agent) {
+                let lost =
+                    || Loss::Lost(format!("machine {name} left the fleet, restarted or failed its checks"));
+                hunt.lose(&agent, &if others.contains(&name) { Loss::Preempted } else { lost() });
+            }
         }
     }
 
@@ -203,7 +209,7 @@ impl<'a> Machines<'a> {
             let replaces = it.heard.is_some();
             if replaces {
                 hunt.lose(
-                    name.as_str(),
+                    &agent_id(&it.machine),
                     &Loss::Lost(format!("machine {name} was silent for {SILENCE_LIMIT:?}")),
                 );
             }

@@ -47,7 +47,7 @@ const SHRUNK_PLANS: Dir<Plan> = Dir::new("shrunk");
 const COORDINATOR: Key<Option<rpc::Address>> = Key::new("coordinator");
 /// Each incarnation of a machine that has had a hunter. The hunter writes it.
 const MACHINES: Dir<coordination::Machine> = Dir::new("machines");
-/// The machines that have handed in all the runs that they were lost or preempted with. A concluding command writes it, so
+/// The [agents](agent_id) that have handed in all the runs that they were lost or preempted with. A concluding command writes it, so
 /// that a later one does not need those machines.
 const HEARD: Key<std::collections::BTreeSet<String>> = Key::new("heard");
 /// In a team's part: its hunts, by id.
@@ -63,6 +63,8 @@ struct Listing {
 #[derive(Serialize, Deserialize)]
 struct Report {
     machine: coordination::MachineName,
+    /// That machine's [`agent_id`].
+    agent: String,
     /// A random id of the hunter, and the number of this report. A network that heals may deliver old ones late.
     sequence: (u32, u64),
     /// How many runs the machine can have at once.
@@ -81,6 +83,17 @@ struct Answer {
 }
 
 rpc::requests! { Report => Answer, within std::time::Duration::from_secs(8); }
+
+/// How a hunt's ledger names a machine. Each incarnation of its agent counts as another, since only the one that hosted a run
+/// can say how the run ended: a later one may have an older disk, or an empty one.
+fn agent_id(machine: &coordination::Machine) -> String {
+    format!("{}/{}", machine.name, machine.incarnation)
+}
+
+/// The name of the machine that has this [`agent_id`].
+pub fn machine_of(agent_id: &str) -> &str {
+    agent_id.split_once('/').map_or(agent_id, |(name, _)| name)
+}
 
 pub fn is_hunt(id: &RunId) -> bool {
     id.as_str().starts_with(ID_PREFIX)
