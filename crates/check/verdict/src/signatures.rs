@@ -14,8 +14,8 @@ use crate::attribution::status_in_evidence;
 use crate::{RunResult, Verdict, log_excerpt};
 
 /// An anomaly that shows only in the replies of a known one can't be told from it. So a run has looked for new failures
-/// only if at least this percentage of its operations are of keys that passed.
-const MIN_CERTIFIED_PERCENT: u64 = 50;
+/// only if at least this percentage of its operations are of keys that passed, or in which nearly every reply was legal.
+const MIN_CHECKED_PERCENT: u64 = 50;
 /// Ends the signature of a crash whose message could not be read. Any bug may be behind it, so it is never known.
 const UNREAD: &str = "/unread";
 
@@ -49,7 +49,7 @@ impl RunResult {
     /// more.
     pub fn verdict_of_new_failures(&self) -> Verdict {
         let mut verdicts = self.run_verdict.reasons().iter().map(|reason| reason.verdict);
-        let has_looked = self.has_certified_enough() && self.run_verdict.unsearched_keys() == 0;
+        let has_looked = self.has_checked_enough() && self.run_verdict.unsearched_keys() == 0;
         let otherwise = if has_looked { Verdict::Pass } else { Verdict::Unknown };
         verdicts.find(|&verdict| !self.is_known(verdict)).unwrap_or(otherwise)
     }
@@ -60,10 +60,9 @@ impl RunResult {
         failures.peek().is_some() && failures.all(|failure| failure.known.is_some())
     }
 
-    fn has_certified_enough(&self) -> bool {
+    fn has_checked_enough(&self) -> bool {
         let run = &self.run_verdict;
-        run.keys().violated == 0
-            || run.certified_operations() * 100 >= run.operations() * MIN_CERTIFIED_PERCENT
+        run.keys().violated == 0 || run.checked_operations() * 100 >= run.operations() * MIN_CHECKED_PERCENT
     }
 
     /// What the known violations kept from being checked.
@@ -72,10 +71,10 @@ impl RunResult {
             .iter()
             .find(|failure| failure.verdict == Verdict::Violation && failure.known.is_some())?;
         let run = &self.run_verdict;
-        let consequence = match self.has_certified_enough() {
+        let consequence = match self.has_checked_enough() {
             true => String::new(),
             false => format!(
-                " --allow-known needs {MIN_CERTIFIED_PERCENT}%: use more keys, or avoid the known failure."
+                " --allow-known needs {MIN_CHECKED_PERCENT}%: use more keys, or avoid the known failure."
             ),
         };
         let searched = match run.unsearched_keys() {
@@ -87,8 +86,8 @@ impl RunResult {
             ),
         };
         Some(format!(
-            "{searched} The keys that passed have {} of {}.{consequence}",
-            thousands(run.certified_operations()),
+            "{searched} The keys that passed, or had few wrong replies, have {} of {}.{consequence}",
+            thousands(run.checked_operations()),
             count(run.operations(), "operation"),
         ))
     }

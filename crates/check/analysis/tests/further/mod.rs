@@ -40,6 +40,22 @@ fn search(model: Model, ops: &[Op]) -> (BTreeSet<&'static str>, bool) {
     (kinds.collect(), run_verdict.unsearched_keys() == 0)
 }
 
+#[test]
+fn a_searched_key_counts_as_checked_only_if_nearly_all_of_its_replies_were_legal() {
+    for (length, checked) in [(2000, 2000), (8, 0)] {
+        let mut ops = Recipe { seed: 1, ..Recipe::new(Model::Register, 2000) }.generate();
+        ops.sort_by_key(Op::earliest);
+        ops.truncate(length);
+        let read = ops.iter_mut().rfind(|op| op.is_ok() && op.call == history::Call::Read).unwrap();
+        read.outcome = history::Outcome::Ok {
+            end: read.end().unwrap(),
+            reply: history::Reply::Saw(Some("junk".into())),
+        };
+        let tally = InMemory(ops).check(Model::Register, &[]).tally;
+        assert_eq!(RunVerdict::reach(tally, Vec::new()).checked_operations(), checked);
+    }
+}
+
 /// The naive way to find both anomalies is to check a history that has only one, and then one that has only the other.
 fn two_flaws_are_reported_as_each_is_alone(model: Model, length: usize, seeds: u64, flaws: &[Flaw]) {
     for seed in 0..seeds {

@@ -31,6 +31,9 @@ pub struct RunVerdict {
     /// The violated keys that were searched to their end for anomalies of other kinds.
     #[serde(default, skip_serializing_if = "is_zero")]
     searched_keys: u64,
+    /// The operations of those keys, leaving out each key whose anomalies involve over a tenth of its operations.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    searched_operations: u64,
     /// How many keys have each kind of violation, listed or not.
     #[serde(default)]
     violated_by_kind: BTreeMap<Anomaly, u64>,
@@ -62,6 +65,7 @@ impl RunVerdict {
             violations,
             further_violations,
             searched_keys: tally.searched,
+            searched_operations: tally.searched_operations,
             violated_by_kind,
             unknown_keys,
             notes: Vec::new(),
@@ -127,6 +131,7 @@ impl RunVerdict {
         self.operations += earlier.operations;
         self.certified_operations += earlier.certified_operations;
         self.searched_keys += earlier.searched_keys;
+        self.searched_operations += earlier.searched_operations;
         self.keys.total += earlier.keys.total;
         self.keys.passed += earlier.keys.passed;
         self.keys.violated += earlier.keys.violated;
@@ -199,6 +204,11 @@ impl RunVerdict {
         let (first, mut kinds) = (keys.min(self.violations.len()), BTreeSet::new());
         let is_shown = move |(index, it): &(usize, &Violation)| kinds.insert(it.kind) || *index < first;
         self.all_violations().enumerate().filter(is_shown).map(|(_, violation)| violation)
+    }
+
+    /// The operations among which a new anomaly would have shown, despite the known ones.
+    pub fn checked_operations(&self) -> u64 {
+        self.certified_operations + self.searched_operations
     }
 
     /// The violated keys that may have an anomaly of a kind that is not counted.

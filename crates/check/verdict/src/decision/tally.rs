@@ -7,6 +7,9 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verifier::{Certified, Confirmed};
 
+/// A violated key counts as checked if its anomalies involve at most this percentage of its operations.
+const MAX_WAIVED_PERCENT: u64 = 10;
+
 /// How many keys there are, and how they fared. The three parts add up to the total.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct KeyCounts {
@@ -65,6 +68,9 @@ pub struct Tally {
     /// The violated keys that are known to have no anomaly of any other kind.
     #[serde(default)]
     pub(super) searched: u64,
+    /// The operations of those of them in which nearly every reply was legal.
+    #[serde(default)]
+    pub(super) searched_operations: u64,
     /// A key's further violations come after its first.
     pub(super) violations: Vec<Violation>,
     pub(super) undecided: Vec<UnknownKey>,
@@ -95,6 +101,7 @@ impl Tally {
             violated: BTreeMap::new(),
             further: BTreeMap::new(),
             searched: 0,
+            searched_operations: 0,
             violations: Vec::new(),
             undecided: Vec::new(),
             contradicted: Vec::new(),
@@ -125,9 +132,12 @@ impl Tally {
         extend_to(self.limit, &mut self.violations, [violation]);
     }
 
-    /// Notes that every kind of anomaly of one violated key has been counted.
-    pub fn count_as_searched(&mut self) {
+    /// Notes that every kind of anomaly of one violated key has been counted. The search set aside the replies of so many
+    /// of its `operations`, and found the rest legal.
+    pub fn count_as_searched(&mut self, operations: u64, waived: u64) {
         self.searched += 1;
+        self.searched_operations +=
+            if waived * 100 <= operations * MAX_WAIVED_PERCENT { operations } else { 0 };
     }
 
     /// Counts a violation that the verifier confirmed earlier in the run, unless its key already counts as violated.
@@ -177,7 +187,7 @@ impl Tally {
     /// Turns every violated key into an unknown one, since something other than the store may be to blame.
     pub fn withdraw_violations(&mut self, reason: &str) {
         self.unchecked += std::mem::take(&mut self.violated).values().sum::<u64>();
-        (self.further, self.searched) = Default::default();
+        (self.further, self.searched, self.searched_operations) = Default::default();
         let unknown = |violation: Violation| UnknownKey { key: violation.key, reason: reason.to_owned() };
         let (withdrawn, _) = split_first_and_further(std::mem::take(&mut self.violations));
         extend_to(self.limit, &mut self.some_unchecked, withdrawn.into_iter().map(unknown));
@@ -222,6 +232,7 @@ impl Tally {
             *self.further.entry(kind).or_default() += keys;
         }
         self.searched += other.searched;
+        self.searched_operations += other.searched_operations;
         extend_to(self.limit, &mut self.violations, other.violations);
         self.undecided.extend(other.undecided);
         self.contradicted.extend(other.contradicted);

@@ -259,8 +259,14 @@ impl Recheck {
             key_verdict.enter(&mut analysis.tally, &ending.header, &name);
         }
         if check_config.searches_violated_keys && clocks.is_none() && ending.watermark == Moment::NEVER {
-            for (key, further) in further::find(&check_config, violated, record)? {
-                further.enter(&mut analysis.tally, &ending.header, &key_name(key), evidence)?;
+            for (key, further) in further::find(&check_config, violated.clone(), record)? {
+                further.enter(
+                    &mut analysis.tally,
+                    &ending.header,
+                    &key_name(key),
+                    violated[&key].operations,
+                    evidence,
+                )?;
             }
         }
         if analysis.tally.keys().violated == 0 {

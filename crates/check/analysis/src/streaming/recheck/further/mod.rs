@@ -26,8 +26,9 @@ use super::{Ending, Lookup, UnresolvedKey, gather, losses, number, parts, second
 use crate::KeyVerdict;
 
 /// A key to be searched. The record must have no gap.
+#[derive(Clone, Copy)]
 pub(super) struct Subject {
-    operations: u32,
+    pub operations: u32,
     /// Whether the key had a final read or a drain.
     is_read_back: bool,
     /// The key's anomaly, and the last operation of its witness.

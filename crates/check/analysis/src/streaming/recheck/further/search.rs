@@ -43,6 +43,8 @@ pub(crate) struct Further {
     pub violations: Vec<KeyVerdict>,
     /// Whether the key may have an anomaly of yet another kind.
     pub is_partial: bool,
+    /// How many operations the anomalies involve.
+    waived: u64,
 }
 
 impl Search {
@@ -127,7 +129,7 @@ impl Search {
 
     /// Has the verifier confirm the candidates, each against the history that `history_of` gives for its index.
     pub fn confirm<'a>(self, history_of: impl Fn(usize) -> KeyHistory<'a>) -> Further {
-        let mut further = Further::default();
+        let mut further = Further { waived: self.waivers.count() as u64, ..Further::default() };
         let mut unconfirmed = Vec::from_iter(self.hidden);
         let is_listed = |further: &Further, kind| {
             further.has(kind) || self.reported.is_some_and(|(reported, _)| reported == kind)
@@ -173,6 +175,7 @@ impl Further {
         tally: &mut Tally,
         header: &Header,
         key: &str,
+        operations: u32,
         evidence: &mut evidence::Writer<impl Write>,
     ) -> io::Result<()> {
         for violation in self.violations {
@@ -182,7 +185,7 @@ impl Further {
             tally.violate_again(proof, Violation::new(key.to_owned(), kind, explanation, witness));
         }
         if !self.is_partial {
-            tally.count_as_searched();
+            tally.count_as_searched(operations.into(), self.waived);
         }
         Ok(())
     }
@@ -194,6 +197,7 @@ impl Further {
     /// Adds what was found in another part of the key.
     pub(super) fn merge(&mut self, other: Further) {
         self.is_partial |= other.is_partial;
+        self.waived += other.waived;
         for violation in other.violations {
             if !violation.kind().is_some_and(|kind| self.has(kind)) {
                 self.violations.push(violation);

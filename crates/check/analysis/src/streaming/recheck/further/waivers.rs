@@ -29,6 +29,11 @@ impl Waivers {
         self.0.contains_key(&op.id)
     }
 
+    /// How many operations have a waiver.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// What is left of `op`.
     pub fn apply(&self, op: Op) -> Option<Op> {
         self.0.get(&op.id).into_iter().flatten().try_fold(op, |op, waiver| match waiver {
