@@ -8,6 +8,6 @@ A program is now told its driver's share of `workers`, as `$FAULTLINE_WORKERS`. 
 
 Inferring the limit from the most requests ever in flight needs no variable, and was rejected: at a low rate that is 1, so the first write to hang in a partition would take the only reader, which is G-643 again.
 
-The cost: a reader survives a partition only while fewer writes hang at its node than the driver has workers.
+A reader then survived a partition only while fewer writes hung at its node than the driver has workers, which was [L-600](L-600-small-driver-loses-its-only-reader.md).
 
 Tests: each library has a seeded test of the limit, with random requests and outcomes. `a_program_is_told_its_drivers_share_of_the_workers` has the variable.

@@ -27,7 +27,7 @@ type pooled struct {
 //
 // A node that is cut off may let no new client in, and serve stale reads to those that it has. So the latest readers get
 // no write, which would lose them to a timeout, and they outlive a refusal. But a store may allow no more connections than
-// the plan has workers, so no client is added beyond the limit while another is idle.
+// the plan has workers, so no client is added beyond the limit while another is idle, but for spareReaders.
 //
 // A client that was asked who leads serves no operation afterwards. It may have answered "nobody" at a timeout, and still
 // owe the store's reply.
@@ -35,6 +35,7 @@ type idleClients struct {
 	shared, readers, refused, leaderFinders []pooled
 	// inUse counts the requests in flight. A limit of 0 is none.
 	inUse, limit    int
+	spareReaders    int
 	failures        int
 	isTurnOfRefused bool
 }
@@ -58,7 +59,7 @@ func (c *idleClients) makeRoom() []pooled {
 	switch {
 	case c.isFull() && len(c.leaderFinders) > 0:
 		return []pooled{pop(&c.leaderFinders)}
-	case c.isFull() && len(c.refused) > 0:
+	case c.isFull() && len(c.refused) > 0 && len(c.readers)+len(c.refused) > c.spareReaders:
 		return []pooled{pop(&c.refused)}
 	}
 	return nil
@@ -82,7 +83,7 @@ func (c *idleClients) take(use purpose) (taken pooled, ok bool) {
 		taken = pop(&c.leaderFinders)
 	case len(c.shared) > 0 && (use != forLeader || c.isFull()):
 		taken = pop(&c.shared)
-	case len(c.readers) > 0 && (isRead || c.isFull()):
+	case len(c.readers) > 0 && (isRead || c.isFull() && len(c.readers) > c.spareReaders):
 		taken = pop(&c.readers)
 	case isRead && len(c.refused) > 0:
 		if c.isTurnOfRefused = !c.isTurnOfRefused; c.isTurnOfRefused {

@@ -64,6 +64,21 @@ func TestANodeThatLetsNobodyInIsStillReadAfterFailedWritesAndRefusedReads(t *tes
 	}
 }
 
+func TestADriverWithOneWorkerKeepsAReaderOfANodeThatLetsNobodyIn(t *testing.T) {
+	t.Setenv("FAULTLINE_WORKERS", "1")
+	t.Setenv("FAULTLINE_SPARE_READERS", "1")
+	n := nodeWithAReader()
+	n.new, n.written = os.ErrDeadlineExceeded, os.ErrDeadlineExceeded
+	for _, n.old = range []error{nil, busy} {
+		for i := 0; i < 10; i++ {
+			n.outcomes("write", 2)
+			n.outcomes("read", 1)
+		}
+	}
+	n.old = nil
+	expect(t, `["ok"]`, n.outcomes("read", 4)[3])
+}
+
 func TestADeadReaderThatReturnsFailedIsReplacedByTheFirstNewClientThatReads(t *testing.T) {
 	n := nodeWithAReader()
 	n.old = busy
@@ -118,10 +133,11 @@ func TestAClientThatWasAskedWhoLeadsServesNoOperation(t *testing.T) {
 
 func TestNoClientIsAddedBeyondTheDriversWorkersWhileAnotherIsIdle(t *testing.T) {
 	chance := rand.New(rand.NewSource(1))
-	for limit := 1; limit < 6; limit++ {
+	for i := 0; i < 10; i++ {
+		limit, spare := 1+i/2, i%2
 		p := newPool(Adapter{Connect: func(context.Context, string) (Client, error) { return &dead{}, nil }})
 		idle := p.idleAt("")
-		idle.limit = limit
+		idle.limit, idle.spareReaders = limit, spare
 		ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
 		var ends []func()
 		for step := 0; step < 2000; step++ {
@@ -133,7 +149,7 @@ func TestNoClientIsAddedBeyondTheDriversWorkersWhileAnotherIsIdle(t *testing.T) 
 				ends[0]()
 				ends = ends[1:]
 			}
-			expect(t, `[true]`, len(ends)+len(idle.all()) <= limit)
+			expect(t, `[true]`, len(ends)+len(idle.all()) <= limit+spare)
 		}
 		cancel()
 	}

@@ -65,7 +65,8 @@ func (p *pool) idleAt(node string) *idleClients {
 	}
 	if p.idle[node] == nil {
 		workers, _ := strconv.Atoi(os.Getenv("FAULTLINE_WORKERS"))
-		p.idle[node] = &idleClients{limit: workers}
+		spareReaders, _ := strconv.Atoi(os.Getenv("FAULTLINE_SPARE_READERS"))
+		p.idle[node] = &idleClients{limit: workers, spareReaders: spareReaders}
 	}
 	return p.idle[node]
 }

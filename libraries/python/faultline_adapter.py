@@ -251,15 +251,16 @@ class Pool:
 
     A node that is cut off may let no new client in, and serve stale reads to those that it has. So the latest readers get
     no write, which would lose them to a timeout, and they outlive a refusal. But a store may allow no more connections than
-    the plan has workers, so no client is added beyond `limit` while another is idle.
+    the plan has workers, so no client is added beyond `limit` while another is idle, but for `spare_readers`.
 
     A client that was asked who leads serves no operation afterwards. It may have answered "nobody" at a timeout, and still
     owe the store's reply.
     """
 
-    def __init__(self, limit: int = sys.maxsize) -> None:
+    def __init__(self, limit: int = sys.maxsize, spare_readers: int = 0) -> None:
         self.lock = threading.Lock()
         self.limit = limit
+        self.spare_readers = spare_readers
         self.in_use = 0
         self.leader_finders: list[Pooled] = []
         self.shared: list[Pooled] = []
@@ -283,15 +284,21 @@ class Pool:
         """Whether a new client for the latest request would exceed the limit."""
         return self.in_use + sum(map(len, (self.shared, self.readers, self.refused, self.leader_finders))) > self.limit
 
+    def can_give_up_a_reader(self) -> bool:
+        """Those that were refused may be dead, so they don't stand in for one that serves."""
+        return self.is_full() and len(self.readers) > self.spare_readers
+
     def make_room(self) -> list[Pooled]:
         """For a new client."""
         with self.lock:
-            spare = self.leader_finders or self.refused
+            has_other_reader = len(self.readers) + len(self.refused) > self.spare_readers
+            spare = self.leader_finders or (self.refused if has_other_reader else [])
             return [spare.pop()] if spare and self.is_full() else []
 
     def take_leader_finder(self) -> Pooled | None:
         with self.lock:
-            idle = self.leader_finders or ((self.shared or self.readers) if self.is_full() else [])
+            idle = self.leader_finders or (self.shared if self.is_full() else [])
+            idle = idle or (self.readers if self.can_give_up_a_reader() else [])
             return idle.pop() if idle else None
 
     def put_leader_finder(self, pooled: Pooled) -> list[Pooled]:
@@ -304,7 +311,7 @@ class Pool:
         with self.lock:
             if self.shared:
                 return self.shared.pop()
-            if self.readers and (is_read or self.is_full()):
+            if self.readers and (is_read or self.can_give_up_a_reader()):
                 return self.readers.pop()
             if is_read and self.refused:
                 self.is_turn_of_refused = not self.is_turn_of_refused
@@ -360,7 +367,8 @@ class Adapter:
         self.client_class = client_class
         self.runtime = Tasks() if inspect.iscoroutinefunction(getattr(client_class, "ready", None)) else Threads()
         workers = int(os.environ.get("FAULTLINE_WORKERS", sys.maxsize))
-        self.idle = collections.defaultdict(lambda: Pool(workers))
+        spare_readers = int(os.environ.get("FAULTLINE_SPARE_READERS", "0"))
+        self.idle = collections.defaultdict(lambda: Pool(workers, spare_readers))
         self.unacknowledged = {}
         # A client whose delivery has had no `ack` for so many seconds is closed, so that the store redelivers.
         self.redelivery: float = int(os.environ.get("FAULTLINE_REDELIVERY_MS", "30000")) / 1000

@@ -1,7 +1,9 @@
 """Which clients outlive a node's errors. A node that is cut off may serve stale reads only to those that it has."""
 
 import http.client
+import itertools
 import json
+import os
 import random
 import unittest
 from unittest import mock
@@ -53,6 +55,20 @@ class Test(unittest.TestCase):
             del self.errors["old"]
             self.assertEqual(self.answers("read", 4)[-1], "old")
 
+    def test_a_driver_with_one_worker_keeps_a_reader_of_a_node_that_lets_nobody_in(self):
+        for shut_out in TimeoutError(), Failed("no session"):
+            with mock.patch.dict(os.environ, FAULTLINE_WORKERS="1", FAULTLINE_SPARE_READERS="1"):
+                self.setUp()
+            self.adapter.client_class.leader = lambda client, nodes: {"leader": None}
+            for refusal in {}, {"old": Failed("busy")}:
+                self.errors.update(refusal, new=shut_out, write=shut_out)
+                for _ in range(10):
+                    self.adapter.answer({"id": 1, "f": "leader", "nodes": ["a:1"], "timeout_ms": 600_000})
+                    self.answers("write", 2)
+                    self.answers("read", 1)
+            del self.errors["old"]
+            self.assertEqual(self.answers("read", 4)[-1], "old")
+
     def test_a_dead_reader_that_raises_failed_is_replaced_by_the_first_new_client_that_reads(self):
         self.errors["old"] = Failed("the connection has been lost")
         self.assertEqual((self.answers("read", 4), self.idle()), (["failed", "failed", "new", "new"], ["new"]))
@@ -95,8 +111,8 @@ class Test(unittest.TestCase):
 
     def test_no_client_is_added_beyond_the_drivers_workers_while_another_is_idle(self):
         chance = random.Random(1)
-        for limit in range(1, 6):
-            pool, in_flight, clients = Pool(limit), [], set()
+        for limit, spare in itertools.product(range(1, 6), (0, 1)):
+            pool, in_flight, clients = Pool(limit, spare), [], set()
             for step in range(2000):
                 if len(in_flight) < limit and chance.random() < 0.5:
                     kind, request = chance.choice(["read", "refused", "write", "leader"]), pool.request()
@@ -111,4 +127,4 @@ class Test(unittest.TestCase):
                     special = {"leader": pool.put_leader_finder, "refused": pool.put_refused}.get(kind)
                     clients.difference_update(special(pooled) if special else pool.put(pooled, kind == "read"))
                     request.__exit__(None, None, None)
-                self.assertLessEqual(len(clients), limit)
+                self.assertLessEqual(len(clients), limit + spare)

@@ -52,8 +52,15 @@ pub trait Adapter: Send + Sync {
     /// fresh one may be slow to start, so both are used until one of them succeeds.
     fn renew(&self) {}
 
-    /// The load is paused, just after a [`renew`](Self::renew). The connections that the adapter keeps for no client must
-    /// be closed, since they may be all that the store allows.
+    /// The load is paused, or goes on again. A pause is also a reason to [`renew`](Self::renew).
+    fn set_paused(&self, is_paused: bool) {
+        if is_paused {
+            self.renew();
+        }
+    }
+
+    /// It follows [`set_paused`](Self::set_paused). In a pause, the connections that the adapter keeps for no client must be
+    /// closed, since they may be all that the store allows.
     async fn close_idle_connections(&self) {}
 
     /// Whether a process of the adapter's own is short of CPU time, so that a wait for a reply is no wait for the store.

@@ -87,7 +87,11 @@ pub fn open(
             env.insert("FAULTLINE_REDELIVERY_MS".into(), target.redelivery.as_millis().to_string());
             env.insert("FAULTLINE_WORKERS".into(), target.connections_per_node.to_string());
             let launcher = launcher.context("an adapter that is a program needs a launcher")?;
-            Arc::new(Program::new(target, move || launcher.launch(&command, Purpose::Adapter(&env))))
+            Arc::new(Program::noting_pauses(target, move |is_paused| {
+                let mut env = env.clone();
+                env.insert("FAULTLINE_SPARE_READERS".into(), u8::from(!is_paused).to_string());
+                launcher.launch(&command, Purpose::Adapter(&env))
+            }))
         }
     })
 }

@@ -60,6 +60,10 @@ impl Adapter for Shifted<Arc<dyn Adapter>> {
         self.inner.close_idle_connections().await;
     }
 
+    fn set_paused(&self, is_paused: bool) {
+        self.inner.set_paused(is_paused);
+    }
+
     fn renew(&self) {
         self.inner.renew();
     }

@@ -16,8 +16,8 @@ fn program(script: &'static str) -> Program {
     program_for(Model::Register, script)
 }
 
-fn program_for(model: Model, script: &'static str) -> Program {
-    let target = Target {
+fn target_for(model: Model) -> Target {
+    Target {
         revisions: false,
         nodes: vec![([127, 0, 0, 1], 7).into()],
         members: Members::new([NodeId(0)]),
@@ -28,8 +28,11 @@ fn program_for(model: Model, script: &'static str) -> Program {
         connections_per_node: 8,
         redelivery: Duration::from_secs(1),
         speed: 1,
-    };
-    Program::new(target, move || {
+    }
+}
+
+fn program_for(model: Model, script: &'static str) -> Program {
+    Program::new(target_for(model), move || {
         let mut command = Command::new("sh");
         command.args(["-c", script]);
         Ok(command)
@@ -77,7 +80,7 @@ async fn a_pause_of_the_load_ends_the_process_that_has_the_pool() {
         other => panic!("{other:?}"),
     };
     let (first, mut idle) = (process_id().await, client(&program).await);
-    program.renew();
+    program.set_paused(true);
     // The old process succeeds while the new one starts.
     let (_, probe) = tokio::join!(program.close_idle_connections(), idle.perform(READ));
     probe.unwrap();
@@ -90,6 +93,25 @@ async fn a_pause_of_the_load_ends_the_process_that_has_the_pool() {
         }
     };
     tokio::time::timeout(Duration::from_secs(60), has_ended).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_process_that_serves_was_told_whether_the_load_is_paused() {
+    let script = r#"id=0; while read -r line; do echo "{\"id\":$id,\"outcome\":\"ok\",\"value\":\"$0\"}"; id=$((id + 1)); done"#;
+    let program = Program::noting_pauses(target_for(Model::Register), move |is_paused| {
+        let mut command = Command::new("sh");
+        command.args(["-c", script, &is_paused.to_string()]);
+        Ok(command.try_into()?)
+    });
+    for changes in [&[true][..], &[false], &[true, false], &[true, false, true]] {
+        let takeovers = changes.iter().map(async |&is_paused| {
+            program.set_paused(is_paused);
+            program.close_idle_connections().await;
+        });
+        futures::future::join_all(takeovers).await;
+        let told = changes.last().unwrap().to_string();
+        assert_eq!(client(&program).await.perform(READ).await, Ok(Response::Value(Some(told.into()))));
+    }
 }
 
 #[tokio::test]

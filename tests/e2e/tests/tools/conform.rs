@@ -106,7 +106,7 @@ fn a_program_is_told_its_drivers_share_of_the_workers() {
     user_dir.edit(
         "client.py",
         "import socket",
-        "import os, socket\nassert os.environ['FAULTLINE_WORKERS'] == '6'",
+        "import os, socket\nassert os.environ['FAULTLINE_WORKERS'] + os.environ['FAULTLINE_SPARE_READERS'] == '61'",
     );
     user_dir.run("faultline conform plan.toml", 0);
 }

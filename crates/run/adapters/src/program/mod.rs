@@ -16,6 +16,7 @@ mod protocol;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -46,7 +47,8 @@ const MAX_TIME_WITHOUT_SUCCESS: Duration = Duration::from_secs(1);
 
 pub struct Program {
     target: Target,
-    start: Box<dyn Fn() -> anyhow::Result<Child> + Send + Sync>,
+    start: Box<dyn Fn(bool) -> anyhow::Result<Child> + Send + Sync>,
+    is_paused: AtomicBool,
     instances: Arc<Mutex<Instances>>,
     shared: Arc<Shared>,
 }
@@ -57,9 +59,18 @@ impl Program {
         target: Target,
         start: impl Fn() -> anyhow::Result<C> + Send + Sync + 'static,
     ) -> Program {
+        Program::noting_pauses(target, move |_| start()?.try_into().map_err(Into::into))
+    }
+
+    /// As [`new`](Self::new), and `start` is told whether the load is paused. Each change of that gets a new process.
+    pub fn noting_pauses(
+        target: Target,
+        start: impl Fn(bool) -> anyhow::Result<Child> + Send + Sync + 'static,
+    ) -> Program {
         Program {
             target,
-            start: Box::new(move || start()?.try_into().map_err(Into::into)),
+            start: Box::new(start),
+            is_paused: AtomicBool::new(false),
             instances: Arc::default(),
             shared: Arc::default(),
         }
@@ -79,7 +90,7 @@ impl Program {
     }
 
     fn start_process(&self) -> anyhow::Result<Process> {
-        let child = (self.start)().map_err(|error| {
+        let child = (self.start)(self.is_paused.load(Ordering::Relaxed)).map_err(|error| {
             let failure = AdapterFailure::own(format!("can't start the adapter's program: {error:#}"));
             self.shared.report(failure.clone());
             failure
@@ -174,6 +185,17 @@ impl Adapter for Program {
         drop(timeout(CLOSE_TIMEOUT, join_all(processes.iter().map(Process::close))).await);
     }
 
+    fn set_paused(&self, is_paused: bool) {
+        let has_pool = self.target.model.group().is_none();
+        if has_pool {
+            self.is_paused.store(is_paused, Ordering::Relaxed);
+            self.instances.lock().set_spare(None);
+        }
+        if has_pool || is_paused {
+            self.renew();
+        }
+    }
+
     fn renew(&self) {
         let mut instances = self.instances.lock();
         if instances.spare().is_some_and(|spare| spare.is_alive() && !spare.has_answered()) {
@@ -197,9 +219,9 @@ impl Adapter for Program {
     /// slow start costs no probe. A group model's connections are its sessions', which end with their clients.
     async fn close_idle_connections(&self) {
         let spare = self.instances.lock().spare().filter(|_| self.target.model.group().is_none());
-        let Some(spare) = spare else { return };
+        let (Some(spare), was_paused) = (spare, self.is_paused.load(Ordering::Relaxed)) else { return };
         drop(spare.ask(Question::Leader { nodes: self.target.member_addresses() }).await);
-        if spare.is_alive() {
+        if spare.is_alive() && self.is_paused.load(Ordering::Relaxed) == was_paused {
             self.instances.lock().make_current(&spare);
         }
     }

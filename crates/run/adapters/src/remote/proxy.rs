@@ -128,6 +128,12 @@ impl Adapter for RemoteAdapter {
         drop(self.call(AdapterCall::CloseIdleConnections).await);
     }
 
+    fn set_paused(&self, is_paused: bool) {
+        if is_paused {
+            self.renew();
+        }
+    }
+
     fn renew(&self) {
         self.server().send(ToServer::Renew { adapter: self.remote.handle.id });
     }
