@@ -23,7 +23,7 @@ One pure module, `results::obligations`, says what a plan owes and what an opera
 
 Sizes are owed only where the plan gives a range. The default's few values of up to 2 KiB are not, since a plan that never asked for them would stop passing.
 
-A register's value is its operation's id, and the value decides the size. So the worker pool picks a free worker whose next id has the wanted size, and otherwise tries again with the next.
+A register's value is its operation's id, and the value decides the size. So the worker pool picks a free worker whose next id has the wanted size, and otherwise tries again with the next. With few workers that took too long, so it has [spare ids](bugs/L-800-one-worker-cannot-choose-a-size.md).
 
 ## The verifier
 

@@ -1,16 +1,21 @@
 # J-19 A run passes with a quarter of its load if its adapter sleeps
 
-Status: open.
+Status: fixed.
 
-A review of the journal found it. A driver can't tell an adapter that sleeps from a slow store, so only `workload.min_rate` limits what is dropped. The headline gives the rate.
+A review of the journal found it. A driver could not tell an adapter that sleeps from a slow store, so only `workload.min_rate` limited what was dropped. [A-8](A-8-saturated-adapter-passes.md) covers one that computes.
 
-No fix has been tried since [A-8](A-8-saturated-adapter-passes.md). The packets between the program and the store would show who is waiting, for a client that sends one request at a time on a connection.
-Counting each connection's bytes with `sock_diag` was considered, and not built, since `tcp_info` does not give that order:
+Under load the two look the same. A sleeping adapter sends, is answered, and waits. The client of a slow store is answered, sends, and waits. Both move the same bytes at the same rate.
 
-- Its times of the last send and the last receipt are in jiffies, of 1 to 10 ms. A sleeping adapter sends, is answered, and waits. The client of a slow store is answered, sends, and waits. Both pairs fall in one jiffy.
-- Both move the same bytes at the same rate, so counters that are sampled agree too.
-- "Requests are waiting and nothing has been sent" is sound for neither: a pool that waits for a slow store's reply looks so, and one that sleeps after each reply does not.
+| Option | Assessment |
+| --- | --- |
+| Each connection's `tcp_info` under load | Its times are in jiffies, of 1 to 10 ms, and both pairs of events fall in one. Not built |
+| The time of each packet under load | A driver may not open a packet socket. And a client that shares one connection among its requests shows a steady stream both ways, whoever is slow. Not built |
+| A request that the program answers alone, or a second copy of the program | The first need not meet the sleep, and the second sleeps as well. Not built |
+| **Watch the network's counters during a few calls that are alone in flight** | Chosen (`driver/src/health/adapter_delay.rs`). It needs no knowledge of the protocol or of the client's connections |
 
-A rule on those would make runs of slow, correct stores `invalid`. What could decide it is the time of each packet, from a capture or BPF in the clients' namespace, or a control request through a second copy of the program.
+If a driver sent under 90% of its rate through a program, its first 3 to 6 calls after the load go one at a time. If 4 of them spend 10 ms and half of their time before their first segment or after their last, the driver logs that.
+The run then needs 80% of its rate while no fault is in force, as for any shortfall of the tester's. Measuring after the load disturbs no probe, and costs nothing in a run that kept its rate.
 
-`as_root_known_bug_j_19_the_load_that_a_sleeping_adapter_drops_is_the_testers_shortfall` is expected to fail.
+Tests: `as_root_the_load_that_a_sleeping_adapter_drops_is_the_testers_shortfall`, and for a slow store `as_root_a_pass_of_a_slow_store_gives_the_rate_that_was_tested_in_its_headline`.
+
+It misses an adapter that sleeps only in writes, only between two round trips of one call, or only under load, and one that does not use TCP. `workload.min_rate` still limits those.

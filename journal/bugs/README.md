@@ -774,7 +774,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [J-16 = W-22](J-16-crash-lost-with-its-disk.md) | Fixed | A node's crash is lost if its machine's disk is lost before the next poll |
 | [J-17](J-17-driver-lost-with-what-it-saw.md) | Cannot be fixed | A driver's abort, or the reply that it had just received, is lost with the driver |
 | [J-18 = W-39](J-18-fact-lost-with-its-agent-and-etcd.md) | Cannot be fixed | A fact that a restore of etcd dropped is not missed if its agent is lost too |
-| [J-19 = W-15](J-19-sleeping-adapter-passes.md) | Open | A run passes with a quarter of its load if its adapter sleeps |
+| [J-19 = W-15](J-19-sleeping-adapter-passes.md) | Fixed | A run passes with a quarter of its load if its adapter sleeps |
 | [J-20](J-20-unknown-dequeue-in-flight-excuses-a-loss.md) | Cannot be fixed | An unknown dequeue can still excuse a FIFO queue's loss |
 | [J-21 = W-20](J-21-clock-faults-shorten-retention.md) | Fixed | Under clock jumps, a log could lose any message that was older than 45% of `retention` |
 | [J-22 = W-10](J-22-liveness-of-group-models.md) | Cannot be fixed | Group models miss some failures |
@@ -863,7 +863,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-43](W-43-audit-reads-the-page-cache.md) | Fixed | A recorder checked its files through the page cache |
 | [W-44](W-44-hunt-deletes-failed-runs.md) | Fixed | A hunt deleted the record and the logs of all but three runs with each failure |
 | [W-46](W-46-local-store-reaches-vsock.md) | Fixed | Before Linux 7.0, a store in a local run could open a vsock socket |
-| [W-56](W-56-starved-host.md) | Open | A store that its host starved of CPU time was blamed |
+| [W-56](W-56-starved-host.md) | Fixed | A store that its host starved of CPU time was blamed |
 | [W-58](W-58-dead-driver-holds-deliveries.md) | Fixed | A queue that holds a dead driver's deliveries is said to have lost them |
 | [W-67](W-67-wall-clock-store-under-clock-jumps.md) | Disproved | A store that goes by its wall clock gets a violation under clock jumps |
 | [W-68](W-68-rewritten-call-crashes-go.md) | Fixed | At speed, a rewritten call could crash a Go store |
@@ -958,7 +958,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-202](K-202-retired-locks-are-never-fenced.md) | Fixed | Fencing was never tested on a lock that had retired |
 | [K-203](K-203-refused-acknowledgements-pass.md) | Fixed | A queue that refused every acknowledgement for longer than its limit passed |
 | [K-204](K-204-poll-ends-a-consumers-wait.md) | Fixed | A log that refused every consumer for longer than its limit passed |
-| [K-205](K-205-refused-class-looks-like-chance.md) | Open | A store that refuses one class of request may be only `invalid` |
+| [K-205](K-205-refused-class-looks-like-chance.md) | Fixed | A store that refuses one class of request may be only `invalid` |
 | [G-641](G-641-jepsen-index-falls.md) | Fixed | A Jepsen file that is out of order gets a verdict by position |
 | [G-644](G-644-rw-registers-that-begin-at-0.md) | Fixed | A legal `rw-register` file whose registers begin as 0 is a violation |
 | [G-756](G-756-slow-adapter-excuses-the-store.md) | Fixed | An adapter's slow start turns a missed recovery into `invalid` |
@@ -982,7 +982,10 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [K-408](K-408-etcd-expires-late-under-load.md) | Not a bug | etcd gets `late-expiry` under a heavy `ttl` load |
 | [K-600](K-600-no-repair-after-a-disk-fault.md) | Fixed | A damaged node that exited during a disk fault did not get the plan's `repair` |
 | [K-601](K-601-owed-restart-forgotten.md) | Fixed | The loss of the leader during an owed restart in the final reads made the run `invalid` |
-| [K-800](K-800-rereads-crowd-out-writes.md) | Open | After a fault, a driver with no idle worker may issue no write for seconds |
+| [L-600](L-600-small-driver-loses-its-only-reader.md) | Fixed | A driver with few workers lost the client through which a cut-off node served stale reads |
+| [L-601](L-601-known-bug-on-hot-keys-stops-the-gate.md) | Fixed | A known bug that spoils the hot keys stopped an unchanged build's gate |
+| [L-800](L-800-one-worker-cannot-choose-a-size.md) | Fixed | A driver with one worker took minutes to write a value of a given size |
+| [K-800](K-800-rereads-crowd-out-writes.md) | Fixed | After a fault, a driver with no idle worker may issue no write for seconds |
 | [J-82, for Kafka](J-82-kafka-replies-called-unreadable.md) | Fixed | Correct Kafka replies counted as unreadable |
 | [J-28](J-28-stale-reads-trusted-the-reader.md) | Fixed | A pass of a Jepsen set, counter or bank rested on the file's reader |
 | [N-101](N-101-sentinel-host-names.md) | Fixed | `redis-sentinel` assumed IP addresses |

@@ -4,7 +4,7 @@
 //! So with another [`Host`] and the context of an [`InProcessRun`](coordination::InProcessRun), the same driver runs on a
 //! paused clock, and one seed gives one history.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -25,6 +25,11 @@ pub trait Host: Send + Sync {
     /// The far end of each connection, open or closed, that has sent bytes which are not yet acknowledged.
     async fn peers_with_unacked_bytes(&self) -> anyhow::Result<Vec<IpAddr>>;
 
+    /// The counters of the clients' network. They stay at 0 on a host that has none.
+    fn tcp_segments(&self) -> Segments {
+        Segments::default()
+    }
+
     /// For how long the driver's thread has had work to do, since it began.
     fn busy_time(&self) -> Duration;
 
@@ -35,6 +40,13 @@ pub trait Host: Send + Sync {
 
     /// Passes on the message of every later panic, since a client library's own task may panic at a damaged reply.
     fn report_panics_to(&self, report: Box<dyn Fn(String) + Send + Sync>);
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Segments {
+    /// Those with new data, and those that open a connection.
+    pub sent: u64,
+    pub received: u64,
 }
 
 /// The host of a driver that is a process of its own.
@@ -59,6 +71,14 @@ impl Host for ThisProcess {
         .await?
     }
 
+    fn tcp_segments(&self) -> Segments {
+        let [snmp, netstat] =
+            ["/proc/net/snmp", "/proc/net/netstat"].map(|path| fs::read_to_string(path).unwrap_or_default());
+        let sent = counter(&snmp, "ActiveOpens").zip(counter(&netstat, "TCPOrigDataSent"));
+        let both = sent.zip(counter(&snmp, "InSegs"));
+        both.map(|((opens, data), received)| Segments { sent: opens + data, received }).unwrap_or_default()
+    }
+
     fn busy_time(&self) -> Duration {
         Handle::current().metrics().worker_total_busy_duration(0)
     }
@@ -80,4 +100,13 @@ impl Host for ThisProcess {
             report(panic.to_string());
         }));
     }
+}
+
+/// The kernel's `table` has a line of names before each line of values.
+fn counter(table: &str, name: &str) -> Option<u64> {
+    let mut pairs = table
+        .lines()
+        .zip(table.lines().skip(1))
+        .flat_map(|(names, values)| names.split(' ').zip(values.split(' ')));
+    pairs.find(|(own, _)| *own == name)?.1.parse().ok()
 }

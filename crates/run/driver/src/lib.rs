@@ -36,7 +36,7 @@ pub use adapters::extra_registers_timeout;
 pub use availability::activity::RecentActivity;
 pub use availability::successes::RecentSuccesses;
 pub use engine::session;
-pub use host::{Host, ThisProcess};
+pub use host::{Host, Segments, ThisProcess};
 pub use progress::{Counts, ErrorCount, Progress};
 pub use queues::drain::{Drained, Searched, redelivery_time};
 pub use reads::saved_keys::without_replaced_values;

@@ -10,10 +10,13 @@ use plan::Plan;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use recorder::Policy;
+use results::Payloads;
 use serde::{Deserialize, Serialize};
 
 use crate::generate::home_keys::Home;
 
+/// With so many ids for each band of sizes, one of a given band is missing about once in 3,000 times.
+const NUMBERS_A_BAND: u32 = 8;
 /// The operations a second that a worker is assumed to make if the plan sets no rate.
 const UNLIMITED_RATE_PER_WORKER: u32 = 100;
 /// All drivers together have at most so many starts ahead, which leaves most workers' numbers to replacements.
@@ -42,7 +45,14 @@ impl Settings {
 
     /// Each driver numbers its workers from its own number times this.
     pub fn workers_per_driver(plan: &Plan) -> u32 {
-        plan.workload.workers.div_ceil(plan.role_counts().drivers) + Settings::max_ahead(plan)
+        plan.workload.workers.div_ceil(plan.role_counts().drivers) + Settings::spare_numbers(plan)
+    }
+
+    /// How many worker numbers a driver has beyond its workers. Each start that is recorded ahead needs one. And an
+    /// operation's id decides the size of its value, so a driver needs many ids to choose from to write a size at will.
+    pub(crate) fn spare_numbers(plan: &Plan) -> u32 {
+        let bands = plan.workload.model.group().map_or(Payloads::of(&plan.workload).bands(), |_| 0);
+        Settings::max_ahead(plan) + u32::from(bands) * NUMBERS_A_BAND
     }
 
     /// How many starts one driver may have recorded ahead. The spare room lets it catch up after a stall.
@@ -58,10 +68,10 @@ impl Settings {
     }
 
     /// The numbers of the workers in the record, each of which has one operation at a time: one for each of the plan's
-    /// workers, and one for each start that may be ahead.
+    /// workers, and the [spare ones](Self::spare_numbers).
     pub(crate) fn recorded_workers(&self) -> anyhow::Result<Range<i64>> {
         let Range { start, end } = self.workers()?;
-        Ok(start..end + i64::from(Settings::max_ahead(&self.plan)))
+        Ok(start..end + i64::from(Settings::spare_numbers(&self.plan)))
     }
 
     pub(crate) fn workers(&self) -> anyhow::Result<Range<i64>> {
@@ -69,7 +79,7 @@ impl Settings {
         let first = i64::from(self.number) * i64::from(Settings::workers_per_driver(&self.plan));
         let share = workers / drivers + u32::from(self.number % drivers < workers % drivers);
         let end = first + i64::from(share.max(1));
-        let last = end + i64::from(Settings::max_ahead(&self.plan));
+        let last = end + i64::from(Settings::spare_numbers(&self.plan));
         ensure!(
             last <= OpId::WORKERS as i64,
             "so many drivers were replaced that no worker numbers are left"

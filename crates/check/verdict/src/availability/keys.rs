@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::{Interval, NodeId, Time};
-use results::event_log::{LoggedEvent, RunEvent, ServiceEvent, Subject};
+use history::{Class, Interval, NodeId, Time};
+use results::event_log::{Failures, LoggedEvent, RunEvent, ServiceEvent, Subject};
 use results::journal::Nodes;
 
 use super::silence::{Silence, What};
@@ -29,9 +29,21 @@ pub(super) struct Probes<'a> {
     /// With the requests that were sent under load.
     pub attempts: u32,
     by_node: &'a [(NodeId, u32)],
+    failures_by_class: &'a [(Class, Failures)],
 }
 
 impl Probes<'_> {
+    /// Leaves out the failed requests of `class`, if one is given.
+    pub fn without(self, class: Option<Class>) -> Self {
+        let failures = self.failures_by_class.iter().find(|(own, _)| Some(*own) == class);
+        let Failures { attempts, probes } = failures.map(|(_, failures)| *failures).unwrap_or_default();
+        Probes {
+            total: self.total.saturating_sub(probes),
+            attempts: self.attempts.saturating_sub(attempts),
+            ..self
+        }
+    }
+
     pub fn not_sent_to(self, nodes: &Nodes) -> u32 {
         let left_out = self.by_node.iter().filter(|(node, _)| nodes.contains(node));
         left_out.fold(self.total, |rest, (_, count)| rest.saturating_sub(*count))
@@ -54,11 +66,23 @@ impl<'a> KeyWaits<'a> {
         for LoggedEvent { during, event, .. } in log {
             let RunEvent::Service(event) = event else { continue };
             match event {
-                ServiceEvent::Unserved { subject, attempts, probes, probes_by_node, sporadic_for } => {
+                ServiceEvent::Unserved {
+                    subject,
+                    attempts,
+                    probes,
+                    probes_by_node,
+                    failures_by_class,
+                    sporadic_for,
+                } => {
                     let waits = all.entry(subject).or_default();
                     waits.unserved.push((
                         *during,
-                        Probes { total: *probes, attempts: *attempts, by_node: probes_by_node },
+                        Probes {
+                            total: *probes,
+                            attempts: *attempts,
+                            by_node: probes_by_node,
+                            failures_by_class,
+                        },
                     ));
                     if !sporadic_for.is_zero() {
                         waits.sporadic.push(Interval { until: during.from + *sporadic_for, ..*during });

@@ -202,12 +202,17 @@ impl<'a> Limit<'a> {
         }
     }
 
+    /// The waits of keys that ended in a success. If the `silence` is a class's, a key's failed requests of that class are
+    /// part of it, and no sign that the store answers at random.
+    fn served_beside(&self, silence: &Silence) -> impl Iterator<Item = (Interval, Probes<'a>)> + Clone {
+        self.served.iter().map(|(wait, probes)| (*wait, probes.without(silence.what.class())))
+    }
+
     /// Whether other requests were served to probes in this `wait`, after so many tries that this one may be unlucky. A
     /// write or a read may need several requests in a row to succeed, as a lock's does, so its tries can't be counted.
     fn may_be_chance(&self, silence: &Silence, wait: Interval, overdue: &Nodes) -> bool {
         let others = self
-            .served
-            .iter()
+            .served_beside(silence)
             .filter(|(at, probes)| probes.total > 0 && (wait.from.0..wait.until.0).contains(&at.until.0));
         // A key's probe that failed at a node which serves nothing is no sign of chance at that node.
         let left_out: Nodes = match silence.what.node() {
@@ -237,7 +242,7 @@ impl<'a> Limit<'a> {
         if silence.what.is_writes_at_a_node() {
             return false;
         }
-        let others = self.served.iter().filter(|(wait, _)| {
+        let others = self.served_beside(silence).filter(|(wait, _)| {
             wait.from.0 > ready.0
                 && length(*wait) <= self.length
                 && silence.during.until.since(wait.until) > MIN_STEP
@@ -247,7 +252,7 @@ impl<'a> Limit<'a> {
             < u64::from(TRIES_BEYOND_CHANCE) * tries.sum::<u64>();
         let probed = self.probing.iter().map(|it| it.0).collect::<Spans>().length_within(silence.during);
         let mut under_load = others.filter(|(_, probes)| probes.total == 0 && probes.attempts >= MIN_PROBES);
-        is_unlucky || under_load.any(|(wait, _)| length(*wait) * 2 > probed)
+        is_unlucky || under_load.any(|(wait, _)| length(wait) * 2 > probed)
     }
 
     /// Whether the load and the idle clients of every driver were out of the way for a quarter of the limit, late enough

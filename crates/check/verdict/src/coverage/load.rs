@@ -9,6 +9,9 @@ use crate::availability::Spans;
 use crate::rules::FAILOVER_ALLOWANCE;
 use crate::{Analysis, Facts, Load, Point, Reason};
 
+/// The share of a load that must be left after the tester's own shortfalls.
+const TESTERS_MIN_SHARE: f64 = 0.8;
+
 pub(super) fn shortfalls(facts: &Facts, analysis: &Analysis, load: Interval) -> impl Iterator<Item = Reason> {
     let unsent = load_missed(facts, analysis, load).or_else(|| load_too_light(facts, analysis, load));
     load_stalled(facts, analysis).into_iter().chain(unsent).map(Reason::shortfall)
@@ -29,7 +32,7 @@ pub(crate) fn load_cut_short(facts: &Facts) -> Option<String> {
 /// Whether the tester `lost` too much of a load by its own fault: over a fifth of what was `planned`, unless the load
 /// `lasted` long enough to make up for that.
 pub fn exceeds_allowance(lost: Duration, lasted: Duration, planned: Duration) -> bool {
-    lost > FAILOVER_ALLOWANCE && lasted.saturating_sub(lost) < planned.min(lasted) * 4 / 5
+    lost > FAILOVER_ALLOWANCE && lasted.saturating_sub(lost) < planned.min(lasted).mul_f64(TESTERS_MIN_SHARE)
 }
 
 /// A tester that stalled for much of the plan's duration has tested no more than one that stopped early.
@@ -80,9 +83,9 @@ fn unsent_by_lost_drivers(facts: &Facts, analysis: &Analysis, load: Interval) ->
     Some(offered_for(facts, [load]).saturating_sub(delivered + FAILOVER_ALLOWANCE / slots))
 }
 
-/// A driver can't tell a slow adapter from a slow store, so this floor blames nobody, and reads only the record. Faults
-/// may rightly hold the load back, and a short time without any says little, so the rate must be too low by both
-/// measures.
+/// A slow store need only be sent `workload.min_rate` of the load. If the adapter's own delay was most of a call, the
+/// shortfall is the tester's, which is allowed less. Faults may rightly hold the load back, and a short time without any says
+/// little, so the rate must be too low by both measures.
 fn load_too_light(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<String> {
     let (workload, lasted) = (&facts.plan.workload, offered_for(facts, [load]));
     // As the time in which the plan offers so many operations.
@@ -91,10 +94,25 @@ fn load_too_light(facts: &Facts, analysis: &Analysis, load: Interval) -> Option<
     let without_faults = worth(analysis.coverage.fault_free.values().map(|attempts| attempts.total).sum())?;
     let fault_free = offered_for(facts, facts.fault_free(load));
     let share = without_faults.div_duration_f64(fault_free);
-    let is_too_light = share < workload.min_rate
-        && in_all < facts.owed_load().min(lasted).mul_f64(workload.min_rate)
-        && lasted.saturating_sub(in_all) > FAILOVER_ALLOWANCE;
-    is_too_light.then(|| {
+    let is_below = |least: f64| {
+        share < least
+            && in_all < facts.owed_load().min(lasted).mul_f64(least)
+            && lasted.saturating_sub(in_all) > FAILOVER_ALLOWANCE
+    };
+    let delay = facts.log.iter().find_map(|logged| match logged.event {
+        RunEvent::Health(HealthEvent::AdapterWaits { delay }) => Some(delay),
+        _ => None,
+    });
+    if let Some(delay) = delay.filter(|_| is_below(workload.min_rate.max(TESTERS_MIN_SHARE))) {
+        return Some(format!(
+            "only {:.0} of the plan's {} op/s were sent while no fault was in force, and the adapter's program spent \
+             {delay:.0?} or more of a call on its own, which was most of the call. Remove its waits, raise workload.workers or \
+             lower workload.rate",
+            share * f64::from(workload.rate),
+            workload.rate,
+        ));
+    }
+    is_below(workload.min_rate).then(|| {
         format!(
             "only {:.0} of the plan's {} op/s were sent while no fault was in force, and workload.min_rate asks for \
              {:.0}%. If the adapter is slow, raise tester.drivers; if the store is, raise workload.workers. Or lower \

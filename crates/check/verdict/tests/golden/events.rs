@@ -6,20 +6,21 @@
 //! | `incident KIND` | An incident of the tester |
 //! | `watched` | `ClusterWatched` |
 //! | `probing` with no fields | `Probing` by every driver, which reaches every node |
-//! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [sporadic=SECONDS]` | That event, for that subject |
+//! | `unserved`, `served` or `released`, then `[final] KIND [KEY] [NODE] [probes=N] [deletes=N] [sporadic=SECONDS]` | That event, for that subject |
 //! | `check NAME ENDING [final]` | One run of a check. The ending is an exit code, or a name such as `timed-out` |
 //! | `exit NODE STATUS [FIELDS]` | `Exited`. The status is a code or a signal, and lengths of time are in seconds |
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use history::NodeId;
-use results::event_log::{HealthEvent, RunEvent, ServiceEvent, Subject};
+use history::{Class, NodeId};
+use results::event_log::{Failures, HealthEvent, RunEvent, ServiceEvent, Subject};
 use results::{Exit, ExitStatus};
 use serde_json::json;
 
 use crate::{fields, overlay};
 
+const DELETE: Class = Class::Operation(3);
 const CATEGORIES: [&str; 4] = ["process", "service", "health", "reply"];
 
 pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
@@ -41,11 +42,16 @@ pub fn parse(name: &str, rest: &str, drivers: u32) -> Vec<RunEvent> {
             let sent_to = rest.split(' ').filter_map(|word| word.strip_prefix("to-")?.split_once('='));
             let probes_by_node =
                 sent_to.map(|(node, count)| (NodeId::named(node).unwrap(), count.parse().unwrap())).collect();
+            let deletes: u32 = field("deletes=").parse().unwrap();
             ServiceEvent::Unserved {
                 subject: subject(rest),
                 attempts: (probes + 1).max(field("attempts=").parse().unwrap()),
                 probes,
                 probes_by_node,
+                failures_by_class: vec![(
+                    DELETE,
+                    Failures { attempts: deletes, probes: deletes.min(probes) },
+                )],
                 sporadic_for,
             }
         }

@@ -289,13 +289,3 @@ fn overlay(old: &mut Json, new: Json) {
         (old, new) => *old = new,
     }
 }
-
-/// Key 8 waited on a delete too, and a write of the load then ended that wait.
-#[test]
-fn known_bug_k_205_keys_that_waited_on_a_refused_class_do_not_excuse_it() {
-    let script = "plan store.ready.heal = '4s'; plan workload.mix.delete = 1; 0..30 load; 2..3 fault pause = ['n3']; \
-                  3 healed; 3 ready; 3..9 fail delete; 3..7.5 watched; 5..7.5 probing; \
-                  5..7 controls writes = { answered = 100, failed = 10 }; \
-                  3.2..6 unserved write k8 probes=20; 3.2..6 served write k8";
-    assert_eq!(Run::of(script.split("; ")).result().run_verdict.verdict(), verdict::Verdict::StoreFailure);
-}

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Add;
+use std::time::Duration;
 
 use history::NodeId;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub enum HealthEvent {
     DriverLagged,
     /// An agent that relays the nodes' packets may have stood still. Logged only if the plan has objectives or checks.
     RelayLagged,
+    /// After a load that fell short, several calls that were alone in flight spent most of their time in the adapter's program,
+    /// and each at least this long.
+    AdapterWaits { delay: Duration },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

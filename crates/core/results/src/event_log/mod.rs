@@ -29,7 +29,7 @@ pub use self::latency::{LatencyEvent, ProbeOutcome, Probes};
 pub use self::memory::MemoryLog;
 pub use self::process::{Conclusion, Hazard, ProcessEvent, Roles};
 pub use self::reply::{Arrival, ReplyEvent, with_redeliveries};
-pub use self::service::{ServiceEvent, Subject};
+pub use self::service::{Failures, ServiceEvent, Subject};
 
 /// One entry of the log. Entries of one source are in the order that it appended them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

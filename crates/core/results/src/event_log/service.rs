@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use history::{NodeId, Time};
+use history::{Class, NodeId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreFailure;
@@ -59,6 +59,9 @@ pub enum ServiceEvent {
         /// Where the probes went, as far as the driver knew.
         #[serde(default)]
         probes_by_node: Vec<(NodeId, u32)>,
+        /// Those that are known to have failed, for each class that they were in.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        failures_by_class: Vec<(Class, Failures)>,
         /// For how much of the interval, from its beginning, the driver did not retry the subject and the load's own
         /// requests had failed too seldom to show anything. No fault waits for a subject in that time.
         #[serde(default)]
@@ -94,6 +97,14 @@ pub enum ServiceEvent {
         missed: Vec<StoreFailure>,
         inconclusive: Option<String>,
     },
+}
+
+/// Some of the failed requests of one wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failures {
+    pub attempts: u32,
+    /// Those of the attempts that were sent while the driver was probing.
+    pub probes: u32,
 }
 
 /// A request that a driver repeats until it succeeds.

@@ -504,6 +504,7 @@ impl Driver {
                 attempts: 100,
                 probes: 0,
                 probes_by_node: Vec::new(),
+                failures_by_class: Vec::new(),
                 sporadic_for: Duration::ZERO,
             };
             log.append(Interval { from, until: self.process.now() }, RunEvent::Service(unserved));

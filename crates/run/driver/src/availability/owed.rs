@@ -42,6 +42,8 @@ pub struct OwedRequests {
     began: Option<Instant>,
     asked: BTreeMap<Obligation, Asked>,
     due: VecDeque<Due>,
+    /// What the nemesis last asked for, which goes first.
+    wanted: Vec<Obligation>,
     /// The latest writes that did not succeed, each with the class of its largest value.
     failed_writes: VecDeque<(Key, Class)>,
 }
@@ -69,12 +71,14 @@ impl OwedRequests {
             began: None,
             asked: BTreeMap::new(),
             due: VecDeque::new(),
+            wanted: Vec::new(),
             failed_writes: VecDeque::new(),
         }
     }
 
     /// The nemesis is waiting for the `wanted` obligations. It repeats the list for as long as it waits.
     pub fn want(&mut self, wanted: &[Obligation], successes: &RecentSuccesses<Instant>, now: Instant) {
+        self.wanted = wanted.to_vec();
         let all = successes.obligations().chain([(Obligation::Writes, successes.write)]);
         for (obligation, success) in all.filter(|(it, _)| wanted.contains(it)) {
             if success.is_none_or(|success| now - success > REPORT_LAG) {
@@ -104,7 +108,8 @@ impl OwedRequests {
 
     #[inline]
     pub fn take_due(&mut self) -> Option<Due> {
-        self.due.pop_front()
+        let first_wanted = self.due.iter().position(|due| self.wanted.contains(&due.obligation));
+        self.due.remove(first_wanted.unwrap_or(0))
     }
 
     /// The request that was sent for `due` could not meet it, so another follows at once.

@@ -77,7 +77,7 @@ impl WaitLog {
             let since = self.flushing_since.lock().unwrap_or(now).min(std::mem::replace(&mut last_tick, now));
             let is_clear = context.pause.clear_the_way(limit / 16, now);
             let is_probing = is_clear && now - since < MIN_STALL && context.follower.is_fresh();
-            context.waits.lock().set_probing(is_probing);
+            context.waits.lock().set_probing(is_probing, now);
             context.waits.lock().tick(context.activity.last_send(), now);
             log_reports(context);
 
@@ -165,12 +165,28 @@ fn log_reports(context: &WorkerContext) {
         log_controls(context);
     }
     let place = placing(context.follower.now().middle());
-    for Report { subject, since, until, attempts, probes, probes_by_node, sporadic_for, state } in reports {
+    for Report {
+        subject,
+        since,
+        until,
+        attempts,
+        probes,
+        probes_by_node,
+        failures_by_class,
+        sporadic_for,
+        state,
+    } in reports
+    {
         let subject = logged(subject);
         let event = match state {
-            State::Unserved => {
-                ServiceEvent::Unserved { subject, attempts, probes, probes_by_node, sporadic_for }
-            }
+            State::Unserved => ServiceEvent::Unserved {
+                subject,
+                attempts,
+                probes,
+                probes_by_node,
+                failures_by_class,
+                sporadic_for,
+            },
             State::Served => ServiceEvent::Served { subject },
             State::Released => ServiceEvent::Released { subject },
         };

@@ -153,6 +153,9 @@ impl Call {
         }
         let sent = context.clock.now();
         let mut outcome = match &mut client {
+            Ok(client) if context.adapter_delay.is_measuring() => {
+                Box::pin(context.measure_adapter(request.send(client.as_mut(), &deadline))).await
+            }
             Ok(client) => request.send(client.as_mut(), &deadline).await,
             Err(failure) => Err(failure.clone()),
         };

@@ -30,6 +30,7 @@ use crate::engine::overdue_calls::{DetachableClient, OverdueCalls};
 use crate::engine::pace::Tempo;
 use crate::engine::reply_log::ReplyLog;
 use crate::engine::wait_time::WaitTime;
+use crate::health::adapter_delay::AdapterDelay;
 use crate::health::exhaustion;
 use crate::health::saturation::Saturation;
 use crate::queues::shared_queues::SharedQueues;
@@ -73,6 +74,7 @@ pub struct WorkerContext {
     /// How many of the operations in flight are waiting for the record.
     pub flushing: AtomicUsize,
     pub saturation: Saturation,
+    pub adapter_delay: AdapterDelay,
     /// This driver's entry in the latest [`Shares`](crate::Shares).
     pub share: Mutex<f64>,
     /// When the latest [`Burst`](crate::Burst) ends.

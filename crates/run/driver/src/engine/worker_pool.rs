@@ -16,6 +16,7 @@ use anyhow::anyhow;
 use history::OpId;
 use record::{Answer, FrameNo, Start};
 use recorder::Writer;
+use results::Payloads;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::yield_now;
@@ -54,7 +55,10 @@ pub struct WorkerPool {
     /// The frames before this one are known to be durable.
     durable: FrameNo,
     /// The [numbers](Settings::recorded_workers) that have no operation open.
-    free_numbers: Vec<i64>,
+    free_numbers: VecDeque<i64>,
+    /// Whether the numbers take turns, so that their next ids keep having values of every size. Otherwise few are in use.
+    rotates_numbers: bool,
+    workers: usize,
     idle: Vec<Worker>,
     ahead: Ahead,
     /// The jobs on the short path that wait for their commit, the oldest first.
@@ -84,7 +88,11 @@ impl WorkerPool {
             worker_context,
             writer,
             durable: FrameNo(0),
-            free_numbers: (first..first + (workers + max_ahead) as i64).rev().collect(),
+            free_numbers: (first..first + workers as i64 + i64::from(Settings::spare_numbers(plan)))
+                .rev()
+                .collect(),
+            rotates_numbers: Payloads::of(&plan.workload).bands() > 0,
+            workers,
             idle: std::iter::repeat_with(Worker::default).take(workers).collect(),
             ahead: Ahead::new(lead, max_ahead, Instant::now()),
             committing: VecDeque::new(),
@@ -125,7 +133,7 @@ impl WorkerPool {
     pub async fn run(&mut self, source: &mut impl Source) -> anyhow::Result<()> {
         let (found, mut surveys) = mpsc::channel(1);
         let _surveyor =
-            AbortOnDropHandle::new(tokio::spawn(keep_surveying(self.worker_context.adapter.clone(), found)));
+            AbortOnDropHandle::new(tokio::spawn(keep_surveying(self.worker_context.clone(), found)));
         let (context, writer) = (self.worker_context.clone(), self.writer.clone());
         let mut ticks = tick_interval(&context);
         let (mut in_flight, mut reports) = (InFlight::new(), Vec::new());
@@ -204,7 +212,7 @@ impl WorkerPool {
             source.withdraw(&job);
             self.worker_context.latency_probes.withdrawn(job.permit.lane, now);
             self.writer.withdraw(id.worker);
-            self.free_numbers.push(id.worker);
+            self.free_numbers.push_back(id.worker);
             self.scoreboard
                 .settled(&Answer::Failed, Some("not sent, since the store was not answering".into()));
         }
@@ -217,6 +225,7 @@ impl WorkerPool {
     fn record_starts(&mut self, source: &mut impl Source, now: Instant) -> anyhow::Result<()> {
         while !self.idle.is_empty()
             && !self.ahead.is_full()
+            && (self.idle.len() == self.workers || !self.worker_context.adapter_delay.is_measuring())
             && let Some(job) = source.next(&mut self.lanes, now)
         {
             self.scoreboard.issued();
@@ -226,8 +235,10 @@ impl WorkerPool {
             let Job { key: Key(key), intent, permit, is_final, at_home, can_wait, .. } = job;
             let start = |id| Start { key, call: intent.call(id), node: permit.lane.node, is_final, at_home };
             let chosen = source.choose_id(&mut self.free_numbers.iter().map(|&it| self.writer.next_id(it)));
-            let number =
-                chosen.map(|index| self.free_numbers.swap_remove(index)).or_else(|| self.free_numbers.pop());
+            let number = match chosen.or(self.rotates_numbers.then_some(0)) {
+                Some(index) => self.free_numbers.remove(index),
+                None => self.free_numbers.pop_back(),
+            };
             let number = number.expect("there is a number for each worker and each start ahead");
             let (id, end) = self.writer.start(number, !can_wait, start)?;
             if can_wait {
@@ -287,7 +298,7 @@ impl WorkerPool {
     fn settle(&mut self, source: &mut impl Source, report: Report, now: Instant) {
         let job = &report.job;
         self.idle.push(report.worker);
-        self.free_numbers.push(report.id.worker);
+        self.free_numbers.push_back(report.id.worker);
         let keeps_refusing = self.lanes.release(job.permit, matches!(report.answer, Answer::Ok(_)), now);
         if keeps_refusing && report.client.is_none() {
             self.pool.close_idle_of(job.permit.lane);
@@ -328,9 +339,10 @@ pub fn tick_interval(worker_context: &WorkerContext) -> Interval {
     ticks
 }
 
-async fn keep_surveying(adapter: Arc<dyn Adapter>, found: mpsc::Sender<Vec<Shard>>) {
+async fn keep_surveying(context: Arc<WorkerContext>, found: mpsc::Sender<Vec<Shard>>) {
     loop {
-        if let Some(shards) = shards(&*adapter).await
+        if !context.adapter_delay.is_measuring()
+            && let Some(shards) = shards(&*context.adapter).await
             && found.send(shards).await.is_err()
         {
             return;

@@ -51,6 +51,9 @@ pub struct Load {
     generator: Generator,
     audit: AuditQueues,
     rereads: Rereads,
+    /// The reads after a fault since the last paced operation. Once they are as many as may be in flight, the load has the
+    /// next turn. A limit on those in flight alone would give them the only worker of a small driver.
+    rereads_in_a_row: usize,
     non_replicas: NonReplicas,
     old_keys: OldKeySample,
     retries: Retries,
@@ -105,6 +108,7 @@ impl Load {
             generator: Generator::new(&plan.workload, settings.home(), write_once, rng())?,
             audit: AuditQueues::new(QueuePool::new(plan, *number), workers, rng()),
             rereads: Rereads::new(rate, workers, rng()),
+            rereads_in_a_row: 0,
             non_replicas: NonReplicas::new(plan, rng(), now),
             old_keys: OldKeySample::new(&plan.store, rng()),
             retries: Retries::of(&plan.workload),
@@ -183,6 +187,27 @@ impl Load {
         }
     }
 
+    /// These reads go ahead of the plan's rate.
+    fn read_after_a_fault(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let job = self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now))?;
+        self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
+        self.rereads_in_a_row += 1;
+        if self.workers == 1 {
+            // No other request can leave meanwhile, so the probes that are due would go unsent.
+            self.worker_context.latency_probes.chose(job.permit.lane, true, false, now);
+        }
+        Some(job)
+    }
+
+    /// A retry or a new operation, within the plan's rate.
+    fn paced(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
+        let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
+        self.take_probes(job.permit.lane, true, now);
+        (self.has_probes, self.rereads_in_a_row) = (false, 0);
+        self.pace.spend();
+        Some(job)
+    }
+
     fn reread(&mut self, lanes: &mut Lanes, now: Instant) -> Option<Job> {
         let read = self.generator.read()?;
         let mut refused = None;
@@ -195,7 +220,6 @@ impl Load {
         let sent = self.rereads.next(self.generator.written(), now, send);
         refused.into_iter().for_each(|(node, shard)| self.rereads.refused(node, shard));
         let (key, permit) = sent?;
-        self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
         Some(self.job(key, read, permit))
     }
 
@@ -203,7 +227,6 @@ impl Load {
         loop {
             let (node, key) = self.old_keys.next_after_a_start(&self.worker_context.old_keys)?;
             if let Some(permit) = lanes.healthy_at(node, key, Intent::Read, now) {
-                self.scoreboard.add(Counts { rereads: 1, ..Counts::default() });
                 return Some(self.job(key, Intent::Read, permit));
             }
         }
@@ -342,6 +365,8 @@ impl Load {
             let Draw { key, intent, chases, is_spare } = self.draw_operation();
             if is_spare && self.rereads.replaces_a_read() {
                 self.pace.spend();
+                // With no limit on the rate, another operation is due at once.
+                self.advance_pace(now);
             } else if let Some(permit) = self.non_replicas.draw(lanes, key, intent, now) {
                 // It is not sampled, since the store owes no answer there.
                 self.generator.issued(key);
@@ -461,14 +486,10 @@ impl Source for Load {
         if let Some(probe) = self.probe_recovery(lanes, now) {
             return Some(probe);
         }
-        let job =
-            self.read_old_key_after_a_start(lanes, now).or_else(|| self.reread(lanes, now)).or_else(|| {
-                let job = self.retry(lanes, now).or_else(|| self.offer(lanes, now))?;
-                self.take_probes(job.permit.lane, true, now);
-                self.has_probes = false;
-                self.pace.spend();
-                Some(job)
-            });
+        let job = match self.rereads_in_a_row < self.rereads.max_in_flight() {
+            true => self.read_after_a_fault(lanes, now).or_else(|| self.paced(lanes, now)),
+            false => self.paced(lanes, now).or_else(|| self.read_after_a_fault(lanes, now)),
+        };
         if let Some(job) = job.filter(|job| !self.worker_context.old_keys.has(job.key)) {
             self.generator.sending(job.key, job.intent);
         }
@@ -513,7 +534,11 @@ impl Source for Load {
             }
         }
         self.rereads.settled(key, permit.granted);
-        self.worker_context.waits.lock().settled(subject(job), permit.granted, Outcome::of(answer), now);
+        let (mut waits, outcome) = (self.worker_context.waits.lock(), Outcome::of(answer));
+        waits.settled(subject(job), permit.granted, outcome, now);
+        if outcome == Outcome::Failed {
+            waits.note_failed_call(subject(job), permit.granted, &intent.call(id));
+        }
     }
 
     fn note_service(&mut self, job: &Job, id: OpId, answer: &Answer) {

@@ -102,8 +102,8 @@ impl Driver {
 
     pub(super) async fn pace(self: Arc<Self>, Pacing { is_paused }: Pacing) -> anyhow::Result<()> {
         let WorkerContext { pause, adapter, .. } = &*self.worker_context;
-        if is_paused && pause.since().is_none() && !self.stopping.is_cancelled() {
-            adapter.renew();
+        if is_paused != pause.since().is_some() && !self.stopping.is_cancelled() {
+            adapter.set_paused(is_paused);
             let adapter = adapter.clone();
             tokio::spawn(async move { adapter.close_idle_connections().await });
         }
@@ -166,6 +166,9 @@ impl Driver {
         drop(self.stop_load().await);
         let WorkerContext { latency_probes, log, follower, .. } = &*self.worker_context;
         latency_probes.log(&**log, || follower.now().middle());
+        if matches!(self.settings.plan.store.adapter, plan::Adapter::Program { .. }) && !is_hurried {
+            self.worker_context.adapter_delay.load_ended(&self.progress().counts);
+        }
         self.flush().await?;
         if is_hurried {
             self.worker_context.late_replies.give_up();

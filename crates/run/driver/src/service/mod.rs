@@ -280,6 +280,7 @@ impl Driver {
             awaiting_store: WaitTime::default(),
             flushing: Default::default(),
             saturation: Default::default(),
+            adapter_delay: Default::default(),
             share: 1.0.into(),
             burst_until: None.into(),
         });

@@ -11,6 +11,7 @@ mod old_keys;
 mod owed;
 mod pause;
 mod probes;
+mod rereads;
 mod rig;
 mod settled_reads;
 mod store;

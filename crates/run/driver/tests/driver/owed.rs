@@ -39,6 +39,24 @@ async fn a_class_that_the_load_seldom_draws_is_sent_on_request() {
     }
 }
 
+/// Writes of random sizes would take about 35 to meet all 12 bands, and each of the largest may take seconds.
+#[tokio::test(start_paused = true)]
+async fn one_worker_meets_each_size_with_one_write() {
+    let rig = Rig::start("rate = 1\nworkers = 1\nvalue_size = '16 B..64 KiB'\nmix = { write = 1 }").await;
+    rig.load_until(|progress| progress.counts.ok > 0).await;
+    for _ in 0..5 {
+        sleep(Duration::from_millis(200)).await;
+        let before = rig.ask(Begin { since: Time(0) }).await.served.owed;
+        assert_eq!(before.len(), 12);
+        let issued = rig.ask(driver::Poll).await.counts.issued;
+        rig.ask(Owed(before.keys().copied().collect())).await;
+        sleep(Duration::from_millis(500)).await;
+        let after = rig.ask(Begin { since: Time(0) }).await.served.owed;
+        assert!(before.iter().all(|(band, earlier)| after[band] != *earlier), "{before:?} {after:?}");
+        assert!(rig.ask(driver::Poll).await.counts.issued - issued <= 14);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_write_is_sent_on_request() {
     let rig = Rig::start("rate = 10\nmix = { read = 1000000, write = 1 }").await;

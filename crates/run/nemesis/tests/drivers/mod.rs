@@ -144,6 +144,7 @@ impl Drivers {
             (wait.until, *probes) = (now, *probes + u32::from(is_probing));
             let unserved = ServiceEvent::Unserved {
                 probes_by_node: Vec::new(),
+                failures_by_class: Vec::new(),
                 subject,
                 attempts: *probes,
                 probes: *probes,

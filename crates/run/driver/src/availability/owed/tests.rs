@@ -62,6 +62,19 @@ fn with_no_nemesis_a_driver_asks_well_within_the_limit_unless_the_store_is_down(
 }
 
 #[test]
+fn what_the_nemesis_waits_for_goes_before_what_is_only_stale() {
+    let (plan, start) = (plan(""), Instant::now());
+    let (mut owed, mut successes) = (OwedRequests::new(&plan), RecentSuccesses::of(&plan));
+    successes.nodes.insert(NodeId(1), None);
+    for now in [start, start + Duration::from_secs(5)] {
+        successes.write = Some(now);
+        owed.tick(&successes, now);
+    }
+    owed.want(&[DELETE], &successes, start + Duration::from_secs(5));
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(owed.take_due()?.obligation))), [DELETE, N2]);
+}
+
+#[test]
 fn a_retry_has_the_size_of_the_write_that_failed() {
     let plan = plan("value_size = '16 B..64 KiB'");
     let (mut owed, classifier) = (OwedRequests::new(&plan), Classifier::of(&plan.workload));

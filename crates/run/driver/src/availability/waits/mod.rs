@@ -15,13 +15,14 @@ mod retries;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use adapters::Key;
-use history::NodeId;
+use history::{Call, NodeId};
 use plan::{Plan, Serves};
 use record::Answer;
+use results::obligations::{Classifier, Obligation};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -98,7 +99,9 @@ pub struct Waits {
     burst: usize,
     /// How many probes may be sent beyond their fixed rate.
     extra_probes: usize,
-    is_probing: bool,
+    classifier: Classifier,
+    /// Since when the load has been out of the way, unless it is running.
+    probing_since: Option<Instant>,
     is_cut_off: bool,
     /// The writes that were being retried when the driver was cut off.
     put_off: Vec<(Subject, Retry)>,
@@ -187,7 +190,8 @@ impl Waits {
             next_retry: now,
             burst: 0,
             extra_probes: 0,
-            is_probing: false,
+            classifier: Classifier::of(&plan.workload),
+            probing_since: None,
             is_cut_off: false,
             put_off: Vec::new(),
             was_oldest_probed: false,
@@ -220,8 +224,8 @@ impl Waits {
         (wait.in_flight, wait.last_asked) = (wait.in_flight + 1, now);
         wait.attempts = wait.attempts.saturating_add(1);
         wait.stretch.attempts = wait.stretch.attempts.saturating_add(1);
-        wait.stretch.probes = wait.stretch.probes.saturating_add(self.is_probing.into());
-        if let Some(node) = to.filter(|_| self.is_probing) {
+        wait.stretch.probes = wait.stretch.probes.saturating_add(self.probing_since.is_some().into());
+        if let Some(node) = to.filter(|_| self.probing_since.is_some()) {
             *wait.stretch.probes_by_node.entry(node).or_default() += 1;
         }
         wait.note_persistence(now);
@@ -247,6 +251,26 @@ impl Waits {
             wait.due = if wait.first_retry.is_none() { now } else { wait.due };
         } else if !wait.has_failed {
             self.end(index, State::Served, now);
+        }
+    }
+
+    /// Notes the classes of a `call` that was `issued` then, and has failed. A wait ends at a success of any class, so it may
+    /// have lasted only because the store refuses one.
+    pub fn note_failed_call(&mut self, subject: Subject, issued: Instant, call: &Call) {
+        let stretch = self.position(subject).map(|index| &mut self.waits[index].stretch);
+        let Some(stretch) = stretch.filter(|stretch| stretch.since <= issued) else { return };
+        let mut classes = BTreeSet::new();
+        self.classifier.each(call, None, None, |asked| {
+            if let Obligation::Class(class) = asked {
+                classes.insert(class);
+            }
+        });
+        for class in classes {
+            let failures = stretch.failures_by_class.entry(class).or_default();
+            failures.attempts = failures.attempts.saturating_add(1);
+            failures.probes = failures
+                .probes
+                .saturating_add(self.probing_since.is_some_and(|since| since <= issued).into());
         }
     }
 
@@ -281,6 +305,7 @@ impl Waits {
                 attempts,
                 probes,
                 probes_by_node: Vec::new(),
+                failures_by_class: Vec::new(),
                 sporadic_for,
                 state,
             });
@@ -337,8 +362,8 @@ impl Waits {
     }
 
     /// Whether the requests from now on are sent with the load out of the way.
-    pub fn set_probing(&mut self, is_probing: bool) {
-        self.is_probing = is_probing;
+    pub fn set_probing(&mut self, is_probing: bool, now: Instant) {
+        self.probing_since = is_probing.then(|| self.probing_since.unwrap_or(now));
         self.extra_probes = if is_probing { self.extra_probes } else { 0 };
     }
 
@@ -395,7 +420,9 @@ impl Waits {
             }
         }
         match state {
-            State::Served if wait.first_retry.is_some() || wait.has_failed && self.is_probing => {
+            State::Served
+                if wait.first_retry.is_some() || wait.has_failed && self.probing_since.is_some() =>
+            {
                 self.note_progress()
             }
             State::Released if matches!(wait.subject.kind, Kind::Final(_)) => {

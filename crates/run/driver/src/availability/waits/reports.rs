@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use history::NodeId;
+use history::{Class, NodeId};
+use results::event_log::Failures;
 use tokio::time::Instant;
 
 use super::{Kind, Subject, Wait, Waits};
@@ -24,6 +25,7 @@ pub struct Report {
     /// Those of the attempts that were sent while the load was out of the way, by an adapter that is known to work.
     pub probes: u32,
     pub probes_by_node: Vec<(NodeId, u32)>,
+    pub failures_by_class: Vec<(Class, Failures)>,
     /// For how long from `since` the subject was not retried, and had been refused too seldom to lag.
     pub sporadic_for: Duration,
     pub state: State,
@@ -42,11 +44,13 @@ pub(super) struct Stretch {
     pub attempts: u32,
     pub probes: u32,
     pub probes_by_node: BTreeMap<NodeId, u32>,
+    pub failures_by_class: BTreeMap<Class, Failures>,
 }
 
 impl Stretch {
     pub fn since(since: Instant) -> Stretch {
-        Stretch { since, attempts: 0, probes: 0, probes_by_node: BTreeMap::new() }
+        let (probes_by_node, failures_by_class) = Default::default();
+        Stretch { since, attempts: 0, probes: 0, probes_by_node, failures_by_class }
     }
 }
 
@@ -54,11 +58,22 @@ impl Wait {
     pub(super) fn report(&mut self, state: State, until: Instant) -> Report {
         let Stretch { since, attempts, probes, .. } = self.stretch;
         let probes_by_node = Vec::from_iter(self.stretch.probes_by_node.clone());
+        let failures_by_class = Vec::from_iter(self.stretch.failures_by_class.clone());
         self.reported = Some(until);
         let until = until.max(since);
         let sporadic_for =
             self.persistent_since.map_or(until, |at| at.min(until)).saturating_duration_since(since);
-        Report { subject: self.subject, since, until, attempts, probes, probes_by_node, sporadic_for, state }
+        Report {
+            subject: self.subject,
+            since,
+            until,
+            attempts,
+            probes,
+            probes_by_node,
+            failures_by_class,
+            sporadic_for,
+            state,
+        }
     }
 }
 

@@ -150,6 +150,28 @@ fn an_answer_that_is_no_service_ends_a_wait_only_if_nothing_has_failed() {
 }
 
 #[test]
+fn a_wait_reports_the_classes_of_its_failed_calls_and_which_were_probes() {
+    let (mut script, subject) = (Script::new(), write(7, 0));
+    script.run(5000, |waits, tick, now| {
+        waits.set_probing(tick >= 3000, now);
+        if tick % 500 == 0 {
+            waits.issued(subject, Retry::Directly, None, now);
+            waits.settled(subject, now, Outcome::Failed, now);
+            waits.note_failed_call(
+                subject,
+                now,
+                &if tick == 0 { Call::Write(1.into()) } else { Call::Delete },
+            );
+        }
+    });
+    script.waits.served(subject, script.at(5000), script.at(5000));
+    let classes = script.waits.take_reports().pop().unwrap().failures_by_class.into_iter();
+    let named =
+        classes.map(|(class, it)| (script.waits.classifier.kind_of(class).unwrap(), it.attempts, it.probes));
+    assert_eq!(Vec::from_iter(named), [("write", 1, 0), ("delete", 9, 4)]);
+}
+
+#[test]
 fn a_part_that_is_not_retried_waits_only_while_it_keeps_being_refused() {
     let mut script = Script::new();
     let waiting = [1, 1900, 1900, 1900, 2100, 10, 10].map(|gap| {
@@ -227,7 +249,7 @@ fn the_oldest_key_gets_half_of_the_probes_and_one_that_hangs_gets_enough() {
     let mut script = Script::new();
     script.waits.issued(write(7, 0), Retry::Directly, Some(history::NodeId(1)), script.start);
     script.idle(4500);
-    script.waits.set_probing(true);
+    script.waits.set_probing(true, script.at(script.now));
     script.run(3600, |waits, _, now| {
         waits
             .probe(now, Some)
@@ -243,7 +265,7 @@ fn the_oldest_key_gets_half_of_the_probes_and_one_that_hangs_gets_enough() {
 fn a_store_that_returns_while_the_load_is_paused_is_asked_for_every_key_at_once() {
     let (mut script, mut in_flight) = (Script::new(), Vec::<(Subject, Instant)>::new());
     script.load(|_, _| false);
-    script.waits.set_probing(true);
+    script.waits.set_probing(true, script.at(script.now));
     script.run(200, |waits, tick, now| {
         for (subject, issued) in in_flight.extract_if(.., |it| now - it.1 >= MS * 5) {
             waits.settled(subject, issued, Outcome::Served, now);
@@ -284,7 +306,7 @@ fn a_stall_of_the_driver_is_in_no_report_and_extends_the_last_retries() {
 /// The subjects that are reported, as key, node and probes, after `requests` have been sent once a second for 5 s.
 fn unanswered(requests: &[(&'static str, u64, u16, bool)]) -> Vec<(Option<u64>, Option<u16>, u32)> {
     let mut script = Script::new();
-    script.waits.set_probing(true);
+    script.waits.set_probing(true, script.at(script.now));
     script.run(5001, |waits, tick, now| {
         for &(kind, key, node, is_ok) in requests.iter().filter(|_| tick % 1000 == 0) {
             let request = FinalRequest::new(Key(key), 0, kind, kind == "read", NodeId(node), Serves::All);
@@ -356,7 +378,7 @@ fn an_overdue_key_lacks_probes_until_it_has_had_six() {
         script.waits.lacks_probes(script.at(script.now))
     };
     assert_eq!([1500; 3].map(|pause| ask(&mut script, pause)), [false, false, true]);
-    script.waits.set_probing(true);
+    script.waits.set_probing(true, script.at(script.now));
     assert_eq!([900; 6].map(|pause| ask(&mut script, pause)), [true, true, true, true, true, false]);
 }
 
@@ -365,7 +387,7 @@ fn a_write_that_waits_for_its_read_does_not_prolong_the_pause() {
     let (mut script, of) = (Script::new(), |kind| Subject::of(kind, Key(7), 0));
     script.waits.refused(of(Kind::Write), Retry::AfterARead, script.at(0));
     script.idle(5000);
-    script.waits.set_probing(true);
+    script.waits.set_probing(true, script.at(script.now));
     for _ in 0..6 {
         assert!(script.waits.lacks_probes(script.at(5000)));
         script.waits.answered_with_refusal(of(Kind::Read), Retry::Directly, script.at(5000));

@@ -326,6 +326,7 @@ impl<M: Listed> Session<M> {
         }
         self.has_turn = false;
         let shared = self.shared.clone();
+        let _alone = shared.worker_context.adapter_delay.turn().await;
         let subjects =
             if self.is_inspecting { Vec::new() } else { shared.subjects(&self.phase, group, &call) };
         let is_timed = !is_final && !call.is_buffered();

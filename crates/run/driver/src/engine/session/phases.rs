@@ -411,7 +411,9 @@ impl Shared {
     async fn keep_surveying(&self) -> ! {
         loop {
             sleep(SURVEY_INTERVAL).await;
-            self.survey().await;
+            if !self.worker_context.adapter_delay.is_measuring() {
+                self.survey().await;
+            }
         }
     }
 

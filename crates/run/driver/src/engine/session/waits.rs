@@ -122,6 +122,7 @@ impl Shared {
             };
             waits.settled(subject, issued, outcome, now);
             if outcome == Outcome::Failed {
+                waits.note_failed_call(subject, issued, call);
                 waits.refused(subject, retry, now);
             }
         }

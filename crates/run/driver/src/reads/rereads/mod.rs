@@ -114,6 +114,10 @@ impl Rereads {
         }
     }
 
+    pub fn max_in_flight(&self) -> usize {
+        self.max_in_flight
+    }
+
     /// Records that a lane has answered nothing that was sent after `since`. Returns the keys newly at risk.
     pub fn disrupted(&mut self, since: Instant, written: &WriteHistory) -> Vec<Key> {
         let fresh = written.newest_first().take_while(|&(_, at)| Some(at) > self.at_risk_until);
