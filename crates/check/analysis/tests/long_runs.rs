@@ -80,7 +80,8 @@ impl InMemory {
             recheck.read_so_far(self).unwrap();
             arrivals.pass(frontier);
         }
-        let (mut analysis, others) = shard.conclude(&Questions::default()).unwrap();
+        let (mut analysis, others) =
+            shard.conclude(&Questions { drained: true, ..Questions::default() }).unwrap();
         analysis.merge(traffic.conclude(&Questions::default()));
         let header = Header { model, hosts: None };
         let ending = Ending {

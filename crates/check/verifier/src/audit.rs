@@ -7,11 +7,13 @@ use anyhow::Context;
 use history::evidence::{self, CheckSettings, Key, Minimality, Name, Reader};
 use history::{GroupModel, Groups, Model, Op, OpId, jsonl};
 use record::{Record, key_name};
+use rustc_hash::FxHashSet;
 use serde::Serialize;
 use verifier::{Rejection, Replay};
 
 use crate::claims::{self, Claims, KeyCounts, ShownViolation};
 use crate::clocks::{self, Widening};
+use crate::deliveries::Deliveries;
 use crate::keys::{Item, Keys};
 use crate::load::LoadCheck;
 use crate::orders::Orders;
@@ -52,6 +54,14 @@ pub enum Objection {
     Ambiguous,
     #[error(transparent)]
     Rejected(#[from] Rejection),
+}
+
+/// What confirms a run's legal keys while its record is read.
+enum Streamed {
+    Orders(Box<Orders>),
+    Deliveries(Box<Deliveries>),
+    /// Key groups are confirmed whole.
+    Nothing,
 }
 
 /// Verifies the `claims` about one history.
@@ -165,25 +175,37 @@ impl Audit {
 
         let settings = CheckSettings::load(dir)?;
         let shown = claims.violations.iter().map(|shown| shown.key.as_str().into()).collect();
-        let mut orders =
-            Replay::new(settings.model).map(|start| Orders::new(start, dir, &paths, shown)).transpose()?;
+        let mut streamed = match Replay::new(settings.model) {
+            Some(start) => Streamed::Orders(Box::new(Orders::new(start, dir, &paths, shown)?)),
+            None if settings.model.properties().redelivers => {
+                Streamed::Deliveries(Box::new(Deliveries::new(dir, &paths, shown)?))
+            }
+            None => Streamed::Nothing,
+        };
         let source = source::read_record(dir, settings, |timed, watermark| {
             load.iter_mut().for_each(|load| load.note(&timed));
             let (key, op) =
                 (timed.key, if let Some(widening) = widening { widening.apply(timed) } else { timed.op });
             self.count(&op);
-            let unreplayed =
-                if let Some(orders) = &mut orders { orders.add(key, op, watermark)? } else { Some(op) };
+            let unreplayed = match &mut streamed {
+                Streamed::Orders(orders) => orders.add(key, op, watermark)?,
+                Streamed::Deliveries(deliveries) => deliveries.add(key, op, watermark)?,
+                Streamed::Nothing => Some(op),
+            };
             Ok(unreplayed.map_or(Ok(()), |op| items.add(&key_name(key), &Item::Op(op)))?)
         })?;
-        let Some(orders) = orders else {
-            return gather_evidence(dir, &paths, |_| true, items).map(|()| source);
+        let mut gather = |excluded: &FxHashSet<Key>| match excluded.is_empty() {
+            true => Ok(()),
+            false => gather_evidence(dir, &paths, |key| excluded.contains(key), items),
         };
-        if !orders.excluded().is_empty() {
-            gather_evidence(dir, &paths, |key| orders.excluded().contains(key), items)?;
-        }
         let rejected;
-        (self.passed, rejected) = orders.finish()?;
+        (self.passed, rejected) = match streamed {
+            Streamed::Orders(orders) => gather(orders.excluded()).and_then(|()| orders.finish())?,
+            Streamed::Deliveries(deliveries) => {
+                gather(deliveries.excluded()).and_then(|()| deliveries.finish(&source))?
+            }
+            Streamed::Nothing => return gather_evidence(dir, &paths, |_| true, items).map(|()| source),
+        };
         rejected.iter().for_each(|(key, why)| self.reject(&key_name(*key), why));
         Ok(source)
     }

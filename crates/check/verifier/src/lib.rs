@@ -11,6 +11,7 @@
 mod case;
 mod excerpt;
 mod group;
+mod ledger;
 mod list;
 mod lock;
 mod log;
@@ -33,6 +34,7 @@ mod witness;
 use history::{OpId, Value};
 
 pub use excerpt::Excerpt;
+pub use ledger::{Balance, Discrepancy, Enqueues, Ledger};
 pub use minimal::{minimize, needless_operation};
 pub use order::{Certified, Replay, confirm_order};
 pub use revisions::{confirm_revisions, forget_revisions};

@@ -6,6 +6,7 @@
 mod audit;
 mod claims;
 mod clocks;
+mod deliveries;
 mod faults;
 mod keys;
 mod load;

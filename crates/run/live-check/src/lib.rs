@@ -18,7 +18,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use analysis::streaming::{Ending, LiveCheck, Lookup, Recheck, Share, Suspect, Traffic, lost_messages};
+use analysis::streaming::{
+    DrainedQueue, Ending, LiveCheck, Lookup, Recheck, Share, Suspect, Traffic, lost_messages,
+};
 use anyhow::{Context, Result};
 use clock_sync::Follower;
 use coordination::RoleContext;
@@ -265,11 +267,13 @@ impl Checker {
         let ConfirmLosses { drained_at, as_of } = self.early_drain.wait().await;
         let mut drained = BTreeMap::new();
         for (&key, &at) in drained_at.iter().filter(|(key, _)| self.settings.share.has(**key)) {
-            drained.insert(key, (at, self.reading().await?.undelivered.operations(key)));
+            let undelivered = &self.reading().await?.undelivered;
+            let (operations, missing) = (undelivered.operations(key), undelivered.of(key).collect());
+            drained.insert(key, DrainedQueue { at, operations, missing });
         }
         if !drained.is_empty() {
             let (config, until, record) = (self.settings.check_config, as_of.exact(), record.clone());
-            let find = move || lost_messages(&config, |key| drained.get(&key).copied(), until, &record);
+            let find = move || lost_messages(&config, &drained, until, &record);
             for violated in on_thread(&self.context.clock, find).await? {
                 found.send(violated).ok().context("the recheck of suspect keys has stopped")?;
             }
@@ -412,7 +416,7 @@ impl Checker {
 
     async fn used_queues(self: Arc<Self>, UsedQueues { as_of }: UsedQueues) -> Result<Vec<u64>> {
         self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
-        Ok(self.complete_reading(as_of).await?.shard.used_queues()?)
+        Ok(self.complete_reading(as_of).await?.shard.used_queues(0, usize::MAX)?)
     }
 
     async fn overdue(self: Arc<Self>, Overdue { as_of }: Overdue) -> Result<Vec<u64>> {

@@ -91,6 +91,10 @@ impl UndeliveredMessages {
         owing.map(|(&key, queue)| (key, queue.batches.values().map(|batch| batch.messages).sum())).collect()
     }
 
+    pub fn of(&self, key: u64) -> impl Iterator<Item = Value> {
+        self.waiting.keys().filter(move |(queue, _)| *queue == key).map(|&(_, value)| Value::Int(value))
+    }
+
     pub fn operations(&self, key: u64) -> u32 {
         self.queues.get(&key).map_or(0, |queue| queue.operations)
     }

@@ -310,6 +310,7 @@ impl<W: Write> GroupShard<W> {
                 State::Open(_) | State::Violated(_) | State::Unresolved => {
                     let is_violated = matches!(state, State::Violated(_));
                     others.push(UnresolvedKey {
+                        messages: None,
                         key,
                         operations,
                         has_final_read,

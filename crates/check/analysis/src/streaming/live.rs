@@ -1,4 +1,4 @@
-//! The two ways to check a share of a growing record in bounded memory.
+//! The three ways to check a share of a growing record in bounded memory.
 
 use std::io::{self, Write};
 
@@ -6,9 +6,10 @@ use history::Time;
 use verdict::{Analysis, CheckConfig, Questions};
 
 use crate::streaming::arrivals::{Due, Frontier};
+use crate::streaming::at_least_once::QueueShard;
 use crate::streaming::groups::GroupShard;
 use crate::streaming::recheck::{Suspect, UnresolvedKey};
-use crate::streaming::shard::Shard;
+use crate::streaming::shard::{Shard, lowest};
 use crate::streaming::{Scratch, Share, checkpoint};
 
 pub enum LiveCheck<W> {
@@ -16,11 +17,16 @@ pub enum LiveCheck<W> {
     InPieces(Box<Shard<W>>),
     /// Short-lived key groups are certified whole.
     AtRetirement(Box<GroupShard<W>>),
+    /// At-least-once queues are certified a message at a time.
+    ByMessage(Box<QueueShard<W>>),
 }
 
 impl<W: Write> LiveCheck<W> {
     pub fn new(check_config: CheckConfig, share: Share, evidence: W, scratch: &Scratch) -> LiveCheck<W> {
         match check_config.model.group() {
+            None if check_config.model.properties().redelivers => {
+                LiveCheck::ByMessage(Box::new(QueueShard::new(check_config, evidence, scratch.folder())))
+            }
             None => LiveCheck::InPieces(Box::new(Shard::new(check_config, share, evidence, scratch))),
             Some(_) => LiveCheck::AtRetirement(Box::new(GroupShard::new(check_config, evidence, scratch))),
         }
@@ -31,6 +37,7 @@ impl<W: Write> LiveCheck<W> {
         match self {
             LiveCheck::InPieces(shard) => shard.save(out),
             LiveCheck::AtRetirement(shard) => shard.save(out),
+            LiveCheck::ByMessage(shard) => shard.save(out),
         }
     }
 
@@ -39,6 +46,7 @@ impl<W: Write> LiveCheck<W> {
         match self {
             LiveCheck::InPieces(shard) => shard.restore(bytes),
             LiveCheck::AtRetirement(shard) => shard.restore(bytes),
+            LiveCheck::ByMessage(shard) => shard.restore(bytes),
         }
     }
 
@@ -48,6 +56,7 @@ impl<W: Write> LiveCheck<W> {
         match self {
             LiveCheck::InPieces(shard) => shard.is_partial(),
             LiveCheck::AtRetirement(shard) => shard.is_partial(),
+            LiveCheck::ByMessage(_) => false,
         }
     }
 
@@ -60,14 +69,18 @@ impl<W: Write> LiveCheck<W> {
         match self {
             LiveCheck::InPieces(shard) => shard.advance(frontier, due),
             LiveCheck::AtRetirement(shard) => shard.advance(frontier, due),
+            LiveCheck::ByMessage(shard) => shard.advance(frontier, due),
         }
     }
 
-    /// Every queue that an operation has named. No queue model is a group model.
-    pub fn used_queues(&self) -> io::Result<Vec<u64>> {
+    /// The first queues from the one numbered `from` that an operation has named, up to `limit` of them, in no order.
+    pub fn used_queues(&self, from: u64, limit: usize) -> io::Result<Vec<u64>> {
         match self {
-            LiveCheck::InPieces(shard) => shard.used_keys(0, usize::MAX),
+            LiveCheck::InPieces(shard) => shard.used_keys(from, limit),
             LiveCheck::AtRetirement(_) => Ok(Vec::new()),
+            LiveCheck::ByMessage(shard) => {
+                Ok(lowest(shard.used_queues().filter(|&key| key >= from).collect(), limit))
+            }
         }
     }
 
@@ -76,6 +89,7 @@ impl<W: Write> LiveCheck<W> {
         match self {
             LiveCheck::InPieces(shard) => shard.unread(Some(healed), from, limit),
             LiveCheck::AtRetirement(shard) => shard.unread(Some(healed), from, limit),
+            LiveCheck::ByMessage(_) => Ok(Vec::new()),
         }
     }
 
@@ -84,6 +98,7 @@ impl<W: Write> LiveCheck<W> {
         match self {
             LiveCheck::InPieces(shard) => shard.conclude(questions),
             LiveCheck::AtRetirement(shard) => shard.conclude(questions),
+            LiveCheck::ByMessage(shard) => shard.conclude(questions),
         }
     }
 }

@@ -6,12 +6,13 @@
 //!
 //! The record comes with a *watermark*: every operation that began before it has been read. Up to the watermark, a
 //! `shard` certifies each of its keys incrementally (`follow`). A key for which that fails is a *suspect*, and
-//! `recheck` reads the record again for a witness. Key groups are checked whole instead (`groups`).
+//! `recheck` reads the record again for a witness. Key groups are checked whole instead (`groups`), and
+//! at-least-once queues by counting their messages (`at_least_once`).
 
 mod arrivals;
+mod at_least_once;
 pub mod checkpoint;
 mod counters;
-mod deliveries;
 mod disk_map;
 mod finished;
 mod follow;
@@ -37,7 +38,7 @@ pub use self::arrivals::{Arrivals, Batch, Frontier};
 pub use self::disk_map::{DiskKey, DiskMap, Scratch};
 pub use self::finished::check_record;
 pub use self::live::LiveCheck;
-pub use self::recheck::{Ending, Lookup, Recheck, Suspect, lost_messages};
+pub use self::recheck::{DrainedQueue, Ending, Lookup, Recheck, Suspect, lost_messages};
 pub use self::traffic::Traffic;
 
 /// One of several equal parts of a run's keys.

@@ -11,7 +11,6 @@ use verdict::{Analysis, CheckConfig, Questions, UnknownKey};
 
 use self::eviction::EvictedKeys;
 use crate::streaming::arrivals::{Due, Frontier};
-use crate::streaming::deliveries::UnexplainedDeliveries;
 use crate::streaming::follow::{Halt, KeyOrder, Pending, Shared};
 use crate::streaming::keys::{Key, Keys};
 use crate::streaming::later_ops::LaterOpsByKey;
@@ -32,7 +31,6 @@ pub struct Shard<W> {
     shared: Shared,
     later_ops: LaterOpsByKey,
     messages: Messages,
-    deliveries: UnexplainedDeliveries,
     revisions: Revisions,
     evidence: evidence::Writer<W>,
 }
@@ -43,7 +41,7 @@ impl<W: Write> Shard<W> {
             Keys::new(check_config.model, share),
             Shared::new(check_config.model, check_config.limits(), scratch),
         );
-        let (waiting, later_ops, messages, deliveries, revisions) = Default::default();
+        let (waiting, later_ops, messages, revisions) = Default::default();
         Shard {
             check_config,
             keys,
@@ -52,7 +50,6 @@ impl<W: Write> Shard<W> {
             shared,
             later_ops,
             messages,
-            deliveries,
             revisions,
             evidence: evidence::Writer::new(evidence),
         }
@@ -114,12 +111,6 @@ impl<W: Write> Shard<W> {
             self.visit_evicted(is_open, |shard, key| shard.follow(key, &[], &mut suspects))?;
         }
         self.messages.advance(since);
-        let unexplained = self.deliveries.take_before(since);
-        self.recall(unexplained.iter().copied())?;
-        suspects.extend(unexplained.into_iter().map(|key| {
-            let operations = self.keys.get(key).operations;
-            Suspect { key, operations, since, stuck_window: None, violation: None }
-        }));
         self.keep_to_budget()?;
         Ok(suspects)
     }
@@ -159,9 +150,6 @@ impl<W: Write> Shard<W> {
         let ops = due.iter().map(|due| &due.timed.op);
         if self.check_config.model.properties().needs_audit {
             ops.clone().for_each(|op| self.messages.note(number, op));
-        }
-        if self.check_config.model.properties().redelivers {
-            ops.clone().for_each(|op| self.deliveries.note(number, op));
         }
         let Some(order) = &mut key.order else {
             self.later_ops.extend(number, ops);
@@ -285,6 +273,7 @@ impl<W: Write> Shard<W> {
             has_final_read: key.has_final_read(),
             fits: self.check_config.fits(key.operations),
             is_violated: false,
+            messages: None,
             later_ops: self.later_ops.take(number, self.shared.watermark),
         })
     }

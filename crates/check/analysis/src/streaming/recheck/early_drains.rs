@@ -1,32 +1,44 @@
 //! Decides at-least-once queues that were drained during the load, and may have been used again since.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use anyhow::Result;
-use history::{KeyHistory, Moment, Op, Time};
+use history::{KeyHistory, Moment, Op, Time, Value};
+use rustc_hash::FxHashSet;
 use verdict::CheckConfig;
 
 use super::{Lookup, Suspect, gather, number, parts};
 use crate::KeyVerdict;
 use crate::key_verdict::owed_to_a_drain;
 
-/// The confirmed violations in the record so far, which must be whole up to `until`, after the end of the drain. For a
-/// queue that was `drained`, that gives when its drain began and how many operations it has had.
+/// A queue that an early drain left with messages missing.
+pub struct DrainedQueue {
+    /// When the drain began.
+    pub at: Time,
+    pub operations: u32,
+    /// The acknowledged messages that had not been delivered after it.
+    pub missing: FxHashSet<Value>,
+}
+
+/// The confirmed violations of the `drained` queues in the record so far, which must be whole up to `until`, after the end
+/// of the drain.
 pub fn lost_messages(
     check_config: &CheckConfig,
-    drained: impl Fn(u64) -> Option<(Time, u32)>,
+    drained: &BTreeMap<u64, DrainedQueue>,
     until: Moment,
     record: &impl Lookup,
 ) -> Result<Vec<Suspect>> {
     let histories = gather(true, until, record, |timed| {
-        let part = parts::part_of(check_config, drained(timed.key)?.1, &timed.op);
+        let queue = drained.get(&timed.key).filter(|queue| parts::names_any(&timed.op, &queue.missing))?;
+        let part = parts::part_of(check_config, queue.operations, &timed.op);
         Some((format!("{}/{part}", timed.key_name()), timed.op.clone()))
     })?;
     let mut violated = Vec::new();
     for bucket in histories.into_buckets() {
         bucket.visit(|part, ops| {
             let key = number(part);
-            let (at, operations) = drained(key).expect("only drained queues are gathered");
+            let DrainedQueue { at, operations, .. } = drained[&key];
             let violation = Some(decide(check_config, at, ops)).filter(|it| it.is_violated_before(until));
             if violation.is_some() {
                 violated.push(Suspect { key, operations, since: until, stuck_window: None, violation });

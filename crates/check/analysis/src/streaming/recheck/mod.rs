@@ -19,14 +19,14 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use checker::CheckResult;
-use history::{Anomaly, Found, Groups, Header, KeyHistory, Moment, Op, Reply, Time, evidence};
+use history::{Anomaly, Found, Groups, Header, KeyHistory, Moment, Op, Reply, Time, Value, evidence};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use record::{SuspectClocks, Timed, key_name};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use verdict::{Analysis, CheckConfig, ToleratedAnomalies, UnknownKey, Violation, Writes};
+use verdict::{Analysis, CheckConfig, UnknownKey, Violation, Writes};
 
 use self::further::{Subject, Subjects};
 use crate::KeyVerdict;
@@ -34,7 +34,7 @@ use crate::streaming::follow::{StuckWindow, known_before};
 use crate::streaming::later_ops::LaterOps;
 use crate::streaming::overwrites::Overwrites;
 
-pub use early_drains::lost_messages;
+pub use early_drains::{DrainedQueue, lost_messages};
 pub use lookup::Lookup;
 
 pub(crate) const BEHIND_A_GAP: &str = "the record has a gap, and what is missing may belong to this key";
@@ -70,6 +70,8 @@ pub struct UnresolvedKey {
     pub has_final_read: bool,
     /// Whether the key's shard found a violation in its whole history, and counted its lost writes.
     pub is_violated: bool,
+    /// If the key is an at-least-once queue of which only some messages are in doubt, those.
+    pub(crate) messages: Option<FxHashSet<Value>>,
 }
 
 pub struct Recheck {
@@ -183,10 +185,12 @@ impl Recheck {
                 *is_violated || trusts_later_ops && self.violated.get(key).is_some_and(is_minimal);
             !is_settled && (model.redelivers || *fits)
         };
-        let lengths: FxHashMap<u64, u32> =
-            keys.iter().filter(is_wanted).map(|key| (key.key, key.operations)).collect();
-        let histories = gather(!lengths.is_empty(), ending.watermark, record, |timed| {
-            let part = parts::part_of(&check_config, *lengths.get(&timed.key)?, &timed.op);
+        let wanted: FxHashMap<u64, &UnresolvedKey> =
+            keys.iter().filter(is_wanted).map(|key| (key.key, key)).collect();
+        let histories = gather(!wanted.is_empty(), ending.watermark, record, |timed| {
+            let UnresolvedKey { operations, messages, .. } = wanted.get(&timed.key)?;
+            messages.as_ref().is_none_or(|messages| parts::names_any(&timed.op, messages)).then_some(())?;
+            let part = parts::part_of(&check_config, *operations, &timed.op);
             Some((format!("{}/{part}", timed.key_name()), timed.op.clone()))
         })?;
         let mut checked = self.check_whole(histories, ending, analysis, evidence)?;
@@ -323,7 +327,6 @@ impl Recheck {
                 }
                 _ => self.decide(ending.watermark, ending.drained, ops),
             };
-            let tolerated = self.tolerated_anomalies(ops);
             let lost = if matches!(key_verdict, KeyVerdict::Violated { .. }) {
                 losses::count(self.check_config.model, ops)
             } else {
@@ -331,7 +334,6 @@ impl Recheck {
             };
             let writes = self.undetectable_writes(&key_verdict, ops, ending);
             let (key_verdicts, analysis, evidence) = &mut *results.lock();
-            analysis.tolerated_anomalies += tolerated;
             analysis.writes += writes;
             if let KeyVerdict::Passed { order, .. } = &mut key_verdict {
                 let order = std::mem::take(order);
@@ -372,14 +374,6 @@ impl Recheck {
             }
             KeyVerdict::Violated { .. } if ending.operations <= SHORT_RECORD => Overwrites::of_violated(ops),
             KeyVerdict::Violated { .. } | KeyVerdict::Unknown { .. } => Writes::default(),
-        }
-    }
-
-    fn tolerated_anomalies(&self, ops: &[Op]) -> ToleratedAnomalies {
-        if self.check_config.model.properties().redelivers {
-            checker::tolerated_anomalies(ops)
-        } else {
-            ToleratedAnomalies::default()
         }
     }
 }

@@ -5,8 +5,8 @@
 
 use std::hash::BuildHasher;
 
-use history::{Anomaly, Call, Op, Reply};
-use rustc_hash::FxBuildHasher;
+use history::{Anomaly, Call, Op, Reply, Value};
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use verdict::CheckConfig;
 
 use crate::KeyVerdict;
@@ -23,11 +23,21 @@ pub(super) fn part_of(check_config: &CheckConfig, operations: u32, op: &Op) -> u
     }
     let parts =
         u64::from(operations).div_ceil((check_config.key_memory / BYTES_PER_OP).clamp(1, MAX_OPERATIONS));
-    let hash = match (&op.call, op.reply()) {
-        (Call::Enqueue(message), _) | (_, Some(Reply::Saw(Some(message)))) => FxBuildHasher.hash_one(message),
-        _ => FxBuildHasher.hash_one(op.id),
-    };
+    let hash =
+        message(op).map_or_else(|| FxBuildHasher.hash_one(op.id), |message| FxBuildHasher.hash_one(message));
     hash % parts.max(1)
+}
+
+/// Whether `op` belongs to the part that has just these `messages`.
+pub(super) fn names_any(op: &Op, messages: &FxHashSet<Value>) -> bool {
+    message(op).is_some_and(|message| messages.contains(message))
+}
+
+fn message(op: &Op) -> Option<&Value> {
+    match (&op.call, op.reply()) {
+        (Call::Enqueue(message), _) | (_, Some(Reply::Saw(Some(message)))) => Some(message),
+        _ => None,
+    }
 }
 
 /// The verdict on two parts together.

@@ -189,7 +189,7 @@ fn swap_an_answer(ops: &mut [Op], seed: u64) {
 #[test]
 fn following_and_checking_whole_give_the_same_verdicts() {
     let mut verdicts = [0, 0];
-    for model in [Model::Register, Model::Append, Model::FifoQueue, Model::AtLeastOnceQueue] {
+    for model in [Model::Register, Model::Append, Model::FifoQueue] {
         for seed in 0..if model == Model::Register { 1500 } else { 200 } {
             let mut ops = troubled(model, 200, seed).generate();
             if seed % 3 > 0 {
@@ -449,42 +449,6 @@ fn a_value_that_vanishes_is_counted_when_an_old_unknown_delete_excuses_it() {
         follow(Model::Register, &ops, Moment::NEVER).excused
     };
     assert_eq!((excused(Some(1.into())), excused(None)), (0, 1));
-}
-
-#[test]
-fn an_at_least_once_queue_is_violated_as_soon_as_an_unexplained_delivery_has_ended() {
-    let op = |seq: u64, call, outcome| Op {
-        id: OpId { worker: 0, seq },
-        call,
-        start: Time(seq as i64 * 10),
-        outcome,
-        skew: Skew(0),
-        host: None,
-        node: None,
-        revisions: None,
-    };
-    let delivery =
-        |seq, value| op(seq, Call::Dequeue, Outcome::Ok { end: Time(50), reply: Reply::Saw(Some(value)) });
-    for (enqueued, delivered, kind) in [
-        (Outcome::Unknown, Value::from("garbage"), Some(Anomaly::CorruptValue)),
-        (Outcome::Failed, Value::Int(0), Some(Anomaly::AbortedRead)),
-        (Outcome::Unknown, Value::Int(0), None),
-    ] {
-        let ops = [op(0, Call::Enqueue(Value::Int(0)), enqueued), delivery(1, delivered)];
-        let (check_config, bucket) =
-            (config(Model::AtLeastOnceQueue), Bucket { ops: &ops, scans: Cell::new(0) });
-        let mut shard = Shard::new(check_config, Share { index: 1, of: 3 }, io::sink(), &Scratch::default());
-        let mut recheck = Recheck::new(check_config);
-        let all = ops.each_ref().map(timed);
-        for (watermark, arrived, expected) in [(20, &all[..], None), (60, &[], kind), (70, &[], kind)] {
-            let due = arrived.iter().map(|timed| Due { key: KEY, earliest: timed.op.start.0, timed });
-            let frontier = Frontier { watermark: Moment(watermark), gap: Moment::NEVER };
-            recheck.open(shard.advance(frontier, due).unwrap(), &bucket).unwrap();
-            recheck.read_so_far(&bucket).unwrap();
-            assert_eq!(recheck.violation(KEY).map(|violation| violation.kind), expected);
-        }
-        assert_eq!(bucket.scans.get(), u32::from(kind.is_some()));
-    }
 }
 
 /// Short rounds stand for a live checker, and a single round for `faultline check`.
