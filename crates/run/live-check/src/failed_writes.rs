@@ -18,6 +18,8 @@ use crate::refused_locks::RefusedLocks;
 
 /// A long run's faults leave very many cold keys with a failed write. Those that a driver was retrying are the latest.
 const MAX_LISTED: usize = 1024;
+/// How many of each driver's are remembered. A night retires millions of keys and queues whose last write failed.
+const KEPT_A_DRIVER: usize = 16 * MAX_LISTED;
 
 /// The last write of a key, or of a part of a group, by some driver.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub(crate) struct FailedWrites {
     workers_per_driver: u32,
     /// For each driver by its number, when its last such write began.
     by_part: FxHashMap<(u64, Part), Vec<(u32, Moment)>>,
+    /// How many parts were left when the oldest were last forgotten.
+    kept: usize,
     refused_locks: RefusedLocks,
 }
 
@@ -53,6 +57,7 @@ impl FailedWrites {
         FailedWrites {
             workers_per_driver,
             by_part: FxHashMap::default(),
+            kept: 0,
             refused_locks: RefusedLocks::default(),
         }
     }
@@ -76,6 +81,27 @@ impl FailedWrites {
                 _ => note_part(0),
             }
         }
+        if self.by_part.len() > 2 * self.kept.max(KEPT_A_DRIVER) {
+            self.forget_the_oldest();
+        }
+    }
+
+    fn forget_the_oldest(&mut self) {
+        let mut starts = FxHashMap::<u32, Vec<Moment>>::default();
+        self.by_part
+            .values()
+            .flatten()
+            .for_each(|&(driver, began)| starts.entry(driver).or_default().push(began));
+        let oldest_kept = |(driver, mut starts): (u32, Vec<Moment>)| {
+            let place = starts.len().saturating_sub(KEPT_A_DRIVER);
+            (driver, *starts.select_nth_unstable(place).1)
+        };
+        let oldest_kept = FxHashMap::from_iter(starts.into_iter().map(oldest_kept));
+        self.by_part.retain(|_, failures| {
+            failures.retain(|(driver, began)| *began >= oldest_kept[driver]);
+            !failures.is_empty()
+        });
+        self.kept = self.by_part.len();
     }
 
     fn driver_of(&self, worker: i64) -> u32 {
@@ -213,6 +239,17 @@ mod tests {
         ));
         let listed = writes.of_lost_drivers(&[1].into(), 0..0, &[(7, 0), (9000, 0)].into());
         assert_eq!([listed[0].key, listed[1].key], [7, 4999]);
+    }
+
+    #[test]
+    fn a_live_drivers_failures_take_bounded_memory_and_do_not_displace_a_lost_ones() {
+        let mut writes = FailedWrites::new(WORKERS);
+        writes.note(&[timed(0, LOST, 0, Call::Delete, Outcome::Failed)]);
+        for key in 1..10 * KEPT_A_DRIVER as u64 {
+            writes.note(&[timed(key, LIVE, key as i64, Call::Delete, Outcome::Failed)]);
+        }
+        assert!(writes.by_part.len() < 3 * KEPT_A_DRIVER);
+        assert_eq!(writes.of_lost_drivers(&[1].into(), 0..0, &[].into())[0].key, 0);
     }
 
     #[test]

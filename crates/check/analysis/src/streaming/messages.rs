@@ -13,77 +13,81 @@ use verdict::{Analysis, Questions};
 
 use crate::streaming::nanos;
 
-/// The messages of one shard's queues.
+/// The messages of one shard's queues. Times are in [`nanos`]. A checkpoint needs only the queues that are unread.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Messages {
-    /// Messages of which only the enqueue or only the delivery has been read, by queue and value.
-    unmatched: FxHashMap<(u64, i64), Half>,
+    /// For each queue that has not been found empty since: its last acknowledgement, or start of an unknown enqueue.
+    unread: FxHashMap<u64, i64>,
+    #[serde(skip)]
+    counts: Counts,
+}
+
+#[derive(Default)]
+struct Counts {
+    /// By queue and value: when each message was acknowledged that has been neither delivered nor missed.
+    waiting: BTreeMap<(u64, i64), i64>,
+    /// The deliveries whose enqueue may still arrive. Most are of messages that were never acknowledged.
+    early: FxHashMap<(u64, i64), During>,
     /// Messages delivered so recently that an unknown dequeue which overlaps the delivery may still arrive.
     recent: Vec<Delivered>,
+    /// The answers of "empty" that a delivery may still be found to overlap.
+    emptied: Vec<(u64, During)>,
     unknown_dequeues: FxHashMap<u64, UnknownDequeues>,
-    /// For each queue that has not been found empty since: its last acknowledgement, or start of an unknown enqueue.
-    unread: FxHashMap<u64, Moment>,
     audited: u64,
+    /// Acknowledged messages that are gone from their queues undelivered, as far as unknown dequeues account for them.
+    excused: u64,
     queued: QueuedIntervals,
 }
 
-/// Times are in [`nanos`], since a night's backlog is millions of messages.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum Half {
-    /// `i64::MAX` if the enqueue's outcome is unknown.
-    Enqueue {
-        acknowledged: i64,
-    },
-    Delivery {
-        began: i64,
-        ended: i64,
-    },
+#[derive(Clone, Copy)]
+struct During {
+    began: i64,
+    ended: i64,
 }
 
-#[derive(Serialize, Deserialize)]
 struct Delivered {
     key: u64,
-    acknowledged: Moment,
-    began: Moment,
-    ended: Moment,
+    acknowledged: i64,
+    during: During,
 }
 
-#[derive(Serialize, Deserialize)]
 struct UnknownDequeues {
-    first_began: Moment,
-    count: u64,
+    first_began: i64,
+    /// How many have yet to excuse a message.
+    unspent: u64,
 }
 
 /// When audited messages were certainly in their queues: from each key until its value. An interval that lies within
 /// another is dropped, so the values ascend too, and few are kept.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 struct QueuedIntervals(BTreeMap<Moment, Moment>);
 
 impl Messages {
     /// A key's operations must come in the order of their starts.
     pub fn note(&mut self, key: u64, op: &Op) {
+        let (counts, during) =
+            (&mut self.counts, During { began: nanos(op.earliest()), ended: nanos(op.latest()) });
         match (&op.call, &op.outcome) {
             (_, Outcome::Failed) => {}
             (Call::Enqueue(Value::Int(value)), _) => {
-                let last = self.unread.entry(key).or_insert(Moment::BEGINNING);
-                *last = if op.is_ok() { op.latest() } else { op.earliest() }.max(*last);
-                self.pair(key, *value, Half::Enqueue { acknowledged: nanos(op.latest()) });
+                let last = self.unread.entry(key).or_insert(i64::MIN);
+                *last = if op.is_ok() { during.ended } else { during.began }.max(*last);
+                if op.is_ok() {
+                    counts.acknowledged((key, *value), during.ended);
+                }
             }
             (Call::Dequeue, Outcome::Unknown) => {
-                let first = UnknownDequeues { first_began: op.earliest(), count: 0 };
-                self.unknown_dequeues.entry(key).or_insert(first).count += 1;
+                let first = UnknownDequeues { first_began: during.began, unspent: 0 };
+                counts.unknown_dequeues.entry(key).or_insert(first).unspent += 1;
             }
             (Call::Dequeue, Outcome::Ok { reply: Reply::Saw(Some(Value::Int(value))), .. }) => {
-                self.pair(
-                    key,
-                    *value,
-                    Half::Delivery { began: nanos(op.earliest()), ended: nanos(op.latest()) },
-                );
+                counts.delivered((key, *value), during)
             }
-            (Call::Dequeue, Outcome::Ok { reply: Reply::Saw(None), .. })
-                if self.unread.get(&key).is_some_and(|&last| last < op.earliest()) =>
-            {
-                self.unread.remove(&key);
+            (Call::Dequeue, Outcome::Ok { reply: Reply::Saw(None), .. }) => {
+                if self.unread.get(&key).is_some_and(|&last| last < during.began) {
+                    self.unread.remove(&key);
+                }
+                counts.emptied.push((key, during));
             }
             _ => {}
         }
@@ -91,13 +95,7 @@ impl Messages {
 
     /// Assumes that every operation which began before `watermark` has been noted.
     pub fn advance(&mut self, watermark: Moment) {
-        for message in self.recent.extract_if(.., |message| message.ended < watermark) {
-            let unknown = self.unknown_dequeues.get(&message.key);
-            if unknown.is_none_or(|unknown| message.ended < unknown.first_began) {
-                self.audited += 1;
-                self.queued.add(message.acknowledged, message.began);
-            }
-        }
+        self.counts.advance(nanos(watermark));
     }
 
     /// The queues that have not been found empty since they last took a message, or may have.
@@ -106,38 +104,51 @@ impl Messages {
     }
 
     pub fn conclude(self, questions: &Questions, analysis: &mut Analysis) {
+        let Counts { audited, excused, queued, .. } = self.counts;
         analysis.unread += self.unread.len() as u64;
-        analysis.writes.audited += self.audited;
-        analysis.writes.excused += self.excused();
-        analysis.audited_through = questions.faults.iter().map(|&fault| self.queued.span(fault)).collect();
+        analysis.writes.audited += audited;
+        analysis.writes.excused += excused;
+        analysis.audited_through = questions.faults.iter().map(|&fault| queued.span(fault)).collect();
     }
+}
 
-    fn pair(&mut self, key: u64, value: i64, half: Half) {
-        let Some(other) = self.unmatched.remove(&(key, value)) else {
-            self.unmatched.insert((key, value), half);
-            return;
-        };
-        if let (Half::Enqueue { acknowledged }, Half::Delivery { began, ended })
-        | (Half::Delivery { began, ended }, Half::Enqueue { acknowledged }) = (half, other)
-            && acknowledged < i64::MAX
-        {
-            let [acknowledged, began, ended] = [acknowledged, began, ended].map(|at| Moment(at.into()));
-            self.recent.push(Delivered { key, acknowledged, began, ended });
+impl Counts {
+    fn acknowledged(&mut self, message: (u64, i64), acknowledged: i64) {
+        match self.early.remove(&message) {
+            Some(during) => self.recent.push(Delivered { key: message.0, acknowledged, during }),
+            None => _ = self.waiting.insert(message, acknowledged),
         }
     }
 
-    /// Acknowledged messages that are gone from their queues undelivered, as far as unknown dequeues account for them.
-    fn excused(&self) -> u64 {
-        let mut missing = FxHashMap::<u64, u64>::default();
-        for (&(key, _), half) in &self.unmatched {
-            if matches!(half, Half::Enqueue { acknowledged } if *acknowledged < i64::MAX)
-                && !self.unread.contains_key(&key)
-            {
-                *missing.entry(key).or_default() += 1;
+    fn delivered(&mut self, message: (u64, i64), during: During) {
+        match self.waiting.remove(&message) {
+            Some(acknowledged) => self.recent.push(Delivered { key: message.0, acknowledged, during }),
+            None => _ = self.early.insert(message, during),
+        }
+    }
+
+    fn advance(&mut self, watermark: i64) {
+        self.early.retain(|_, during| during.ended >= watermark);
+        for Delivered { key, acknowledged, during } in
+            self.recent.extract_if(.., |it| it.during.ended < watermark)
+        {
+            if self.unknown_dequeues.get(&key).is_none_or(|unknown| during.ended < unknown.first_began) {
+                self.audited += 1;
+                self.queued.add(Moment(acknowledged.into()), Moment(during.began.into()));
             }
         }
-        let excuses = |key| self.unknown_dequeues.get(&key).map_or(0, |unknown| unknown.count);
-        missing.into_iter().map(|(key, missing)| missing.min(excuses(key))).sum()
+        let emptied = self.emptied.extract_if(.., |(_, during)| during.ended < watermark);
+        // A queue's latest answer is the one that stays.
+        for (key, during) in FxHashMap::from_iter(emptied) {
+            let of_the_queue = (key, i64::MIN)..=(key, i64::MAX);
+            let missed =
+                self.waiting.extract_if(of_the_queue, |_, acknowledged| *acknowledged < during.began);
+            let missed = missed.count() as u64;
+            if let Some(UnknownDequeues { unspent, .. }) = self.unknown_dequeues.get_mut(&key) {
+                self.excused += missed.min(*unspent);
+                *unspent = unspent.saturating_sub(missed);
+            }
+        }
     }
 }
 
