@@ -12,9 +12,10 @@ use crate::ValueSize;
 use crate::adapter::Revisions;
 use crate::{Adapter, Plan, PlanError, Shaping};
 
-/// The allowance where a queue costs nothing until it is used: far more than any schedule of faults can use
-/// up.
+/// The allowance where a queue costs nothing until it is used: for each second of the load, and in all. The last drain asks
+/// every replica of each queue that was used, which for so many takes 150 s at 40,000 op/s.
 const AUDIT_QUEUES_A_SECOND: u64 = 1000;
+const MAX_AUDIT_QUEUES: u64 = 2_000_000;
 /// The allowance where each queue may have to be created before the load: two for each second of it, within
 /// these limits.
 const PREPARED_AUDIT_QUEUES: (u64, u64) = (2 * MIN_AUDIT_KEYS, 2000);
@@ -172,6 +173,11 @@ impl Plan {
         self.workload.keys..self.spare_keys().start
     }
 
+    /// Whether the load leaves a queue of the plan's own after an unknown dequeue.
+    pub fn retires_queues(&self) -> bool {
+        self.workload.model.properties().needs_audit && self.audit_queues() > 0
+    }
+
     /// The queues that replace the plan's own FIFO queues after an unknown dequeue.
     pub fn spare_keys(&self) -> Range<u64> {
         let allowance = self.audit_queues();
@@ -188,7 +194,9 @@ impl Plan {
         }
         let (seconds, (least, most)) = (workload.duration.as_secs().max(1), PREPARED_AUDIT_QUEUES);
         workload.audit_queues.unwrap_or(match self.store.adapter {
-            Adapter::Refstore { .. } | Adapter::RedisSentinel { .. } => seconds * AUDIT_QUEUES_A_SECOND,
+            Adapter::Refstore { .. } | Adapter::RedisSentinel { .. } => {
+                (seconds * AUDIT_QUEUES_A_SECOND).min(MAX_AUDIT_QUEUES)
+            }
             _ if workload.model.properties().needs_audit => (2 * seconds).clamp(least, most),
             _ => 0,
         })

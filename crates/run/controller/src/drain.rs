@@ -1,9 +1,9 @@
 //! The drain of the queues, and the search for the messages that it did not find.
 //!
-//! A driver can't know that a message is missing, since another driver may have enqueued it. So the checkers say which
+//! Every queue that was ever used is drained, a page at a time, by all the drivers. A driver can't know that a message is missing, since another driver may have enqueued it. So the checkers say which
 //! queues lack one, and a message is called lost only once those have been searched for as long as the plan allows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +11,8 @@ use coordination::RoleKind;
 use coordination::timeouts::LONG_CALL_TIMEOUT;
 use driver::{Drained, Search, Searched};
 use futures::future::try_join_all;
-use history::{Time, count};
+use history::{NodeId, Time, count};
+use plan::Adapter;
 use rpc::Request;
 use tokio::time::{Instant, sleep};
 use tracing::info;
@@ -24,6 +25,11 @@ pub(crate) const DRIVER: Slot = Slot { kind: RoleKind::Driver, index: 0 };
 /// How long a driver waits for its timed-out requests to arrive. It exceeds the kernel's longest retransmission
 /// timeout, 120 s.
 const HANG_UP_TIMEOUT: Duration = Duration::from_secs(150);
+/// The most queues that one driver is asked to drain at once, and that all are. A night may have used millions.
+const QUEUES_AT_ONCE: usize = 50_000;
+const MAX_PAGE: usize = 500_000;
+/// A queue's refusals are held against the store only if the same driver has had such a request served by another queue.
+const MIN_QUEUES_A_DRIVER: usize = 16;
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a search looks for.
@@ -42,29 +48,72 @@ impl Run {
         if self.state().drained {
             return Ok(());
         }
-        let question = live_check::UsedQueues { as_of: self.stamp().await? };
-        let shares =
-            Slot::all(RoleKind::Checker, plan).map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
-        let mut drain = driver::Drain::default();
-        drain.keys.extend(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share));
+        let (as_of, drivers) = (self.stamp().await?, self.draining_drivers());
+        let page_from = |from: u64| self.queues_from(from, QUEUES_AT_ONCE * drivers.len(), as_of);
+        let (mut page, mut down) = (page_from(0).await?, Vec::new());
         if redelivers {
             self.hang_up(false).await?;
         }
-        // A failed node is left out only if it has to be, since it may have recovered with the only copy of a message.
-        while let Drained::No { why } = self.ask_while_busy(DRIVER, &drain).await?.1 {
-            ensure!(drain.down.is_empty(), "the drain failed: {why}");
-            drain.down = verdict::unrecovered_nodes(plan, self.missed_recoveries().await?);
-            ensure!(!drain.down.is_empty(), "the drain failed: {why}");
+        while let Some(&last) = page.last() {
+            let needed = (page.len() / MIN_QUEUES_A_DRIVER).clamp(1, drivers.len());
+            self.drain_page(&page, &drivers[..needed], &mut down).await?;
+            page = page_from(last + 1).await?;
+        }
+        // One driver searches, and another's consumer could hold what it looks for.
+        if redelivers && drivers.len() > 1 && !self.undelivered(self.stamp().await?).await?.is_empty() {
+            self.hang_up(false).await?;
         }
         // Without a node no message can be called lost, however long the search.
-        if redelivers && drain.down.is_empty() {
+        if redelivers && down.is_empty() {
             let hidden_until = verdict::clock_faults_outlasted_at(&self.facts_without_events().await?);
             // The drain ended with one `redelivery` in which nothing came.
             self.search(&Scope { only: None, hidden_until }, driver::redelivery_time(&plan.workload)).await?;
         }
-        self.update_state(|state| (state.drained, state.drained_without) = (true, drain.down)).await?;
+        self.update_state(|state| (state.drained, state.drained_without) = (true, down)).await?;
         info!("the queues are drained");
         Ok(())
+    }
+
+    /// An adapter's program may keep a consumer on every queue, and so take the probes of another driver's drain.
+    fn draining_drivers(&self) -> Vec<Slot> {
+        let plan = &self.run_spec.plan;
+        match plan.store.adapter {
+            Adapter::Program { .. } if plan.workload.model.properties().redelivers => vec![DRIVER],
+            _ => Slot::all(RoleKind::Driver, plan).collect(),
+        }
+    }
+
+    /// The first queues, from the one numbered `from`, that are the plan's own or had been used `as_of` then.
+    async fn queues_from(&self, from: u64, limit: usize, as_of: Time) -> Result<Vec<u64>> {
+        let (plan, limit) = (&self.run_spec.plan, limit.min(MAX_PAGE));
+        let question = live_check::UsedQueues { as_of, from, limit };
+        let shares =
+            Slot::all(RoleKind::Checker, plan).map(|slot| self.roles.ask(slot, &question, LONG_CALL_TIMEOUT));
+        let mut keys = BTreeSet::from_iter((from..plan.workload.keys).take(limit));
+        keys.extend(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share));
+        Ok(keys.into_iter().take(limit).collect())
+    }
+
+    /// A failed node is left `down` only if it has to be, since it may have recovered with the only copy of a message.
+    async fn drain_page(&self, keys: &[u64], drivers: &[Slot], down: &mut Vec<NodeId>) -> Result<()> {
+        // The lowest numbers have the longest backlogs, so the drivers take queues in turn.
+        let part = |first: usize| Vec::from_iter(keys.iter().copied().skip(first).step_by(drivers.len()));
+        let mut parts = Vec::from_iter(drivers.iter().zip((0..).map(part)));
+        loop {
+            let drains = parts.iter().map(async |(driver, keys)| {
+                let drain = driver::Drain { down: down.clone(), keys: keys.clone(), is_early: false };
+                anyhow::Ok(self.ask_while_busy(**driver, &drain).await?.1)
+            });
+            let outcomes = try_join_all(drains).await?;
+            let Some(Drained::No { why }) = outcomes.iter().find(|&it| *it != Drained::Yes) else {
+                return Ok(());
+            };
+            ensure!(down.is_empty(), "the drain failed: {why}");
+            *down = verdict::unrecovered_nodes(&self.run_spec.plan, self.missed_recoveries().await?);
+            ensure!(!down.is_empty(), "the drain failed: {why}");
+            let mut outcomes = outcomes.iter();
+            parts.retain(|_| outcomes.next() != Some(&Drained::Yes));
+        }
     }
 
     /// Closes every driver's consumers. A dequeue that arrived during the drain could hide a message, which would then be
@@ -151,7 +200,7 @@ impl Run {
         Ok(try_join_all(shares).await?.into_iter().flat_map(|(_, share)| share).collect())
     }
 
-    /// A night's queues can take hours to drain, and its topics to read, so the limit is on the time in which no driver
+    /// A night's topics can take hours to read, so the limit is on the time in which no driver
     /// issues anything.
     pub(crate) async fn ask_while_busy<R: Request>(
         &self,

@@ -228,18 +228,20 @@ impl Run {
     }
 
     /// One driver's unknown dequeue could explain the loss of any driver's message, so all must leave its queue.
-    async fn share_retired_queues(&self, retired: &mut driver::RetiredQueues) {
-        if self.run_spec.plan.spare_keys().is_empty() {
+    async fn share_retired_queues(&self, untold: &mut driver::RetiredQueues) {
+        if !self.run_spec.plan.retires_queues() {
             return;
         }
-        let before = retired.0.clone();
-        let drivers = self.roles.poll(RoleKind::Driver, &*retired, POLL_TIMEOUT).await;
-        for (queue, times) in drivers.into_iter().flat_map(|(_, own)| own) {
-            let known = retired.0.entry(queue).or_default();
-            *known = times.max(*known);
-        }
-        if retired.0 != before {
-            self.roles.poll(RoleKind::Driver, &*retired, POLL_TIMEOUT).await;
+        // The second exchange passes on the news of the first.
+        for _ in 0..2 {
+            let drivers = self.roles.poll(RoleKind::Driver, &std::mem::take(untold), POLL_TIMEOUT).await;
+            for (queue, times) in drivers.into_iter().flat_map(|(_, own)| own) {
+                let known = untold.0.entry(queue).or_default();
+                *known = times.max(*known);
+            }
+            if untold.0.is_empty() {
+                return;
+            }
         }
     }
 

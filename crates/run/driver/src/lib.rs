@@ -38,6 +38,7 @@ pub use availability::successes::RecentSuccesses;
 pub use engine::session;
 pub use host::{Host, Segments, ThisProcess};
 pub use progress::{Counts, ErrorCount, Progress};
+pub use queues::audit::REST as QUEUE_REST;
 pub use queues::drain::{Drained, Searched, redelivery_time};
 pub use reads::saved_keys::without_replaced_values;
 pub use requests::{

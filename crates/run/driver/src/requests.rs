@@ -76,8 +76,8 @@ pub struct Undelivered {
     pub oldest: Option<u64>,
 }
 
-/// For FIFO queues: tells the driver how often each of the plan's queues has been replaced after an unknown dequeue. The reply
-/// adds the driver's own replacements.
+/// For FIFO queues: tells the driver how often some of the plan's queues have been replaced after an unknown dequeue. The
+/// reply is the driver's latest replacements, and a page of all that it knows.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RetiredQueues(pub BTreeMap<u64, u64>);
 
@@ -143,12 +143,12 @@ pub struct HangUp {
     pub is_early: bool,
 }
 
-/// Empties queues. Ask one driver, and only once all the others have stopped.
+/// Empties queues. Ask only once every driver has stopped, and ask no two drivers about the same queue.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Drain {
     /// Nodes that need not answer.
     pub down: Vec<NodeId>,
-    /// The queues to drain. The last drain adds all of the plan's.
+    /// The distinct queues to drain. By default, the plan's own.
     pub keys: Vec<u64>,
     /// As in [`HangUp`].
     pub is_early: bool,

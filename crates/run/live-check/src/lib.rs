@@ -95,10 +95,12 @@ pub struct Undelivered {
     pub as_of: Time,
 }
 
-/// The at-least-once queues that any operation had named, as of `as_of` or later.
+/// The first `limit` queues, from the one numbered `from`, that any operation had named as of `as_of` or later.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct UsedQueues {
     pub as_of: Time,
+    pub from: u64,
+    pub limit: usize,
 }
 
 /// The at-least-once queues that have an overdue message, as of `as_of` or later.
@@ -414,9 +416,9 @@ impl Checker {
         Ok(self.reading().await?.undelivered.by_queue())
     }
 
-    async fn used_queues(self: Arc<Self>, UsedQueues { as_of }: UsedQueues) -> Result<Vec<u64>> {
-        self.progress.subscribe().wait_for(|progress| progress.watermark >= as_of.exact()).await?;
-        Ok(self.complete_reading(as_of).await?.shard.used_queues(0, usize::MAX)?)
+    async fn used_queues(self: Arc<Self>, UsedQueues { as_of, from, limit }: UsedQueues) -> Result<Vec<u64>> {
+        self.read_up_to(as_of).await?;
+        Ok(self.complete_reading(as_of).await?.shard.used_queues(from, limit)?)
     }
 
     async fn overdue(self: Arc<Self>, Overdue { as_of }: Overdue) -> Result<Vec<u64>> {

@@ -46,7 +46,8 @@ struct Queue {
     first_unskipped: Option<i64>,
     /// The end of the last dequeue that skipped the oldest batch.
     last_skip: Option<Time>,
-    has_unknown_dequeue: bool,
+    /// The start of the last dequeue with an unknown outcome, unless the queue has rested since.
+    unknown_dequeue: Option<Time>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,7 +104,7 @@ impl UndeliveredMessages {
     pub fn overdue(&self) -> Vec<u64> {
         let if_overdue = |(&key, queue): (&u64, &Queue)| {
             let first_skip = queue.batches.values().next()?.first_skip?;
-            let allowed = self.longest_delays[usize::from(queue.has_unknown_dequeue)].mul_f64(MARGIN);
+            let allowed = self.longest_delays[usize::from(queue.unknown_dequeue.is_some())].mul_f64(MARGIN);
             // A dequeue that overlapped the skip may have delivered the message.
             (first_skip.exact() < self.watermark && queue.last_skip?.since(first_skip) >= allowed)
                 .then_some(key)
@@ -113,12 +114,13 @@ impl UndeliveredMessages {
 
     fn note_dequeue(&mut self, key: u64, op: &Op) {
         let (queue, during) = (self.queues.entry(key).or_default(), span(op));
-        queue.has_unknown_dequeue |= op.outcome == Outcome::Unknown;
+        queue.unknown_dequeue =
+            (op.outcome == Outcome::Unknown).then_some(op.start).or(queue.unknown_dequeue);
         match op.reply() {
             Some(Reply::Saw(None)) => queue.skip(during.from, during.until),
             Some(&Reply::Saw(Some(Value::Int(value)))) => match self.waiting.remove(&(key, value)) {
                 Some(batch) => {
-                    let longest = &mut self.longest_delays[usize::from(queue.has_unknown_dequeue)];
+                    let longest = &mut self.longest_delays[usize::from(queue.unknown_dequeue.is_some())];
                     *longest = queue.delivered(batch, during).max(*longest);
                 }
                 None if self.early.insert((key, value)) => {
@@ -134,6 +136,8 @@ impl UndeliveredMessages {
 impl Queue {
     /// Returns the number of the message's batch.
     fn enqueued(&mut self, during: Interval) -> i64 {
+        self.unknown_dequeue
+            .take_if(|began| self.batches.is_empty() && during.from.since(*began) >= driver::QUEUE_REST);
         let number = during.from.0 >> BATCH_BITS;
         let new = Batch { messages: 0, enqueued: during, first_skip: None };
         let batch = self.batches.entry(number).or_insert(new);

@@ -350,6 +350,9 @@ impl Load {
         if !self.pace.is_due() {
             return None;
         }
+        if let Some(queues) = &self.worker_context.shared_queues {
+            self.audit.take_every_turn(queues.lock().are_all_spent(self.elapsed));
+        }
         let job = self
             .audit
             .next(lanes, now, self.elapsed)
@@ -426,7 +429,15 @@ impl Load {
         }
         self.last_drawn[usize::from(draw.intent.observes())] = (self.elapsed, 0);
         let Some(queues) = &self.worker_context.shared_queues else { return draw };
-        Draw { key: queues.lock().route(draw.key, draw.intent, self.elapsed), ..draw }
+        let mut queues = queues.lock();
+        let is_forced = is_overdue && other_kind == Intent::Enqueue;
+        if draw.intent == Intent::Enqueue
+            && !is_forced
+            && let Some(key) = self.generator.queue_to_shorten(queues.taker(draw.key, self.elapsed))
+        {
+            draw = Draw { key, intent: Intent::Dequeue, ..draw };
+        }
+        Draw { key: queues.route(draw.key, draw.intent, self.elapsed), ..draw }
     }
 
     fn settle_drawn(&mut self, &Job { mut key, intent, .. }: &Job, id: OpId, answer: &Answer, now: Instant) {

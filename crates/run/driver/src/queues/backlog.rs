@@ -11,7 +11,7 @@ use history::Reply;
 
 /// The most messages in one queue, and in all of a run's.
 const MAX_IN_A_QUEUE: u64 = 1 << 15;
-const MAX_IN_ALL: u64 = 1 << 23;
+const MAX_IN_ALL: u64 = 1 << 21;
 
 pub struct Backlog {
     /// By key. None is 0.

@@ -1,13 +1,17 @@
-//! Retires a shared FIFO queue at its first unknown dequeue, which could explain the loss of any later message.
+//! Keeps new messages out of a shared FIFO queue that has had an unknown dequeue, which could explain the loss of any.
 //!
 //! Each of the plan's queues is a *rank*, served by one *generation* of queue after another. Enqueues go to the newest.
 //! Dequeues drain the older ones first, so the mix and the backlog stay as the plan asks. The controller passes each driver's
 //! retirements on to the others, so that they go on sharing their queues.
 //!
-//! Spare queues are limited, and are released over the run as audit queues are. A rank that has none left keeps its queue.
+//! Spare queues are limited, and are released over the run as audit queues are. A rank that has none left is *spent*, and a
+//! *substitute* takes its load: one of the lowest ranks that are not. So the busy ranks use the idle ones' spares too. Once
+//! every rank is spent, the audit queues get all the load that they can take. The rest stays on the spent queues, where a
+//! duplicate, a reordering or more losses than unknown dequeues still show.
+//!
 //! No verdict rests on any of this: the checker judges each queue from the record, and the last drain reads them all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,6 +23,13 @@ use record::Answer;
 use crate::engine::job::Intent;
 use crate::queues::audit::released;
 
+/// So few that a fault spends few, and so many that they are in several shards.
+const MAX_SUBSTITUTES: usize = 8;
+/// Choosing substitutes passes over every spent rank below them.
+const CHOICE_INTERVAL: Duration = Duration::from_millis(50);
+/// How many old retirements a driver passes on in each exchange, for the sake of one that has just started.
+const PAGE: usize = 1024;
+
 pub struct SharedQueues {
     ranks: u64,
     /// A spare serves the rank that is its key modulo `ranks`, as a list does.
@@ -26,25 +37,58 @@ pub struct SharedQueues {
     duration: Duration,
     /// For each rank, the generation after the last that is known to have had an unknown dequeue.
     retired: BTreeMap<u64, u64>,
-    /// For each rank, the generation that this driver dequeues from.
-    oldest: BTreeMap<u64, u64>,
+    /// This driver's own retirements since the last exchange.
+    news: BTreeMap<u64, u64>,
+    /// The rank at which the next exchange's page begins.
+    next_page: u64,
+    /// The ranks and generations that this driver has enqueued to, and has not found empty since they were retired.
+    unemptied: BTreeSet<(u64, u64)>,
+    substitutes: Vec<u64>,
+    chosen_at: Option<Duration>,
 }
 
 impl SharedQueues {
-    /// `None` if the plan has no spare queues.
+    /// `None` unless the plan has FIFO queues and an allowance of further ones.
     pub fn new(plan: &Plan) -> Option<SharedQueues> {
-        let (spares, (retired, oldest)) = (plan.spare_keys(), Default::default());
-        let (ranks, duration) = (plan.workload.keys, plan.workload.duration);
-        (!spares.is_empty()).then_some(SharedQueues { ranks, spares, duration, retired, oldest })
+        let (retired, news, next_page, unemptied, substitutes, chosen_at) = Default::default();
+        plan.retires_queues().then(|| SharedQueues {
+            ranks: plan.workload.keys,
+            spares: plan.spare_keys(),
+            duration: plan.workload.duration,
+            retired,
+            news,
+            next_page,
+            unemptied,
+            substitutes,
+            chosen_at,
+        })
     }
 
-    /// The queue that takes an operation on `rank`, `elapsed` after the load began.
-    pub fn route(&self, Key(rank): Key, intent: Intent, elapsed: Duration) -> Key {
-        let generation = match intent {
-            Intent::Dequeue => self.oldest.get(&rank).copied().unwrap_or(0),
-            _ => self.newest(rank, elapsed),
-        };
+    /// The rank that takes the messages of `rank`, `elapsed` after the load began.
+    pub fn taker(&mut self, Key(rank): Key, elapsed: Duration) -> Key {
+        if !self.is_spent(rank, elapsed) {
+            return Key(rank);
+        }
+        self.choose_substitutes(elapsed);
+        let first = (rank as usize).checked_rem(self.substitutes.len()).unwrap_or(0);
+        let mut in_turn = self.substitutes[first..].iter().chain(&self.substitutes[..first]).copied();
+        Key(in_turn.find(|&other| !self.is_spent(other, elapsed)).unwrap_or(rank))
+    }
+
+    /// The queue that takes an operation on `rank`.
+    pub fn route(&mut self, rank: Key, intent: Intent, elapsed: Duration) -> Key {
+        let Key(taker) = self.taker(rank, elapsed);
+        let oldest = |rank: u64| self.unemptied.range((rank, 0)..(rank + 1, 0)).next().copied();
+        let to_drain =
+            (intent == Intent::Dequeue).then(|| oldest(rank.0).or_else(|| oldest(taker))).flatten();
+        let (rank, generation) = to_drain.unwrap_or_else(|| (taker, self.newest(taker, elapsed)));
         Key(generation.checked_sub(1).map_or(rank, |spare| self.first_spare(rank) + spare * self.ranks))
+    }
+
+    /// Whether every rank is spent.
+    pub fn are_all_spent(&mut self, elapsed: Duration) -> bool {
+        let Key(taker) = self.taker(Key(0), elapsed);
+        self.is_spent(taker, elapsed)
     }
 
     /// Notes an answer from a queue. Returns its rank, unless the answer is "empty" and a newer queue may not be.
@@ -57,22 +101,42 @@ impl SharedQueues {
     ) -> Option<Key> {
         let rank = key % self.ranks;
         let generation = key.checked_sub(self.first_spare(rank)).map_or(0, |above| above / self.ranks + 1);
-        let pass = |generations: &mut BTreeMap<u64, u64>| raise(generations, rank, generation + 1);
+        let is_retired = generation < self.retired.get(&rank).copied().unwrap_or(0);
         match answer {
-            Answer::Unknown if intent == Intent::Dequeue => pass(&mut self.retired),
-            Answer::Ok(Reply::Saw(None)) if generation < self.newest(rank, elapsed) => {
-                pass(&mut self.oldest);
-                return None;
+            Answer::Failed => {}
+            _ if intent != Intent::Dequeue => _ = self.unemptied.insert((rank, generation)),
+            Answer::Unknown if !is_retired => {
+                raise(&mut self.retired, rank, generation + 1);
+                raise(&mut self.news, rank, generation + 1);
+            }
+            Answer::Ok(Reply::Saw(None)) if is_retired => {
+                self.unemptied.remove(&(rank, generation));
+                return (generation >= self.newest(rank, elapsed)).then_some(Key(rank));
             }
             _ => {}
         }
         Some(Key(rank))
     }
 
-    /// Adopts the retirements of other drivers, and returns all that this one knows.
-    pub fn merge(&mut self, retired: BTreeMap<u64, u64>) -> BTreeMap<u64, u64> {
+    /// Adopts the retirements of other drivers. Returns this one's latest, and the next page of all that it knows.
+    pub fn exchange(&mut self, retired: BTreeMap<u64, u64>) -> BTreeMap<u64, u64> {
         retired.into_iter().for_each(|(rank, generation)| raise(&mut self.retired, rank, generation));
-        self.retired.clone()
+        let (mut told, mut rest) = (std::mem::take(&mut self.news), self.retired.range(self.next_page..));
+        told.extend(rest.by_ref().take(PAGE));
+        self.next_page = rest.next().map_or(0, |(&rank, _)| rank);
+        told
+    }
+
+    fn choose_substitutes(&mut self, elapsed: Duration) {
+        if self.chosen_at.is_none_or(|at| elapsed >= at + CHOICE_INTERVAL) {
+            let unspent = (0..self.ranks).filter(|&rank| !self.is_spent(rank, elapsed));
+            (self.substitutes, self.chosen_at) = (unspent.take(MAX_SUBSTITUTES).collect(), Some(elapsed));
+        }
+    }
+
+    /// Whether the rank's newest queue has had an unknown dequeue.
+    fn is_spent(&self, rank: u64, elapsed: Duration) -> bool {
+        self.retired.get(&rank).is_some_and(|&retired| retired > self.released(rank, elapsed))
     }
 
     fn first_spare(&self, rank: u64) -> u64 {
@@ -80,9 +144,13 @@ impl SharedQueues {
     }
 
     fn newest(&self, rank: u64, elapsed: Duration) -> u64 {
-        let Some(&retired) = self.retired.get(&rank) else { return 0 };
+        self.retired.get(&rank).map_or(0, |&retired| retired.min(self.released(rank, elapsed)))
+    }
+
+    /// How many spares the rank may have used.
+    fn released(&self, rank: u64, elapsed: Duration) -> u64 {
         let spares = self.spares.end.saturating_sub(self.first_spare(rank)).div_ceil(self.ranks);
-        retired.min(released(spares, elapsed, self.duration))
+        released(spares, elapsed, self.duration)
     }
 }
 
@@ -110,7 +178,7 @@ mod tests {
     }
 
     /// Where an enqueue and a dequeue of `rank` go.
-    fn routes(queues: &SharedQueues, rank: u64) -> [u64; 2] {
+    fn routes(queues: &mut SharedQueues, rank: u64) -> [u64; 2] {
         [Enqueue, Dequeue].map(|intent| queues.route(Key(rank), intent, END).0)
     }
 
@@ -120,30 +188,62 @@ mod tests {
         queues.settle(Key(0), Enqueue, &Answer::Unknown, END);
         queues.settle(Key(0), Dequeue, &Answer::Failed, END);
         assert_eq!(queues.settle(Key(0), Dequeue, &EMPTY, END), Some(Key(0)));
-        assert_eq!(routes(&queues, 0), [0, 0]);
+        assert_eq!(routes(&mut queues, 0), [0, 0]);
         (0..2).for_each(|_| _ = queues.settle(Key(0), Dequeue, &Answer::Unknown, END));
-        assert_eq!([routes(&queues, 0), routes(&queues, 1)], [[69, 0], [1, 1]]);
+        assert_eq!([routes(&mut queues, 0), routes(&mut queues, 1)], [[69, 0], [1, 1]]);
         assert_eq!(queues.settle(Key(0), Dequeue, &EMPTY, END), None);
-        assert_eq!(routes(&queues, 0), [69, 69]);
+        assert_eq!(routes(&mut queues, 0), [69, 69]);
     }
 
     #[test]
-    fn a_driver_follows_anothers_retirements() {
+    fn a_driver_follows_anothers_retirements_and_drains_what_it_enqueued() {
         let (mut one, mut other) = (queues(), queues());
+        other.settle(Key(1), Enqueue, &Answer::Ok(Reply::Done), END);
         one.settle(Key(67), Dequeue, &Answer::Unknown, END);
-        other.merge(one.merge([(1, 1)].into()));
-        assert_eq!(routes(&other, 1), [70, 1]);
+        other.exchange(one.exchange([(1, 1)].into()));
+        assert_eq!([routes(&mut one, 1), routes(&mut other, 1)], [[70, 70], [70, 1]]);
     }
 
     #[test]
-    fn spares_are_released_over_the_run_and_none_is_beyond_those_prepared() {
+    fn a_new_driver_learns_every_retirement_from_replies_of_a_bounded_size() {
+        let (mut old, mut new) = (queues(), queues());
+        old.exchange((0..10_000).map(|rank| (rank, 1)).collect());
+        for _ in 0..10 {
+            let page = old.exchange(BTreeMap::new());
+            assert!(page.len() <= PAGE);
+            new.exchange(page);
+        }
+        assert_eq!(new.retired, old.retired);
+    }
+
+    /// The queues that take the messages of rank 0, if each has an unknown dequeue at once.
+    fn spend(queues: &mut SharedQueues, elapsed: Duration) -> Vec<u64> {
+        let mut used = Vec::new();
+        while !queues.are_all_spent(elapsed) {
+            used.push(queues.route(Key(0), Enqueue, elapsed).0);
+            queues.settle(Key(used[used.len() - 1]), Dequeue, &Answer::Unknown, elapsed);
+        }
+        used
+    }
+
+    #[test]
+    fn a_busy_rank_uses_every_queue_that_has_been_released_before_one_with_an_unknown_dequeue() {
         let mut queues = queues();
-        let mut last_used = |elapsed| {
-            for _ in 0..10 {
-                queues.settle(queues.route(Key(0), Enqueue, elapsed), Dequeue, &Answer::Unknown, elapsed);
-            }
-            queues.route(Key(0), Enqueue, elapsed).0
+        assert_eq!(spend(&mut queues, START), [0, 69, 1, 67, 2, 68]);
+        assert_eq!(queues.route(Key(0), Enqueue, START), Key(69));
+        assert_eq!(spend(&mut queues, END), [72, 75, 78, 70, 73, 76, 71, 74, 77]);
+        assert_eq!(spend(&mut queues, 2 * END), [0; 0], "none is beyond those prepared");
+    }
+
+    #[test]
+    fn a_spent_ranks_dequeues_follow_its_messages_to_the_substitute() {
+        let mut queues = queues();
+        queues.settle(Key(69), Enqueue, &Answer::Ok(Reply::Done), START);
+        queues.settle(Key(69), Dequeue, &Answer::Unknown, START);
+        let mut routes = |answer: &Answer| {
+            queues.settle(Key(69), Dequeue, answer, START);
+            [Enqueue, Dequeue].map(|intent| queues.route(Key(0), intent, START).0)
         };
-        assert_eq!([START, END, 2 * END].map(&mut last_used), [69, 78, 78]);
+        assert_eq!([routes(&Answer::Failed), routes(&EMPTY)], [[1, 69], [1, 1]]);
     }
 }

@@ -1,10 +1,11 @@
 //! The deliveries that are left unacknowledged on purpose, to see the queue deliver them again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use adapters::Key;
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 /// A shared set of values. The drain adds to it, and the worker that receives such a value does not
 /// acknowledge it.
@@ -15,8 +16,8 @@ pub struct Unacknowledged(Arc<Mutex<Values>>);
 struct Values {
     requested: FxHashSet<i64>,
     left: FxHashSet<i64>,
-    /// Those of `left` that have not been delivered again, with their queues.
-    hidden: FxHashMap<i64, Key>,
+    /// Those of `left` that have not been delivered again, each after its queue.
+    hidden: BTreeSet<(u64, i64)>,
     /// The queues in which a dequeue with an unknown outcome, or of another driver, may have hidden a message.
     lost: FxHashSet<Key>,
 }
@@ -31,9 +32,9 @@ impl Unacknowledged {
         let Values { requested, left, hidden, .. } = &mut *self.0.lock();
         let is_left = requested.remove(&value) && left.insert(value);
         if is_left {
-            hidden.insert(value, key);
+            hidden.insert((key.0, value));
         } else {
-            hidden.remove(&value);
+            hidden.remove(&(key.0, value));
         }
         is_left
     }
@@ -45,7 +46,7 @@ impl Unacknowledged {
     /// Whether the `queue` may hold a message that it has delivered, and has yet to deliver again.
     pub fn may_be_hidden_in(&self, queue: Key) -> bool {
         let Values { hidden, lost, .. } = &*self.0.lock();
-        lost.contains(&queue) || hidden.values().any(|&other| other == queue)
+        lost.contains(&queue) || hidden.range((queue.0, i64::MIN)..=(queue.0, i64::MAX)).next().is_some()
     }
 
     /// Whether a delivery of this value was left unacknowledged.

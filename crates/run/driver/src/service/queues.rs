@@ -68,7 +68,7 @@ impl Driver {
         self: Arc<Self>,
         RetiredQueues(retired): RetiredQueues,
     ) -> anyhow::Result<BTreeMap<u64, u64>> {
-        let queues = self.worker_context.shared_queues.as_ref().context("the plan has no spare queues")?;
-        Ok(queues.lock().merge(retired))
+        let queues = self.worker_context.shared_queues.as_ref().context("the plan retires no queues")?;
+        Ok(queues.lock().exchange(retired))
     }
 }

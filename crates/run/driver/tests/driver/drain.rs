@@ -160,7 +160,7 @@ async fn the_load_leaves_a_shared_queue_after_an_unknown_dequeue() {
 
 /// The only spare is k65.
 #[tokio::test(start_paused = true)]
-async fn known_bug_g_401_the_load_leaves_the_last_spare_queue_after_an_unknown_dequeue() {
+async fn the_load_leaves_the_last_spare_queue_after_an_unknown_dequeue() {
     assert_is_left_after_an_unknown_dequeue("audit_queues = 65", 65).await;
 }
 

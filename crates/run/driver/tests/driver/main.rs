@@ -7,6 +7,7 @@ mod final_reads;
 mod host;
 mod hung_node;
 mod late;
+mod night;
 mod old_keys;
 mod owed;
 mod pause;

@@ -126,6 +126,10 @@ impl Rig {
         self.driver.call_within(&request, HANG).await.unwrap()
     }
 
+    pub fn plan(&self) -> &Plan {
+        &self.settings.plan
+    }
+
     /// Begins the load if need be, and returns once `reached` holds. The load goes on.
     pub async fn load_until(&self, reached: impl Fn(&Progress) -> bool) {
         let polling = async {

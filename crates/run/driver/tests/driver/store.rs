@@ -97,6 +97,7 @@ pub struct State {
     pub cut_at: Option<u64>,
     /// One request in so many has no effect, and an unknown outcome.
     pub drops_one_in: Option<u64>,
+    pub first_dropped_enqueue: Option<Message>,
     /// This node reads every register as null, until the next swap.
     pub empty_node: Option<NodeId>,
     /// This node has a value for every `eventual` key, and the others have none.
@@ -131,6 +132,9 @@ pub struct State {
     values: FxHashMap<Key, VecDeque<Entry>>,
 }
 
+/// A queue and a payload.
+pub type Message = (Key, Bytes);
+
 struct Entry {
     value: Bytes,
     hidden_until: Instant,
@@ -159,6 +163,28 @@ impl Store {
         let (key, value) = state.last_acknowledged.take().unwrap();
         state.values.entry(key).or_default().push_front(Entry { value, hidden_until: Instant::now() });
         state.steps_of_a_duplicate = 1;
+    }
+
+    /// Every queue that a request has reached.
+    pub fn queues(&self) -> Vec<u64> {
+        let mut queues = Vec::from_iter(self.state().values.keys().map(|key| key.0));
+        queues.sort_unstable();
+        queues
+    }
+
+    /// By queue, and then from the head.
+    pub fn messages(&self) -> Vec<Message> {
+        let (queues, state) = (self.queues(), self.state());
+        let held = |key| state.values[&key].iter().map(move |entry| (key, entry.value.clone()));
+        queues.into_iter().map(Key).flat_map(held).collect()
+    }
+
+    pub fn remove(&self, (key, value): &Message) {
+        self.state().values.entry(*key).or_default().retain(|entry| entry.value != value);
+    }
+
+    pub fn insert(&self, (key, value): Message) {
+        self.state().values.entry(key).or_default().push_back(Entry { value, hidden_until: Instant::now() });
     }
 
     pub fn release_replies(&self) {
@@ -315,6 +341,9 @@ impl Client for Connection {
                 return Err(Failure::certain("busy"));
             }
             if state.drops_one_in.is_some_and(|period| state.requests.is_multiple_of(period)) {
+                if let Request::Enqueue { key, value } = request {
+                    state.first_dropped_enqueue.get_or_insert_with(|| (key, Bytes::copy_from_slice(value)));
+                }
                 return Err(Failure::unknown("dropped"));
             }
             if state.empty_node == Some(self.node) && matches!(request, Request::Read { .. }) {

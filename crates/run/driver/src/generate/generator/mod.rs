@@ -194,6 +194,11 @@ impl Generator {
         self.backlog.as_ref()?.any_with_a_surplus(&mut self.rng)
     }
 
+    /// As [`Backlog::queue_to_shorten`].
+    pub fn queue_to_shorten(&self, key: Key) -> Option<Key> {
+        self.backlog.as_ref()?.queue_to_shorten(key)
+    }
+
     /// Records that the drawn operation is being sent.
     pub fn issued(&mut self, key: Key) {
         if let Some(expiring) = self.write_once.as_mut().and_then(|keys| keys.advance(key)) {
@@ -343,12 +348,10 @@ impl Generator {
     /// Adjusts what was drawn, which is no read, to what is known of the key.
     fn fit(&mut self, intent: Intent, key: Key, elapsed: Duration) -> Draw {
         match intent {
-            Intent::Enqueue => {
-                match self.backlog.as_ref().and_then(|backlog| backlog.queue_to_shorten(key)) {
-                    Some(key) => Draw::of(key, Intent::Dequeue),
-                    None => Draw::of(key, intent),
-                }
-            }
+            Intent::Enqueue => match self.queue_to_shorten(key) {
+                Some(key) => Draw::of(key, Intent::Dequeue),
+                None => Draw::of(key, intent),
+            },
             Intent::Cas { .. } => {
                 let (key, expect) =
                     self.false_swaps.in_place_of(key).unwrap_or((key, self.known_values.of(key).value));

@@ -176,7 +176,7 @@ fn queues_stop_growing_under_a_mix_with_more_enqueues_than_dequeues() {
         (*lengths.values().max().unwrap(), lengths.values().sum::<u64>())
     };
     assert!((500..=512).contains(&longest_and_total(1).0));
-    assert!((131_000..=131_072).contains(&longest_and_total(1_000_000).1));
+    assert!((32_700..=32_768).contains(&longest_and_total(1_000_000).1));
 }
 
 /// Two drivers at 1,000 op/s in all. Each operation takes effect after 3 to 8 ms, and is answered 3 ms later.

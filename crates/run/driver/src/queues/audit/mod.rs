@@ -36,7 +36,7 @@ use record::Answer;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-pub use self::pool::{QueuePool, released};
+pub use self::pool::{QueuePool, REST, released};
 use self::suspicions::Suspicions;
 use crate::engine::job::{Intent, Job};
 use crate::engine::lanes::{Lanes, Permit};
@@ -49,7 +49,7 @@ const LENGTH: u32 = 16;
 /// One filling in 4 is at least twice as long, one in 16 four times, and so on up to this many doublings. Bugs of
 /// segments, paging and spilling need a backlog.
 const MAX_DOUBLINGS: u32 = 6;
-/// The queue that is kept to the end gets [`LENGTH`] more messages after `n` times this, for each `n` up to
+/// A queue that is kept to the end gets [`LENGTH`] more messages after `n` times this, for each `n` up to
 /// [`MAX_REFILLS`]. So it holds 200 after 10 s and 4,000 after an hour, and its final read stays short.
 const REFILL_WAIT: Duration = Duration::from_millis(100);
 const MAX_REFILLS: u32 = 255;
@@ -70,15 +70,16 @@ const MAX_SAMPLED: usize = 64;
 pub struct AuditQueues {
     pool: QueuePool,
     rng: SmallRng,
+    share: f64,
     /// The queues that are being filled, are waiting or are being read.
     in_use: FxHashMap<Key, Queue>,
     /// The queues that have an operation to send.
     ready: VecDeque<Key>,
     /// The waiting queues, by the time at which each is to be read.
     waiting: BTreeSet<(Instant, u64)>,
-    /// The first queue to be filled waits for the final reads, so that its messages are exposed to every
-    /// later fault.
-    kept_to_the_end: Option<Kept>,
+    /// The first queue to be filled in each shard waits for the final reads, so that its messages are exposed to every
+    /// later fault. These take no more than one in 16 of the pool.
+    kept_to_the_end: Vec<Kept>,
     /// No queue is taken from the pool while this many are being filled or read.
     max_active: usize,
     standing: u64,
@@ -89,6 +90,7 @@ pub struct AuditQueues {
 
 struct Kept {
     key: Key,
+    shard: usize,
     refills: u32,
     /// When the next refill is due, unless one is under way or the queue is full.
     refill_at: Option<Instant>,
@@ -130,6 +132,7 @@ impl AuditQueues {
         AuditQueues {
             pool,
             rng,
+            share: SHARE,
             in_use,
             ready,
             waiting,
@@ -141,12 +144,17 @@ impl AuditQueues {
         }
     }
 
+    /// Whether every turn is the audit's, since the shared queues could hide a loss.
+    pub fn take_every_turn(&mut self, takes_every_turn: bool) {
+        self.share = if takes_every_turn { 1.0 } else { SHARE };
+    }
+
     /// The load's next operation, if it is the audit's turn and it has one. The load began `elapsed` ago.
     pub fn next(&mut self, lanes: &mut Lanes, now: Instant, elapsed: Duration) -> Option<Job> {
         if let Some(job) = self.next_sample(lanes, now) {
             return Some(job);
         }
-        if self.pool.is_empty() || !self.rng.random_bool(SHARE) {
+        if self.pool.is_empty() || !self.rng.random_bool(self.share) {
             return None;
         }
         if self.rng.random_bool(TRICKLE_SHARE) {
@@ -158,10 +166,10 @@ impl AuditQueues {
             self.waiting.pop_first();
             self.ready.push_back(Key(key));
         }
-        if let Some(kept) = &mut self.kept_to_the_end
-            && kept.refill_at.take_if(|due| *due <= now).is_some()
+        for kept in
+            self.kept_to_the_end.iter_mut().filter(|kept| kept.refill_at.is_some_and(|due| due <= now))
         {
-            kept.refills += 1;
+            (kept.refills, kept.refill_at) = (kept.refills + 1, None);
             self.in_use.get_mut(&kept.key).expect("it stays in use").step = Step::Fill { missing: LENGTH };
             self.ready.push_back(kept.key);
         }
@@ -219,7 +227,7 @@ impl AuditQueues {
         match (queue.step, answer) {
             (Step::Fill { missing: 1 }, Answer::Ok(_)) => {
                 queue.step = Step::FindNode;
-                self.wait(key, now);
+                self.wait(key, job.permit.lane.shard, now);
             }
             (Step::Fill { missing }, Answer::Ok(_)) => {
                 queue.step = Step::Fill { missing: missing - 1 };
@@ -231,9 +239,7 @@ impl AuditQueues {
                 self.waiting.insert((queue.due, key.0));
             }
             (Step::Read { .. } | Step::Sample, Answer::Ok(Reply::Saw(None))) => {
-                if queue.unknown_dequeue.is_none() {
-                    self.pool.put_back(key);
-                }
+                self.pool.put_back(key, queue.unknown_dequeue.is_some(), now);
                 self.standing -= u64::from(queue.is_standing);
                 self.in_use.remove(&key);
             }
@@ -299,10 +305,10 @@ impl AuditQueues {
     }
 
     fn take_from_pool(&mut self, elapsed: Duration, now: Instant) -> Option<()> {
-        let active = self.in_use.len() - self.waiting.len() - usize::from(self.kept_to_the_end.is_some());
-        let key = (active < self.max_active).then(|| self.pool.take(elapsed))??;
+        let active = self.in_use.len() - self.waiting.len() - self.kept_to_the_end.len();
+        let key = (active < self.max_active).then(|| self.pool.take(elapsed, now))??;
         let may_stand =
-            self.kept_to_the_end.is_some() && self.standing < MAX_STANDING.min(self.pool.size / 16);
+            !self.kept_to_the_end.is_empty() && self.standing < MAX_STANDING.min(self.pool.size / 16);
         let is_standing = may_stand && self.rng.random_bool(STANDING_SHARE);
         let missing = match is_standing {
             true => (STANDING_LENGTHS.0 / self.rng.random::<f64>()).min(STANDING_LENGTHS.1) as u32,
@@ -319,9 +325,12 @@ impl AuditQueues {
         Some(())
     }
 
-    fn wait(&mut self, key: Key, now: Instant) {
-        let kept = self.kept_to_the_end.get_or_insert(Kept { key, refills: 0, refill_at: None });
-        if kept.key == key {
+    fn wait(&mut self, key: Key, shard: usize, now: Instant) {
+        let has_room = (self.kept_to_the_end.len() as u64) < (self.pool.size / 16).max(1);
+        if has_room && self.kept_to_the_end.iter().all(|kept| kept.shard != shard) {
+            self.kept_to_the_end.push(Kept { key, shard, refills: 0, refill_at: None });
+        }
+        if let Some(kept) = self.kept_to_the_end.iter_mut().find(|kept| kept.key == key) {
             kept.refill_at = (kept.refills < MAX_REFILLS).then(|| now + REFILL_WAIT * (kept.refills + 1));
         } else {
             let queue = self.in_use.get_mut(&key).expect("a queue that has just been filled is in use");

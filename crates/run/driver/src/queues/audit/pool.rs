@@ -3,13 +3,21 @@
 //! An adapter may have had to create each in advance, so there are only so many, and faults use them up. A quarter
 //! are released at the start and the rest evenly over the run. So the last hour has as many as the second, and a
 //! replacement driver knows from the time alone which ones its predecessor can't have used.
+//!
+//! An unknown dequeue uses up a FIFO queue for good. An at-least-once queue only rests, so a night needs no more of those
+//! than its first minutes do.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use adapters::Key;
 use plan::Plan;
+use tokio::time::Instant;
 
 const RELEASED_AT_THE_START: f64 = 0.25;
+/// How long an at-least-once queue rests after an unknown dequeue, which could otherwise hide one of its next messages.
+/// This exceeds the kernel's longest retransmission timeout, 120 s. A later arrival can only cause a needless early drain.
+pub const REST: Duration = Duration::from_secs(150);
 
 pub struct QueuePool {
     /// Whether the queues are at-least-once.
@@ -21,8 +29,10 @@ pub struct QueuePool {
     duration: Duration,
     /// How many queues have been used. A replacement driver works that out when it first needs one.
     used: Option<u64>,
-    /// Queues that are empty again, and never had an unknown dequeue.
+    /// Queues that are empty again, and had no unknown dequeue when they were last used.
     reusable: Vec<Key>,
+    /// The other at-least-once queues that are empty again, each with the end of its rest.
+    resting: VecDeque<(Instant, Key)>,
 }
 
 impl QueuePool {
@@ -38,6 +48,7 @@ impl QueuePool {
             duration: plan.workload.duration,
             used: (number < drivers).then_some(0),
             reusable: Vec::new(),
+            resting: VecDeque::new(),
         }
     }
 
@@ -47,8 +58,9 @@ impl QueuePool {
     }
 
     /// An empty queue with no unknown dequeue, if there is one `elapsed` after the load began.
-    pub fn take(&mut self, elapsed: Duration) -> Option<Key> {
-        self.reusable.pop().or_else(|| {
+    pub fn take(&mut self, elapsed: Duration, now: Instant) -> Option<Key> {
+        let mut rested = || self.resting.pop_front_if(|(until, _)| *until <= now).map(|(_, key)| key);
+        self.reusable.pop().or_else(&mut rested).or_else(|| {
             let released = released(self.size, elapsed, self.duration);
             let used = self.used.get_or_insert(released);
             let key = (*used < released).then_some(Key(self.first + *used * self.stride))?;
@@ -57,8 +69,13 @@ impl QueuePool {
         })
     }
 
-    pub fn put_back(&mut self, key: Key) {
-        self.reusable.push(key);
+    /// Takes back a queue that is empty again.
+    pub fn put_back(&mut self, key: Key, had_unknown_dequeue: bool, now: Instant) {
+        if !had_unknown_dequeue {
+            self.reusable.push(key);
+        } else if self.redelivers {
+            self.resting.push_back((now + REST, key));
+        }
     }
 }
 

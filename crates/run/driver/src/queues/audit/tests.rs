@@ -29,6 +29,8 @@ fn with_prepared_queues(seconds: u64) -> Plan {
 #[derive(Default)]
 struct Store {
     lengths: FxHashMap<Key, u64>,
+    /// A queue's messages are numbered from 0. This is the last that each has delivered.
+    taken: FxHashMap<Key, i64>,
     with_unknown_dequeue: FxHashSet<Key>,
     /// Deliveries from queues that had no unknown dequeue, in each minute.
     audited: Vec<u64>,
@@ -50,10 +52,11 @@ impl Store {
             Intent::Dequeue => {
                 self.deepest_dequeued = self.deepest_dequeued.max(*length);
                 *length -= 1;
+                let value = *self.taken.entry(job.key).and_modify(|taken| *taken += 1).or_default();
                 self.delivered += 1;
                 self.audited.resize(minute + 1, 0);
                 self.audited[minute] += u64::from(!self.with_unknown_dequeue.contains(&job.key));
-                Answer::Ok(Reply::Saw(Some(Value::Int(0))))
+                Answer::Ok(Reply::Saw(Some(Value::Int(value))))
             }
             _ => {
                 *length += 1;
@@ -81,7 +84,9 @@ fn simulate(plan: &Plan) -> Store {
             in_flight.extract_if(.., |(_, _, due): &mut (Job, Answer, Instant)| *due <= now)
         {
             lanes.release(job.permit, matches!(answer, Answer::Ok(_)), now);
-            audit.settle(&job, OpId { worker: 0, seq: 0 }, &answer, now);
+            let taken = store.taken.get(&job.key).map_or(0, |last| last + 1) as u64;
+            let seq = (taken + store.lengths[&job.key]).saturating_sub(1);
+            audit.settle(&job, OpId { worker: 0, seq }, &answer, now);
         }
         lanes.review(now);
         let Some(job) = audit.next(&mut lanes, now, elapsed) else { continue };
@@ -90,7 +95,7 @@ fn simulate(plan: &Plan) -> Store {
         let answer = store.answer(&job, is_hung, elapsed.as_secs() as usize / 60);
         in_flight.push((job, answer, now + if is_hung { plan.workload.timeout } else { TICK }));
     }
-    Store { kept_to_the_end: audit.kept_to_the_end.map(|kept| kept.key), ..store }
+    Store { kept_to_the_end: audit.kept_to_the_end.first().map(|kept| kept.key), ..store }
 }
 
 #[test]
@@ -127,7 +132,7 @@ fn some_queues_are_deep_while_they_have_no_unknown_dequeue() {
 fn no_queue_is_given_to_two_drivers_even_if_one_replaces_the_other() {
     let plan = with_prepared_queues(1000);
     let all = |pool: &mut QueuePool, seconds| -> Vec<Key> {
-        std::iter::from_fn(|| pool.take(Duration::from_secs(seconds))).collect()
+        std::iter::from_fn(|| pool.take(Duration::from_secs(seconds), Instant::now())).collect()
     };
     let mut replacement = QueuePool::new(&plan, 2);
     let mut taken =
@@ -160,4 +165,15 @@ fn each_new_leader_is_sent_one_dequeue_of_every_waiting_queue() {
         audit.sample_at(leader, |_| true, now);
         assert!(audit.to_sample.is_empty());
     }
+}
+
+#[test]
+fn at_least_once_queues_are_used_again_so_a_long_run_needs_no_more_than_a_short_one() {
+    let used = |seconds| {
+        let mut plan = plan(r#"{ kind = "refstore" }"#, seconds);
+        plan.workload.model = history::Model::AtLeastOnceQueue;
+        simulate(&plan).with_unknown_dequeue.len()
+    };
+    let (short, long) = (used(300), used(3000));
+    assert!(short > 100 && long < 2 * short, "{short} and {long}");
 }

@@ -7,9 +7,9 @@
 //! 1. It redelivers *canaries*, which were left unacknowledged after every other delivery that was.
 //! 2. It delivers *markers*, which were enqueued after every other message.
 //!
-//! A queue of either model is then swept until two of its sweeps in a row are clean (`sweep`), with the plan's
-//! `redelivery` between them. Before all this, every driver closes its consumers and waits for its timed-out
-//! requests to be sent (`stragglers`).
+//! It is then swept until two of its sweeps in a row are clean (`sweep`), with the plan's `redelivery` between them.
+//! Before all this, every driver closes its consumers and waits for its timed-out requests to be sent. A FIFO queue gets
+//! only the sweeps, and only one if that is clean.
 //!
 //! No probe can show that an unordered queue holds nothing back. So if the record still lacks a message after the drain,
 //! the controller has its queue [searched](search) for as long as the plan allows.
@@ -18,7 +18,6 @@ mod early;
 mod probes;
 mod sweep;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use adapters::Key;
@@ -43,6 +42,9 @@ const POLL_INTERVALS: (Duration, Duration) = (Duration::from_millis(100), Durati
 /// its queue starts again, up to this many times. After that the search for a missing message covers it, since it lasts as
 /// long as any canary may take.
 const ATTEMPTS: usize = 3;
+/// If more queues than this would start again, and more than one in so many, dequeues time out too often for that to help.
+const FEW_QUEUES: usize = 8;
+const FUTILE_SHARE: usize = 8;
 
 /// Whether the queues were shown to be empty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,11 +83,11 @@ pub async fn drain(
     resumed: Option<CancellationToken>,
 ) -> anyhow::Result<Drained> {
     let mut drain = Drain::new(worker_pool, plan, &request.down, resumed);
-    let of_the_plan = 0..if request.is_early { 0 } else { plan.workload.keys };
-    let keys = Vec::from_iter(BTreeSet::from_iter(of_the_plan.chain(request.keys)).into_iter().map(Key));
+    let of_the_plan = 0..if request.keys.is_empty() { plan.workload.keys } else { 0 };
+    let keys = Vec::from_iter(of_the_plan.chain(request.keys).map(Key));
     let outcome = match plan.workload.model.properties().redelivers {
         true => drain.prove_empty(keys).await,
-        false => drain.sweep_until_clean(&keys).await,
+        false => drain.empty_in_order(&keys).await,
     };
     drain.worker_pool.scoreboard().set_waiting(None);
     match outcome {
@@ -150,15 +152,25 @@ impl<'a> Drain<'a> {
         }
     }
 
+    /// Most of a long run's FIFO queues were emptied during the load, and each node's answer that they still are binds it.
+    async fn empty_in_order(&mut self, keys: &[Key]) -> anyhow::Result<()> {
+        let unclean = self.empty(keys).await?;
+        self.sweep_until_clean(&unclean).await
+    }
+
     async fn prove_empty(&mut self, mut keys: Vec<Key>) -> anyhow::Result<()> {
         for _ in 0..ATTEMPTS {
             self.empty(&keys).await?;
             let canaries = self.probe(Kind::Canary, &keys).await?;
             self.probe(Kind::Marker, &keys).await?;
             self.sweep_until_clean(&keys).await?;
+            let probed = keys.len();
             keys.retain(|&key| !canaries.cover_unknown_dequeues(key, &self.deliveries));
             if keys.is_empty() {
                 return Ok(());
+            }
+            if keys.len() > FEW_QUEUES.max(probed / FUTILE_SHARE) {
+                break;
             }
         }
         self.worker_pool.close_consumers().await;
