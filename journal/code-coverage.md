@@ -36,6 +36,11 @@ A probe in the middle of an instruction would. So:
 A probe fires once, so it can't say whether a run with no faults would have come there later. Arming it again in calm time would tell little, since a hunt has almost none.
 So the page says what was measured, that no run reached the code before its first fault, and a run with no faults in the same corpus corrects that.
 
+## A wrong guess
+
+**That arming a new process would be cheap.** We expected 1 to 2 µs a probe, and the reference store's starts took 0.45 s longer, which is 6 µs for each of some 75,000. So a run of kills fits in 30 to 40% fewer.
+Dropping the probes that have been hit would not help, since they are a seventh. Probing only the blocks that no other implies might save a third, and was not tried.
+
 ## Not built
 
 Coverage in simulation, where a breakpoint needs no root, and the JVM.
