@@ -70,8 +70,8 @@ During the load the tester's processes took 3.7 cores, or **104 µs an operation
 
 - As shipped, the drivers' machines are saturated in 88% of the seconds, and the driver itself gets a quarter of the core. The rest is the cost of 21,600 packets a second.
 - With shared connections a store's machine sends about 12,300 packets a second and is 7% idle, **at 40,000 op/s and at 96,000 alike.** The store batches whatever has queued, so it fills its core at any rate, and a request takes 23 to 31 ms.
-- **Under faults the limit is the workers, and not the CPU.** No machine is busier than with no faults, and 6,000 workers hold the rate in partitions. At 40,000 op/s each of 2,000 workers has 50 ms for an operation, and a healthy one takes 44 with its wait for the record.
-  But lanes that have fallen silent may hold half of the workers. The other 1,000 then carry 23,000 op/s and the silent ones 6,000, and the measured 32,000 to 34,000 lies between that and the full rate.
+- **Under faults the limit is the workers, and not the CPU.** No machine is busier than with no faults, and 6,000 workers hold the rate in partitions. At 40,000 op/s each of 2,000 workers has 50 ms for an operation, and the mean was 57.
+  The 7.4% that timed out took 163 ms each with their wait for the record, and so held about 425 workers. The rest took 48 ms: 13 or more for the record, and the remainder in the store.
 - **Re-reads were 35% of the load** in the main run, and go ahead of it. So the generated load was only 23,000 op/s. With 6,000 workers they were 14%.
 - The final reads ran at 57,000 a second. A night's 5 million keys would take 265 s at that rate, against the goal of five minutes for the verdict.
 - Above 40,000 op/s the drivers' machines give way first: at 96,000 they are 11% idle, and the workers are again all in use.
@@ -80,14 +80,14 @@ During the load the tester's processes took 3.7 cores, or **104 µs an operation
 
 **That faults saturate the machines,** since an earlier trial had named more drivers' machines as the next thing to try. Twice the drivers left the rate under faults at 35,000.
 
-**That recording ahead would hold the rate,** since it takes 13 ms off each worker's turn. It cut the load that the tester is charged with from 10% to 3%, and the rate did not rise. We have not traced why.
+**That recording ahead would hold the rate,** since it takes 13 ms off each worker's turn. It cut the load that the tester is charged with from 10% to 3%, and the rate did not rise. Re-reads and requests to suspect nodes are not recorded ahead, which may be why. We have not traced it.
 
 ## What to try, in order
 
-None of these has been built.
+The nightly plans now have shared connections and six drivers. None of these has been built:
 
-1. Ship the nightly plans with shared connections and six drivers.
-2. Give silent lanes only the workers that healthy ones don't need, with a floor that keeps 5% of outcomes unknown. That floor is about 330 workers, and not 1,000.
+1. Give an operation its worker only once its start is durable, re-reads too. That takes 13 of the 57 ms, where 7 are needed.
+2. Hold the requests to silent nodes nearer to 5% of the load. That frees about 100 workers, which is not enough alone.
 3. Bound re-reads by a share of the rate, and check that the seeded bugs are still caught.
 4. Find what the agents do under faults. They took 0.45 cores with no faults and 0.85 with them, which is half as much as the store.
 5. Send fewer, larger packets to the store in the final reads, where no fault is in force and latency is worth nothing.

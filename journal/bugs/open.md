@@ -27,7 +27,6 @@ These come from reading the code and the documents, or were seen once. Each is s
 | Id | What may happen |
 | --- | --- |
 | J-67 = W-70 | Two of 17 correct runs of the nightly plan were `invalid` in the trial of 24 runs at once. Neither is traced. |
-| J-68 = W-69 | `examples/nightly.toml` overloads five one-core tester machines, and is `invalid`. `multiplex = true` in its adapter held the rate, and the example still lacks it. |
 | J-73 | A correct long register whose refused `cas` does not say what it found can end `unknown`: 1 run of 5, and 3 seeds of 400, with `key_memory` at 256 KiB. Seed 182 with 15% unknown, all landing up to 3 s late, shows it. Which search exceeds the limit is not known. |
 | J-75 = W-75 | The loss of the nemesis's machine during a check command costs the pass, since only that machine knew how the command ended. |
 | J-77 | An agent that returns after a restore of etcd, while a lease of the backup lives, ends every run that has begun since. |
