@@ -91,7 +91,7 @@ impl Setup {
             return self;
         }
         // The build's folder need not be open to others.
-        for name in ["faultline", "faultline-refstore"] {
+        for name in ["faultline", "faultline-refstore", "faultline-simulator", "faultline-adapters"] {
             output(Command::new("cp").arg(program(name)).arg(self.path(name)));
         }
         chown(self.path(""), Some(NOBODY), Some(NOBODY)).unwrap();

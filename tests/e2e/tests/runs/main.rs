@@ -36,6 +36,7 @@ mod roles;
 mod saved_disks;
 mod segments;
 mod shaped_loads;
+mod simulated;
 mod speed;
 mod store_failures;
 mod stores;

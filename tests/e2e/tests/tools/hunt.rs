@@ -51,6 +51,23 @@ fn a_hunt_of_a_correct_store_passes_and_reports_what_each_run_drew() {
 }
 
 #[test]
+fn a_simulated_hunt_keeps_a_run_that_replays_and_is_no_baseline_for_a_real_one() {
+    let user_dir = user_dir();
+    let hunt = user_dir
+        .json(&format!("faultline hunt p.toml --engine simulated {CORRUPTS} --for 1s --jobs 2 --out h"), 1);
+    assert_eq!(
+        (&hunt["engine"], &hunt["findings"][0]["signature"]),
+        (&json!("simulated"), &json!(SIGNATURE))
+    );
+    let run = &hunt["findings"][0]["run"];
+    assert_eq!(user_dir.json(&format!("faultline replay {run}"), 1)["identical"], true);
+    assert_eq!(user_dir.against_schema("hunt", &["h/hunt.json"]), [""; 0]);
+
+    let refusal = user_dir.json("faultline hunt p.toml --against h --out other", 2);
+    assert!(refusal["error"].as_str().unwrap().contains("give --engine simulated"), "{refusal}");
+}
+
+#[test]
 fn each_run_saves_the_load_that_it_drew_and_a_given_rate_is_kept() {
     let user_dir = user_dir();
     let loads = |flags: &str, out: &str| {
