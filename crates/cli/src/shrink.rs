@@ -154,15 +154,29 @@ pub async fn shrink(request: Request<'_>) -> Result<Shrunk> {
     let on_failure =
         if has_other_known_failure(&result, &signatures) { OnFailure::Continue } else { OnFailure::ReadBack };
     let record = Record::in_run_folder(request.run).ok();
-    let search = Search::new(plan, Origin::of(&facts, &result, &signatures, record.as_ref()), request.time);
+    let (engine, origin) = (plan.engine, Origin::of(&facts, &result, &signatures, record.as_ref()));
+    let search = Search::new(plan, origin, engine.load_within(request.time));
     let shrunk = Shrunk { signatures, original_steps, ..Shrunk::default() }.without_plan();
     let seen =
         result.failures.iter().map(|failure| &failure.signature).chain(&shrunk.signatures).cloned().collect();
     let (began, line) = (Instant::now(), StatusLine::new());
     let (time, scratch) = (request.time, scratch.path());
-    Shrinker { search, group, on_failure, shrunk, out: &out, scratch, began, time, example: None, seen, line }
-        .run()
-        .await
+    Shrinker {
+        search,
+        engine,
+        group,
+        on_failure,
+        shrunk,
+        out: &out,
+        scratch,
+        began,
+        time,
+        example: None,
+        seen,
+        line,
+    }
+    .run()
+    .await
 }
 
 /// A trial that ended at such a failure might never come to the one that is wanted.
@@ -225,6 +239,7 @@ fn signatures(result: &RunResult, chosen: &[String]) -> Result<Vec<String>> {
 
 struct Shrinker<'a> {
     search: Search,
+    engine: Engine,
     group: Group<Trial>,
     on_failure: OnFailure,
     shrunk: Shrunk,
@@ -253,7 +268,8 @@ impl Shrinker<'_> {
                 .for_each(|run| run.cancel());
             while !is_over
                 && self.group.has_room()
-                && let Some((trial, mut plan)) = self.search.propose(left, self.group.jobs())
+                && let Some((trial, mut plan)) =
+                    self.search.propose(self.engine.load_within(left), self.group.jobs())
             {
                 plan.seed = rand::random::<u32>().into();
                 let folder = self.scratch.join(plan.seed.to_string());

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use coordination::{Dir, Key};
 use hunt::{Build, Pace, Sightings};
+use plan::{Engine, Plan};
 use serde::Deserialize;
 use verdict::RunDir;
 
@@ -21,6 +22,8 @@ pub const ALL: Dir<Build> = Dir::new("builds");
 #[derive(Deserialize)]
 struct Saved {
     plan: Option<String>,
+    #[serde(default)]
+    engine: Engine,
     build: Option<String>,
     seconds: Option<f64>,
     jobs: Option<usize>,
@@ -48,7 +51,8 @@ pub fn key(plan: &str, build: &str) -> Key<Build> {
 }
 
 /// `wanted` is a build that the `fleet` has hunted with this `plan`, or else the folder of a hunt.
-pub async fn find(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Build> {
+pub async fn find(wanted: &str, plan: &Plan, fleet: Option<&Fleet>) -> Result<Build> {
+    let (engine, plan) = (plan.engine, plan.name.as_str());
     if let Some(fleet) = fleet
         && let Some(build) =
             fleet.access.team().map_err(usage)?.value(&key(plan, wanted)).await.map_err(usage)?
@@ -57,8 +61,8 @@ pub async fn find(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Bui
     }
     let file = Path::new(wanted).join(FILE);
     let read = || anyhow::Ok(serde_json::from_slice::<Saved>(&history::read_in(Path::new(wanted), FILE)?)?);
-    let Saved { plan: its_plan, build, seconds, jobs, runs, episodes, findings } =
-        read().map_err(|error| {
+    let Saved { plan: its_plan, engine: its_engine, build, seconds, jobs, runs, episodes, findings } = read()
+        .map_err(|error| {
             let on_fleet =
                 fleet.map(|_| format!("your team has no hunt of {plan} with `--build {wanted}`, and "));
             let (on_fleet, file) = (on_fleet.unwrap_or_default(), file.display());
@@ -70,6 +74,11 @@ pub async fn find(wanted: &str, plan: &str, fleet: Option<&Fleet>) -> Result<Bui
         return Err(usage(format!(
             "{wanted} is a hunt of {other}, whose failures say nothing of {plan}; hunt in that build with this plan, or \
              give both plans one `name` if they differ only in the build"
+        )));
+    }
+    if its_engine != engine {
+        return Err(usage(format!(
+            "{wanted} is a hunt on the {its_engine} engine, where failures come at other rates; give --engine {its_engine}"
         )));
     }
     let time = seconds.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());

@@ -61,6 +61,7 @@ pub(super) async fn hunt(mut request: Request<'_>) -> Result<Ended> {
     first_error.filter(|_| members.is_empty()).map_or(Ok(()), Err)?;
     let mut ended = Ended {
         plan: request.first.name.clone(),
+        engine: request.first.engine,
         build: request.arguments.build.clone(),
         id: None,
         settings: request.settings.clone(),

@@ -134,7 +134,7 @@ impl Arguments {
         }
         let fix = self.confirm.map(|confidence| self.fix(confidence)).transpose()?;
         let against = match &self.against {
-            Some(build) => Some(builds::find(build, &first.name, fleet).await?),
+            Some(build) => Some(builds::find(build, first, fleet).await?),
             None => None,
         };
         let settings = Settings {
@@ -188,7 +188,7 @@ impl Request<'_> {
         let Some(Fix { runs, before, .. }) = &self.settings.fix else { return Ok(()) };
         let at_once = at_once.clamp(1, self.settings.jobs) as u64;
         let needed = self.first.workload.duration.saturating_mul(runs.div_ceil(at_once) as u32);
-        match needed <= self.settings.time {
+        match needed <= self.first.engine.load_within(self.settings.time) {
             true => Ok(()),
             false => Err(usage(format!(
                 "the plan failed in {} of {} runs, so that confidence needs {runs} passes, which take {} with {at_once} \

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use history::{count, thousands};
 use hunt::{Confirmation, Coverage, Gone, Tally};
+use plan::Engine;
 use report::summary::{FailureEntry, Overview};
 use verdict::Verdict;
 
@@ -34,7 +35,8 @@ pub fn of(plan: &str, result: &HuntResult, tally: &Tally) -> Overview {
     ];
     let mut failures: Vec<_> = result.findings.iter().map(of_finding).collect();
     failures.sort_by_key(|failure| !failure.is_new);
-    failures.extend(result.leads.iter().filter(|lead| !lead.reproduced).map(of_lead));
+    failures
+        .extend(result.leads.iter().filter(|lead| !lead.reproduced).map(|lead| of_lead(lead, result.engine)));
     failures
         .extend(result.gone.iter().map(|gone| of_gone(gone, result.against.as_deref().unwrap_or_default())));
     Overview {
@@ -120,6 +122,13 @@ fn figures(result: &HuntResult, tally: &Tally) -> Vec<(&'static str, String)> {
     let (clusters, machines) =
         (count(result.jobs as u64, "cluster"), count(result.machines as u64, "machine"));
     let figures = [
+        (
+            "engine",
+            result
+                .engine
+                .is_simulated()
+                .then(|| "simulated, which says nothing of overload or latency".into()),
+        ),
         ("build", result.build.clone()),
         ("code", result.code_coverage.map(|code| format!("{code}; see {}", report::html::CODE_COVERAGE))),
         ("against", result.against.as_ref().map(|build| format!("{build}: {changes}"))),
@@ -183,9 +192,10 @@ fn describe_leads(HuntResult { runs_at_speed, leads, .. }: &HuntResult) -> Strin
     )
 }
 
-fn of_lead(Lead { failure, run, runs, replays, .. }: &Lead) -> FailureEntry {
+fn of_lead(Lead { failure, run, runs, replays, .. }: &Lead, engine: Engine) -> FailureEntry {
+    let how = if engine.is_simulated() { "of the simulator" } else { "at speed" };
     let details = vec![
-        ("seen", format!("in {} at speed, and not in {}", count(*runs, "run"), count(*replays, "replay"))),
+        ("seen", format!("in {} {how}, and not in {}", count(*runs, "run"), count(*replays, "replay"))),
         ("example", one_line(&failure.example)),
         ("run", run.display().to_string()),
     ];

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use coordination::RunId;
 use hunt::{Conclusion, Confirmation, Coverage, Gone, Ledger, RunName, Settings, Sightings};
-use plan::{FaultKind, Vars};
+use plan::{Engine, FaultKind, Vars};
 use report::summary::{Batch, Member, Overview};
 use results::transitions::AllRuns;
 use schemars::JsonSchema;
@@ -30,6 +30,7 @@ pub const THE_REST: &str = "the rest of the hunt";
 pub struct Ended {
     /// The plan's name.
     pub plan: String,
+    pub engine: Engine,
     pub build: Option<String>,
     /// `None` for a local hunt.
     pub id: Option<RunId>,
@@ -55,6 +56,8 @@ pub struct HuntResult {
     pub verdict_of_new_failures: Verdict,
     /// The plan's name.
     pub plan: String,
+    /// The engine of the runs that count toward a pass.
+    pub engine: Engine,
     /// The hunt's id on its fleet, if it had one.
     pub id: Option<String>,
     /// The names of this build of the store, and of the one that it was compared with.
@@ -228,6 +231,7 @@ impl Ended {
             verdict,
             verdict_of_new_failures,
             plan: self.plan.clone(),
+            engine: self.engine,
             id: self.id.as_ref().map(RunId::to_string),
             build: self.build.clone(),
             against: self.settings.against.as_ref().map(|build| build.name.clone()),

@@ -4,6 +4,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use schemars::JsonSchema;
 use serde::de::IntoDeserializer;
@@ -12,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::rules::{Checked, require};
 use crate::{Persistence, Plan, PlanError};
 
+/// Virtual seconds in each true one. Most stores are faster under a light load, and a slower one only ends a hunt late.
+const ASSUMED_SPEED: u32 = 4;
 const ADVICE: &str = "remove it, or use the real engine";
 
 /// What runs the store's nodes.
@@ -32,6 +35,11 @@ impl Engine {
 
     pub fn is_simulated(&self) -> bool {
         *self == Engine::Simulated
+    }
+
+    /// How long a load this engine can be expected to run in so much `true_time`.
+    pub fn load_within(self, true_time: Duration) -> Duration {
+        true_time.saturating_mul(if self.is_real() { 1 } else { ASSUMED_SPEED })
     }
 }
 
@@ -74,16 +82,6 @@ pub(crate) fn validate(plan: &Plan) -> Checked {
         "a simulated disk is one of the three models, and never the real ext4; {ADVICE}"
     );
     require!(store.images().is_empty(), "store.image", "the simulated engine can't run an image; {ADVICE}");
-    require!(
-        store.start_from.is_none(),
-        "store.start_from",
-        "the simulated engine can't start from saved disks; {ADVICE}"
-    );
-    require!(
-        !plan.tester.save_disks,
-        "tester.save_disks",
-        "the simulated engine can't save whole disks; {ADVICE}"
-    );
     Ok(())
 }
 

@@ -24,11 +24,13 @@ pub mod serving {
     pub use crate::request::{
         Act, Admit, AwaitFiring, CheckHealth, Connect, Cost, DateLogs, Describe, DescribeFor,
         DescribeSimulation, ForRun, Install, ListFiles, MeasureDisk, Probe, ProbeNetwork, Processes,
-        SaveDisk, SetNetwork, Start, StatusOf, Statuses, Stop, SurvivingStateOf, TakeTrace,
+        SaveDisk, SaveFinalDisk, SavedExits, SetNetwork, Start, StatusOf, Statuses, Stop, SurvivingStateOf,
+        TakeTrace,
     };
     pub use crate::server::disks::{Extent, save_archive};
     pub use crate::server::fence::Fences;
     pub use crate::server::folder::{Space, list as list_files};
+    pub use crate::server::hosted_run::saved_keys::copy as copy_saved_keys;
 }
 
 pub use client::Agent;

@@ -3,11 +3,13 @@
 //! A run at speed adds only its leads to the tally. The episodes before each lead are then replayed on true clocks, ahead of
 //! any new seed. Either kind counts as a run only if it rules out a pass, so neither can help a hunt to pass. A pass needs a
 //! first round of replays of each lead, which may go on after the hunt's time.
+//!
+//! A simulated store failure that no control has cleared is a lead too, and its replays are on the real engine.
 
 use std::time::Duration;
 
 use history::count;
-use plan::{Plan, Script};
+use plan::{Engine, Plan, Script};
 use serde::{Deserialize, Serialize};
 use shrink::Schedule;
 use verdict::{Facts, Failure, RunResult, Verdict};
@@ -191,6 +193,7 @@ impl Hunt {
         Replay { lead, episodes }: Replay,
     ) -> Order {
         self.add_failures_of_earlier_build(&mut original);
+        original.engine = Engine::Real;
         let scripts = &self.ledger.tally.leads[lead].scripts;
         let last = scripts.iter().enumerate().skip(scripts.len().saturating_sub(episodes.into()));
         let replay = Schedule::of(last).plan(&original, original.workload.duration.min(LONGEST_REPLAY));

@@ -121,7 +121,11 @@ impl Hunt {
         let mut plan = plan.map_err(|why| self.stop(&format!("with seed {}: {why}", attempt.seed))).ok()?;
 
         let (shortest, longest) = self.loads(&plan);
-        let left = if owed.is_some() { longest } else { self.settings.time.saturating_sub(now) };
+        let left = if owed.is_some() {
+            longest
+        } else {
+            plan.engine.load_within(self.settings.time.saturating_sub(now))
+        };
         if left < shortest && !is_first {
             self.ledger.is_closed = true;
             return None;

@@ -96,7 +96,8 @@ impl Summary {
             seen,
             has_begun_load: load.start.is_some(),
             load: Duration::try_from_secs_f64(load.seconds).unwrap_or_default(),
-            is_starved: was_saturated && only_fell_short,
+            // No lack of CPU can change a simulated run.
+            is_starved: was_saturated && result.engine.is_real() && only_fell_short,
             missed_step: None,
             kinds_left_out: result.kinds_left_out.clone(),
             operations: Counts { issued, ok, failed, unknown, ..Counts::default() },

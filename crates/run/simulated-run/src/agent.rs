@@ -122,10 +122,10 @@ impl SimulatedAgent {
         problems.iter().map(report).collect()
     }
 
-    fn save_disk(&self, node: NodeId, limit: u64) -> Result<()> {
-        let folder = self.run_dir.folder().join(results::SAVED_DISKS);
-        save_archive(node, Extent::NewestFiles, limit, &folder, |limit, out| {
-            self.cluster.snapshot(node, limit, out)
+    fn save_disk(&self, within: &str, node: NodeId, extent: Extent, limit: u64) -> Result<()> {
+        save_archive(node, extent, limit, &self.run_dir.folder().join(within), |limit, out| match extent {
+            Extent::NewestFiles => self.cluster.snapshot(node, limit, out),
+            Extent::WholeOrNothing => self.cluster.save_disk(node, limit, out),
         })
     }
 
@@ -166,7 +166,11 @@ fn routes(routes: Routes) -> Routes {
         .on(|agent, ProbeNetwork(rules, lost)| async move { agent.cluster.probe_network(&rules, &lost) })
         .on(|agent, CheckHealth| async move { Ok(agent.check_health()) })
         .on(|agent, DateLogs(now)| async move { agent.log_indexer.lock().sample(&agent.cluster.nodes(), now) })
-        .on(|agent, SaveDisk(node, limit)| async move { agent.save_disk(node, limit) })
+        .on(|agent, SaveDisk(node, limit)| async move { agent.save_disk(results::SAVED_DISKS, node, Extent::NewestFiles, limit) })
+        .on(|agent, SaveFinalDisk(node, limit)| async move {
+            agent.save_disk(results::FINAL_DISKS, node, Extent::WholeOrNothing, limit)
+        })
+        .on(|agent, SavedExits(node)| async move { Ok(agent.cluster.status(node)?.recent_exits) })
         .on(|agent, ListFiles(within)| async move { list_files(agent.run_dir.folder(), &within) })
         .on(|agent, Start(launch, _)| agent.roles.clone().start(launch))
         .on(|agent, Stop(name)| async move {

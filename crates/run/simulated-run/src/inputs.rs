@@ -122,6 +122,11 @@ impl Pinned {
     }
 }
 
+/// The run's copy of the file or folder that it ships under this name.
+pub(crate) fn shipped_file(run_dir: &RunDir, name: &str) -> PathBuf {
+    run_dir.folder().join(FOLDER).join(FILES).join(name)
+}
+
 fn folder_of(run_dir: &RunDir) -> Result<PathBuf> {
     Ok(std::path::absolute(run_dir.folder())?.join(FOLDER))
 }

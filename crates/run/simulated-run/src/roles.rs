@@ -5,6 +5,7 @@ use std::fs;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
+use agent::serving::copy_saved_keys;
 use agent::{Launch, Process};
 use anyhow::Result;
 use coordination::{Assignment, InProcessRun, Role, RoleContext, RoleKind, RoleName, RunId};
@@ -19,6 +20,7 @@ use tracing::{instrument, warn};
 use verdict::RunDir;
 
 use crate::agent::MACHINE;
+use crate::inputs::shipped_file;
 
 pub(crate) struct Roles {
     in_process: InProcessRun,
@@ -49,7 +51,7 @@ impl Roles {
     }
 
     /// Does nothing the second time.
-    pub async fn start(self: Arc<Self>, Launch { role, settings, .. }: Launch) -> Result<()> {
+    pub async fn start(self: Arc<Self>, Launch { role, settings, saved_disks }: Launch) -> Result<()> {
         let (kind, name, exit_codes, stop) =
             (role.kind, role.name(), ExitCodes::default(), Arc::new(Notify::new()));
         if self.tasks.borrow().contains_key(&name) {
@@ -57,6 +59,7 @@ impl Roles {
         }
         let folder = role.folder().under(self.run_dir.folder());
         [&folder, &self.run_dir.evidence()].into_iter().try_for_each(fs::create_dir_all)?;
+        saved_disks.map_or(Ok(()), |name| copy_saved_keys(&shipped_file(&self.run_dir, &name), &folder))?;
         let clients = SimulatedClients::new(&self.cluster, exit_codes.clone());
         let assignment = Assignment {
             run: self.run.clone(),

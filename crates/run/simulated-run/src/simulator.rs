@@ -12,6 +12,8 @@ use nix::sched::{CloneFlags, unshare};
 use procfs::process::Process;
 use sim_cluster::Launcher;
 
+use crate::Pinned;
+
 /// The programs that a simulated run needs beside `faultline`, by name.
 pub fn installed_programs() -> Result<BTreeMap<String, PathBuf>> {
     let own = std::env::current_exe()?;
@@ -24,9 +26,13 @@ pub fn installed_programs() -> Result<BTreeMap<String, PathBuf>> {
 }
 
 /// Also takes the network from the calling thread, since the simulator gets that of the thread that starts it.
-pub(crate) fn confined(mut shipped: BTreeMap<String, PathBuf>, run_folder: &Path) -> Result<Launcher> {
+pub(crate) fn confined(pinned: &Pinned, run_folder: &Path) -> Result<Launcher> {
     unshare(CloneFlags::CLONE_NEWNET).context("cannot make an empty network namespace")?;
+    let mut shipped = pinned.files()?;
     shipped.extend(installed_programs()?);
+    if pinned.inputs.plan.store.start_from.is_some() {
+        shipped.insert(sim_cluster::UNPACKER.into(), std::env::current_exe()?);
+    }
     let host = sandbox::Host { init: std::env::current_exe()?, hidden: vec![run_folder.to_owned()] };
     let program =
         sandbox::Program { command: vec![sim_cluster::PROGRAM.into()], shipped, ..Default::default() };

@@ -66,7 +66,7 @@ async fn conduct(run: RunId, run_dir: RunDir, pinned: Pinned) -> Result<()> {
     let (plan, on_failure) = (&pinned.inputs.plan, pinned.inputs.on_failure);
     let spec =
         ClusterSpec { config: Config::new(plan.seed), shipped: Default::default(), logs: run_dir.logs() };
-    let cluster = Cluster::start(simulator::confined(pinned.files()?, run_dir.folder())?, spec)
+    let cluster = Cluster::start(simulator::confined(&pinned, run_dir.folder())?, spec)
         .map_err(|error| Unfit(format!("this machine can't run a simulation: {error:#}")))?;
     let in_process = InProcessRun::start(cluster.clone())?;
     let access = in_process.access().clone();

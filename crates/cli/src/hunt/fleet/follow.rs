@@ -255,6 +255,7 @@ impl Follower<'_> {
         }
         Ok(Ended {
             plan: spec.name.clone(),
+            engine: plan::Engine::Real,
             build: spec.build.clone(),
             id: Some(id.clone()),
             settings: spec.settings.clone(),

@@ -2,7 +2,7 @@
 
 mod exits;
 mod overlay;
-mod saved_keys;
+pub(crate) mod saved_keys;
 pub(super) mod segment;
 
 use std::collections::{BTreeMap, BTreeSet};

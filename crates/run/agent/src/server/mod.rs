@@ -12,7 +12,7 @@ pub(crate) mod folder;
 mod health;
 mod host;
 mod hosted_hunt;
-mod hosted_run;
+pub(crate) mod hosted_run;
 mod hunt_runs;
 mod memory_guard;
 mod memory_quota;

@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use plan::SavedKeys;
 
-pub(super) fn copy(disks: &Path, folder: &Path) -> Result<()> {
+pub fn copy(disks: &Path, folder: &Path) -> Result<()> {
     // Roles may write in `folder`, so a file that is there already could be a link to any other.
     let mut copy = File::create_new(folder.join(SavedKeys::FILE))?;
     std::io::copy(
