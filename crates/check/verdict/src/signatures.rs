@@ -14,7 +14,7 @@ use crate::attribution::status_in_evidence;
 use crate::{RunResult, Verdict, log_excerpt};
 
 /// An anomaly that shows only in the replies of a known one can't be told from it. So a run has looked for new failures
-/// only if at least this percentage of its operations are of keys that passed, or in which nearly every reply was legal.
+/// only if at least this percentage of its operations are of keys that passed.
 const MIN_CHECKED_PERCENT: u64 = 50;
 /// Ends the signature of a crash whose message could not be read. Any bug may be behind it, so it is never known.
 const UNREAD: &str = "/unread";
@@ -48,8 +48,18 @@ impl RunResult {
     /// What the run's verdict would be if the known failures had not happened. That may decide an exit code, and no
     /// more.
     pub fn verdict_of_new_failures(&self) -> Verdict {
+        self.verdict_without_known_failures(self.run_verdict.certified_operations())
+    }
+
+    /// The same, for a gate that goes on to compare each known violation with an earlier build's. A second bug behind such
+    /// a signature is the gate's to find, so the legal replies of a violated key count too.
+    pub fn verdict_in_a_gate(&self) -> Verdict {
+        self.verdict_without_known_failures(self.run_verdict.checked_operations())
+    }
+
+    fn verdict_without_known_failures(&self, checked_operations: u64) -> Verdict {
         let mut verdicts = self.run_verdict.reasons().iter().map(|reason| reason.verdict);
-        let has_looked = self.has_checked_enough() && self.run_verdict.unsearched_keys() == 0;
+        let has_looked = self.is_enough(checked_operations) && self.run_verdict.unsearched_keys() == 0;
         let otherwise = if has_looked { Verdict::Pass } else { Verdict::Unknown };
         verdicts.find(|&verdict| !self.is_known(verdict)).unwrap_or(otherwise)
     }
@@ -60,9 +70,9 @@ impl RunResult {
         failures.peek().is_some() && failures.all(|failure| failure.known.is_some())
     }
 
-    fn has_checked_enough(&self) -> bool {
+    fn is_enough(&self, checked_operations: u64) -> bool {
         let run = &self.run_verdict;
-        run.keys().violated == 0 || run.checked_operations() * 100 >= run.operations() * MIN_CHECKED_PERCENT
+        run.keys().violated == 0 || checked_operations * 100 >= run.operations() * MIN_CHECKED_PERCENT
     }
 
     /// What the known violations kept from being checked.
@@ -71,10 +81,10 @@ impl RunResult {
             .iter()
             .find(|failure| failure.verdict == Verdict::Violation && failure.known.is_some())?;
         let run = &self.run_verdict;
-        let consequence = match self.has_checked_enough() {
+        let consequence = match self.is_enough(run.certified_operations()) {
             true => String::new(),
             false => format!(
-                " --allow-known needs {MIN_CHECKED_PERCENT}%: use more keys, or avoid the known failure."
+                " --allow-known needs {MIN_CHECKED_PERCENT}% beside a violation that the plan lists: use more keys, or avoid the known failure."
             ),
         };
         let searched = match run.unsearched_keys() {
@@ -86,8 +96,8 @@ impl RunResult {
             ),
         };
         Some(format!(
-            "{searched} The keys that passed, or had few wrong replies, have {} of {}.{consequence}",
-            thousands(run.checked_operations()),
+            "{searched} The keys that passed have {} of {}.{consequence}",
+            thousands(run.certified_operations()),
             count(run.operations(), "operation"),
         ))
     }

@@ -60,6 +60,11 @@ pub struct Tester {
     pub keep_payloads: bool,
     /// Whether to save each key's legal order, for `faultline-verify`.
     pub keep_certificates: bool,
+    /// Whether to search each violated key for anomalies of other kinds, as a run does anyway if a violation is known.
+    // On, a run lists all that a later build's gate will find, so a hunt turns it on. Off because a run with a violation
+    // then reads its record up to five times more. See journal/gate.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub search_violated_keys: bool,
     /// How much of a failed node's disk is saved, up to 4 GiB. By default, 256 MiB.
     #[serde(serialize_with = "exact_size")]
     #[schemars(with = "String")]
@@ -159,6 +164,7 @@ impl Default for Tester {
             home_keys: HomeKeys::default(),
             keep_payloads: false,
             keep_certificates: true,
+            search_violated_keys: false,
             keep_disks: ByteSize::mib(256),
             save_disks: false,
             recorder_limit: None,

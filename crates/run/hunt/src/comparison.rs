@@ -4,8 +4,10 @@
 //! circumstances that the earlier build's seldom had. Both builds' figures are small samples, so the last two use Fisher's
 //! exact test. `journal/gate.md` has the trials that set the limits.
 
+use verdict::{Failure, Verdict};
+
 use crate::sightings::{Circumstance, Sightings};
-use crate::{Build, FailureRate, Finding, Tally};
+use crate::{Build, FailureRate, Finding, Hunt, Summary, Tally};
 
 /// Hunts of one build differ in the kinds that their runs leave out, which alone can double a rate.
 const RATE_FACTOR: f64 = 3.0;
@@ -18,12 +20,37 @@ const MAX_SURPRISE: f64 = 10.5;
 /// A fault may be in force by coincidence, whereas its absence proves that the bug does not need it.
 const WEIGHT_OF_PRESENCE: f64 = 0.5;
 
+/// A register's lost write is named by what first meets it: a `cas`, a read just before the next write, or several reads. So a
+/// short hunt of one such bug may show any of these signatures, and miss the others.
+const LOSS: &str = "register/lost-write";
+const FORMS_OF_A_LOSS: [&str; 2] = ["register/stale-read", "register/lost-update"];
+
+impl Build {
+    /// The signatures that this build did not show, and that one of its failures can have.
+    pub(crate) fn implied_signatures(&self) -> impl Iterator<Item = String> {
+        let is_implied = |form: &&str| self.failures.contains_key(LOSS) && !self.failures.contains_key(*form);
+        FORMS_OF_A_LOSS.into_iter().filter(is_implied).map(str::to_owned)
+    }
+}
+
+impl Hunt {
+    /// Whether each violation of this run will be compared with the earlier build's.
+    pub(crate) fn compares_violations_of(&self, summary: &Summary) -> bool {
+        let is_listed = |it: &Failure| {
+            it.verdict == Verdict::Violation && self.ledger.tally.listed_by_plan.contains(&it.signature)
+        };
+        self.settings.against.is_some()
+            && self.settings.fix.is_none()
+            && !summary.failures.iter().any(is_listed)
+    }
+}
+
 impl Tally {
     /// Why the `finding` is not the failure of the same signature that the `base` had, if it is not.
     pub(crate) fn change_from(&self, base: &Build, finding: &Finding) -> Option<String> {
-        let signature = &finding.failure.signature;
-        let failed_before =
-            *base.failures.get(signature).filter(|_| !self.listed_by_plan.contains(signature))?;
+        let own = Some(&finding.failure.signature).filter(|own| !self.listed_by_plan.contains(*own))?;
+        let signature = if base.implied_signatures().any(|implied| implied == *own) { LOSS } else { own };
+        let failed_before = *base.failures.get(signature)?;
         // A hunt of an earlier version kept no sightings.
         let (before, now) = (base.sightings.get(signature), &finding.sightings);
         let rates = [

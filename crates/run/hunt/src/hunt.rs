@@ -208,6 +208,9 @@ impl Hunt {
 
     fn finish(&mut self, number: u64, mut summary: Summary, saved: Saved) -> Option<Directive> {
         let (attempt, is_saved) = (self.ledger.under_way[&number].attempt, saved != Saved::No);
+        if self.compares_violations_of(&summary) {
+            summary.verdict_of_new_failures = summary.verdict_in_a_gate;
+        }
         match attempt {
             None => {
                 self.observe_trial(number, &summary);

@@ -163,11 +163,9 @@ impl Hunt {
 
     pub(crate) fn add_failures_of_earlier_build(&self, plan: &mut Plan) {
         if let Some(build) = &self.settings.against {
-            let known = |signature: &String| KnownFailure {
-                signature: signature.clone(),
-                note: format!("also in {}", build.name),
-            };
-            plan.known_failures.extend(build.failures.keys().map(known));
+            let known = |signature| KnownFailure { signature, note: format!("also in {}", build.name) };
+            let implied = build.implied_signatures().filter(|_| self.settings.fix.is_none());
+            plan.known_failures.extend(build.failures.keys().cloned().chain(implied).map(known));
         }
     }
 
@@ -198,6 +196,7 @@ impl Hunt {
         let goes_on = !plan.known_failures.is_empty()
             || rng.random_bool(chance)
             || !plan.faults.planned_kinds().is_empty() && tally.findings.iter().any(is_little_known);
+        plan.tester.search_violated_keys |= goes_on;
         if is_first {
             plans.replay_in(&mut plan);
         }

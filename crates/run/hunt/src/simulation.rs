@@ -317,6 +317,7 @@ impl Run {
             leads: failures.iter().filter(|_| !counts).map(|it| Lead::after(kills_in_turn(), it)).collect(),
             verdict,
             verdict_of_new_failures: if is_known { Verdict::Pass } else { verdict },
+            verdict_in_a_gate: if is_known { Verdict::Pass } else { verdict },
             failures: Vec::from_iter(failures.filter(|_| counts)),
             sightings: BTreeMap::new(),
             reason: (verdict != Verdict::Pass).then(|| "a reason".into()),
@@ -465,6 +466,20 @@ fn a_known_failure_that_has_become_far_more_frequent_is_new_unless_the_plan_list
     let mut listed = world(0, Some(bases[0].clone()));
     listed.plans.0.known_failures.push(plan::KnownFailure { signature: STALE.into(), note: "KV-7".into() });
     assert!(!is_stopped(listed, |_, _| Fate::Fails));
+}
+
+#[test]
+fn a_stale_read_is_compared_with_an_earlier_builds_lost_writes_and_not_the_reverse() {
+    let gate = |signature: &str, runs| {
+        let failures = [(signature.to_owned(), runs)].into();
+        let against = Some(Build { failures, runs: 100, episodes: 100 * EPISODES_A_RUN, ..Build::default() });
+        World::new(0, Settings { against, ..settings(100) }, 2, 0.0).run(|_, _| Fate::Fails).2
+    };
+    assert_eq!(gate("register/lost-write", 100).verdict_of_new_failures, Verdict::Pass);
+    assert!(gate("register/lost-write", 1).changed.contains_key(STALE));
+    assert_eq!(gate("register/lost-update", 100).verdict_of_new_failures, Verdict::Violation);
+    let base = Build { failures: [(STALE.to_owned(), 1)].into(), ..Build::default() };
+    assert_eq!(base.implied_signatures().count(), 0);
 }
 
 #[test]

@@ -19,6 +19,8 @@ const MAX_CRASH_POINTS: usize = 500;
 pub struct Summary {
     pub verdict: Verdict,
     pub verdict_of_new_failures: Verdict,
+    /// It takes the place of that if the known violations are an earlier build's.
+    pub verdict_in_a_gate: Verdict,
     pub failures: Vec<Failure>,
     /// How each of those showed, by signature.
     pub sightings: BTreeMap<String, Sightings>,
@@ -86,6 +88,7 @@ impl Summary {
         Summary {
             verdict: run_verdict.verdict(),
             verdict_of_new_failures: result.verdict_of_new_failures(),
+            verdict_in_a_gate: result.verdict_in_a_gate(),
             failures: result.failures.iter().map(clipped).collect(),
             sightings: facts.map(|facts| Sightings::of_run(result, &facts.journal)).unwrap_or_default(),
             leads,

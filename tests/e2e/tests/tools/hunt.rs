@@ -117,6 +117,18 @@ fn another_plans_hunt_excuses_no_failure() {
     user_dir.run(&format!("faultline hunt p.toml {CORRUPTS} --for 1s --jobs 1 --against h --allow-known"), 0);
 }
 
+/// The bug violates every key, and one read in two.
+#[test]
+fn a_bug_on_every_key_gets_through_its_own_gate_and_not_past_a_plan_that_lists_it() {
+    let (user_dir, hunt) = (user_dir(), "faultline hunt p.toml --var bug=wrong-key:1/2 --for 1s --jobs 1");
+    user_dir.edit("p.toml", "keys = 20", "keys = 20\ndistribution = 'uniform'\nvary = false");
+    user_dir.json(&format!("{hunt} --out base"), 1);
+    user_dir.json(&format!("{hunt} --against base --allow-known --out gate"), 0);
+    let known = format!("\n[[known_failures]]\nsignature = '{SIGNATURE}'\nnote = 'KV-7'");
+    user_dir.write("p.toml", &(user_dir.text("p.toml") + &known));
+    user_dir.json(&format!("{hunt} --against base --allow-known --out listed"), 3);
+}
+
 #[test]
 fn a_hunt_with_far_fewer_episodes_than_the_earlier_builds_does_not_pass() {
     let user_dir = user_dir();

@@ -41,8 +41,8 @@ fn search(model: Model, ops: &[Op]) -> (BTreeSet<&'static str>, bool) {
 }
 
 #[test]
-fn a_searched_key_counts_as_checked_only_if_nearly_all_of_its_replies_were_legal() {
-    for (length, checked) in [(2000, 2000), (8, 0)] {
+fn a_searched_key_counts_as_checked_but_for_its_wrong_replies() {
+    for (length, checked) in [(2000, 1999), (8, 7)] {
         let mut ops = Recipe { seed: 1, ..Recipe::new(Model::Register, 2000) }.generate();
         ops.sort_by_key(Op::earliest);
         ops.truncate(length);

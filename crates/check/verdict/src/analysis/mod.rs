@@ -49,10 +49,11 @@ impl CheckConfig {
             key_timeout: plan.tester.key_timeout,
             key_memory: plan.tester.key_memory.as_u64(),
             keep_certificates: plan.tester.keep_certificates,
-            searches_violated_keys: plan
-                .known_failures
-                .iter()
-                .any(|known| known.signature.split('/').next() == Some(plan.workload.model.name())),
+            searches_violated_keys: plan.tester.search_violated_keys
+                || plan
+                    .known_failures
+                    .iter()
+                    .any(|known| known.signature.split('/').next() == Some(plan.workload.model.name())),
             duration: plan.workload.duration,
             timeout: plan.workload.timeout,
             payloads: Payloads::of(&plan.workload),

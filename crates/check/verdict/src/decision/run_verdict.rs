@@ -31,7 +31,7 @@ pub struct RunVerdict {
     /// The violated keys that were searched to their end for anomalies of other kinds.
     #[serde(default, skip_serializing_if = "is_zero")]
     searched_keys: u64,
-    /// The operations of those keys, leaving out each key whose anomalies involve over a tenth of its operations.
+    /// The operations of those keys, less those that their anomalies involve.
     #[serde(default, skip_serializing_if = "is_zero")]
     searched_operations: u64,
     /// How many keys have each kind of violation, listed or not.
@@ -206,7 +206,7 @@ impl RunVerdict {
         self.all_violations().enumerate().filter(is_shown).map(|(_, violation)| violation)
     }
 
-    /// The operations among which a new anomaly would have shown, despite the known ones.
+    /// The operations of the keys that passed, and those that the search of the violated keys found legal.
     pub fn checked_operations(&self) -> u64 {
         self.certified_operations + self.searched_operations
     }

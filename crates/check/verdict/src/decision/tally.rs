@@ -7,9 +7,6 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use verifier::{Certified, Confirmed};
 
-/// A violated key counts as checked if its anomalies involve at most this percentage of its operations.
-const MAX_WAIVED_PERCENT: u64 = 10;
-
 /// How many keys there are, and how they fared. The three parts add up to the total.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct KeyCounts {
@@ -68,7 +65,7 @@ pub struct Tally {
     /// The violated keys that are known to have no anomaly of any other kind.
     #[serde(default)]
     pub(super) searched: u64,
-    /// The operations of those of them in which nearly every reply was legal.
+    /// Their operations, less those that their anomalies involve.
     #[serde(default)]
     pub(super) searched_operations: u64,
     /// A key's further violations come after its first.
@@ -132,12 +129,10 @@ impl Tally {
         extend_to(self.limit, &mut self.violations, [violation]);
     }
 
-    /// Notes that every kind of anomaly of one violated key has been counted. The search set aside the replies of so many
-    /// of its `operations`, and found the rest legal.
-    pub fn count_as_searched(&mut self, operations: u64, waived: u64) {
+    /// Notes that every kind of anomaly of one violated key has been counted, and that so many of its operations are in none.
+    pub fn count_as_searched(&mut self, legal_operations: u64) {
         self.searched += 1;
-        self.searched_operations +=
-            if waived * 100 <= operations * MAX_WAIVED_PERCENT { operations } else { 0 };
+        self.searched_operations += legal_operations;
     }
 
     /// Counts a violation that the verifier confirmed earlier in the run, unless its key already counts as violated.

@@ -182,7 +182,7 @@ impl Run {
         // So a script's `confirmed` violations count, as if the last check had run out of time for their keys.
         for violation in &self.facts.confirmed {
             analysis.tally.give_up(verdict::UnknownKey { key: violation.key.clone(), reason: String::new() });
-            analysis.tally.count_as_searched(0, 0);
+            analysis.tally.count_as_searched(0);
         }
         analysis.streams.push(Summary {
             stream: StreamId(0),

@@ -185,7 +185,7 @@ impl Further {
             tally.violate_again(proof, Violation::new(key.to_owned(), kind, explanation, witness));
         }
         if !self.is_partial {
-            tally.count_as_searched(operations.into(), self.waived);
+            tally.count_as_searched(u64::from(operations).saturating_sub(self.waived));
         }
         Ok(())
     }
