@@ -18,25 +18,35 @@ const MODEL_SOURCE: &str = "workload.model.source";
 
 /// Substitutes the variables in every string under `value`, which is at `path`, except the templates that are
 /// rendered later for each node.
-pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) -> Result<(), PlanError> {
+///
+/// Returns false if the value is an expression that gives `none`. A table drops such a field, which then has its default.
+pub(crate) fn fill(value: &mut Spanned<DeValue<'_>>, path: &str, scope: &Scope) -> Result<bool, PlanError> {
     if is_template(path) || path == MODEL_SOURCE {
-        return Ok(());
+        return Ok(true);
     }
     let span = value.span();
     match value.get_mut() {
         DeValue::Table(table) => {
-            table.iter_mut().try_for_each(|(name, value)| fill(value, &below(path, name.get_ref()), scope))
+            for (name, mut field) in std::mem::take(table) {
+                if fill(&mut field, &below(path, name.get_ref()), scope)? {
+                    table.insert(name, field);
+                }
+            }
         }
-        DeValue::Array(items) => (items.iter_mut().enumerate())
-            .try_for_each(|(index, value)| fill(value, &below(path, &index.to_string()), scope)),
+        DeValue::Array(items) => {
+            for (index, item) in items.iter_mut().enumerate() {
+                fill(item, &below(path, &index.to_string()), scope)?;
+            }
+        }
         DeValue::String(text) if has_placeholder(text) => {
             let _meter = Meter::of_template();
             let filled = scope.evaluate(text).map_err(|problem| PlanError::at(path, problem))?;
             *value = to_toml(&filled, &span);
-            Ok(())
+            return Ok(!filled.is_none());
         }
-        _ => Ok(()),
+        _ => {}
     }
+    Ok(true)
 }
 
 /// The names that a plan's placeholders use.

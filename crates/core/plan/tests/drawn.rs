@@ -57,6 +57,13 @@ fn an_expression_can_give_a_model_with_its_settings() {
 }
 
 #[test]
+fn a_field_whose_expression_gives_none_has_its_default() {
+    let text = format!("workload.value_size = \"{{{{ '1 KiB' if size == 5 else none }}}}\"\n{PLAN}");
+    let has_size = |size| parse(&text, 1, &[("size", size)]).unwrap().workload.value_size.is_some();
+    assert_eq!(["3", "5"].map(has_size), [false, true]);
+}
+
+#[test]
 fn a_saved_plan_keeps_its_values_under_another_seed() {
     let drawn = parse(PLAN, 1, &[]).unwrap();
     assert_eq!(parse(&drawn.to_toml().unwrap(), 2, &[]).unwrap().vars, drawn.vars);
