@@ -239,6 +239,17 @@ impl Adapter {
         }
     }
 
+    /// The further actions that the adapter carries out if the plan declares them.
+    pub(crate) fn actions_on_request(&self) -> &'static [&'static str] {
+        match self {
+            Adapter::NatsKv { .. } | Adapter::NatsStream {} => {
+                &["edit", "purge", crate::action::TRANSFER_LEADER]
+            }
+            Adapter::NatsLog { .. } => &["edit", crate::action::TRANSFER_LEADER],
+            _ => &[],
+        }
+    }
+
     /// Whether the adapter can add and remove members, if the plan asks.
     pub(crate) fn can_change_membership(&self) -> bool {
         matches!(self, Adapter::Etcd { .. } | Adapter::Refstore { .. })

@@ -163,6 +163,7 @@ fn actions(store: &Store, spec: &Group, path: &str) -> Checked {
             "this follows from {ADD_MEMBER} and {REMOVE_MEMBER}; remove it"
         );
         let is_built_in = store.adapter.actions().contains(&name.as_str())
+            || store.adapter.actions_on_request().contains(&name.as_str())
             || kind.changes_membership() && store.adapter.can_change_membership();
         let adapter_can = spec.serves && (is_built_in || matches!(store.adapter, Adapter::Program { .. }));
         require!(has_commands || adapter_can, field, "the adapter can't do this; give `run` and `probe`");

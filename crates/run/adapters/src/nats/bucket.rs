@@ -11,12 +11,14 @@ use history::{GroupCall, GroupReply, NodeId, Revisions, eventual};
 use plan::NatsReads;
 use tokio::time::timeout;
 
+use super::operator::{self, Purgeable};
 use super::{Answer, ErrorCode, PREPARE_TIMEOUT, Server, failure_at_reply};
 use crate::adapter::perform_on_a_register;
 use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait, received};
 
 const STREAM: &str = "KV_faultline";
 const SUBJECTS: &str = "$KV.faultline";
+const SCRATCH: &str = "$KV.faultline.scratch";
 /// The header that marks a message as a deletion.
 const OPERATION: &str = "KV-Operation";
 
@@ -57,6 +59,14 @@ impl Adapter for NatsKv {
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
         Ok(Box::new(self.open(node).await?))
+    }
+
+    async fn perform_action(&self, action: &str, node: NodeId) -> anyhow::Result<String> {
+        operator::perform(&self.target, Purgeable::Scratch(SCRATCH), action, node).await
+    }
+
+    async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> anyhow::Result<String> {
+        operator::probe(&self.target, action, node, output).await
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {

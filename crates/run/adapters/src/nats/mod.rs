@@ -8,6 +8,7 @@
 
 mod bucket;
 mod log;
+mod operator;
 mod placement;
 mod queue;
 mod replicas;

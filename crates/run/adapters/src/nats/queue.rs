@@ -10,6 +10,7 @@ use async_nats::{HeaderMap, StatusCode, Subject};
 use history::NodeId;
 
 use super::Server;
+use super::operator::{self, Purgeable};
 use crate::{Adapter, Client, Failure, Key, Request, Response, Shard, Target, async_trait};
 
 const STREAM: &str = "faultline";
@@ -47,6 +48,14 @@ impl Adapter for NatsStream {
 
     async fn connect(&self, node: NodeId) -> anyhow::Result<Box<dyn Client>> {
         Ok(Box::new(Queues { server: Server::dial(&self.target, node).await?, receipt: None }))
+    }
+
+    async fn perform_action(&self, action: &str, node: NodeId) -> anyhow::Result<String> {
+        operator::perform(&self.target, Purgeable::Acknowledged, action, node).await
+    }
+
+    async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> anyhow::Result<String> {
+        operator::probe(&self.target, action, node, output).await
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {

@@ -22,6 +22,7 @@ use history::{GroupCall, GroupReply, NodeId, Value};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::replica::ReplicaReaders;
+use super::operator::{self, Purgeable};
 use super::{PREPARE_TIMEOUT, Server};
 use crate::{Adapter, Client, Failure, Key, Shard, Target, async_trait, first_answer};
 
@@ -83,6 +84,14 @@ impl Adapter for NatsLog {
             single_gets: self.single_gets,
             readers: self.readers.clone(),
         }))
+    }
+
+    async fn perform_action(&self, action: &str, node: NodeId) -> anyhow::Result<String> {
+        operator::perform(&self.target, Purgeable::Nothing, action, node).await
+    }
+
+    async fn probe_action(&self, action: &str, node: NodeId, output: &str) -> anyhow::Result<String> {
+        operator::probe(&self.target, action, node, output).await
     }
 
     async fn shards(&self) -> anyhow::Result<Vec<Shard>> {
