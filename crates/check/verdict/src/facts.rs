@@ -86,6 +86,9 @@ pub struct Facts {
     /// The recovery limits that the store was seen to miss while the run went on, up to a limit.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missed: Vec<results::StoreFailure>,
+    /// How an earlier cluster failed after a crash in its first start. This one was started with no crash.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_first_start: Option<results::StoreFailure>,
     /// Whether a checker saw a clock break the drift limit while the run went on.
     #[serde(default)]
     pub clocks_are_suspect: bool,
@@ -247,6 +250,7 @@ impl Facts {
             confirmed: Vec::new(),
             unexcused: BTreeSet::new(),
             missed: Vec::new(),
+            failed_first_start: None,
             clocks_are_suspect: false,
             first_violation: None,
             checked: None,

@@ -126,7 +126,7 @@ impl Hosts {
     }
 
     /// What each problem may have caused, causes first. Then the time after the last report of each machine with nodes.
-    pub(crate) fn excuses(&self, plan: &Plan) -> Vec<Excuse> {
+    pub fn excuses(&self, plan: &Plan) -> Vec<Excuse> {
         let mut problems: Vec<_> = self.problems().collect();
         problems.sort_by_key(|(_, host, found)| (found.problem.cause, host.nodes.is_empty()));
         let of_problem = |(machine, host, found): (&str, &Host, &HostProblem)| {

@@ -121,7 +121,8 @@ impl RunResult {
 
 fn of_failure(failure: &StoreFailure) -> String {
     let mut signature = without_message(failure);
-    if failure.kind != StoreFailureKind::Crash {
+    let has_exited = failure.kind == StoreFailureKind::FirstStart && failure.exit_status.is_some();
+    if failure.kind != StoreFailureKind::Crash && !has_exited {
         return signature;
     }
     if let Some(message) = log_excerpt::fatal_message(&failure.log) {

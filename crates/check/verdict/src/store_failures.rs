@@ -54,6 +54,10 @@ pub(crate) fn attach_files(failures: &mut [StoreFailure], folder: &Path) {
         let nodes: Vec<NodeId> = failure.nodes.iter().filter_map(|name| NodeId::named(name)).collect();
         let disks = nodes.iter().map(|node| results::saved_disk(*node));
         failure.disks = disks.filter(|disk| folder.join(disk).is_file()).collect();
+        if failure.kind == StoreFailureKind::FirstStart {
+            // The failure has its own cluster's lines, and the folder those of the next.
+            continue;
+        }
         // Two crashes with one exit status may have different causes, which only their logs tell apart.
         if failure.kind != StoreFailureKind::Crash && !quoted.insert(failure.evidence.clone()) {
             continue;

@@ -25,6 +25,7 @@ struct Facts {
     plan: serde_json::Value,
     harm: Option<results::Harm>,
     problems: Vec<IgnoredAny>,
+    failed_first_start: Option<IgnoredAny>,
     journal: Journal,
     #[serde(default)]
     unrecorded: Vec<LoggedEvent>,
@@ -56,7 +57,7 @@ pub fn first(dir: &Path, has_successor: bool) -> Result<Option<&'static str>> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
     };
-    let Facts { plan, harm, problems, journal, unrecorded: mut events, client_failures } =
+    let Facts { plan, harm, problems, failed_first_start, journal, unrecorded: mut events, client_failures } =
         facts.with_context(|| path.display().to_string())?;
     (Record::in_run_folder(dir).unwrap_or_default())
         .each_event(|json| LoggedEvent::from_json(json).map(|event| events.push(event)))
@@ -71,6 +72,7 @@ pub fn first(dir: &Path, has_successor: bool) -> Result<Option<&'static str>> {
         (harm.is_some() && !has_successor, "an incident ended the run"),
         (!journal.failures.is_empty(), CRASHED),
         (journal.given_up.is_some() && harm.is_none() || journal.unserved.is_some(), UNSERVED),
+        (failed_first_start.is_some(), "the store did not survive a crash in its first start"),
         (!problems.is_empty(), "the run did not go as planned"),
         (client_failures.iter().any(|(_, failure)| failure.lost_reply), LOST_REPLY),
     ];

@@ -49,6 +49,7 @@ impl Plan {
     fn needs_fuse(&self) -> bool {
         let mut events = self.faults.scripts.iter().flat_map(|script| script.events.values());
         self.faults.planned_kinds().iter().any(|kind| kind.needs_fuse())
+            || self.faults.first_start == Some(crate::CrashEffect::PowerLoss)
             || events.any(|event| match &event.on {
                 Occurrence::Node { matches, .. } => matches.iter().any(|it| matches_only_file_operations(it)),
                 _ => false,
@@ -66,7 +67,12 @@ impl Plan {
     pub fn with_scripts(&self, scripts: Vec<Script>) -> Plan {
         let mut plan = self.clone();
         plan.store.persistence = self.persistence().filter(|_| !self.either_disk_will_do());
-        plan.faults = Faults { scripts, quiet: self.faults.quiet, ..Faults::default() };
+        plan.faults = Faults {
+            scripts,
+            quiet: self.faults.quiet,
+            first_start: self.faults.first_start,
+            ..Faults::default()
+        };
         plan
     }
 
@@ -76,6 +82,18 @@ impl Plan {
         self.store.persistence.is_none()
             && self.faults.planned_kinds().contains(&FaultKind::PowerLoss)
             && !self.needs_fuse()
+    }
+}
+
+impl crate::Store {
+    /// The nodes that [`Faults::first_start`] may crash: those that begin at once, on an empty disk, with the store's own command.
+    pub fn first_to_start(&self) -> Vec<history::NodeId> {
+        let is_such = |group: &crate::NodeGroup| {
+            let spec = self.spec(group);
+            let is_exempt = [FaultKind::Kill, FaultKind::PowerLoss].iter().any(|it| spec.exempt.contains(it));
+            self.start_from.is_none() && spec.after.is_empty() && spec.init.is_empty() && !is_exempt
+        };
+        self.groups().into_iter().filter(is_such).flat_map(|group| group.nodes).collect()
     }
 }
 

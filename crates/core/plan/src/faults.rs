@@ -31,6 +31,11 @@ pub struct Faults {
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[schemars(with = "Option<String>")]
     pub absence: Option<Duration>,
+    /// `kill` or `power-loss`: the worst crash that the store survives in the middle of its first start. Each run then has one.
+    // On, a run reaches the code that creates a store's files and identity. Off because many stores expect an operator to
+    // clear a half-made data directory. Set it if the store claims to come up by itself. See journal/first-start.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_start: Option<crate::CrashEffect>,
     /// The chance that a single fault is joined by one of another kind, from 0 to 1.
     // Above 0, single faults are also tried together, a gain that was not measured alone. Off because the search draws
     // overlaps of its own. Raise it with `scheduler = "rounds"`, or to lay other faults over the plan's actions and
@@ -166,6 +171,7 @@ impl Default for Faults {
             hold: Between::millis(1000, 4000),
             quiet: Between::millis(0, 0),
             absence: None,
+            first_start: None,
             overlap: 0.0,
             shapes: None,
             tune: BTreeMap::new(),

@@ -290,6 +290,22 @@ fn durations(plan: &Plan) -> Checked {
 fn drawn_faults(plan: &Plan) -> Checked {
     let faults = &plan.faults;
     require!((0.0..=1.0).contains(&faults.overlap), "faults.overlap", "give a chance from 0 to 1");
+    if let Some(crash) = faults.first_start {
+        let (store, field) = (&plan.store, "faults.first_start");
+        require!(
+            !store.first_to_start().is_empty(),
+            field,
+            "every node starts from saved disks, runs `init`, waits for another group or is exempt; remove this"
+        );
+        require!(
+            crash == crate::CrashEffect::Kill
+                || store.syncs
+                    && !plan.saves_first_start()
+                    && store.persistence.is_none_or(|it| it.needs_fuse()),
+            field,
+            "a power loss needs the FUSE disk, and a store that syncs its first start; give \"kill\""
+        );
+    }
     let is_a_part = faults.prior.part.is_none_or(|part| part.index < part.of);
     require!(is_a_part, "faults.prior.part", "give an `index` from 0, and below `of`");
     let no_shapes = faults.shapes.as_ref().is_some_and(Vec::is_empty);
@@ -417,7 +433,7 @@ fn example_victims(
     let mut free = plan.store.node_ids().filter(|node| !is_named(*node));
     let mut with_parties = binding.clone();
     for &name in &names {
-        let Some((event, _)) = script.party(name) else {
+        let Some((event, party)) = script.party(name) else {
             victim(name, binding, nodes, field)?;
             continue;
         };
@@ -426,7 +442,12 @@ fn example_victims(
             field,
             "`{name}` is not yet known at `{at}`; count that time from `{event}`"
         );
-        require!(fault.kind() != FaultKind::Action, field, "an action can't fall on `{name}`; use a role");
+        // The rules on an action's nodes count them, and only this party is sure to be one node.
+        require!(
+            fault.kind() != FaultKind::Action || party == crate::Party::Node,
+            field,
+            "an action can't fall on `{name}`; use a role, or `{event}.node`"
+        );
         with_parties.insert(name.clone(), free.next().unwrap_or(NodeId(0)));
     }
     Ok(fault.bind(&with_parties, nodes))

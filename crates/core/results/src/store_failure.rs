@@ -19,6 +19,8 @@ pub enum StoreFailureKind {
     Latency,
     /// A recovery took longer than `store.objectives.recovery`.
     SlowRecovery,
+    /// The store did not come up after a crash in its first start, although it does without one.
+    FirstStart,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -100,6 +102,7 @@ impl fmt::Display for StoreFailureKind {
             StoreFailureKind::Check => "check",
             StoreFailureKind::Latency => "latency",
             StoreFailureKind::SlowRecovery => "slow-recovery",
+            StoreFailureKind::FirstStart => "first-start",
         })
     }
 }

@@ -101,6 +101,7 @@ impl Page<'_> {
             StoreFailureKind::Check,
             StoreFailureKind::Latency,
             StoreFailureKind::SlowRecovery,
+            StoreFailureKind::FirstStart,
         ]
         .map(|kind| {
             (

@@ -1,6 +1,6 @@
 //! Sets a cluster up again if an incident disturbs its start.
 //!
-//! No plan says that a store survives a kill while it founds its cluster, so the node is not simply restarted. No operation
+//! No plan says that a store survives a kill during its setup, so the node is not simply restarted. No operation
 //! has been issued yet, so the attempt is dropped whole, and is no segment. An exit of the store's own still ends the run.
 
 use std::fmt;
@@ -15,6 +15,7 @@ use verdict::Load;
 
 use crate::replacement::Replacement;
 use crate::run::Run;
+use crate::startup::NotUp;
 
 /// A host that disturbs so many starts in a row will disturb the next.
 const MAX_FALSE_STARTS: usize = 4;
@@ -52,8 +53,17 @@ impl Run {
         let incident = match (self.trouble().await, started) {
             (Some(Trouble::Kill(what)), _) | (Some(Trouble::Silence(what)), Err(_)) => what,
             (None, Err(error)) if error.is::<InterruptedSetup>() => InterruptedSetup.to_string(),
+            (_, Err(error)) if error.is::<NotUp>() && !self.state().first_crashes.is_empty() => {
+                let failure = self.failure_of_first_start(&error).await?;
+                self.update_state(|state| state.failed_first_start.clone_from(&failure)).await?;
+                let host = if failure.is_some() { "" } else { ", on an unhealthy host," };
+                format!("the store did not come up after a crash{host}")
+            }
             (_, started) => {
                 started?;
+                for crash in self.state().first_crashes.into_values() {
+                    self.note_event(format!("the store survived a {crash} in its first start")).await?;
+                }
                 let start = self.stamp().await?;
                 return self.update_state(|state| state.load = Some(Load { start, end: None })).await;
             }

@@ -26,6 +26,7 @@ mod fail_fast;
 mod fallback;
 mod false_starts;
 mod final_reads;
+mod first_start;
 mod idle;
 mod incidents;
 mod last_retries;

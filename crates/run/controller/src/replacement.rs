@@ -214,6 +214,7 @@ impl<'a> Replacement<'a> {
         state.earlier_status = self.store.value(&STATUS).await?.unwrap_or_default();
         if let Some(false_start) = self.store.value(&STATE).await?.filter(|last| last.ended.is_none()) {
             (state.false_starts, state.events) = (false_start.false_starts, false_start.events);
+            state.failed_first_start = false_start.failed_first_start;
         }
         let old_machines = std::mem::replace(
             &mut run_spec.machines,

@@ -43,8 +43,14 @@ pub(crate) struct State {
     pub phase: Phase,
     /// How often this segment's cluster has been given up before its load.
     pub false_starts: usize,
+    /// The crashes in this cluster's first start.
+    pub first_crashes: BTreeMap<NodeId, String>,
+    /// As [`Facts::failed_first_start`].
+    pub failed_first_start: Option<results::StoreFailure>,
     pub load: Option<Load>,
     pub healed: Option<Time>,
+    /// Whether the store was still not ready when the final reads began.
+    pub is_unrecovered: bool,
     /// Whether the keys that were waiting for a write as the load ended have been retried.
     pub retried: bool,
     /// Why the final reads or the drain were given up, unless nodes have been restarted for that.
@@ -97,6 +103,7 @@ impl State {
             problems: self.problems.into_iter().chain(crashes).collect(),
             hosts: self.hosts,
             missed: self.missed,
+            failed_first_start: self.failed_first_start,
             unexcused: self.unexcused,
             events: set_ups.chain(self.events).collect(),
             drivers: committed_progress(store).await?.into_iter().collect(),

@@ -1,5 +1,6 @@
 //! The first phase of a run: starting the store, and waiting until it serves.
 
+use std::fmt;
 use std::time::Duration;
 
 use agent::{Place, RelativePath};
@@ -20,14 +21,26 @@ use crate::world::blocking;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Why the store did not come up. Any other error of a start is the tester's.
+#[derive(Debug)]
+pub(crate) struct NotUp(pub String);
+
+impl fmt::Display for NotUp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 impl Run {
     pub(crate) async fn start_store(&self) -> Result<()> {
         let plan = &self.run_spec.plan;
         // The groups that wait for no other start alongside the tester's own processes.
         let first = plan.store.groups().into_iter().filter(|group| plan.store.spec(group).after.is_empty());
         let first: Vec<NodeId> = first.flat_map(|group| group.nodes).collect();
+        self.arm_first_start().await?;
         try_join_all(self.machines.layout().places.iter().map(|place| self.start_nodes(place, &first)))
             .await?;
+        self.restart_after_first_crashes().await?;
 
         let slots = [RoleKind::Recorder, RoleKind::Driver, RoleKind::Nemesis, RoleKind::Clock]
             .map(|kind| Slot::all(kind, plan));
@@ -38,7 +51,7 @@ impl Run {
         tokio::select! {
             biased;
             ready = self.retry_if_paused(|| self.prepare(plan.store.ready.start)) => ready?,
-            exit = self.early_exit() => bail!("{exit}"),
+            exit = self.early_exit() => bail!(NotUp(exit)),
         }
         try_join_all(self.machines.layout().places.iter().map(|place| self.end_founding(place))).await?;
         // Flush the disks, or the first power loss could undo the store's whole set-up, which in production would have
@@ -62,7 +75,9 @@ impl Run {
             return Ok(());
         }
         let evidence = self.machines.agent(&place.machine.name)?.act(&nodes, &Action::Start).await?;
-        match nodes.into_iter().zip(evidence).find(|(_, evidence)| !evidence.confirmed) {
+        let crashes = self.first_start_crashes();
+        let may_have_crashed = |node| crashes.iter().any(|(victim, _)| *victim == node);
+        match nodes.into_iter().zip(evidence).find(|(node, it)| !it.confirmed && !may_have_crashed(*node)) {
             Some((node, evidence)) => {
                 bail!("{node} did not start: {}{}", evidence.detail, self.log_tail(node).await)
             }
@@ -88,7 +103,7 @@ impl Run {
         match self.roles.ask(Slot::NEMESIS, &nemesis::FoundCluster, within + ROLE_FAILOVER_TIMEOUT).await?.1 {
             Ok(nemesis::Founding::Done) => {}
             Ok(nemesis::Founding::Interrupted) => bail!(InterruptedSetup),
-            Err(why) => bail!("{why}"),
+            Err(why) => bail!(NotUp(why)),
         }
         let driver = Slot { kind: RoleKind::Driver, index: 0 };
         let extra = Some(driver::extra_registers_timeout(&self.run_spec.plan)).filter(|it| !it.is_zero());
@@ -96,7 +111,7 @@ impl Run {
         match self.roles.ask(driver, &driver::Prepare { within }, limit).await?.1 {
             Prepared::Yes => Ok(()),
             Prepared::Never { why } => bail!("{why}"),
-            Prepared::No { why } => bail!("the store was not ready within {within:?}: {why}"),
+            Prepared::No { why } => bail!(NotUp(format!("the store was not ready within {within:?}: {why}"))),
         }
     }
 
@@ -119,19 +134,17 @@ impl Run {
 
     /// The end of a node's log, to follow a message about the node.
     async fn log_tail(&self, node: NodeId) -> String {
-        let read = async {
-            let (layout, log) = (self.machines.layout(), format!("logs/{node}.log").parse::<RelativePath>()?);
-            let place =
-                layout.places.iter().find(|place| place.nodes.contains(&node)).context("no machine")?;
-            if place.machine.name != self.context.machine {
-                let agent = self.machines.agent(&place.machine.name)?;
-                self.world.download(&agent, &log, &log.under(self.run_dir.folder())).await?;
-            }
-            anyhow::Ok(blocking(|| self.run_dir.log_tail(node))?)
-        };
-        match read.await {
+        match self.last_lines(node).await {
             Ok(lines) => format!("; logs/{node}.log ends:\n{}", lines.join("\n")),
             Err(error) => format!("; logs/{node}.log can't be read: {error:#}"),
         }
+    }
+
+    pub(crate) async fn last_lines(&self, node: NodeId) -> Result<Vec<String>> {
+        let (host, log) = (self.host_of(node)?, format!("logs/{node}.log").parse::<RelativePath>()?);
+        if host.machine().name != self.context.machine {
+            self.world.download(&host, &log, &log.under(self.run_dir.folder())).await?;
+        }
+        Ok(blocking(|| self.run_dir.log_tail(node))?)
     }
 }

@@ -15,6 +15,7 @@ mod drains;
 mod excuses;
 mod faults;
 mod finished;
+mod first_starts;
 mod gaps;
 mod home;
 mod hosts;

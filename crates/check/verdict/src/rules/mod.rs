@@ -79,6 +79,8 @@ pub fn conclude(facts: &Facts, manifest: Option<&Manifest>, analysis: &Analysis)
     withdrawn.extend(restored::withdraw_unexamined(&mut tally, &unexamined));
     let checks = Checks::of(facts, &timeline);
     failures.extend(checks.failures);
+    // Only a start that succeeds with no crash shows that the plan is right.
+    failures.extend(facts.failed_first_start.clone().filter(|_| facts.load.is_some()));
     failures.sort_by_key(|failure| failure.during.until.0);
     let withdrawn = withdrawn.into_iter().map(Reason::suspicion).chain(checks.inconclusive);
     let inconclusive = [inconclusive, checks.unfinished].concat();

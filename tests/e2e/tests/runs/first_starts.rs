@@ -1,0 +1,50 @@
+//! A crash in the middle of a store's first start is the store's to survive, if the plan says so.
+
+use e2e::{Outcome, Setup};
+use results::StoreFailureKind;
+use verdict::Verdict;
+
+/// A node sets its directory up in 100 file operations, which is more than any crash waits for. If it finds that half done,
+/// it first does `if_half_made`. The store then gets the `flags`.
+fn run(if_half_made: &str, flags: &str) -> Outcome {
+    let plan = format!(
+        r#"store.command = ["sh", "-c", """
+            if [ ! -e /data/made ]; then
+                mkdir /config/begun || {{ {if_half_made}; }}
+                for step in $(seq 100); do : > /data/part-$step; done; : > /data/made
+            fi
+            exec faultline-refstore --node={{{{ node.number }}}} --peers=198.18.0.1,198.18.0.2,198.18.0.3 --data=/data {flags}"""]
+        store.persistence = "journal"
+        store.ready.start = "15s"
+        workload.duration = "2s"
+        faults.first_start = "kill""#
+    );
+    Setup::new(&plan).finish()
+}
+
+#[test]
+fn as_root_a_store_that_finishes_a_half_made_directory_passes() {
+    let outcome = run("true", "");
+    outcome.assert_pass();
+    assert!(outcome.has_event("the store survived a kill of"), "{:#?}", outcome.result.events);
+}
+
+#[test]
+fn as_root_a_store_that_refuses_a_half_made_directory_has_failed_and_is_still_tested() {
+    let outcome = run("echo 'panic: half made'; exit 7", "");
+    outcome
+        .assert_because(Verdict::StoreFailure, &["crash in its first start", "exit code 7", "after kill of"]);
+    let [failure] = &outcome.result.store_failures[..] else {
+        panic!("{:#?}", outcome.result.store_failures)
+    };
+    assert_eq!(failure.kind, StoreFailureKind::FirstStart);
+    assert!(failure.log.iter().any(|line| line.contains("half made")), "{failure:#?}");
+    assert!(outcome.result.load.ok > 0 && outcome.result.run_verdict.reasons().len() == 1);
+}
+
+#[test]
+fn as_root_a_plan_that_fails_with_no_crash_too_blames_no_store() {
+    let outcome = run("true", "--no-such-flag");
+    outcome.assert_verdict(Verdict::Invalid);
+    assert_eq!(outcome.result.store_failures, []);
+}
