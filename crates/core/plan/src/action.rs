@@ -99,7 +99,7 @@ impl Store {
             !self.adapter.actions().contains(&name.as_str())
                 || self.groups().iter().any(|group| self.spec(group).actions.contains_key(name))
         };
-        self.action_names().into_iter().filter(is_declared).collect()
+        self.action_names().into_iter().filter(|name| self.require_actions && is_declared(name)).collect()
     }
 
     /// The groups in each of which a [required action](Self::required_actions) must be carried out. Each has its own

@@ -82,6 +82,9 @@ pub struct Store {
     // store's operators run. See journal/operator-actions.md.
     #[serde(default)]
     pub actions: BTreeMap<String, ActionCommands>,
+    /// Whether each declared action must occur. A hunt asks that only of the first run that declares it.
+    #[serde(default = "yes", skip_serializing_if = "Clone::clone")]
+    pub require_actions: bool,
     /// Commands that test the whole cluster after each recovery.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub checks: BTreeMap<String, Check>,

@@ -35,6 +35,9 @@ pub struct Ledger {
     pub(crate) seeds: u64,
     /// How many seeds in a row, from the first, have drawn a plan at speed.
     pub(crate) first_seeds_at_speed: u64,
+    /// For each action that a plan has declared, the seed whose run must carry it out.
+    #[serde(default)]
+    pub(crate) action_owners: BTreeMap<String, u64>,
     /// Whether the search begins no more runs.
     pub(crate) is_closed: bool,
     /// Whether the search's runs are being cancelled, too.

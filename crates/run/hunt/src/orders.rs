@@ -179,6 +179,14 @@ impl Hunt {
             plan.known_failures.retain(|known| !fix.signatures.contains(&known.signature));
             return Order { number, goes_on: !plan.known_failures.is_empty(), plan };
         }
+        // A short run would otherwise spend most of its time on one change of members after another.
+        let mut owns = |action| *self.ledger.action_owners.entry(action).or_insert(plan.seed) == plan.seed;
+        let owned = plan
+            .store
+            .required_actions()
+            .into_iter()
+            .filter(|it| !plan.store.is_at_speed() && owns(it.clone()));
+        plan.store.require_actions &= owned.count() > 0 || plan.store.required_actions().is_empty();
         let (is_first, tally) = (plan.seed == self.first_true_seed(), &self.ledger.tally);
         plans.inform(&mut plan);
         // A short run would spend much of its time on single faults of the kinds that it had yet to confirm.

@@ -654,6 +654,24 @@ fn a_crash_at_speed_is_dropped_only_once_its_replays_have_passed() {
 }
 
 #[test]
+fn only_the_first_run_that_declares_an_action_must_carry_it_out() {
+    struct LaterSeedsRestart(Plan);
+    impl Plans for LaterSeedsRestart {
+        fn with_seed(&self, seed: u64) -> Result<Plan, String> {
+            let mut plan = Plan { seed, ..self.0.clone() };
+            plan.store.actions.extend((seed > 100).then(|| ("restart".to_owned(), Default::default())));
+            Ok(plan)
+        }
+        fn inform(&self, _: &mut Plan) {}
+        fn replay_in(&self, _: &mut Plan) {}
+    }
+    let mut world = World::new(0, settings(100), 1, 0.0);
+    let orders = world.hunt.assign(Duration::ZERO, "machine", 4, &LaterSeedsRestart(world.plans.0.clone()));
+    let required = Vec::from_iter(orders.iter().map(|order| order.plan.store.required_actions().len()));
+    assert_eq!(required, [0, 1, 0, 0]);
+}
+
+#[test]
 fn a_starved_run_is_made_again_although_it_had_a_known_failure_and_that_failure_stands() {
     let against = Some(Build { failures: [(STALE.into(), 1)].into(), ..Build::default() });
     let world = World::new(0, Settings { against, ..settings(200) }, 2, 0.0);

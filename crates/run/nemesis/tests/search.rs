@@ -105,6 +105,29 @@ fn whatever_is_drawn_obeys_the_rules_for_scripts_that_people_write() {
 }
 
 #[test]
+fn an_action_is_timed_by_each_kind_of_work_on_its_own_node_in_scripts_that_can_be_saved() {
+    let mut works = BTreeSet::new();
+    for (seed, nodes) in (0..5).flat_map(|seed| [1, 2, 3, 5].map(|nodes| (seed, nodes))) {
+        let actions = "[store.actions]\nrestart = {}\nflush = { run = ['a'], probe = ['b'] }";
+        let text = format!(
+            "seed = {seed}\nworkload.duration = '10h'\nfaults.kinds = 'all'\n\
+             [store]\nnodes = {nodes}\nport = 1\ncommand = ['db']\nadapter.kind = 'refstore'\n{actions}"
+        );
+        let mut plan = Plan::parse(&text, Path::new("test.toml"), &Overrides::default()).unwrap();
+        let mut scripts = scripts(&plan, 100);
+        scripts.retain(|script| script.name == "action in a transition");
+        for script in &scripts {
+            let action = script.steps.iter().find(|step| step.fault.kind() == FaultKind::Action).unwrap();
+            assert_eq!(action.fault.groups()[0].0, [format!("{}.node", action.at)]);
+            works.insert(action.at.to_string().rsplit_once('-').unwrap().0.to_owned());
+        }
+        plan.faults = Faults { scripts, ..Faults::default() };
+        Plan::parse(&plan.to_toml().unwrap(), Path::new("drawn.toml"), &Overrides::default()).unwrap();
+    }
+    assert_eq!(Vec::from_iter(works), ["catch-up", "rebuild", "start", "task"]);
+}
+
+#[test]
 fn every_region_is_cut_off_whole_and_killed_whole() {
     let regions = "[network]\nbetween_regions.delay = '20ms'\n[network.regions]\nus.nodes = 'n1 n4'\neu.nodes = 'n2 n5'\nap.nodes = 'n3 n6 n7'";
     let scripts = scripts(&plan(1, 7, &format!("kinds = ['partition', 'kill']\n{regions}")), 40);

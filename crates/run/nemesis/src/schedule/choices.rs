@@ -71,6 +71,9 @@ pub(super) enum Axis {
     Background,
     /// Which file an error is aimed at.
     File,
+    /// What a node is doing when an action begins there, and whether its disk is slowed meanwhile.
+    Transition,
+    Stall,
     /// See [`Tally::owes_exposure`].
     OwesExposure,
 }
@@ -106,6 +109,8 @@ impl Axis {
             Clock,
             Background,
             File,
+            Transition,
+            Stall,
             OwesExposure,
         ]
     };
@@ -114,7 +119,8 @@ impl Axis {
     fn interacts_with(self) -> &'static [Axis] {
         use Axis::*;
         match self {
-            Family | Switches | State | File | OwesExposure => &[],
+            Family | Switches | State | File | Transition | OwesExposure => &[],
+            Stall => &[Transition],
             Prelude | LinkFault | DiskFailure | Elections | Vote | LogDamage | CheckpointDamage | Task => &[],
             Lag => &[LagLength],
             LagLength | Victims | SecondRestart | Starts => &[Family],

@@ -7,13 +7,16 @@ use std::fmt::Debug;
 use std::time::Duration;
 
 use history::NodeId;
-use plan::{Anchor, Cue, Cut, Event, Fault, FaultKind, Names, Occurrence, Plan, Role, Script, Shape, Step};
+use plan::{
+    Anchor, Cue, Cut, Event, Fault, FaultKind, Names, Occurrence, Party, Plan, Role, Script, Shape, Step,
+};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use results::journal::Nodes;
 
 use super::choices::{Axis, Tally, label};
+use super::interruptions::Activity;
 use super::knowledge::{ELECTION, Knowledge, whole_milliseconds};
 use super::rare_steps::await_rare_steps;
 use crate::faults;
@@ -293,6 +296,20 @@ impl<'a> Draft<'a> {
         Injected { index, start, end }
     }
 
+    /// Injects `fault` at the `event`, on the node that had it. If none has, nothing is injected.
+    pub fn inject_at_node_of(&mut self, event: &Cue, name: &str, fault: Fault<Nodes>) -> Injected {
+        let injected = self.inject_as(name, fault, event);
+        if let (Anchor::Event(event), step) = (&event.after, &mut self.script.steps[injected.index]) {
+            step.fault = step.fault.map(|_| Names(vec![Party::Node.of(event)]));
+        }
+        injected
+    }
+
+    /// Has `step` begin only `at` that cue.
+    pub fn put_off(&mut self, step: &Injected, at: &Cue) {
+        self.script.steps[step.index].at = at.clone();
+    }
+
     pub fn heal(&mut self, step: &Injected, until: &Cue) {
         let step = &mut self.script.steps[step.index];
         step.until = until.clone();
@@ -370,6 +387,15 @@ impl<'a> Draft<'a> {
         let on = Occurrence::Node { nodes: self.names(nodes), matches, nth: 1, hold: false };
         let (within, deadline) = (self.checkpoint_limit(), Some(deadline.clone()));
         Some(self.add_event("task", Event { on, from: from.clone(), within, deadline }))
+    }
+
+    /// When one of `nodes` reaches a step of this `activity`, where it waits for the faults that begin then. The wait is a
+    /// placeholder for any event, and has the activity's name.
+    pub fn step_of(&mut self, activity: Activity, nodes: &Nodes, from: &Cue, deadline: &Cue) -> Cue {
+        let (matches, hold) = (vec!["*".to_owned()], self.kinds.contains(&FaultKind::Pause));
+        let on = Occurrence::Node { nodes: self.names(nodes), matches, nth: 1, hold };
+        let (within, deadline) = (self.plan.store.ready.heal, Some(deadline.clone()));
+        self.add_event(activity.name(), Event { on, from: from.clone(), within, deadline })
     }
 
     /// When one of `nodes` has written to a file, or else after `limit`.

@@ -17,6 +17,7 @@ use super::failovers::{self, conclude, followers_with_a_quorum};
 use super::interruptions::{Activity, crash_repeatedly, disturb_start, sweep_start, tear_a_write};
 use super::rejoin::Rejoin;
 use super::rotation::quorum_rotation;
+use super::timed_actions::action_in_a_transition;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Family {
@@ -34,12 +35,13 @@ pub(super) enum Family {
     Restart,
     DegradedService,
     DisturbedMaintenance,
+    ActionInATransition,
     RandomOverlap,
 }
 
 impl Family {
     /// Each family's share of the episodes, relative to the others that the plan and the store allow.
-    pub const WEIGHTS: [(Family, f64); 11] = [
+    pub const WEIGHTS: [(Family, f64); 12] = [
         (Family::QuorumRotation, 5.0),
         (Family::DamagedCarrier, 3.2),
         (Family::InterruptedElection, 2.0),
@@ -50,6 +52,7 @@ impl Family {
         (Family::Restart, 5.5),
         (Family::DegradedService, 1.7),
         (Family::DisturbedMaintenance, 6.0),
+        (Family::ActionInATransition, 4.0),
         (Family::RandomOverlap, 0.4),
     ];
 
@@ -66,6 +69,7 @@ impl Family {
             Family::Restart => "restart",
             Family::DegradedService => "degraded service",
             Family::DisturbedMaintenance => "disturbed maintenance",
+            Family::ActionInATransition => "action in a transition",
             Family::RandomOverlap => "random overlap",
         }
     }
@@ -85,6 +89,7 @@ impl Family {
             Family::DegradedService => degraded_service(draft),
             Family::DisturbedMaintenance if draft.chance(0.6) => interrupted_actions(draft),
             Family::DisturbedMaintenance => disturbed_action(draft),
+            Family::ActionInATransition => action_in_a_transition(draft),
             Family::RandomOverlap => random_overlap(draft),
         }
     }

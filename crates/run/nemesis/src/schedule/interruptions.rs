@@ -27,7 +27,7 @@ const ERROR_LENGTH: Duration = Duration::from_millis(60);
 const OUTSIDE_DATA: &str = "* /*";
 
 /// What a node is doing when an event of its own is to time a fault. The step is named after it.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Activity {
     /// Saving a client's write.
     Request,
@@ -45,7 +45,7 @@ pub(super) enum Activity {
 }
 
 impl Activity {
-    fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Activity::Request => "request",
             Activity::Task => "task",

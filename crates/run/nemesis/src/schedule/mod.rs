@@ -31,6 +31,7 @@ mod rotation;
 mod rounds;
 mod search;
 mod situation;
+mod timed_actions;
 mod transitions;
 
 use std::time::Duration;

@@ -142,10 +142,13 @@ impl Planner<'_> {
         for _ in 0..passes {
             let next = match target.form {
                 Form::Coordinated => self.add_coordinated_pass(target, &from, &mut is_outlasted),
-                Form::Local => {
-                    self.add_local_pass(target, &Class::AT_LINES, 1 + usize::from(!target.is_minor), &from)
-                }
-                Form::Task => self.add_local_pass(target, &[Class::Crash], 1, &from),
+                Form::Local => self.add_local_pass(
+                    target,
+                    &Class::at_lines_with_actions(),
+                    1 + usize::from(!target.is_minor),
+                    &from,
+                ),
+                Form::Task => self.add_local_pass(target, &[Class::Crash, Class::Maintenance], 1, &from),
             };
             let gap =
                 if target.form == Form::Task { self.steps.elections([TASK_GAP; 2]) } else { Duration::ZERO };
@@ -223,7 +226,7 @@ impl Planner<'_> {
                 !(must_survive && hit.effect.class.is_terminal())
                     && hits.iter().all(|&other| may_follow(other, hit) || may_follow(hit, other))
             };
-            hits.extend(self.plan(target, &Class::AT_LINES, fits));
+            hits.extend(self.plan(target, &Class::at_lines_with_actions(), fits));
         }
         hits.sort_by_key(|hit| hit.place);
         hits

@@ -120,7 +120,7 @@ impl Transitions {
 
     /// The earlier tasks from which to expect the next. A long absence may need a snapshot where a short one does not, and a
     /// node saves a snapshot that it is sent much as it saves its own.
-    fn tasks_like(&self, cause: Cause, is_long: bool) -> Vec<&Task> {
+    pub(super) fn tasks_like(&self, cause: Cause, is_long: bool) -> Vec<&Task> {
         let mut tasks: Vec<&Task> = self.behaviour.tasks(cause).collect();
         if cause == Cause::Absence {
             let longest = tasks.iter().map(|task| task.absence).max().unwrap_or(Duration::ZERO);
@@ -280,7 +280,12 @@ fn cause_of(script: &Script, index: usize) -> Option<(Cause, bool)> {
     let is_damaged = script.steps[..index]
         .iter()
         .any(|earlier| earlier.fault.kind().damages_disk() && earlier.fault.groups() == step.fault.groups());
-    match step.name.as_ref()?.rsplit_once('-')?.0 {
+    cause_named(step.name.as_ref()?, is_damaged)
+}
+
+/// The same for a step or an event that has an activity's `name`, and a number.
+pub(super) fn cause_named(name: &str, is_damaged: bool) -> Option<(Cause, bool)> {
+    match name.rsplit_once('-')?.0 {
         "task" => Some((Cause::Load, false)),
         "action" => Some((Cause::Action, false)),
         "start" => Some((Cause::Restart, false)),

@@ -22,11 +22,13 @@ pub(super) enum Class {
     OthersAreCutOff,
     OthersStall,
     MessageLost,
+    /// An operator acts on the node.
+    Maintenance,
     /// Lasts for a whole occurrence, and holds none of it up.
     Backdrop,
     /// Goes with another fault, so that a deadline by the wall clock passes in the middle of the step.
     Clock,
-    /// The only class for file operations.
+    /// The only class of fault for file operations.
     Crash,
 }
 
@@ -36,6 +38,11 @@ impl Class {
         use Class::*;
         [NodeCrashes, NodeIsReplaced, NodeStalls, OthersCrash, OthersAreCutOff, OthersStall, MessageLost]
     };
+
+    /// Those, and the class that only a plan with operator actions has.
+    pub fn at_lines_with_actions() -> Vec<Class> {
+        [&Class::AT_LINES[..], &[Class::Maintenance]].concat()
+    }
 
     /// Whether a coordinator is likely to lose its place, so that its successor abandons the transition.
     pub fn is_terminal(self) -> bool {
@@ -97,7 +104,7 @@ const ROUND_TRIP: [f64; 2] = [0.15, 0.3];
 /// Too short for a node to be replaced, and long enough for it.
 const BRIEF: [f64; 2] = [0.4, 0.8];
 pub(super) const LONG: [f64; 2] = [1.4, 2.2];
-const SEVERAL_STEPS: [f64; 2] = [1.8, 2.6];
+pub(super) const SEVERAL_STEPS: [f64; 2] = [1.8, 2.6];
 const WHOLE_TRANSITION: [f64; 2] = [3.0, 4.5];
 
 const fn effect(
@@ -173,6 +180,8 @@ pub(super) static EFFECTS: &[Effect] = {
         effect("lost-reply", MessageLost, [1.0, 0.7], Partition, Inbound, ROUND_TRIP).then(Reset),
         effect("resets", MessageLost, [2.5, 1.5], ConnectionReset, All, INSTANT),
         effect("half-open", MessageLost, [0.3, 0.3], HalfOpen, Node, BRIEF),
+
+        effect("action", Maintenance, [6.0, 8.0], Action, Node, INSTANT),
 
         effect("stale-router", Backdrop, [5.0, 0.0], Partition, BystanderFromFollowers, WHOLE_TRANSITION),
         effect("lagging-replica", Backdrop, [2.5, 0.0], Partition, Bystander, WHOLE_TRANSITION),

@@ -7,6 +7,7 @@
 //!
 //! See journal/transitions.md for what each part gains.
 
+mod actions;
 mod chains;
 mod crash_points;
 mod effects;
@@ -31,6 +32,8 @@ use serde::{Deserialize, Serialize};
 use self::chains::Chains;
 use self::haste::Haste;
 
+pub(super) use self::actions::actions_of_a_node;
+
 pub(super) const SCRIPT_NAME: &str = "disturbed transitions";
 const LARGEST_GROUP: u16 = 5;
 
@@ -54,7 +57,7 @@ impl Setting<'_> {
         let store = &self.plan.store;
         let is_repaired = kind.damages_disk() && store.tolerates.repairs && store.groups().len() == 1;
         self.kinds.contains(&kind)
-            && kind != FaultKind::Action
+            && (kind != FaultKind::Action || !actions_of_a_node(self.plan).is_empty())
             && store.nodes > 1
             && victims <= store.max_victims(kind)
             && (!store.is_damaged_by(kind) || is_repaired)
@@ -98,6 +101,7 @@ impl Transitions {
         steps::count_tries(episode, &mut self.tries);
         self.haste.observe(episode);
         self.count_crash_points(episode);
+        self.count_timed_action(episode);
         if let Some(Ending::Recovered(at)) = episode.ending {
             self.run = Some(Interval { from: self.run.map_or(episode.began, |run| run.from), until: at });
             self.spent += if episode.name == SCRIPT_NAME { at.since(episode.began) } else { Duration::ZERO };
@@ -148,6 +152,7 @@ impl Transitions {
             Some(own) => *script = own,
             None => {
                 self.narrow_placeholders(script, rng);
+                self.narrow_timed_action(script, setting.plan, rng);
                 chains.add_to(script, rng);
             }
         }

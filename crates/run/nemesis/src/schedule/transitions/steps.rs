@@ -14,10 +14,10 @@ use results::events::{LEADER_CHANGE, LOG_LINES, PLACEMENT_CHANGE};
 use results::journal::Episode;
 
 use super::chains::LONGEST_EPISODE;
-use super::effects::{Class, EFFECTS, Effect, Ending, LONG, Victims};
+use super::effects::{Class, EFFECTS, Effect, Ending, LONG, SEVERAL_STEPS, Victims};
 use super::needs::Hit;
 use super::targets::Target;
-use super::{Setting, Tries};
+use super::{Setting, Tries, actions_of_a_node};
 use crate::faults::log_uniform;
 use crate::schedule::draw;
 
@@ -150,7 +150,12 @@ impl Steps<'_> {
         let name = format!("{label}-{}", self.script.steps.len() + 1);
         let [start, end] = [Anchor::Start(name.clone()), Anchor::End(name.clone())].map(Cue::from);
         // A disk's fault begins only with the node's next request.
-        let within = Some(if fault.kind().needs_fuse() { PROMPT * 3 } else { PROMPT });
+        let within = Some(match fault.kind() {
+            kind if kind.needs_fuse() => PROMPT * 3,
+            // This is also how long an action has to finish.
+            FaultKind::Action => self.elections(SEVERAL_STEPS),
+            _ => PROMPT,
+        });
         self.script.steps.push(Step { name: Some(name), within, ..Step::new(at, start.plus(length), fault) });
         [start, end]
     }
@@ -209,6 +214,9 @@ impl Steps<'_> {
         let mut fault =
             draw::fault(plan, kind, [NodeId(0)].into(), Shape::Isolate, self.rng).map(|_| victims.clone());
         match &mut fault {
+            Fault::Action { name, .. } => {
+                *name = actions_of_a_node(plan).into_iter().choose(self.rng).unwrap_or_default()
+            }
             _ if plan.faults.tuned_size(kind).is_some() => {}
             Fault::CrashPoint { at, except, nth, .. } => {
                 (*at, *except) = (vec!["*".to_owned()], vec![format!("{LOG_LINES}*")]);

@@ -432,3 +432,47 @@ fn two_runs_that_are_merged_and_condensed_still_have_the_same_transitions_in_hal
     let [whole, part] = [&learned, &condensed].map(|it| serde_json::to_string(&it.behaviour).unwrap().len());
     assert!(2 * part < whole, "{part} of {whole}");
 }
+
+const OPERATOR: &str =
+    "faults.kinds = 'all'\nstore.actions = { restart = {}, flush = { run = ['a'], probe = ['b'] } }";
+
+#[test]
+fn each_step_of_a_move_meets_an_action_on_its_own_node() {
+    let simulation = Simulation::new(1, 2000, OPERATOR).run_for(600);
+    let places = simulation.hits().into_iter().filter(|(.., effect)| effect.class == Class::Maintenance);
+    assert_eq!(BTreeSet::from_iter(places.map(|(_, place, _)| place)).len(), MOVE.len());
+    for step in simulation.own_episodes().flat_map(|episode| &episode.script.steps) {
+        if let (Fault::Action { nodes, .. }, Anchor::Event(event)) = (&step.fault, &step.at.after) {
+            assert_eq!(nodes.0, [format!("{event}.node")]);
+        }
+    }
+}
+
+#[test]
+fn a_timed_action_is_given_each_pair_of_an_action_and_a_step_in_turn() {
+    let mut simulation = Simulation::new(1, 2000, OPERATOR).run_for(20);
+    let mut pairs = BTreeSet::new();
+    for _ in 0..60 {
+        let on = Occurrence::Node {
+            nodes: Names(vec!["n1".into()]),
+            matches: vec!["*".into()],
+            nth: 1,
+            hold: false,
+        };
+        let event = Event { on, from: Cue::default(), within: Duration::from_secs(1), deadline: None };
+        let (at, action) = (
+            Cue::from(Anchor::Event("task-1".into())),
+            Fault::Action { name: String::new(), nodes: Names(vec!["task-1.node".into()]) },
+        );
+        let step = Step { name: Some("timed-action-1".into()), ..Step::new(at.clone(), at, action) };
+        let mut script =
+            Script { events: [("task-1".into(), event)].into(), steps: vec![step], ..Script::default() };
+        simulation.transitions.narrow_timed_action(&mut script, &simulation.plan, &mut simulation.rng);
+        let episode = simulation.carry_out(script);
+        simulation.transitions.count_timed_action(&episode);
+        let Fault::Action { name, .. } = &episode.script.steps[0].fault else { unreachable!() };
+        pairs.extend(episode.waits[0].found.clone().map(|(_, step)| (name.clone(), step)));
+    }
+    let of_checkpoints = pairs.iter().filter(|(_, step)| CHECKPOINT.contains(&step.as_str()));
+    assert!(of_checkpoints.count() == 2 * CHECKPOINT.len(), "{pairs:#?}");
+}
