@@ -127,6 +127,9 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Teams that attack each other](role-isolation.md) | Tester processes run without root, and the agent derives every path |
 | [Hunts on a fleet](dense-hunts.md) | Local runs on borrowed machines, any of which can coordinate |
 | [A load for each run](drawn-loads.md) | Bursts and idle stretches only add to what a pass needs |
+| [Actions at a transition's steps](timed-actions.md) | The least tried pair of a step and an action, with the node's disk slowed |
+| [A crash in the first start](first-start.md) | Opt-in, and blamed only if a start with no crash succeeds |
+| [After a missed recovery](after-a-missed-recovery.md) | One grace period, and then short final reads |
 | [A hunt as a gate for CI](gate.md) | Fisher's exact test says when a failure is gone |
 
 ## Performance

@@ -142,6 +142,10 @@ impl Run {
 
     /// Makes any retries that are still owed, and reads every key that has had no final read `since` then.
     pub(crate) async fn read_everything(&self, since: Time) -> Result<()> {
+        if self.state().is_unrecovered {
+            // A driver that misses this only waits for longer.
+            self.roles.poll(RoleKind::Driver, &driver::Unrecovered, REPORT_TIMEOUT).await;
+        }
         let silent = &self.retry_unserved().await? | &self.read_old_keys().await?;
         if self.run_spec.plan.workload.model.properties().needs_drain {
             self.drain().await?;
@@ -185,14 +189,17 @@ impl Run {
     }
 
     fn require_answers(&self, silent: &BTreeSet<NodeId>) -> Result<()> {
+        let plan = &self.run_spec.plan;
+        let timeout = driver::final_reads_timeout(plan, self.state().is_unrecovered);
         let lost = self.state().harm.map(|harm| results::journal::names(&harm.lost).join(" "));
         let cause =
             lost.filter(|lost| !lost.is_empty()).map(|lost| format!(", after an incident had taken {lost}"));
         ensure!(
             silent.is_empty(),
-            "{} did not answer the final reads for {:?} (tester.final_reads_timeout){}",
+            "{} did not answer the final reads for {:?}{}{}",
             silent.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "),
-            self.run_spec.plan.tester.final_reads_timeout,
+            timeout,
+            if timeout == plan.tester.final_reads_timeout { " (tester.final_reads_timeout)" } else { "" },
             cause.unwrap_or_default()
         );
         Ok(())

@@ -336,8 +336,8 @@ impl Run {
             "the store did not recover after the last fault: {}",
             healed.detail
         );
-        let healed = self.stamp().await?;
-        self.update_state(|state| state.healed = Some(healed)).await
+        let (is_unrecovered, healed) = (!healed.confirmed && !is_harmed, self.stamp().await?);
+        self.update_state(|state| (state.healed, state.is_unrecovered) = (Some(healed), is_unrecovered)).await
     }
 
     /// Whether to make the final reads although the store did not recover. That already rules out a pass, and

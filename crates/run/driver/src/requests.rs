@@ -88,6 +88,19 @@ pub struct Stop {
     pub is_hurried: bool,
 }
 
+/// The store has had all its time to recover, and has not. The final reads then give up on a silent node
+/// [sooner](final_reads_timeout).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Unrecovered;
+
+/// For how long a node may answer none of the final reads. An [`Unrecovered`] store's run can't pass, so only the nodes that
+/// still serve are worth a wait.
+pub fn final_reads_timeout(plan: &plan::Plan, is_unrecovered: bool) -> Duration {
+    let (whole, short) =
+        (plan.tester.final_reads_timeout, Duration::from_secs(5).max(3 * plan.workload.timeout));
+    if is_unrecovered { whole.min(short) } else { whole }
+}
+
 /// Lets the checkers read the driver's stream up to now, without waiting for its next two clock exchanges.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Publish;
@@ -187,6 +200,7 @@ rpc::requests! {
     Prepare => Prepared, within LONG_CALL_TIMEOUT;
     Begin => RecentActivity;
     Burst => ();
+    Unrecovered => ();
     Pacing => ();
     Owed => ();
     Shares => f64;

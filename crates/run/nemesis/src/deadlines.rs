@@ -14,6 +14,7 @@ use crate::schedule::Schedule;
 /// or the drivers stall. A night has thousands of faults, so the load is extended for a retry if necessary.
 pub(crate) const MAX_RETRIES: u32 = 3;
 const MAX_MACHINE_OUTAGE: Duration = Duration::from_secs(15 * 60);
+const MIN_GRACE_AFTER_A_MISS: Duration = Duration::from_secs(10);
 /// Enough operations that even a kind with 2% of the mix is among them, or this long if that is shorter.
 const FAULT_FREE_SAMPLE: (u32, Duration) = (1000, Duration::from_secs(1));
 
@@ -28,6 +29,15 @@ pub(crate) fn min_fault_free(plan: &Plan) -> Duration {
 /// How long the nemesis waits for every node to be back and the store to be ready. A longer run is worth a longer wait.
 pub fn outage_timeout(plan: &Plan) -> Duration {
     plan.workload.duration.clamp(MIN_MACHINE_OUTAGE, MAX_MACHINE_OUTAGE).saturating_add(plan.store.ready.heal)
+}
+
+/// How much longer a store that has missed its limit has to become ready, until the run reads what it can and ends. One
+/// that is only slow may yet show a violation, and the longer the run, the more that is worth. If the plan lists the miss
+/// as known, a late recovery also saves the run's verdict on new failures. See journal/after-a-missed-recovery.md.
+pub(crate) fn grace_after_a_miss(plan: &Plan) -> Duration {
+    let limit = plan.store.ready.heal;
+    let of_limit = if verdict::known::lists_missed_recovery(plan) { limit } else { limit / 4 };
+    MIN_GRACE_AFTER_A_MISS.max(of_limit).max(plan.workload.duration / 10)
 }
 
 /// How long the answer to [`Finish`](crate::Finish) may take. The store may first have to recover from an episode, or

@@ -94,7 +94,7 @@ impl Nemesis {
                 .or(self.executor.invalid_reason.get())
                 .filter(|_| !self.executor.harm.initialized())
                 .cloned(),
-            has_given_up: self.executor.given_up.initialized(),
+            has_given_up: self.executor.given_up.initialized() || self.executor.is_overdue_for_good(),
             failures: self.executor.failed_checks.added_to(self.executor.failures.summary()),
             is_load_paused: self.executor.windows.is_load_paused(),
             burst_until: self.executor.bursts.until(self.executor.cluster.now().latest),

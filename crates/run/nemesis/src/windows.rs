@@ -42,6 +42,8 @@ struct State {
     /// A window that a predecessor left open.
     inherited: Option<Inherited>,
     stopped_waiting: Option<Time>,
+    /// When this nemesis first stopped waiting for a store that has not been ready since.
+    overdue_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +91,7 @@ impl Windows {
             watched,
             inherited,
             stopped_waiting,
+            overdue_since: None,
         });
         Ok(Windows { cluster, log, appended: Notify::new(), pauses: watch::Sender::new(()), state })
     }
@@ -140,7 +143,7 @@ impl Windows {
             let from = wait_pace::later(opened, since.unwrap_or(now.earliest));
             self.append(Interval { from, until: now.latest }, why);
         }
-        state.ready = None;
+        (state.ready, state.overdue_since) = (None, None);
     }
 
     /// When this nemesis opened its latest window.
@@ -176,6 +179,7 @@ impl Windows {
     /// The store has said yes to a check that was `asked` then.
     pub fn note_ready(&self, asked: Time) {
         let (mut state, until) = (self.state.lock(), self.cluster.now().latest);
+        state.overdue_since = None;
         if state.is_open || state.inherited.is_some() {
             self.log_refusals(&mut state, asked);
             state.ready = state.ready.or(state.is_open.then_some(until));
@@ -221,7 +225,13 @@ impl Windows {
     pub async fn stop_waiting(&self, detail: String) {
         self.append_now(ServiceEvent::StoppedWaiting { detail });
         self.flush().await;
-        self.state.lock().stopped_waiting = Some(self.cluster.now().latest);
+        let (mut state, now) = (self.state.lock(), Some(self.cluster.now().latest));
+        state.stopped_waiting = now;
+        state.overdue_since = state.overdue_since.or(now.filter(|_| state.ready.is_none()));
+    }
+
+    pub fn overdue_since(&self) -> Option<Time> {
+        self.state.lock().overdue_since
     }
 
     /// When the nemesis last did.

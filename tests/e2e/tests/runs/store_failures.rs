@@ -93,6 +93,25 @@ fn assert_loss_is_found(workload: &str) {
     assert_eq!((missed.nodes.join(" "), missed.context()), ("n3".into(), "after kill of n1 n2 n3".into()));
 }
 
+/// The final reads could wait ten minutes for n3, which is longer than a test may take.
+#[test]
+fn as_root_a_run_ends_soon_after_a_node_fails_to_recover_and_still_reads_the_others() {
+    let plan = format!(
+        r#"store.command = ["sh", "-c", """
+            mkdir /var/started && exec {REFSTORE}
+            [ {{{{ node.number }}}} = 3 ] && exec sleep 1000
+            exec faultline-refstore --node={{{{ node.number }}}} --peers=198.18.0.1,198.18.0.2 --data=/var/new"""]
+        store.ready.heal = "3s"
+        tester.final_reads_timeout = "10m"
+        workload = {{ duration = "100s", keys = 100000, distribution = "uniform", mix = {{ write = 1 }} }}
+        faults = {{ kinds = ["kill"], tune.kill.targets = ["all"] }}"#
+    );
+    let outcome = Setup::new(&plan).finish();
+    outcome.assert_verdict(Verdict::Violation);
+    assert!(outcome.result.store_failures.iter().any(|failure| failure.kind == StoreFailureKind::NoRecovery));
+    assert!(outcome.result.load.seconds < 100.0, "{:?}", outcome.result.load);
+}
+
 /// Linux never ends a timer early, so this store is correct.
 #[test]
 fn as_root_a_crash_at_a_timer_that_a_slow_clock_ended_early_is_not_the_stores() {

@@ -1,7 +1,7 @@
 //! What all the calls of one driver share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use adapters::{Adapter, AdapterFailure, Client, Failure, Received};
@@ -79,9 +79,15 @@ pub struct WorkerContext {
     pub share: Mutex<f64>,
     /// When the latest [`Burst`](crate::Burst) ends.
     pub burst_until: Mutex<Option<Instant>>,
+    /// See [`Unrecovered`](crate::Unrecovered).
+    pub is_unrecovered: AtomicBool,
 }
 
 impl WorkerContext {
+    pub fn final_reads_timeout(&self, plan: &plan::Plan) -> Duration {
+        crate::final_reads_timeout(plan, self.is_unrecovered.load(Ordering::Relaxed))
+    }
+
     /// How fast the controller wants this driver's load now.
     pub fn tempo(&self) -> Tempo {
         Tempo { share: *self.share.lock(), burst_until: *self.burst_until.lock() }

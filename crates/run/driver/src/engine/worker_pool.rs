@@ -106,6 +106,10 @@ impl WorkerPool {
         }
     }
 
+    pub fn final_reads_timeout(&self, plan: &plan::Plan) -> Duration {
+        self.worker_context.final_reads_timeout(plan)
+    }
+
     pub fn scoreboard(&self) -> &Scoreboard {
         &self.scoreboard
     }

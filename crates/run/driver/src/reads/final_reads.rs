@@ -70,9 +70,15 @@ struct Reading {
 }
 
 impl FinalReads {
-    /// Goes on without the nodes that are `silent`, and without any that answers nothing for the plan's
-    /// `final_reads_timeout`, since the others may still show a lost write.
-    pub fn new(keys: Vec<u64>, silent: BTreeSet<NodeId>, plan: &Plan, lanes: &Lanes) -> FinalReads {
+    /// Goes on without the nodes that are `silent`, and without any that answers nothing for that
+    /// `timeout`, since the others may still show a lost write.
+    pub fn new(
+        keys: Vec<u64>,
+        silent: BTreeSet<NodeId>,
+        timeout: Duration,
+        plan: &Plan,
+        lanes: &Lanes,
+    ) -> FinalReads {
         let serves = plan.serves();
         let reading = |(index, key): (usize, u64)| {
             let mut unasked: VecDeque<NodeId> = lanes.nodes_of(Key(key)).iter().copied().collect();
@@ -88,7 +94,7 @@ impl FinalReads {
             unanswered_since: FxHashMap::default(),
             windows: FxHashMap::default(),
             serves,
-            timeout: plan.tester.final_reads_timeout,
+            timeout,
         }
     }
 

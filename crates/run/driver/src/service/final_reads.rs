@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use adapters::Key;
 use anyhow::Context;
 use history::NodeId;
 use tokio::time::Instant;
 
-use crate::{Disturbances, HasUnanswered, ReadFinally, ReadSettled, Reconnect};
+use crate::{Disturbances, HasUnanswered, ReadFinally, ReadSettled, Reconnect, Unrecovered};
 
 use super::Driver;
 
@@ -24,6 +25,11 @@ impl Driver {
         let silent = self.or_die(workload.read_finally(keys, silent).await)?;
         self.flush().await?;
         Ok(silent)
+    }
+
+    pub(super) async fn note_unrecovered(self: Arc<Self>, _: Unrecovered) -> anyhow::Result<()> {
+        self.worker_context.is_unrecovered.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     pub(super) async fn read_settled(self: Arc<Self>, _: ReadSettled) -> anyhow::Result<()> {

@@ -123,6 +123,7 @@ async fn serve_as_given(
         .on(Driver::retry_unserved)
         .on(Driver::retry_writes)
         .on(Driver::untried_writes)
+        .on(Driver::note_unrecovered)
         .on(Driver::read_finally)
         .on(Driver::read_settled)
         .on(Driver::note_disturbances)
@@ -283,6 +284,7 @@ impl Driver {
             adapter_delay: Default::default(),
             share: 1.0.into(),
             burst_until: None.into(),
+            is_unrecovered: AtomicBool::new(false),
         });
         let writer = Writer::open(context, settings.policy, settings.recorded_workers()?, clock).await?;
         let handles: Vec<_> = numbers.map(|number| writer.handle(number)).collect();

@@ -10,6 +10,7 @@ use results::journal::Nodes;
 use sandbox::Evidence;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::deadlines::grace_after_a_miss;
 use crate::executor::Executor;
 use crate::retries::retry_for;
 use crate::wait_pace::{self, Health, Pace, later};
@@ -125,11 +126,19 @@ impl Executor {
                 }
             }
         };
+        let overdue = async {
+            while !self.is_overdue_for_good() {
+                sleep(WATCH_INTERVAL).await;
+            }
+            // The store may have recovered since it was last asked.
+            self.check_ready_for(limit / 16).await.unwrap_or_else(|error| Executor::unready(limit, &error))
+        };
         let ready = async {
             tokio::select! {
                 biased;
                 ready = under_load => ready,
                 ready = alone => ready,
+                ready = overdue => ready,
             }
         };
         self.noting_held_checks(Box::pin(ready)).await
@@ -191,6 +200,12 @@ impl Executor {
         if !verdict::known::lists_missed_recovery(&self.plan) {
             self.invalid_reason.set(why).ok();
         }
+    }
+
+    /// Whether the store has missed its limit, and has stayed unready for so long since that the run is to end.
+    pub(crate) fn is_overdue_for_good(&self) -> bool {
+        let is_over = |missed| self.cluster.now().latest.since(missed) >= grace_after_a_miss(&self.plan);
+        self.windows.overdue_since().is_some_and(is_over) && !self.machine_monitor.is_alarmed()
     }
 
     /// Once a miss has decided the run, to wait in each later window would only delay a violation. A known miss

@@ -294,6 +294,11 @@ impl<M: Listed> Session<M> {
             .unwrap_or_else(|| *lanes.nodes_of(group).choose(&mut self.rng).expect("every shard has a node"))
     }
 
+    /// See [`Unrecovered`](crate::Unrecovered).
+    pub fn is_unrecovered(&self) -> bool {
+        self.shared.worker_context.is_unrecovered.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Whether the load has ended and every fault is healed.
     pub fn is_healed(&self) -> bool {
         self.phase.load.is_none()

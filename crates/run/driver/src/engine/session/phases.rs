@@ -273,7 +273,8 @@ impl<W: SessionWorkload> Workload for Sessions<W> {
         // The checkers keep retired groups on disk, in about this order.
         keys.sort_unstable();
         let unread = Arc::new(Unread(Mutex::new(keys.into_iter().map(Key).collect())));
-        let (over, limit) = (CancellationToken::new(), self.settings.plan.tester.final_reads_timeout);
+        let (over, limit) =
+            (CancellationToken::new(), self.shared.worker_context.final_reads_timeout(&self.settings.plan));
         let progress = Arc::new(Notify::new());
         let phase = Phase { over: over.clone(), progress: progress.clone(), ..Phase::default() };
         let give_up = async {

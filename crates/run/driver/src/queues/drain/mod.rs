@@ -142,14 +142,8 @@ impl<'a> Drain<'a> {
         resumed: Option<CancellationToken>,
     ) -> Drain<'a> {
         let (redelivery, deliveries) = (redelivery_time(&plan.workload), Deliveries::new(plan));
-        Drain {
-            worker_pool,
-            down,
-            resumed,
-            redelivery,
-            limit: plan.tester.final_reads_timeout + redelivery,
-            deliveries,
-        }
+        let limit = worker_pool.final_reads_timeout(plan) + redelivery;
+        Drain { worker_pool, down, resumed, redelivery, limit, deliveries }
     }
 
     /// Most of a long run's FIFO queues were emptied during the load, and each node's answer that they still are binds it.

@@ -110,7 +110,9 @@ impl Logs {
 
     /// How many replicas of each partition a final read waits for. The verdict judges those that never come back.
     fn awaited_replicas(&self, session: &LogSession, topic: Key) -> usize {
-        let is_waiting = session.is_healed() && self.batch_began.lock().elapsed() < self.replica_wait;
+        let is_waiting = session.is_healed()
+            && !session.is_unrecovered()
+            && self.batch_began.lock().elapsed() < self.replica_wait;
         self.replication.get().filter(|_| is_waiting).map_or(0, |&all| all.min(session.nodes_of(topic).len()))
     }
 
