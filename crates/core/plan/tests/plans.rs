@@ -171,8 +171,13 @@ fn parse_groups(text: &str) -> Result<Plan, String> {
 /// A drawn transfer could never be confirmed, which would make the run invalid.
 #[test]
 fn leadership_is_not_transferred_in_a_store_of_one_node() {
-    let actions =
-        |size| Vec::from_iter(example("etcd-hunt.toml", &vars(&[("size", size)])).store.action_names());
+    let actions = |size| {
+        Vec::from_iter(
+            example("etcd-hunt.toml", &vars(&[("size", size), ("operator", "maintains")]))
+                .store
+                .action_names(),
+        )
+    };
     assert_eq!(actions("1"), ["compact", "defragment"]);
     assert_eq!(actions("3"), ["compact", "defragment", "transfer-leader"]);
 }
