@@ -7,7 +7,7 @@ use anyhow::Result;
 use controller::Mode;
 use coordination::RunId;
 use serde::Serialize;
-use simulated_run::{Difference, Pinned, first_difference};
+use simulated_run::{Difference, Pinned, changed_system_files, first_difference};
 use verdict::{RunDir, RunResult, Verdict};
 
 use crate::claim::{Claim, Purpose};
@@ -79,19 +79,22 @@ pub fn run(Arguments { folder, out }: Arguments, output: Output) -> Result<ExitC
         identical: first_difference.is_none(),
         original_trace,
         first_difference,
-        changed: changes(&pinned)?,
+        changed: changes(&pinned, &run_dir, &replay_dir)?,
     };
     output.print(&replayed, || render(&replayed, &result))?;
     Ok(ExitCode::from(if replayed.identical { replayed.verdict.exit_code() } else { verdict::EXIT_INTERNAL }))
 }
 
-fn changes(pinned: &Pinned) -> Result<Vec<String>> {
+fn changes(pinned: &Pinned, run: &RunDir, replay: &RunDir) -> Result<Vec<String>> {
     let build = &pinned.inputs.build;
     let of_build = (build != BUILD)
         .then(|| format!("the run was made by build {build} of Faultline, and this is {BUILD}"));
     let of_files =
         pinned.changed_files()?.into_iter().map(|name| format!("simulation/files/{name} has been changed"));
-    Ok(of_build.into_iter().chain(of_files).collect())
+    let of_system = changed_system_files(run, replay)
+        .into_iter()
+        .map(|path| format!("{path} is not the one that the run had"));
+    Ok(of_build.into_iter().chain(of_files).chain(of_system).collect())
 }
 
 fn render(replayed: &Replayed, result: &RunResult) -> String {

@@ -17,6 +17,8 @@ pub struct Interrupts {
     hangup: Option<Signal>,
     /// `None` after the first interrupt of any kind.
     cancel: Option<CancellationToken>,
+    /// Whether any of the interrupts so far was a signal.
+    pub has_had_signal: bool,
 }
 
 impl Interrupts {
@@ -27,6 +29,7 @@ impl Interrupts {
             quit: if_local(SignalKind::quit())?,
             hangup: if_local(SignalKind::hangup())?,
             cancel,
+            has_had_signal: false,
         })
     }
 
@@ -35,16 +38,16 @@ impl Interrupts {
         let [quit, hangup] = [&mut self.quit, &mut self.hangup]
             .map(|signal| OptionFuture::from(signal.as_mut().map(Signal::recv)));
         let cancelled = OptionFuture::from(self.cancel.as_ref().map(CancellationToken::cancelled));
-        tokio::select! {
+        self.has_had_signal |= tokio::select! {
             // A caller that cancels because of a signal does so after the signal has arrived here too, so the
             // two count as one interrupt.
             biased;
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-            Some(_) = quit => {}
-            Some(_) = hangup => {}
-            Some(()) = cancelled => {}
-        }
+            _ = interrupt.recv() => true,
+            _ = terminate.recv() => true,
+            Some(_) = quit => true,
+            Some(_) = hangup => true,
+            Some(()) = cancelled => false,
+        };
         (self.hangup, self.cancel) = (None, None);
     }
 

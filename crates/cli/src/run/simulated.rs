@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use controller::{Mode, OnFailure, Unfit};
@@ -27,21 +27,26 @@ use crate::version::BUILD;
 /// Within a run's folder. Each is kept only if it did not go as expected.
 const REPLAY_FOLDER: &str = "simulation/replay";
 const CONTROL_FOLDER: &str = "simulation/control";
+const MIN_CONTROL_LOAD: Duration = Duration::from_secs(60);
 
 /// What the runs of one command need not do again.
 #[derive(Default)]
 pub struct Examined {
     /// The failures of which a run has been replayed.
     signatures: RefCell<BTreeSet<String>>,
-    /// The variables with which the store has passed a control.
-    cleared: RefCell<Vec<Vars>>,
+    /// The variables with which the store has passed a control, each with the length of its load.
+    cleared: RefCell<Vec<(Vars, Duration)>>,
 }
 
 pub async fn run(plan: Plan, id: &RunId, options: &Options, run_dir: &RunDir) -> Result<RunResult> {
     let mut interrupts = Interrupts::catch(Mode::Local, Some(options.cancel.clone()))?;
     let inputs = Inputs { build: BUILD.into(), plan, on_failure: options.on_failure, cancelled_at: None };
     let result = conduct(&inputs.pin(run_dir)?, id, options, run_dir, &mut interrupts).await?;
-    if result.trace.is_none() || result.failures.is_empty() && result.leads.is_empty() {
+    // A user who has interrupted the command would not wait for two more runs.
+    if interrupts.has_had_signal
+        || result.trace.is_none()
+        || result.failures.is_empty() && result.leads.is_empty()
+    {
         return Ok(result);
     }
     let examined = tokio::select! {
@@ -96,8 +101,8 @@ pub async fn conduct(
 fn show(status: Status, plan: &Plan, view: &mut View, options: &Options) {
     options.metrics.iter().for_each(|metrics| metrics.show(&plan.name, &status));
     match &options.progress {
-        _ if status.phase == Phase::Done => {}
         Some(progress) => drop(progress.send_replace(status)),
+        None if status.phase == Phase::Done => view.say_why_no_pass(&status),
         None => view.show(status),
     }
 }
@@ -122,15 +127,25 @@ async fn examine(result: &RunResult, options: &Options, run_dir: &RunDir) -> Res
         is_identical.then(|| fs::remove_dir_all(replay.folder())).transpose()?;
     }
     if !result.leads.is_empty() {
-        simulation.control = Some(control(&pinned, options, run_dir).await?);
+        simulation.control = Some(control(&pinned, result, options, run_dir).await?);
     }
     conclude_again(&facts, run_dir)
 }
 
-async fn control(pinned: &Pinned, options: &Options, run_dir: &RunDir) -> Result<Verdict> {
-    let (plan, cleared) = (pinned.inputs.plan.with_scripts(Vec::new()), &options.examined.cleared);
+/// The control has as much load as the run that `failed`, which may have stopped long before its plan's end.
+async fn control(
+    pinned: &Pinned,
+    failed: &RunResult,
+    options: &Options,
+    run_dir: &RunDir,
+) -> Result<Verdict> {
+    let (mut plan, cleared) = (pinned.inputs.plan.with_scripts(Vec::new()), &options.examined.cleared);
+    let load = Duration::from_secs(failed.load.seconds.ceil() as u64)
+        .max(MIN_CONTROL_LOAD)
+        .min(plan.workload.duration);
+    plan.workload.duration = load;
     let vars = plan.vars.clone();
-    if cleared.borrow().contains(&vars) {
+    if cleared.borrow().iter().any(|(other, longest)| *other == vars && *longest >= load) {
         return Ok(Verdict::Pass);
     }
     options.say("running the store with no faults, to rule the simulator out");
@@ -138,7 +153,7 @@ async fn control(pinned: &Pinned, options: &Options, run_dir: &RunDir) -> Result
     let inputs = Inputs { plan, on_failure: OnFailure::Stop, cancelled_at: None, build: BUILD.into() };
     let verdict = run_quietly(pinned, inputs, &control).await?.verdict_of_new_failures();
     if verdict == Verdict::Pass {
-        cleared.borrow_mut().push(vars);
+        cleared.borrow_mut().push((vars, load));
         fs::remove_dir_all(control.folder())?;
     }
     Ok(verdict)

@@ -16,6 +16,7 @@ mod process;
 mod roles;
 mod simulator;
 mod supervisor;
+mod system_files;
 mod trace_log;
 
 pub use difference::{Difference, first_difference};
@@ -23,6 +24,7 @@ pub use inputs::{Inputs, Pinned};
 pub use process::{SUBCOMMAND, SupervisorProcess};
 pub use simulator::installed_programs;
 pub use supervisor::supervise;
+pub use system_files::changed_system_files;
 
 /// The part of a run's folder that a replay needs.
 pub const FOLDER: &str = "simulation";

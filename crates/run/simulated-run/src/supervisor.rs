@@ -15,12 +15,13 @@ use controller::Unfit;
 use coordination::{Coordinator, InProcessRun, RunId, cancellation};
 use results::Phase;
 use sim_cluster::{Cluster, ClusterSpec, Config};
+use tracing::{error, warn};
 use verdict::RunDir;
 
 use crate::agent::SimulatedAgent;
 use crate::process::Report;
 use crate::trace_log::{STEP, TraceLog};
-use crate::{Pinned, cores, simulator};
+use crate::{Pinned, cores, simulator, system_files};
 
 /// The least real time between two statuses that tell of no new phase or failure.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -52,8 +53,15 @@ fn start_threads(run: RunId, run_dir: RunDir) -> Result<()> {
     });
     let simulation = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
         sandbox::seed_entropy(pinned.inputs.plan.seed)?;
-        let runtime =
-            tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        if cfg!(debug_assertions) {
+            // Such a thread changes a run only now and then, so no test of replay would be sure to show it.
+            runtime.on_thread_start(|| {
+                error!("a role has called spawn_blocking or tokio::fs, so this run could not be replayed");
+                std::process::abort()
+            });
+        }
+        let runtime = runtime.enable_time().start_paused(true).build()?;
         let outcome = runtime.block_on(conduct(run, run_dir, pinned));
         // The roles need no orderly end, since the process is about to exit.
         std::mem::forget(runtime);
@@ -83,6 +91,8 @@ async fn conduct(run: RunId, run_dir: RunDir, pinned: Pinned) -> Result<()> {
         Err(error) = keep_step(&cluster, &store, &run_dir, pinned) => Err(error),
         error = agent.run_controllers() => Err(error),
     };
+    system_files::save(&cluster, &run_dir)
+        .unwrap_or_else(|error| warn!("can't list the system's files: {error:#}"));
     // A simulation that has failed is in the result already.
     cluster.finish().ok();
     outcome

@@ -238,6 +238,7 @@ impl Kernel {
                 let now = Duration::from_nanos(self.now);
                 return Ok(Answer::FileEvents(self.with_disk(node, |disk| disk.node.watch.take_trace(now))));
             }
+            Command::HashHostFiles { except } => return Ok(Answer::Hashes(self.hash_host_files(&except))),
             Command::WatchLog(node, is_watched) => self.nodes[node].is_log_watched = is_watched,
             Command::Inspect(node) => return Ok(Answer::State(self.inspect(node))),
         }
@@ -283,7 +284,7 @@ fn describe(action: &str, stop: Stop) -> String {
 fn node_of(command: &Command) -> Option<NodeIndex> {
     use Command::*;
     match *command {
-        AddNode(_) | Signal(..) | KillGuest(_) | SetRules(_) | Survey(_) => None,
+        AddNode(_) | Signal(..) | KillGuest(_) | SetRules(_) | Survey(_) | HashHostFiles { .. } => None,
         Spawn(GuestSpec { node, .. })
         | Kill(node)
         | SetPaused(node, _)

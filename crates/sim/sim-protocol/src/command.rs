@@ -102,6 +102,10 @@ pub enum Command {
     Disarm(NodeIndex, Option<u64>),
     /// The node's file operations since this was last asked.
     TakeFileEvents(NodeIndex),
+    /// Each file of the host's that a guest has looked up, unless it is under this folder.
+    HashHostFiles {
+        except: String,
+    },
     /// Whether the simulation stops at each write to the log of the node's store, so that a trigger on a line can act at once.
     WatchLog(NodeIndex, bool),
     Inspect(NodeIndex),
@@ -133,5 +137,7 @@ pub enum Answer {
     Bytes(Vec<u8>),
     DiskFaultMet(Option<FaultMet>),
     FileEvents(Vec<Traced>),
+    /// By path.
+    Hashes(Vec<(String, u64)>),
     State(NodeState),
 }

@@ -175,6 +175,10 @@ impl Simulation {
         ask!(self, Command::TakeFileEvents(node), FileEvents)
     }
 
+    pub fn hash_host_files(&mut self, except: &str) -> Result<Vec<(String, u64)>> {
+        ask!(self, Command::HashHostFiles { except: except.to_owned() }, Hashes)
+    }
+
     pub fn watch_log(&mut self, node: NodeIndex, is_watched: bool) -> Result<()> {
         self.order(Command::WatchLog(node, is_watched))
     }

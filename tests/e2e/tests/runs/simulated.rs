@@ -139,9 +139,15 @@ fn a_replay_has_its_own_copy_of_each_file_and_says_where_a_changed_one_made_a_di
         "if [ -e /data/ran ]; then sleep 0.3; fi; touch /data/ran",
     )
     .unwrap();
+    let system_files = moved.join("simulation/system-files.txt");
+    let library =
+        fs::read_to_string(&system_files).unwrap().lines().find(|it| it.contains("/libc.so")).unwrap()[17..]
+            .to_owned();
+    fs::write(system_files, format!("0 {library}\n")).unwrap();
     let replayed = replay(&moved, verdict::EXIT_INTERNAL);
     assert_eq!((&replayed["identical"], &replayed["verdict"]), (&false.into(), &"pass".into()));
     assert_eq!(replayed["changed"][0], "simulation/files/pause has been changed");
+    assert_eq!(replayed["changed"][1], format!("{library} is not the one that the run had"));
     let difference = &replayed["first_difference"];
     assert!(difference["calls_before_s"].as_f64().unwrap() < 3.0, "{difference}");
     assert_ne!(difference["operation"][0], difference["operation"][1]);
@@ -155,6 +161,15 @@ fn a_run_that_was_cancelled_is_cancelled_at_the_same_moment_in_its_replay() {
     let outcome = run.finish();
     outcome.assert_because(Verdict::Invalid, &["cancelled"]);
     assert_replays(&outcome);
+}
+
+#[test]
+fn an_interrupted_run_reports_its_failure_without_replaying_it() {
+    let run = simulated("vars.bug = 'follower-reads'\nworkload = { rate = 200, duration = '10h' }").start();
+    e2e::wait_until("a violation", || run.folder().join("confirmed.json").exists());
+    run.command.signal(Signal::SIGINT);
+    let outcome = run.finish();
+    assert_eq!((outcome.verdict(), outcome.result.repeatable), (Verdict::Violation, None));
 }
 
 #[test]

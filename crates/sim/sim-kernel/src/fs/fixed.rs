@@ -6,6 +6,7 @@ use std::rc::Rc;
 use disk_model::ROOT;
 use sim_loader::Sites;
 use sim_protocol::NodeIndex;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::volumes::MOUNTS;
 use super::{Inode, Place, Viewer, Volume, join};
@@ -137,6 +138,21 @@ impl Kernel {
         let mut result = None;
         self.host.inspect_file(path, &mut |bytes| result = Some(inspect(bytes)))?;
         Ok(result.ok_or(libc::EIO)?)
+    }
+
+    pub(crate) fn hash_host_files(&mut self, except: &str) -> Vec<(String, u64)> {
+        let mut hashes = Vec::new();
+        for (path, entry) in &self.host_files.entries {
+            if matches!(entry, Some(HostEntry::File { .. }))
+                && entry_towards(except.as_bytes(), path).is_none()
+            {
+                let mut add =
+                    |bytes: &[u8]| hashes.push((String::from_utf8_lossy(path).into(), xxh3_64(bytes)));
+                // A file that can't be read has shown a guest no more than its size.
+                self.host.inspect_file(path, &mut add).ok();
+            }
+        }
+        hashes
     }
 
     /// `None` if the file is not ELF.
