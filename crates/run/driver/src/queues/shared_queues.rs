@@ -21,6 +21,7 @@ use plan::Plan;
 use record::Answer;
 
 use crate::engine::job::Intent;
+use crate::generate::home_keys::Home;
 use crate::queues::audit::released;
 
 /// So few that a fault spends few, and so many that they are in several shards.
@@ -32,6 +33,7 @@ const PAGE: usize = 1024;
 
 pub struct SharedQueues {
     ranks: u64,
+    home: Home,
     /// A spare serves the rank that is its key modulo `ranks`, as a list does.
     spares: Range<u64>,
     duration: Duration,
@@ -49,10 +51,11 @@ pub struct SharedQueues {
 
 impl SharedQueues {
     /// `None` unless the plan has FIFO queues and an allowance of further ones.
-    pub fn new(plan: &Plan) -> Option<SharedQueues> {
+    pub fn new(plan: &Plan, home: Home) -> Option<SharedQueues> {
         let (retired, news, next_page, unemptied, substitutes, chosen_at) = Default::default();
         plan.retires_queues().then(|| SharedQueues {
             ranks: plan.workload.keys,
+            home,
             spares: plan.spare_keys(),
             duration: plan.workload.duration,
             retired,
@@ -85,9 +88,9 @@ impl SharedQueues {
         Key(generation.checked_sub(1).map_or(rank, |spare| self.first_spare(rank) + spare * self.ranks))
     }
 
-    /// Whether every rank is spent.
+    /// Whether every rank that this driver may use is spent.
     pub fn are_all_spent(&mut self, elapsed: Duration) -> bool {
-        let Key(taker) = self.taker(Key(0), elapsed);
+        let Key(taker) = self.taker(Key(self.home.claim(0)), elapsed);
         self.is_spent(taker, elapsed)
     }
 
@@ -129,7 +132,8 @@ impl SharedQueues {
 
     fn choose_substitutes(&mut self, elapsed: Duration) {
         if self.chosen_at.is_none_or(|at| elapsed >= at + CHOICE_INTERVAL) {
-            let unspent = (0..self.ranks).filter(|&rank| !self.is_spent(rank, elapsed));
+            let usable = (0..self.ranks).filter(|&rank| self.home.claim(rank) == rank);
+            let unspent = usable.filter(|&rank| !self.is_spent(rank, elapsed));
             (self.substitutes, self.chosen_at) = (unspent.take(MAX_SUBSTITUTES).collect(), Some(elapsed));
         }
     }
@@ -172,9 +176,14 @@ mod tests {
 
     /// Its 3 ranks share the spares k67 to k78.
     fn queues() -> SharedQueues {
+        queues_of(Home::NOWHERE)
+    }
+
+    fn queues_of(home: Home) -> SharedQueues {
         let text = r#"store = { nodes = 3, port = 1, command = ["store"], adapter = { kind = "refstore" } }
             workload = { model = "fifo-queue", keys = 3, audit_queues = 76, duration = "100s" }"#;
-        SharedQueues::new(&Plan::parse(text, Path::new("plan.toml"), &Default::default()).unwrap()).unwrap()
+        SharedQueues::new(&Plan::parse(text, Path::new("plan.toml"), &Default::default()).unwrap(), home)
+            .unwrap()
     }
 
     /// Where an enqueue and a dequeue of `rank` go.
@@ -216,11 +225,11 @@ mod tests {
         assert_eq!(new.retired, old.retired);
     }
 
-    /// The queues that take the messages of rank 0, if each has an unknown dequeue at once.
+    /// The queues that take the messages of the driver's first rank, if each has an unknown dequeue at once.
     fn spend(queues: &mut SharedQueues, elapsed: Duration) -> Vec<u64> {
-        let mut used = Vec::new();
+        let (mut used, rank) = (Vec::new(), Key(queues.home.claim(0)));
         while !queues.are_all_spent(elapsed) {
-            used.push(queues.route(Key(0), Enqueue, elapsed).0);
+            used.push(queues.route(rank, Enqueue, elapsed).0);
             queues.settle(Key(used[used.len() - 1]), Dequeue, &Answer::Unknown, elapsed);
         }
         used
@@ -233,6 +242,12 @@ mod tests {
         assert_eq!(queues.route(Key(0), Enqueue, START), Key(69));
         assert_eq!(spend(&mut queues, END), [72, 75, 78, 70, 73, 76, 71, 74, 77]);
         assert_eq!(spend(&mut queues, 2 * END), [0; 0], "none is beyond those prepared");
+    }
+
+    #[test]
+    fn no_substitute_is_a_home_key_of_another_driver() {
+        let home = Home { share: plan::HomeKeys::All, ranks: 3, drivers: 2, slot: 1 };
+        assert_eq!(spend(&mut queues_of(home), START), [1, 67, 2, 68]);
     }
 
     #[test]

@@ -264,7 +264,7 @@ impl Driver {
             checks_revisions: plan.checks_revisions(),
             keep_payloads: plan.tester.keep_payloads,
             settling: Default::default(),
-            shared_queues: SharedQueues::new(plan).map(Into::into),
+            shared_queues: SharedQueues::new(plan, settings.home()).map(Into::into),
             timeout: plan.workload.timeout,
             commit_interval: settings.policy.commit_interval,
             records_ahead: !plan.record_ahead().is_zero(),
