@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 /// Up to this many open operations are checked again whenever another arrives.
 const SHORT: usize = 64;
+/// More than nearly any operation takes when it is packed.
+const PACKED_BYTES: usize = 48;
 /// What an entry of the map takes, with its share of the empty ones and the allocator's overhead.
 const BYTES_AN_ENTRY: usize = 96;
 
@@ -71,7 +73,8 @@ impl OpenOps {
         if model.properties().overwrites || (loose.len() <= SHORT && loose.is_waiting(watermark)) {
             return loose;
         }
-        let (ops, mut bytes) = (loose.into_ops(), Vec::new());
+        let ops = loose.into_ops();
+        let mut bytes = Vec::with_capacity(ops.len() * PACKED_BYTES);
         ops.iter().for_each(|op| pack(op, &mut bytes));
         // A copy, since a vector that is shrunk in place fragments the heap.
         OpenOps::Packed { bytes: bytes[..].into(), count: ops.len() as u32, checked: ops.len() as u32 }

@@ -293,7 +293,8 @@ impl KeyOrder {
             replay = replay.place(op).map_err(|_| Stuck(None))?;
             self.remember(key, op, shared);
         }
-        self.replay = replay;
+        // A copy, since a queue's state would keep the room of its longest backlog after it has been retired.
+        self.replay = replay.clone();
         let mut left = Vec::with_capacity(open.iter().flatten().count());
         left.extend(open.into_iter().flatten().cloned());
         Ok(left)
