@@ -1,23 +1,32 @@
 //! Keeps long forward clock jumps for the last quarter of an at-least-once load.
 //!
 //! A store may hide a message until the latest time that any of its clocks has shown. So after a jump of minutes, no loss
-//! can be proved for as long. A jump of seconds fires most timers early just as well.
+//! can be proved for as long. A jump of seconds fires most timers early just as well. In a long load, a jump also
+//! reaches no further than the load's end, so that the verdict does not wait for it.
 
 use std::time::Duration;
 
 use plan::{Fault, Plan, Script};
 
 const LONGEST: Duration = Duration::from_secs(3);
+/// The last quarter of such a load has room for every jump that is drawn by default.
+const LONG_LOAD: Duration = Duration::from_secs(30 * 60);
 
 /// Shortens the forward jumps of a `script` that begins with so much `time_left`, unless the plan gives their size.
 pub(crate) fn shorten_early_jumps(script: &mut Script, plan: &Plan, time_left: Duration) {
-    let is_early = plan.workload.model.properties().redelivers && time_left > plan.workload.duration / 4;
-    if !is_early || plan.faults.scripts.iter().any(|own| own.name == script.name) {
+    let longest = match plan.workload.duration {
+        duration if time_left > duration / 4 => LONGEST,
+        duration if duration >= LONG_LOAD => time_left.max(LONGEST),
+        _ => return,
+    };
+    if !plan.workload.model.properties().redelivers
+        || plan.faults.scripts.iter().any(|own| own.name == script.name)
+    {
         return;
     }
     for step in script.steps.iter_mut().filter(|step| plan.faults.tuned_size(step.fault.kind()).is_none()) {
         if let Fault::ClockJump { by, .. } | Fault::ClockStrobe { by, .. } = &mut step.fault {
-            by.nanos = by.nanos.min(LONGEST.as_nanos() as i64);
+            by.nanos = by.nanos.min(longest.as_nanos() as i64);
         }
     }
 }
@@ -30,10 +39,14 @@ mod tests {
 
     /// What becomes of jumps of +60 s and -60 s, in a load of 60 s whose plan has a script named "own".
     fn jumps(model: &str, name: &str, seconds_left: u64) -> Vec<i64> {
+        jumps_in("60s", model, name, seconds_left)
+    }
+
+    fn jumps_in(duration: &str, model: &str, name: &str, seconds_left: u64) -> Vec<i64> {
         let step = |by| format!("{{ at = '0s', until = '1s', fault.clock-jump = {by} }}");
         let text = format!(
             "store = {{ nodes = 3, port = 1, command = ['store'], adapter.kind = 'refstore' }}
-            workload = {{ model = '{model}', keys = 1, duration = '60s' }}
+            workload = {{ model = '{model}', keys = 1, duration = '{duration}' }}
             faults.scripts = [{{ name = 'own', steps = [{}, {}] }}]",
             step("{ nodes = 'n1', by = '+60s' }"),
             step("{ nodes = 'n2', by = '-60s' }")
@@ -46,6 +59,12 @@ mod tests {
             _ => 0,
         });
         seconds.collect()
+    }
+
+    #[test]
+    fn no_drawn_jump_outlasts_a_long_at_least_once_load() {
+        let forward = |seconds_left| jumps_in("6h", "at-least-once-queue", "drawn", seconds_left)[0];
+        assert_eq!([20_000, 5000, 20, 0].map(forward), [3, 60, 20, 3]);
     }
 
     #[test]
