@@ -45,6 +45,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Unknown dequeues excuse every lost message](audit-queues.md) | Short queues with one operation in flight |
 | [Proving that a message is absent](drain.md) | Canary and marker messages, in place of a timeout |
 | [Damage that a later write or fault would hide](settled-reads.md) | Sample every replica during the load, and let the store settle only on suspicion |
+| [A night of queues](flat-queues.md) | Match messages as they are read, bound the number of queues, and still drain every one at the end |
 | [Proving a lost message during the load](early-drains.md) | Hold the faults, suspend the load, and make the ordinary drain |
 | [Writes that nobody reads](unread-writes.md) | A write waits for a read of the value that it replaces |
 | [Showing that every operation, node and shard was tested](coverage.md) | Success rates over the run, and liveness in each recovery window |

@@ -1,10 +1,10 @@
-# G-401 An unknown dequeue excuses a loss in a FIFO queue that has no spare left
+# G-401 An unknown dequeue excused a loss in a FIFO queue that had no spare left
 
-Status: open.
+Status: fixed, with a limit.
 
 - **Found by** a review of the documented limits. [W-3](W-3-unknown-dequeues-excuse-losses.md) left it.
-- **What it takes.** A shared queue has used its share of the spares, which is small with 100 `keys` and the default `audit_queues`. It then stays in use, and each of its unknown dequeues can explain the loss of one later message. `writes.excused` counts those.
+- **How it showed.** A shared queue had used its own share of the spares, which is none for most of 100 `keys` with the default `audit_queues`. It then stayed in use, while other queues were idle, and each of its unknown dequeues could explain the loss of one later message.
 - **Why the checker can't help.** A correct store may apply such a dequeue at any later time, so the history is legal ([J-20](J-20-unknown-dequeue-in-flight-excuses-a-loss.md)).
-- **What is left to try.** One pool of spares for all the queues, and sending a queue's load to another that has no unknown dequeue. Both only put off the end of the spares, where queues are created in advance. No fix has been tried.
-- **Why settled reads don't help.** They can't tell whether an unknown dequeue is still to come. To stop enqueuing, as the test asks, would end the only load that has concurrent consumers. The lost coverage is already not counted: only audited messages earn a pass.
-- **Test.** `known_bug_g_401_the_load_leaves_the_last_spare_queue_after_an_unknown_dequeue` is expected to fail.
+- **Fix.** That queue's load goes to the other shared queues and their spares, and then to the audit queues (`driver/src/queues/shared_queues.rs`).
+- **Tests.** `the_load_leaves_the_last_spare_queue_after_an_unknown_dequeue`, and those of that file.
+- **Limit.** Once every shared queue has had an unknown dequeue, what the audit queues can't take still goes to the shared ones. [The journal](../flat-queues.md#when-the-spares-run-out) says why. Only audited messages earn a pass.

@@ -878,7 +878,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [W-49](W-49-team-certificate-opens-etcd.md) | Fixed | Only two flags of etcd kept teams out of it |
 | [W-54](W-54-role-keeps-the-agents-capabilities.md) | Fixed | A role of an agent without root could read the agent's credentials |
 | [G-400](G-400-lag-hides-slow-requests.md) | Fixed | A driver's short lags hid a store's long stalls |
-| [G-401](G-401-unknown-dequeue-with-no-spare-queue.md) | Open | An unknown dequeue excuses a loss in a FIFO queue that has no spare left |
+| [G-401](G-401-unknown-dequeue-with-no-spare-queue.md) | Fixed | An unknown dequeue excuses a loss in a FIFO queue that has no spare left |
 | [G-402](G-402-later-commit-hides-a-lost-one.md) | Fixed | A log's later commit hides a lost one |
 | [G-600](G-600-watch-keys-never-read.md) | Fixed | A `watch` run passed although a node had lost its keys |
 | [G-604](G-604-log-node-never-polled.md) | Fixed | A log's node that returned no message passed |
@@ -995,6 +995,7 @@ Every id of the lists that were made at `54e36c6a` is here, and so is each bug t
 | [N-105](N-105-defragment-needs-http-on-the-client-port.md) | Fixed | `defragment` needed HTTP on etcd's client port |
 | [N-106](N-106-unreplicated-commit-is-ok.md) | Fixed | `postgres` recorded `ok` for a commit that was not replicated |
 | [N-202](N-202-late-reply-to-leader.md) | Fixed | A late reply to `leader` shifted every later reply by one |
+| [L-401](L-401-drain-of-two-million-queues.md) | Fixed | The drain never began once a run had used 1.9 million queues |
 | [L-400](L-400-spill-into-memory.md) | Fixed | A role's temporary files were in memory |
 | [N-203](N-203-conform-blames-a-slow-start.md) | Fixed | `conform` left rules unchecked for a program that starts slowly |
 | [G-772](G-772-reserved-readers-hold-every-connection.md) | Fixed | The libraries' reserved readers could take a store's last connections |

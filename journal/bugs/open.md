@@ -53,7 +53,7 @@ These come from reading the code and the documents, or were seen once. Each is s
 
 | Id | What may happen |
 | --- | --- |
-| J-95 | `writes.unobserved` leaves out the violated registers of a record of over 5 million operations. The tolerated reorderings and early nulls of a queue with over a million operations are too low. A long run may have fewer enqueues than its mix says. |
+| J-95 | `writes.unobserved` leaves out the violated registers of a record of over 5 million operations. A long run may have fewer enqueues than its mix says. |
 | J-96 = W-94 | One ZooKeeper crash has two signatures, one seeded bug can have several, and a fatal line 1.8 to 2 s before an exit may be left out of its signature. |
 | J-99 | `--fail-fast` does not stop for a log's loss that looks like retention under clock jumps. |
 | J-101 | The index counts the folder of a refused run, or of a fetch of a wrong id, as not passed. An interrupted withdrawal stays listed as `unarchived`, and a killed export leaves a `.draft-*` file. |
@@ -73,7 +73,6 @@ Independent testers had no time for these.
 - By reading, Go calls some malformed HTTP `unknown`.
 - `etcd-read-index.toml`, which should show a bug of etcd, passed once when it was cut from 90 s to 40 s.
 - On a very busy machine, `etcd` with a latency limit of 100 ms was `invalid` in 2 runs of 4, and `etcd-backup.toml` in 2 of 5.
-- With 3% of answers late, an at-least-once drain had not ended after 280 s.
 - One `hunt --confirm` had not ended after 200 s. By reading, one `invalid` run disables its early end. `shrink` ended with no fresh run in 4 short tries, and `--confirm` refuses such a plan.
 - By reading, a run's saved list of missed recoveries only grows.
 - Redis with `ttl` and short pauses gave a violation once, which was not traced. One Kafka broker with the default replication of its internal topics is never ready.

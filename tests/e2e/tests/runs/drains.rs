@@ -40,6 +40,17 @@ fn as_root_a_new_controller_waits_for_the_drain_that_the_last_one_asked_for() {
     run.finish().assert_pass();
 }
 
+/// A driver is asked for 50,000 queues at once, and the audit queues are numbered after the plan's.
+#[test]
+fn a_queue_beyond_the_first_page_is_drained() {
+    let plan =
+        "workload = { model = 'fifo-queue', keys = 50_010, workers = 200, rate = 200, duration = '2s' }
+                tester.drivers = 1";
+    let outcome = Setup::new(plan).flags(&["--engine", "simulated"]).finish();
+    outcome.assert_pass();
+    assert!(outcome.result.keys.passed > 50_010, "{:?}", outcome.result.keys);
+}
+
 fn outlives_a_leap(controller: &Process) -> bool {
     controller.signal(Signal::SIGUSR1);
     sleep(Duration::from_secs(2));
