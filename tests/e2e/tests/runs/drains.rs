@@ -48,7 +48,7 @@ fn a_queue_beyond_the_first_page_is_drained() {
                 tester.drivers = 1";
     let outcome = Setup::new(plan).flags(&["--engine", "simulated"]).finish();
     outcome.assert_pass();
-    assert!(outcome.result.keys.passed > 50_010, "{:?}", outcome.result.keys);
+    assert!(outcome.result.run_verdict.keys().passed > 50_010, "{:?}", outcome.result.run_verdict.keys());
 }
 
 fn outlives_a_leap(controller: &Process) -> bool {
