@@ -76,8 +76,8 @@ fn read<T: DeserializeOwned>(json: &[u8], migrate: impl FnOnce(&mut Value) -> Re
     let mut old = Value::Object(serde_json::from_slice(json)?);
     match version {
         None => migrate(&mut old)?,
-        // Version 6 only adds fields.
-        Some(Version::V5) => {}
+        // Version 6 only adds fields, and 7 changes only the record's frames.
+        Some(Version::V5 | Version::V6) => {}
         Some(Version(other)) => {
             bail!("the file has version {other}; use the version of Faultline that wrote it")
         }
