@@ -17,10 +17,14 @@ use crate::deliveries::Deliveries;
 use crate::keys::{Item, Keys};
 use crate::load::LoadCheck;
 use crate::orders::Orders;
+use crate::parts::Part;
+use crate::restores::CheckedRestores;
 use crate::source::{self, Source};
 
 /// How many bytes of operations are held before they go to disk.
 pub const MEMORY: usize = 512 << 20;
+/// A run with more keys has its lists replayed as digests, as its checkers do.
+const MAX_WHOLE_LISTS: u64 = 250_000;
 const MAX_OBJECTIONS: usize = 100;
 
 #[derive(Default, Serialize)]
@@ -64,9 +68,17 @@ enum Streamed {
     Nothing,
 }
 
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// The time for one search.
+    pub key_timeout: Duration,
+    /// How many [`Part`]s a run's keys are confirmed in, if not as many as its size needs.
+    pub parts: Option<u64>,
+}
+
 /// Verifies the `claims` about one history.
-pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Audit> {
-    let (mut audit, mut items) = (Audit::default(), Groups::new(MEMORY));
+pub fn audit(dir: &Path, claims: &Claims, limits: Limits) -> anyhow::Result<Audit> {
+    let mut audit = Audit::default();
     let (minimality, is_run) = (Minimality::of(dir), dir.join(Record::FOLDER).is_dir());
     let mut widening = None;
     if is_run && minimality == Minimality::ByVerifier && claims.keys.passed < claims.keys.total {
@@ -76,38 +88,42 @@ pub fn audit(dir: &Path, claims: &Claims, limit: Duration) -> anyhow::Result<Aud
     }
     let is_passed_run = claims.verdict == "pass" && dir.join(Record::FOLDER).is_dir();
     let mut load = if is_passed_run { LoadCheck::of(dir)? } else { None };
-    let source = audit.read(dir, claims, widening.as_ref(), &mut items, &mut load)?;
-    source.gaps.iter().for_each(|gap| audit.object(format!("the history has a gap: {gap}")));
-    let mut witnesses = Vec::new();
-    for violation in claims.violations.iter().chain(&claims.further_violations) {
-        match shown(violation, &source) {
-            Ok(witness) => witnesses.push((violation.key.as_str(), witness)),
-            Err(why) => audit.object(format!("key {:?}: the witness in result.json: {why}", violation.key)),
-        }
-    }
-    if source.has_doubtful_clocks && widening.is_none() {
-        clocks::restore_times(dir, source.header.model, &mut witnesses)?;
-    }
-    witnesses.into_iter().try_for_each(|(key, witness)| items.add(key, &Item::Shown(witness)))?;
-    let has_sums = matches!(source.header.model.group(), Some(GroupModel::Bank(_) | GroupModel::Counter(_)));
-    let checks_minimality = match minimality {
-        Minimality::Unpromised => false,
-        Minimality::ByChecker => !source.has_doubtful_clocks && !has_sums,
-        Minimality::ByVerifier => true,
+    let parts = match limits.parts {
+        _ if !is_run || CheckSettings::load(dir)?.model.properties().redelivers => 1,
+        Some(parts) => parts,
+        None => Part::count(dir, claims)?,
     };
-    let keys = Keys { source: &source, limit, checks_minimality, restores: Default::default() };
-    for bucket in items.into_buckets() {
-        keys.confirm(bucket, |key, is_legal| match is_legal {
-            Ok(true) => audit.passed += 1,
-            Ok(false) if source.caveats.ambiguous_keys.contains_key(key) => {
-                audit.reject(key, &Objection::Ambiguous)
-            }
-            Ok(false) => audit.violated += 1,
-            Err(why) => audit.reject(key, &why),
-        })?;
+    let (mut restores, mut last_source) = (CheckedRestores::default(), None);
+    for part in Part::all(parts) {
+        let mut items = Groups::new(MEMORY);
+        let source = audit.read(dir, claims, (part, widening.as_ref()), &mut items, &mut load)?;
+        // A disk may fail between two readings.
+        let new_gaps = source
+            .gaps
+            .iter()
+            .filter(|gap| !last_source.as_ref().is_some_and(|it: &Source| it.gaps.contains(gap)));
+        new_gaps.for_each(|gap| audit.object(format!("the history has a gap: {gap}")));
+        let mut witnesses = audit.shown_witnesses(claims, part, &source);
+        if source.has_doubtful_clocks && widening.is_none() {
+            clocks::restore_times(dir, source.header.model, &mut witnesses)?;
+        }
+        witnesses.into_iter().try_for_each(|(key, witness)| items.add(key, &Item::Shown(witness)))?;
+        let has_sums =
+            matches!(source.header.model.group(), Some(GroupModel::Bank(_) | GroupModel::Counter(_)));
+        let checks_minimality = match minimality {
+            Minimality::Unpromised => false,
+            Minimality::ByChecker => !source.has_doubtful_clocks && !has_sums,
+            Minimality::ByVerifier => true,
+        };
+        let keys =
+            Keys { source: &source, limit: limits.key_timeout, checks_minimality, restores: restores.into() };
+        audit.confirm(&keys, items)?;
+        restores = keys.restores.into_inner();
+        last_source = Some(source);
     }
+    let source = last_source.context("a history has at least one part")?;
     audit.compare(claims, &source, dir.join(Record::FOLDER).is_dir());
-    if is_passed_run && !keys.restores.borrow().suffice_for(source.header.model) {
+    if is_passed_run && !restores.suffice_for(source.header.model) {
         audit.object("result.json says pass, but no restore had all of its backup's keys read".into());
     }
     if let Some(obstacle) = load.map_or(Ok(None), |load| load.obstacle())? {
@@ -150,6 +166,38 @@ impl Audit {
         self.object(format!("key {key:?}: {why}"));
     }
 
+    fn shown_witnesses<'a>(
+        &mut self,
+        claims: &'a Claims,
+        part: Part,
+        source: &Source,
+    ) -> Vec<(&'a str, Vec<Op>)> {
+        let (violations, mut witnesses) =
+            (claims.violations.iter().chain(&claims.further_violations), Vec::new());
+        for violation in violations.filter(|violation| part.has(&violation.key.as_str().into())) {
+            match shown(violation, source) {
+                Ok(witness) => witnesses.push((violation.key.as_str(), witness)),
+                Err(why) => {
+                    self.object(format!("key {:?}: the witness in result.json: {why}", violation.key))
+                }
+            }
+        }
+        witnesses
+    }
+
+    fn confirm(&mut self, keys: &Keys, items: Groups<Item>) -> std::io::Result<()> {
+        items.into_buckets().into_iter().try_for_each(|bucket| {
+            keys.confirm(bucket, |key, is_legal| match is_legal {
+                Ok(true) => self.passed += 1,
+                Ok(false) if keys.source.caveats.ambiguous_keys.contains_key(key) => {
+                    self.reject(key, &Objection::Ambiguous)
+                }
+                Ok(false) => self.violated += 1,
+                Err(why) => self.reject(key, &why),
+            })
+        })
+    }
+
     fn count(&mut self, op: &Op) {
         self.operations += 1;
         self.has_a_success |= op.is_ok();
@@ -160,7 +208,7 @@ impl Audit {
         &mut self,
         dir: &Path,
         claims: &Claims,
-        widening: Option<&Widening>,
+        (part, widening): (Part, Option<&Widening>),
         items: &mut Groups<Item>,
         load: &mut Option<LoadCheck>,
     ) -> anyhow::Result<Source> {
@@ -175,14 +223,19 @@ impl Audit {
 
         let settings = CheckSettings::load(dir)?;
         let shown = claims.violations.iter().map(|shown| shown.key.as_str().into()).collect();
-        let mut streamed = match Replay::new(settings.model) {
-            Some(start) => Streamed::Orders(Box::new(Orders::new(start, dir, &paths, shown)?)),
+        let new_replay =
+            if claims.keys.total > MAX_WHOLE_LISTS { Replay::with_lists_as_digests } else { Replay::new };
+        let mut streamed = match new_replay(settings.model) {
+            Some(start) => Streamed::Orders(Box::new(Orders::new(start, dir, &paths, part, shown)?)),
             None if settings.model.properties().redelivers => {
                 Streamed::Deliveries(Box::new(Deliveries::new(dir, &paths, shown)?))
             }
             None => Streamed::Nothing,
         };
         let source = source::read_record(dir, settings, |timed, watermark| {
+            if !part.has(&timed.key.into()) {
+                return Ok(());
+            }
             load.iter_mut().for_each(|load| load.note(&timed));
             let (key, op) =
                 (timed.key, if let Some(widening) = widening { widening.apply(timed) } else { timed.op });
@@ -196,16 +249,18 @@ impl Audit {
         })?;
         let mut gather = |excluded: &FxHashSet<Key>| match excluded.is_empty() {
             true => Ok(()),
-            false => gather_evidence(dir, &paths, |key| excluded.contains(key), items),
+            false => gather_evidence(dir, &paths, |key| excluded.contains(key) && part.has(key), items),
         };
-        let rejected;
-        (self.passed, rejected) = match streamed {
+        let (passed, rejected) = match streamed {
             Streamed::Orders(orders) => gather(orders.excluded()).and_then(|()| orders.finish())?,
             Streamed::Deliveries(deliveries) => {
                 gather(deliveries.excluded()).and_then(|()| deliveries.finish(&source))?
             }
-            Streamed::Nothing => return gather_evidence(dir, &paths, |_| true, items).map(|()| source),
+            Streamed::Nothing => {
+                return gather_evidence(dir, &paths, |key| part.has(key), items).map(|()| source);
+            }
         };
+        self.passed += passed;
         rejected.iter().for_each(|(key, why)| self.reject(&key_name(*key), why));
         Ok(source)
     }

@@ -13,6 +13,7 @@ mod load;
 mod long_order;
 mod obstacles;
 mod orders;
+mod parts;
 mod restores;
 mod segments;
 mod source;
@@ -39,6 +40,10 @@ struct Arguments {
     #[arg(long, value_name = "TIME", default_value = "60s", value_parser = humantime::parse_duration)]
     key_timeout: Duration,
 
+    /// Confirm a run's keys in so many parts, each of which reads the record again. By default, as many as keep memory under 1 GiB.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=parts::MAX_PARTS))]
+    parts: Option<u64>,
+
     /// Print exactly one JSON object on stdout.
     // On, a script gets the result in a form that it can parse; no gain was measured. Off because the text is for
     // people. Turn it on whenever a program reads the output. No journal entry covers it.
@@ -48,12 +53,12 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let (message, code) =
-        match std::panic::catch_unwind(|| segments::audit(&arguments.dir, arguments.key_timeout)) {
-            Ok(Ok(audit)) => return report(&audit, arguments.json),
-            Ok(Err(error)) => (format!("{error:#}"), 2),
-            Err(_) => ("faultline-verify has a bug; please report it with the lines above".to_owned(), 70),
-        };
+    let limits = audit::Limits { key_timeout: arguments.key_timeout, parts: arguments.parts };
+    let (message, code) = match std::panic::catch_unwind(|| segments::audit(&arguments.dir, limits)) {
+        Ok(Ok(audit)) => return report(&audit, arguments.json),
+        Ok(Err(error)) => (format!("{error:#}"), 2),
+        Err(_) => ("faultline-verify has a bug; please report it with the lines above".to_owned(), 70),
+    };
     print(stderr(), &format!("error: {message}"));
     if arguments.json {
         print(stdout(), &serde_json::json!({"confirmed": false, "error": message}).to_string());

@@ -4,15 +4,14 @@
 //! which must have included it, and the rest is verified against the last segment.
 
 use std::path::Path;
-use std::time::Duration;
 
 use history::segments::{folder_of, key_name};
 use serde_json::Value;
 
-use crate::audit::{self, Audit};
+use crate::audit::{self, Audit, Limits};
 use crate::claims::{Claims, ShownViolation};
 
-pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
+pub fn audit(dir: &Path, limits: Limits) -> anyhow::Result<Audit> {
     history::require_plain_files(dir)?;
     let (facts, mut claims) = (identity(dir), load_claims(dir)?);
     let mut earlier = Vec::new();
@@ -24,7 +23,7 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
             audit.object("its folder is missing, or is that of another segment".into());
         } else {
             let own = Claims::load(&folder)?;
-            audit = audit::audit(&folder, &own, limit)?;
+            audit = audit::audit(&folder, &own, limits)?;
             claims.take_out(&own, number).into_iter().for_each(|how| audit.object(how.into()));
             claims.violated_earlier += audit.violated;
             if let Some(obstacle) =
@@ -37,7 +36,7 @@ pub fn audit(dir: &Path, limit: Duration) -> anyhow::Result<Audit> {
         }
         earlier.push(audit);
     }
-    let mut all = audit::audit(dir, &claims, limit)?;
+    let mut all = audit::audit(dir, &claims, limits)?;
     for (number, segment) in (1..).zip(earlier) {
         all.operations += segment.operations;
         all.passed += segment.passed;

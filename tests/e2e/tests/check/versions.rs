@@ -57,8 +57,32 @@ fn a_pass_of_version_1_or_2_is_read_whole_and_lacks_only_the_last_crashes() {
 
 #[test]
 fn a_pass_of_version_4_or_later_still_passes() {
-    for name in ["4", "5", "5-faults", "6-log", "6-transaction"] {
+    for name in ["4", "5", "5-faults", "6-log", "6-transaction", "7-log", "7-transaction"] {
         open(name, 0);
+    }
+}
+
+#[test]
+fn the_verifier_finds_the_same_in_any_number_of_parts() {
+    let scratch = Scratch::in_memory();
+    let findings = |folder: &Path, parts: &str| {
+        let mut verifier = std::process::Command::new(e2e::program("faultline-verify"));
+        let output = verifier.arg(folder).args(["--json", "--parts", parts]).output().unwrap();
+        let mut found: Value = serde_json::from_slice(&output.stdout).unwrap();
+        found["objections"].as_array_mut().unwrap().sort_by_key(Value::to_string);
+        found
+    };
+    for name in ["5-faults", "6-log", "6-transaction"] {
+        let folder = copy_of(name, &scratch);
+        assert_eq!(
+            (findings(&folder, "5"), &findings(&folder, "1")["confirmed"]),
+            (findings(&folder, "1"), &json!(true))
+        );
+        std::fs::remove_file(folder.join("evidence/share-0.bin")).unwrap();
+        assert_eq!(
+            (findings(&folder, "5"), &findings(&folder, "1")["confirmed"]),
+            (findings(&folder, "1"), &json!(false))
+        );
     }
 }
 

@@ -20,6 +20,7 @@ use verifier::{Rejection, Replay};
 use self::pages::{Names, Pages};
 use self::revisions::Windows;
 use crate::audit::Objection;
+use crate::parts::Part;
 
 /// How many operations arrive between two visits to the evidence files.
 const OPS_BETWEEN_REPLAYS: u64 = 4096;
@@ -42,6 +43,7 @@ pub struct Orders {
 /// An evidence file, and what is left of the entry that is being replayed.
 struct OrderFile {
     entries: Reader,
+    part: Part,
     key: u64,
     order: VecDeque<Name>,
 }
@@ -63,11 +65,13 @@ struct Progress {
 }
 
 impl Orders {
-    /// Makes the first pass over the evidence. The keys in `excluded` will not be replayed, whatever it holds.
+    /// Makes the first pass over the evidence. The keys in `excluded` will not be replayed, whatever it holds. Those of other parts
+    /// are ignored, and their operations must not be added.
     pub fn new(
         initial: Replay,
         dir: &Path,
         paths: &[PathBuf],
+        part: Part,
         excluded: FxHashSet<Key>,
     ) -> anyhow::Result<Orders> {
         let keys = Keys { initial, progress: Pages::default(), rejected: FxHashMap::default() };
@@ -76,6 +80,7 @@ impl Orders {
         for path in paths {
             for entry in Reader::open(dir, path)? {
                 match entry.with_context(|| path.display().to_string())? {
+                    (key, _) if !part.has(&key) => {}
                     (Key::Numbered(key), Evidence::Order(order)) => {
                         let progress = orders.keys.progress.entry(key);
                         progress.has_order = true;
@@ -87,6 +92,7 @@ impl Orders {
             }
             orders.files.push(OrderFile {
                 entries: Reader::open(dir, path)?,
+                part,
                 key: 0,
                 order: VecDeque::new(),
             });
@@ -176,7 +182,9 @@ impl OrderFile {
     fn peek(&mut self, excluded: &FxHashSet<Key>) -> anyhow::Result<Option<Name>> {
         while self.order.is_empty() {
             match self.entries.next().transpose()? {
-                Some((Key::Numbered(key), Evidence::Order(order))) if !excluded.contains(&key.into()) => {
+                Some((Key::Numbered(key), Evidence::Order(order)))
+                    if self.part.has(&key.into()) && !excluded.contains(&key.into()) =>
+                {
                     (self.key, self.order) = (key, order.into());
                 }
                 Some(_) => {}

@@ -4,10 +4,15 @@ use history::evidence::Name;
 use rustc_hash::FxHashMap;
 
 const PAGE: usize = 64;
+/// Numbers from here up are far apart, as those of the hottest rank's lists are, and would each have a page to themselves.
+const FIRST_SCATTERED: u64 = 1 << 24;
 
 /// A value for every number, at first the default.
 #[derive(Default)]
-pub struct Pages<T>(FxHashMap<u64, Box<[T; PAGE]>>);
+pub struct Pages<T> {
+    pages: FxHashMap<u64, Box<[T; PAGE]>>,
+    scattered: FxHashMap<u64, T>,
+}
 
 /// A set of names, as a bitmap of each worker's sequence numbers.
 #[derive(Default)]
@@ -15,13 +20,17 @@ pub struct Names(FxHashMap<i64, Pages<u64>>);
 
 impl<T: Default> Pages<T> {
     pub fn entry(&mut self, number: u64) -> &mut T {
-        let page = self.0.entry(number / PAGE as u64);
+        if number >= FIRST_SCATTERED {
+            return self.scattered.entry(number).or_default();
+        }
+        let page = self.pages.entry(number / PAGE as u64);
         &mut page.or_insert_with(|| Box::new(std::array::from_fn(|_| T::default())))[number as usize % PAGE]
     }
 
-    /// Every value of each page that has been used.
+    /// Every value that has been used, and the others of its page.
     pub fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
-        self.0.iter().flat_map(|(page, values)| (page * PAGE as u64..=u64::MAX).zip(values.iter()))
+        let paged = self.pages.iter().flat_map(|(page, values)| (page * PAGE as u64..).zip(values.iter()));
+        paged.chain(self.scattered.iter().map(|(&number, value)| (number, value)))
     }
 }
 

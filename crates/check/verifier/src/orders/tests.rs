@@ -83,8 +83,14 @@ fn replay(ops: &[(u64, Op)], placed: &Placements) -> (Vec<u64>, usize) {
     }
     files.iter_mut().for_each(|file| file.flush().unwrap());
 
-    let mut orders =
-        Orders::new(Replay::new(Model::Register).unwrap(), dir.path(), &paths, FxHashSet::default()).unwrap();
+    let mut orders = Orders::new(
+        Replay::new(Model::Register).unwrap(),
+        dir.path(),
+        &paths,
+        Part::WHOLE,
+        FxHashSet::default(),
+    )
+    .unwrap();
     let mut max_held = 0;
     for (key, op) in ops {
         assert_eq!(orders.add(*key, op.clone(), op.earliest()).unwrap(), None);
