@@ -15,6 +15,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Trusting the checker](verifier.md) | Don't: a separate, simple verifier confirms every order and witness |
 | [Minimal witnesses where the search is bounded](minimal-witnesses.md) | The verifier cuts each witness down before it is reported, and repeats that test afterwards |
 | [Checking during the run, in flat memory](checking-live.md) | The streaming check only certifies, and suspect keys are rechecked from the record |
+| [A checker's memory that grew all night](flat-memory.md) | A budget, and one temporary B-tree for what is idle |
 | [History files that are larger than memory](reading-histories.md) | Hash operations into buckets that spill to disk |
 | [Adding a model without touching 43 files](group-models.md) | Define each operation once, and check short-lived key groups whole |
 | [A team's own model](own-models.md) | One Lua file, and witnesses that hold whatever the omitted operations did |
@@ -35,6 +36,7 @@ To understand how bugs are found, start with [the fault search](search.md).
 | [Staleness that is shorter than the skew](home-keys.md) | Time half of the keys by a single driver's clock |
 | [Losing a recorder](record-replication.md) | Two copies and fencing, with no consensus |
 | [The record's size](record-format.md) | Store nothing that the reader can derive |
+| [Logs and transactions at 160 bytes an operation](packing-groups.md) | Predict each integer from the chunk so far, and range-code it |
 
 ## Load
 

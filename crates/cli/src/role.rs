@@ -22,7 +22,12 @@ pub fn run(kind: RoleKind) -> anyhow::Result<ExitCode> {
     threads.worker_threads(2);
     match kind {
         RoleKind::Controller => run_role(threads, controller::serve),
-        RoleKind::Checker => run_role(threads, live_check::serve),
+        RoleKind::Checker => {
+            // Batches of operations are large and aligned, and would leave the heap half empty between the keys' small allocations.
+            sandbox::map_large_allocations(128 << 10);
+            sandbox::share_one_heap();
+            run_role(threads, live_check::serve)
+        }
         RoleKind::Nemesis => run_role(threads, nemesis::serve),
         RoleKind::Recorder => run_role(Builder::new_current_thread(), recorder::serve),
         RoleKind::Driver => run_role(Builder::new_current_thread(), driver::serve),

@@ -61,7 +61,7 @@ pub use inside::{
 };
 pub use isolation::{Isolation, ROLE_USER, give_to_roles};
 pub use launcher::{AdapterSpec, Confined, Launcher};
-pub use metering::{MeteredAllocator, share_one_heap};
+pub use metering::{MeteredAllocator, map_large_allocations, share_one_heap};
 pub use mirror::Mirror;
 pub use name_lookup::use_builtin_name_lookup;
 pub use namespace::{enter_network, gain_privilege};

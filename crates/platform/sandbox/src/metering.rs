@@ -43,13 +43,13 @@ pub fn share_one_heap() {
     }
 }
 
-/// Keeps large allocations in mappings of their own, whose pages cost nothing until they are touched. After the first such is
-/// freed, glibc otherwise takes the next from its heap, and has to zero all of it.
-pub(crate) fn map_large_allocations() {
+/// Keeps allocations of so many `bytes` in mappings of their own, whose pages cost nothing until they are touched. After the first such is
+/// freed, glibc otherwise takes the next from its heap, where it has to zero all of it, and can't reuse it for one that is aligned.
+pub fn map_large_allocations(bytes: i32) {
     #[cfg(target_env = "gnu")]
     // SAFETY: as above.
     unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, bytes);
         libc::mallopt(libc::M_TRIM_THRESHOLD, 8 << 20);
     }
 }

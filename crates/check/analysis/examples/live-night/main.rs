@@ -8,6 +8,7 @@ mod store;
 
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, fs};
@@ -21,6 +22,8 @@ use verdict::{CheckConfig, Questions};
 use self::store::{Round, Store};
 
 const SHARE: Share = Share { index: 0, of: 2 };
+/// Sets the allocator up as `faultline checker` does.
+const MAPPED_FROM: (&str, &str) = ("MALLOC_MMAP_THRESHOLD_", "131072");
 
 #[derive(Parser)]
 struct Arguments {
@@ -40,6 +43,13 @@ fn main() -> Result<()> {
         "append" => Model::Append,
         _ => transaction::Settings::default().into(),
     };
+    if env::var_os(MAPPED_FROM.0).is_none() {
+        return Err(Command::new(env::current_exe()?)
+            .args(env::args().skip(1))
+            .envs([MAPPED_FROM])
+            .exec()
+            .into());
+    }
     if generate {
         return Store::new(model).run(operations, |round| {
             let bytes = postcard::to_stdvec(&round)?;

@@ -60,6 +60,8 @@ struct Group {
     operations: u32,
     /// About how much memory its whole history takes. One reply may hold thousands of values.
     bytes: u64,
+    unspilled_bytes: u64,
+    has_retired: bool,
     /// The operations that are not in memory.
     #[serde(skip)]
     spilled: Option<Piece>,
@@ -154,10 +156,14 @@ impl<W: Write> GroupShard<W> {
         if self.watermark == Moment::NEVER {
             self.visit_reopened(|shard, key| shard.decide(key).map(|suspect| suspects.extend(suspect)))?;
         }
-        reopened.into_iter().try_for_each(|key| self.spill_reopened(key))?;
+        // After the last heal every worker reads a group at once, and those groups together may not fit in memory.
+        reopened.into_iter().try_for_each(|key| self.spill_open(key))?;
         let later = self.early_checks.split_off(&(self.watermark, 0, Moment::BEGINNING));
         let due = std::mem::replace(&mut self.early_checks, later);
-        suspects.extend(due.into_iter().filter_map(|(_, key, began)| self.check_early(key, began)));
+        self.recall(due.iter().map(|&(_, key, _)| key))?;
+        for (_, key, began) in due {
+            suspects.extend(self.check_early(key, began)?);
+        }
         self.keep_to_budget()?;
         Ok(suspects)
     }
@@ -170,14 +176,14 @@ impl<W: Write> GroupShard<W> {
             self.named.insert(*key);
             Group::new(if may_have_a_past { State::Unresolved } else { State::Open(Vec::new()) })
         });
-        group.note(op, *is_final);
+        self.evicted.open_bytes += group.note(op, *is_final);
         match &mut group.state {
             state if group.bytes > self.check_config.key_memory => *state = State::Unresolved,
             State::Unresolved => {}
             State::Open(ops) => ops.push(op.clone()),
             state => *state = State::Open(vec![op.clone()]),
         }
-        if group.spilled.is_some() {
+        if group.has_retired {
             reopened.push(*key);
         }
         if *is_final && op.is_ok() {
@@ -185,31 +191,36 @@ impl<W: Write> GroupShard<W> {
         }
     }
 
-    /// After the last heal every worker reads a group at once, and those groups together may not fit in memory.
-    fn spill_reopened(&mut self, key: u64) -> io::Result<()> {
-        if let Some(Group { state: State::Open(ops), spilled, .. }) = self.groups.get_mut(&key)
+    fn spill_open(&mut self, key: u64) -> io::Result<()> {
+        if let Some(Group { state: State::Open(ops), spilled, unspilled_bytes, .. }) =
+            self.groups.get_mut(&key)
             && !ops.is_empty()
         {
             *spilled = Some(self.spill.append(*spilled, &std::mem::take(ops), None)?);
+            *unspilled_bytes = 0;
         }
         Ok(())
     }
 
-    fn check_early(&mut self, key: u64, began: Moment) -> Option<Suspect> {
-        let (group, since) = (self.groups.get_mut(&key)?, self.watermark);
-        let (State::Open(ops), None) = (&group.state, group.spilled) else { return None };
-        let Some(key_verdict) = violation_before(&self.check_config, since, ops) else {
+    fn check_early(&mut self, key: u64, began: Moment) -> io::Result<Option<Suspect>> {
+        let Some(group) = self.groups.get_mut(&key).filter(|group| !group.has_retired) else {
+            return Ok(None);
+        };
+        let (State::Open(recent), since) = (&group.state, self.watermark) else { return Ok(None) };
+        let (mut ops, _) = self.spill.load(group.spilled)?;
+        ops.extend_from_slice(recent);
+        let Some(key_verdict) = violation_before(&self.check_config, since, &ops) else {
             self.early_checks.insert((Moment(since.0 + (since.0 - began.0) / 2), key, began));
-            return None;
+            return Ok(None);
         };
         group.was_violated = true;
-        Some(Suspect {
+        Ok(Some(Suspect {
             key,
             operations: group.operations,
             since,
             stuck_window: None,
             violation: Some(key_verdict),
-        })
+        }))
     }
 
     fn decide(&mut self, key: u64) -> io::Result<Option<Suspect>> {
@@ -262,6 +273,7 @@ impl<W: Write> GroupShard<W> {
         };
         if self.watermark < Moment::NEVER {
             group.spilled = Some(self.spill.append(group.spilled, &ops[spilled..], Some(&counted))?);
+            (group.has_retired, group.unspilled_bytes) = (true, 0);
         }
         for (total, more) in [(&mut self.counted, counted), (&mut self.replaced, replaced)] {
             total.counts += &more.counts;
@@ -333,6 +345,8 @@ impl Group {
             state,
             operations: 0,
             bytes: 0,
+            unspilled_bytes: 0,
+            has_retired: false,
             spilled: None,
             last_end: i64::MIN,
             last_write: i64::MIN,
@@ -341,13 +355,15 @@ impl Group {
         }
     }
 
-    fn note(&mut self, op: &Op, is_final: bool) {
+    /// Returns about how much memory the operation takes.
+    fn note(&mut self, op: &Op, is_final: bool) -> u64 {
         self.operations = self.operations.saturating_add(1);
         let packed = postcard::experimental::serialized_size(&(&op.call, op.reply()));
-        self.bytes +=
+        let bytes =
             size_of::<Op>() as u64 + UNPACKING_FACTOR * packed.expect("any operation can be packed") as u64;
+        (self.bytes, self.unspilled_bytes) = (self.bytes + bytes, self.unspilled_bytes + bytes);
         if !op.is_ok() {
-            return;
+            return bytes;
         }
         self.last_end = self.last_end.max(nanos(op.latest()));
         if is_final {
@@ -355,6 +371,7 @@ impl Group {
         } else if !matches!(&op.call, Call::Group(call) if call.observes()) {
             self.last_write = self.last_write.max(nanos(op.latest()));
         }
+        bytes
     }
 
     /// Another read adds to a violation only by telling a lost write from a stale read.
@@ -594,7 +611,20 @@ mod tests {
 
     #[test]
     fn a_group_in_use_is_reported_once_and_its_losses_are_counted_at_the_end() {
-        let mut shard = shard(Settings::default().into());
+        report_a_group_in_use(shard(Settings::default().into()));
+    }
+
+    #[test]
+    fn a_group_in_use_that_outgrows_the_shards_memory_is_checked_from_disk_just_as_soon() {
+        let (check_config, scratch) =
+            (shard(Settings::default().into()).check_config, Scratch::new(&std::env::temp_dir(), 1000));
+        let mut small = GroupShard::new(check_config, io::sink(), &scratch);
+        (0..10).for_each(|second| _ = take(&mut small, &send(second, second as u64)));
+        assert!(small.groups.values().all(|group| group.unspilled_bytes < 1000));
+        report_a_group_in_use(GroupShard::new(check_config, io::sink(), &scratch));
+    }
+
+    fn report_a_group_in_use(mut shard: GroupShard<io::Sink>) {
         let mut advance = |watermark, timed: Option<&Timed>| {
             let due = timed.map(|timed| Due { key: timed.key, earliest: timed.op.start.0, timed });
             shard.advance(Frontier { watermark, gap: Moment::NEVER }, due.into_iter()).unwrap().len()

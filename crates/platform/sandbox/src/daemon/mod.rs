@@ -55,7 +55,7 @@ pub fn run() -> Result<()> {
     // store's log.
     log::set_max_level(log::LevelFilter::Off);
     // It also allocates 16 MiB for each mount.
-    crate::metering::map_large_allocations();
+    crate::metering::map_large_allocations(4 << 20);
     std::panic::set_hook(Box::new(|panic| fail(panic)));
 
     let mut init = Channel::new(io::stdin().as_fd().try_clone_to_owned()?.into());

@@ -1,4 +1,5 @@
-//! Moves the summaries of retired groups to disk, once there are too many for the shard's memory.
+//! Keeps a shard's groups within its memory. The summaries of retired groups go to disk once there are too many, and so do the
+//! operations of the largest groups that are in use.
 //!
 //! A group is in one place at a time, and is recalled before any use.
 
@@ -14,9 +15,11 @@ use super::{Group, GroupShard, State};
 use crate::streaming::spill::Piece;
 use crate::streaming::{DiskMap, Scratch};
 
-/// The summaries in memory take this part of a check's memory, at about so many bytes each. The groups in use need the rest.
+/// The summaries in memory take this part of a check's memory, at about so many bytes each.
 const MEMORY_SHARE: usize = 8;
 const BYTES_EACH: usize = 256;
+/// The operations of the groups in use take this part. The check of one group needs the rest.
+const OPEN_SHARE: usize = 4;
 /// The most groups that are read from disk at a time, when all of them are wanted.
 const PAGE: usize = 1 << 12;
 
@@ -26,6 +29,9 @@ pub(super) struct EvictedGroups {
     max_retired: usize,
     /// How many groups the last eviction left in memory, since they were in use.
     in_use: usize,
+    max_open_bytes: u64,
+    /// At least the memory that the groups' operations take. It is corrected when it reaches the limit.
+    pub open_bytes: u64,
 }
 
 /// A superset of some groups, in little space. Each driver numbers its groups in ascending order from a base of its own, so
@@ -71,7 +77,14 @@ enum SealedState {
 impl EvictedGroups {
     pub fn new(scratch: &Scratch) -> EvictedGroups {
         let max_retired = scratch.memory() / MEMORY_SHARE / BYTES_EACH;
-        EvictedGroups { on_disk: DiskMap::new(scratch), sealer: Sealer::default(), max_retired, in_use: 0 }
+        EvictedGroups {
+            on_disk: DiskMap::new(scratch),
+            sealer: Sealer::default(),
+            max_retired,
+            in_use: 0,
+            max_open_bytes: (scratch.memory() / OPEN_SHARE) as u64,
+            open_bytes: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -133,6 +146,9 @@ impl<W: Write> GroupShard<W> {
     }
 
     pub(super) fn keep_to_budget(&mut self) -> io::Result<()> {
+        if self.evicted.open_bytes > self.evicted.max_open_bytes {
+            self.spill_largest()?;
+        }
         if self.groups.len() <= self.evicted.in_use + self.evicted.max_retired {
             return Ok(());
         }
@@ -142,6 +158,20 @@ impl<W: Write> GroupShard<W> {
         retired.sort_unstable_by_key(|(key, _)| *key);
         self.evicted.in_use = self.groups.len();
         self.evicted.on_disk.extend(retired)
+    }
+
+    fn spill_largest(&mut self) -> io::Result<()> {
+        let open = self.groups.iter().filter(|(_, group)| matches!(group.state, State::Open(_)));
+        let mut sizes = Vec::from_iter(open.map(|(&key, group)| (group.unspilled_bytes, key)));
+        sizes.sort_unstable();
+        self.evicted.open_bytes = sizes.iter().map(|(bytes, _)| bytes).sum();
+        while self.evicted.open_bytes > self.evicted.max_open_bytes / 4 * 3
+            && let Some((bytes, key)) = sizes.pop()
+        {
+            self.spill_open(key)?;
+            self.evicted.open_bytes -= bytes;
+        }
+        Ok(())
     }
 
     /// Recalls the groups on disk that have had an operation since their last check, some at a time, and visits them.
